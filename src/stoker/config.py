@@ -1,0 +1,97 @@
+"""The shape of a cluster: the one TOML file that every node reads."""
+
+from typing import Literal
+
+from msgspec import Struct, field
+
+SANDBOX_POOL = "sandbox"
+
+Role = Literal["host", "global", "instances"]
+
+
+class _Table(Struct, forbid_unknown_fields=True, kw_only=True, omit_defaults=True):
+    pass
+
+
+class InstanceConfig(_Table, kw_only=True):
+    """One model server or sandbox, and so one local controller."""
+
+    name: str
+    pool: str = SANDBOX_POOL
+    slots: int = 8
+    url: str = ""
+    """A model server's base URL, without `/v1`."""
+    engine: str = "openai"
+    model: str = ""
+    """The name that the engine knows the model by. The pool's name if empty."""
+    api_key_env: str = ""
+    cache_tokens: int = 0
+    """The size of the prefix cache. 0: ask the engine."""
+
+
+class NodeConfig(_Table, kw_only=True):
+    """One process."""
+
+    name: str
+    role: Role
+    address: str
+    """`host:port` for other nodes."""
+    http: str = ""
+    """`host:port` for clients on a host; for metrics and health on other nodes."""
+    instances: list[InstanceConfig] = []
+    workers: int = 0
+    """Shared tool worker processes of this node. 0: choose from the cores."""
+
+
+class LedgerMember(_Table, kw_only=True):
+    """One etcd member and its supervisor."""
+
+    name: str
+    client: str
+    peer: str
+    supervisor: str
+
+
+class LedgerConfig(_Table, kw_only=True):
+    """One etcd cluster."""
+
+    members: list[LedgerMember]
+    quota_bytes: int = 8 << 30
+
+
+class TlsConfig(_Table, kw_only=True):
+    """Files for mutual TLS between nodes and to etcd."""
+
+    ca: str
+    cert: str
+    key: str
+
+
+class TenantConfig(_Table, kw_only=True):
+    """A bearer token's holder."""
+
+    token_sha256: str = ""
+    operator: bool = False
+    private_cache: bool = False
+
+
+class ClusterConfig(_Table, kw_only=True):
+    """The whole file."""
+
+    app: str
+    """`module:attribute` or `path/to/file.py[:attribute]`."""
+    data: str = "stoker-data"
+    policy: str = "aware"
+    """A built-in policy's name, or `module:attribute`."""
+    policy_options: dict[str, float] = {}
+    speed: float = 1.0
+    """How many times faster than life the workload runs. Only benchmarks change it."""
+    shards: int = 64
+    retention_s: float = 86_400.0
+    """How long an ended session's result and events are kept."""
+    idle_expiry_s: float = 30 * 86_400.0
+    """How long a session may wait for a message before it is closed."""
+    ledgers: list[LedgerConfig] = []
+    nodes: list[NodeConfig] = []
+    tls: TlsConfig | None = None
+    tenants: dict[str, TenantConfig] = field(default_factory=dict)

@@ -1,0 +1,38 @@
+"""All that a node is given. Real processes and the simulator differ only in what is in here."""
+
+import time
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from random import Random
+
+from stoker.config import ClusterConfig, NodeConfig
+from stoker.ledger.interface import Ledger
+from stoker.net.interface import Endpoint
+from stoker.policy.interface import Policy, Setting
+
+
+@dataclass(frozen=True, slots=True)
+class NodeContext:
+    """Nodes read durations from `loop.time()`, dates from `wall`, and chance from `rng`."""
+
+    cluster: ClusterConfig
+    node: NodeConfig
+    incarnation: str
+    """Unique to this start of the process. No slash in it."""
+    endpoint: Endpoint
+    ledgers: list[Ledger]
+    policy: Policy
+    rng: Random = field(default_factory=Random)
+    wall: Callable[[], float] = time.time
+    counters: Counter[str] = field(default_factory=Counter)
+    """Events by name, rare paths above all. Metrics show them, and fault tests demand them."""
+
+    @property
+    def tick_s(self) -> float:
+        """The period of loads, summaries and directives."""
+        return max(0.25 / self.cluster.speed, 0.04)
+
+    @property
+    def setting(self) -> Setting:
+        return Setting(self.node.name, self.rng, self.cluster.speed, self.cluster.policy_options)

@@ -1,0 +1,1 @@
+"""Local controllers, moves between them, and the global controller."""

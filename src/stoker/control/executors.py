@@ -1,0 +1,68 @@
+"""What a local controller needs of the thing that it controls."""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple, Protocol
+
+from stoker.policy.interface import Evict, Rank
+from stoker.protocol.outcomes import Result
+from stoker.protocol.signals import Instance
+from stoker.protocol.steps import Discard, Release, Run
+
+
+class Completion(NamedTuple):
+    chat: str
+    messages: Sequence[bytes]
+    options: bytes
+    priority: int = 0
+    cache_salt: str = ""
+    timeout_s: float | None = None
+    on_text: Callable[[str], None] | None = None
+    """Stream the reply, and pass each piece here."""
+
+
+class Engine(Protocol):
+    """One model server."""
+
+    async def describe(self) -> Instance | None:
+        """Probe it. None: it is down or still loading."""
+
+    async def complete(self, completion: Completion) -> Result:
+        """Failures are results. Cancelling aborts the request. Fills in the token counts."""
+
+    def order(self, orders: Sequence[Rank | Evict]) -> None:
+        """Pass on what the engine understands, in order, without waiting."""
+
+    async def close(self) -> None: ...
+
+
+class SandboxListener(Protocol):
+    """One of the first three is called once for each start that is not aborted, and never from
+    inside `start`."""
+
+    def finished(self, run: Run, result: Result) -> None: ...
+    def needs_state(self, run: Run) -> None: ...
+    def unbound(self, run: Run) -> None:
+        """The step's binding is dead here. The step is forgotten; `released` may follow."""
+
+    def released(self, instance: str, session: str, shard: int, fence: int) -> None: ...
+
+
+class Sandboxes(Protocol):
+    """All the sandboxes of one node, with their bindings and their lease."""
+
+    @property
+    def versions(self) -> tuple[str, ...]: ...
+
+    async def run(self, listener: SandboxListener) -> None:
+        """Keep workers and the lease alive until cancelled."""
+
+    @property
+    def serving(self) -> bool:
+        """Whether workers are up and the lease holds."""
+
+    def start(self, run: Run) -> None:
+        """Enforces `run.timeout_s`. `run.instance` names the sandbox."""
+
+    def abort(self, run: Run) -> None: ...
+    def discard(self, message: Discard) -> None: ...
+    def release(self, message: Release) -> None: ...

@@ -1,0 +1,1 @@
+"""The replicated store: etcd, and two single-copy stores behind the same interface."""

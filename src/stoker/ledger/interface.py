@@ -1,0 +1,90 @@
+"""A linearizable key-value store with guarded transactions."""
+
+from collections.abc import Sequence
+from typing import NamedTuple, Protocol
+
+from stoker.errors import Unavailable
+
+TXN_BYTES_MAX = 1_000_000
+TXN_OPS_MAX = 100
+"""Writes and reads together. Guards are counted apart, against the same limit."""
+
+
+class Guard(NamedTuple):
+    """Holds if the key has this value, or with None if it is absent."""
+
+    key: bytes
+    value: bytes | None
+
+
+class Put(NamedTuple):
+    key: bytes
+    value: bytes
+
+
+class Range(NamedTuple):
+    """Keys from `start` up to but not including `end`. As a write, it deletes them."""
+
+    start: bytes
+    end: bytes
+
+    @classmethod
+    def key(cls, key: bytes) -> "Range":
+        return cls(key, key + b"\0")
+
+    @classmethod
+    def prefix(cls, prefix: bytes) -> "Range":
+        return cls(prefix, prefix[:-1] + bytes([prefix[-1] + 1]))
+
+
+Write = Put | Range
+Items = list[tuple[bytes, bytes]]
+
+
+class Committed(NamedTuple):
+    ok: bool
+    """False: a guard did not hold, and nothing was written."""
+    revision: int
+    reads: list[Items]
+
+
+class MemberHealth(NamedTuple):
+    name: str
+    up: bool
+    leader: bool
+    learner: bool
+    used_bytes: int
+
+
+class Health(NamedTuple):
+    members: list[MemberHealth]
+    quota_bytes: int
+
+
+class LedgerUnavailable(Unavailable):
+    """No answer came in time. A transaction may have committed, or may yet."""
+
+
+class Ledger(Protocol):
+    """Calls give up after a short deadline with `LedgerUnavailable`, and never resend a write."""
+
+    async def txn(
+        self, guards: Sequence[Guard], writes: Sequence[Write], reads: Sequence[Range] = ()
+    ) -> Committed:
+        """Apply the writes if every guard holds. The (small) reads come after, either way.
+
+        No two writes of one transaction may touch the same key.
+        """
+
+    async def read(self, ranges: Sequence[Range]) -> list[Items]:
+        """Read any number of ranges of any size, each in key order. Every key is at least as
+        new as the call, but a large read need not be one snapshot."""
+
+    async def health(self) -> Health: ...
+
+    async def close(self) -> None: ...
+
+
+def ledger_of(ledgers: Sequence[Ledger], shard: int) -> Ledger:
+    """The map from shards to clusters. The first cluster also holds the membership."""
+    return ledgers[shard % len(ledgers)]

@@ -1,0 +1,24 @@
+"""Stated limits and the timings that safety rests on."""
+
+MIB = 1 << 20
+
+VALUE_BYTES_MAX = 16 * MIB
+"""One encoded argument list, result, message, event or state snapshot."""
+CHAT_BYTES_MAX = 32 * MIB
+SESSION_BYTES_MAX = 256 * MIB
+"""A session's live journals, events and unread messages together."""
+FRAME_BYTES_MAX = 64 * MIB
+PENDING_CALLS_MAX = 10_000
+"""Unsettled calls of one agent."""
+AGENT_DEPTH_MAX = 32
+INBOX_MESSAGES_MAX = 1_000
+NAME_CHARS_MAX = 128
+"""Session ids, message ids and tenants."""
+RETRY_AFTER_MAX_S = 60.0
+
+LEASE_S = 3.5
+"""A sandbox may serve its sessions for this long after it *sent* a read of its revocations."""
+LEASE_WAIT_S = 4.0
+"""A host waits this long after a revocation commits. The margin covers clock rates and a kill."""
+SILENCE_S = 1.25
+"""A node that has been silent for this long is treated as lost. A wrong guess only costs time."""

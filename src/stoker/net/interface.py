@@ -1,0 +1,22 @@
+"""What a node needs of a network."""
+
+from collections.abc import Callable
+from typing import Protocol
+
+from stoker.protocol.messages import Message
+
+Receiver = Callable[[str, Message], None]
+"""Takes the sender's address and one message."""
+
+
+class Endpoint(Protocol):
+    """One node's address. Sending never blocks or fails: what cannot be delivered is lost."""
+
+    address: str
+
+    async def listen(self, receiver: Receiver) -> None: ...
+
+    def send(self, address: str, message: Message) -> None:
+        """Queue a message for this loop turn's write. The caller must not change it afterwards."""
+
+    async def close(self) -> None: ...

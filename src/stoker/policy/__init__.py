@@ -1,0 +1,1 @@
+"""What to admit, where to run it, in what order, and what to keep cached."""

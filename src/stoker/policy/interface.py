@@ -1,0 +1,221 @@
+"""The interface of a policy: three synchronous deciders, fed events and the time.
+
+No decision here can break a promise. Times are real seconds on the caller's monotonic clock,
+which differs between nodes.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from random import Random
+from typing import Any, NamedTuple, Protocol
+
+from stoker.protocol.outcomes import Result
+from stoker.protocol.signals import Advice, Directive, Hint, Instance, Load, Summary
+from stoker.protocol.transcript import Transcript
+
+
+@dataclass(frozen=True, slots=True)
+class Setting:
+    node: str
+    rng: Random
+    speed: float
+    options: Mapping[str, float]
+
+
+@dataclass(slots=True, eq=False)
+class TurnInfo:
+    """A session, from a request until it waits for the next. `notes` belongs to the policy."""
+
+    session: str
+    tenant: str
+    root: str
+    began_s: float
+    first: bool
+    """The session was opened by this turn."""
+    idle_s: float
+    """How long the session had waited before it."""
+    sandbox: str | None = None
+    notes: Any = None
+
+
+@dataclass(slots=True, eq=False)
+class AgentInfo:
+    """An agent within one turn. After a takeover it is announced again, with `steps_done`."""
+
+    turn: TurnInfo
+    parent: AgentInfo | None
+    name: str
+    steps_done: int = 0
+    notes: Any = None
+
+
+@dataclass(slots=True, eq=False)
+class StepInfo:
+    """A model or tool call whose dependencies are resolved."""
+
+    agent: AgentInfo
+    pool: str
+    name: str
+    """The tool's name, `Class.method`, or a model's pool."""
+    ready_s: float
+    stateful: bool = False
+    chat: str | None = None
+    transcript: Transcript | None = None
+    """The whole prompt. The reply is appended to this same object later."""
+    home: str | None = None
+    """The instance that served this chat last, if it is still in service."""
+    instance: str | None = None
+    """Where it was last sent. On a second placement, where it failed."""
+    notes: Any = None
+
+
+class Advising(NamedTuple):
+    """With a `transcript`, the chat is sent along and `instance` becomes its home."""
+
+    instance: str
+    chat: str
+    advice: Advice
+    transcript: Transcript | None = None
+
+
+class Dispatcher(Protocol):
+    """On each host: the door, the gate and routing."""
+
+    def instance_up(self, instance: Instance, now: float) -> None: ...
+    def instance_down(self, name: str, now: float) -> None:
+        """It is lost or draining: place nothing more on it."""
+
+    def on_load(self, load: Load, now: float) -> None: ...
+    def on_directive(self, directive: Directive, now: float) -> None: ...
+    def summary(self, share: float, sessions: int, now: float) -> Summary:
+        """Called once a tick, with this host's share of the shards and its live sessions."""
+
+    def admit(self, tenant: str, waited_s: float, now: float) -> float:
+        """0 admits a new session. Anything else is the seconds after which to try again."""
+
+    def turn_began(self, turn: TurnInfo, now: float) -> None: ...
+    def turn_ended(self, turn: TurnInfo, finished: bool, now: float) -> None:
+        """`finished` is false if it was cut short or left this host. Its agents end first."""
+
+    def agent_began(self, agent: AgentInfo, now: float) -> None: ...
+    def agent_ended(self, agent: AgentInfo, finished: bool, now: float) -> None: ...
+    def chat_ended(self, chat: str, home: str, now: float) -> None:
+        """Its agent has ended for good. Advise a release, or the transcript only ages out."""
+
+    def step_ready(self, step: StepInfo, now: float) -> bool:
+        """False holds the step until `released` returns it. After a takeover, a step that
+        already runs has `instance` set, and the answer is ignored."""
+
+    def place(self, step: StepInfo, now: float) -> str | None:
+        """Choose an instance of the step's pool; None if it has none. For a stateful step this
+        binds the session, and is asked only while `turn.sandbox` is None."""
+
+    def hint(self, step: StepInfo, now: float) -> Hint:
+        """The step is being sent to `step.instance`."""
+
+    def step_ended(self, step: StepInfo, result: Result | None, now: float) -> None:
+        """Once for each `step_ready`, at the commit, just before the agent goes on. None: it was
+        cancelled, even while held, or left this host."""
+
+    def released(self, now: float) -> Sequence[StepInfo]:
+        """Held steps that may go. This and `advice` are polled after each commit and each tick."""
+
+    def advice(self, now: float) -> Sequence[Advising]: ...
+    def rebinds(self, now: float) -> Sequence[TurnInfo]:
+        """Sessions to move off their sandbox. Their stateful calls wait for the running ones."""
+
+
+@dataclass(slots=True, eq=False)
+class Job:
+    """A step in a local controller."""
+
+    key: str
+    session: str
+    name: str
+    hint: Hint
+    arrived_s: float
+    movable: bool
+    moves: int = 0
+    chat: str | None = None
+    transcript: Transcript | None = None
+    """The whole prompt. The reply is appended to this same object before `finished`."""
+    engine_priority: int = 0
+    """The scheduler may set this for engines that order their queue. Lowest goes first."""
+    notes: Any = None
+
+
+class Rank(NamedTuple):
+    """Of idle blocks, those whose best context ranks lowest are evicted first."""
+
+    chat: str
+    rank: float
+
+
+class Evict(NamedTuple):
+    chat: str
+
+
+class Warm(NamedTuple):
+    """Send this prefix with a one-token reply. It takes a slot until `Scheduler.warmed`."""
+
+    chat: str
+    transcript: Transcript
+    engine_priority: int = 0
+    last_message_chars: int | None = None
+    """Cut the last message's content, to warm a huge message in slices."""
+
+
+CacheOrder = Rank | Evict | Warm
+
+
+class Scheduler(Protocol):
+    """In each local controller: the queue, the slots and the cache."""
+
+    wake_s: float | None
+    """Poll again at this time, even if nothing happens."""
+
+    def on_directive(self, directive: Directive, now: float) -> None: ...
+    def on_advice(
+        self, chat: str, advice: Advice, transcript: Transcript | None, now: float
+    ) -> None: ...
+    def enqueue(self, job: Job, now: float) -> None: ...
+    def remove(self, job: Job, now: float) -> None:
+        """A queued job was dropped."""
+
+    def next_job(self, now: float) -> Job | None:
+        """Take a job to start. After every event this is polled until None, then `orders` is."""
+
+    def finished(self, job: Job, result: Result | None, now: float) -> None:
+        """None: aborted. The scheduler may fill in `result.timing.recompute_s`."""
+
+    def orders(self, now: float) -> Sequence[CacheOrder]: ...
+    def warmed(self, order: Warm, result: Result, now: float) -> None: ...
+    def load(self, now: float) -> Load:
+        """Called once a tick."""
+
+    def offers(self, peers: Mapping[str, Load], now: float) -> Sequence[tuple[Job, str]]:
+        """Take movable jobs out of the queue, each for a peer. Polled after `orders`. A declined
+        job is enqueued again."""
+
+    def accepts(self, job: Job, now: float) -> bool: ...
+
+
+class Planner(Protocol):
+    """In the acting global controller."""
+
+    def plan(
+        self,
+        summaries: Sequence[Summary],
+        instances: Sequence[tuple[Instance, Load]],
+        last: Directive | None,
+        now: float,
+    ) -> Directive:
+        """Called once a tick, with the newest word from each live host and instance."""
+
+
+class Policy(Protocol):
+    def dispatcher(self, setting: Setting) -> Dispatcher: ...
+    def scheduler(self, instance: Instance, setting: Setting) -> Scheduler: ...
+    def planner(self, setting: Setting) -> Planner: ...

@@ -1,0 +1,30 @@
+"""Which sandbox serves a stateful session. These keys are in the ledger of the session's shard.
+
+A revocation is stored in the transaction that deletes the binding, and stays for at least
+`LEASE_WAIT_S`. So a sandbox whose lease never lapses sees it, and one whose lease has lapsed
+must read each binding again before it serves it.
+"""
+
+from msgspec import Struct
+
+
+class Binding(Struct, array_like=True, frozen=True):
+    """Stored with `protocol.stored`, under both kinds of key."""
+
+    session: str
+    instance: str
+    incarnation: str
+    fence: int
+
+
+def binding_key(session: str) -> bytes:
+    return f"binding/{session}".encode()
+
+
+def revocations_prefix(incarnation: str) -> bytes:
+    """One read of this prefix, in each ledger, renews the lease of all of a node's sandboxes."""
+    return f"revoked/{incarnation}/".encode()
+
+
+def revocation_key(binding: Binding) -> bytes:
+    return revocations_prefix(binding.incarnation) + binding.session.encode()

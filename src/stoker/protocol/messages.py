@@ -1,0 +1,10 @@
+"""Everything that one node may send to another."""
+
+from stoker.protocol import moves, requests, steps
+
+Message = (
+    steps.Run | steps.Done | steps.Drop | steps.Need | steps.Returned | steps.Moved
+    | steps.Tokens | steps.Sync | steps.Holding | steps.Advise | steps.Discard
+    | steps.Release | steps.Released | steps.Report | steps.Summarise | steps.Publish
+    | moves.Offer | moves.Answer | requests.Ask | requests.Told | requests.Poke
+)  # fmt: skip

@@ -1,0 +1,92 @@
+"""How a call ended, and the journal entry that records it. Values are JSON everywhere."""
+
+from enum import IntEnum
+
+import msgspec
+from msgspec import Struct
+
+
+class Status(IntEnum):
+    OK = 0
+    FAILED = 1
+    """The value is a `Failure`."""
+    CANCELLED = 2
+    RESTARTED = 3
+    """An agent starts afresh. The value is its new arguments."""
+
+
+class Retry(IntEnum):
+    """What the host may do about a failed attempt."""
+
+    NEVER = 0
+    COUNTED = 1
+    """The step itself failed: try again while the call has retries left."""
+    FREE = 2
+    """The instance failed (down, overloaded, lease lost): try again, elsewhere if possible."""
+
+
+class Failure(Struct):
+    """`kind` is an exception's class name, or a word such as `Timeout` or `ContextTooLong`."""
+
+    kind: str
+    message: str
+    traceback: str = ""
+
+
+class Timing(Struct, array_like=True, gc=False):
+    """Where a step's time went, in real seconds."""
+
+    instance: str = ""
+    queued_s: float = 0.0
+    """In local controllers' queues."""
+    service_s: float = 0.0
+    """From the start on the instance to its end."""
+    recompute_s: float = 0.0
+    """The estimated part of `service_s` spent on a lost context or on restoring state."""
+    prompt_tokens: int = 0
+    cached_tokens: int = -1
+    """-1: the engine did not say."""
+    output_tokens: int = 0
+    moves: int = 0
+    gated_s: float = 0.0
+    """Held on the host for capacity. The host fills this in, and `attempts`."""
+    attempts: int = 1
+
+
+class Result(Struct, array_like=True, gc=False):
+    """One attempt's outcome. A model step's value is the JSON of the assistant's message."""
+
+    status: Status
+    value: bytes
+    timing: Timing
+    retry: Retry = Retry.NEVER
+    state: bytes | None = None
+    """A stateful object's snapshot after a call that succeeded."""
+    state_version: str = ""
+    """Names the attempt that made `state`, uniquely."""
+    finish_reason: str = ""
+
+
+def failed(kind: str, message: str, retry: Retry = Retry.NEVER, traceback: str = "") -> Result:
+    value = msgspec.json.encode(Failure(kind, message, traceback))
+    return Result(Status.FAILED, value, Timing(), retry)
+
+
+CANCEL_INDEX = -1
+"""The `index` of an entry that tells the agent itself to stop."""
+
+
+class Entry(Struct, array_like=True, gc=False, tag=0):
+    """One line of an agent's journal: the committed outcome of its call number `index`."""
+
+    agent: str
+    index: int
+    fingerprint: int
+    status: Status
+    value: bytes
+    at: float
+    """The wall time of the proposal. It becomes the agent's clock, which never runs backwards."""
+    timing: Timing | None = None
+    state: bytes | None = None
+    state_version: str = ""
+    finish_reason: str = ""

@@ -1,0 +1,241 @@
+"""What clients ask of sessions, and the replies. Any host takes any request (`Sessions.ask`)."""
+
+from typing import Literal, Protocol
+
+from msgspec import Struct
+
+from stoker.protocol.outcomes import Failure, Status, Timing
+from stoker.protocol.signals import Directive, Load, Summary
+from stoker.protocol.steps import Wire
+
+State = Literal["working", "waiting", "parked", "done", "failed", "cancelled", "closed"]
+"""`waiting`: for a message or a timer. `parked`: its code cannot replay its journal."""
+
+
+class SessionRequest(Wire):
+    session: str
+    tenant: str | None
+    """Another tenant's session is not found. None, for operators, matches any."""
+
+
+class Open(SessionRequest):
+    """Replies with `SessionStatus`. The same id with other arguments is a `Conflict`."""
+
+    agent: str
+    args: bytes
+    """A JSON object of the agent's arguments, by name."""
+    ticket: str = ""
+    stream: bool = False
+
+
+class Send(SessionRequest):
+    """Replies with `SessionStatus` once the message is durable. A repeated id is ignored."""
+
+    message_id: str
+    value: bytes
+    stream: bool = False
+
+
+class Cancel(SessionRequest):
+    """Cancel the root agent and let it clean up."""
+
+
+class Close(SessionRequest):
+    """End the session now, running none of its code."""
+
+
+class Resume(SessionRequest):
+    """Replay a parked session again."""
+
+
+class Describe(SessionRequest):
+    """Replies with `SessionStatus`, after waiting up to `wait_s` for the session to end or park."""
+
+    wait_s: float = 0.0
+
+
+class ReadEvents(SessionRequest):
+    """Replies with `Events`, as soon as there is one past `after`, or the session has ended or
+    parked, or `wait_s` is over."""
+
+    after: int = 0
+    wait_s: float = 0.0
+    tokens_after: int | None = None
+    """Also follow provisional model output from this cursor. Start at 0."""
+
+
+class ReadTimeline(SessionRequest):
+    """Replies with `Timeline`: the current turn, or else the last one."""
+
+
+class ListSessions(Wire):
+    """Replies with `SessionList`, from every host."""
+
+    tenant: str | None = None
+    state: State | None = None
+    order: Literal["id", "slowest"] = "id"
+    after: str = ""
+    """With order `id`: the last id of the page before."""
+    limit: int = 100
+
+
+class ReadStats(Wire):
+    """Replies with `ClusterStats`, from every host."""
+
+
+class Drain(Wire):
+    """Stop, or with `undo` start again, giving work to a node or an instance. Replies `Drained`."""
+
+    name: str
+    undo: bool = False
+
+
+class SessionStatus(Struct, tag=True, tag_field="type"):
+    id: str
+    tenant: str
+    agent: str
+    version: str
+    state: State
+    created_at: float
+    updated_at: float
+    turns: int
+    events: int
+    turn_s: float
+    """The age of the turn under way, or the length of the last one."""
+    pending: int = 0
+    result: bytes | None = None
+    error: Failure | None = None
+
+
+class Event(Struct):
+    """Sequence numbers start at 1 and have no gaps."""
+
+    seq: int
+    at: float
+    value: bytes
+
+
+class Provisional(Struct):
+    """Model output that has not committed. `offset` 0 resets what was shown for that future."""
+
+    future: str
+    offset: int
+    text: str
+
+
+class Events(Struct, tag=True, tag_field="type"):
+    events: list[Event]
+    status: SessionStatus
+    provisional: list[Provisional] = []
+    tokens_cursor: int = 0
+
+
+class Span(Struct, array_like=True, gc=False):
+    """One future of a turn, in wall time. Its id is `agent.index`; the root agent is `0`."""
+
+    agent: str
+    index: int
+    kind: str
+    """`model`, `tool`, `method`, `agent`, `sleep`, `receive` or `emit`."""
+    name: str
+    after: tuple[int, ...]
+    """Its dependencies, and the call whose outcome led the agent to make it."""
+    ready_at: float
+    finished_at: float | None = None
+    committed_at: float | None = None
+    status: Status | None = None
+    timing: Timing | None = None
+
+
+class Timeline(Struct, tag=True, tag_field="type"):
+    status: SessionStatus
+    now: float
+    spans: list[Span]
+
+
+class SessionList(Struct, tag=True, tag_field="type"):
+    sessions: list[SessionStatus]
+    complete: bool = True
+    """False: some shards did not answer."""
+
+
+class HostStats(Struct):
+    """One host's gauges and counters. The counters start at 0 with the process."""
+
+    name: str
+    shards: int
+    sessions: dict[str, int]
+    pending_futures: int
+    counters: dict[str, int]
+    """Such as `steps`, `turns`, `admitted`, `refused`, `commits`, `short_steps`,
+    `short_steps_late`, `takeovers`, `resent` and `revocations`."""
+    commit_ms_p50: float
+    commit_ms_p99: float
+    ledger_reachable: bool
+    summary: Summary
+
+
+class InstanceStats(Struct):
+    name: str
+    node: str
+    pool: str
+    slots: int
+    state: Literal["up", "draining", "lost"]
+    load: Load | None
+
+
+class ClusterStats(Struct, tag=True, tag_field="type"):
+    app: str
+    version: str
+    agents: list[str]
+    policy: str
+    shards: int
+    hosts: list[HostStats]
+    instances: list[InstanceStats]
+    global_controller: str | None
+    directive: Directive | None
+
+
+class Drained(Struct, tag=True, tag_field="type"):
+    remaining: int
+    """Shards, steps and bindings that it still holds. Ask again until this is 0."""
+
+
+Request = (
+    Open | Send | Cancel | Close | Resume | Describe | ReadEvents | ReadTimeline
+    | ListSessions | ReadStats | Drain
+)  # fmt: skip
+Reply = SessionStatus | Events | Timeline | SessionList | ClusterStats | Drained
+
+
+class Ask(Wire):
+    """Host to host: answer this from your own shards."""
+
+    id: int
+    request: Request
+
+
+class Told(Wire):
+    """The answer to `Ask`: an encoded `Reply`, or an error's code and message."""
+
+    id: int
+    reply: bytes
+    code: str = ""
+    message: str = ""
+    retry_after_s: float = 0.0
+    ticket: str = ""
+
+
+class Poke(Wire):
+    """Host to host: a shard has changed hands, so look now."""
+
+
+class Sessions(Protocol):
+    """What the HTTP API stands on. Every request is safe to repeat. Raises `StokerError`."""
+
+    async def ask(self, request: Request) -> Reply: ...
+
+    def stats(self) -> HostStats: ...
+
+    @property
+    def ready(self) -> bool: ...

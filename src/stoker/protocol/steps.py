@@ -1,0 +1,206 @@
+"""Messages about steps, between hosts and the nodes that carry local controllers.
+
+Any message may be lost, repeated or overtaken. A message with an `epoch` below the highest that
+the node has seen for that shard is ignored; the sender of the highest is the shard's owner, and
+gets everything about that shard's steps.
+"""
+
+from msgspec import Struct
+
+from stoker.protocol.outcomes import Result
+from stoker.protocol.signals import Advice, Directive, Hint, Load, Summary
+
+
+class Wire(Struct, array_like=True, gc=False, tag=True):
+    """The base of everything that nodes send."""
+
+
+class Prompt(Wire):
+    """A chat, as the messages that follow its first `base_count`, whose digest is `base_digest`."""
+
+    chat: str
+    base_count: int
+    base_digest: int
+    messages: list[bytes]
+    options: bytes = b"{}"
+    """A JSON object of further request fields, such as `max_tokens` or `tools`."""
+    cache_salt: str = ""
+    stream: bool = False
+
+
+class Target(Wire):
+    """The stateful object that a call is made on."""
+
+    object: str
+    """Unique in the cluster."""
+    fence: int
+    order: int
+    """Rises with each call on the object. A call below one already started must not start."""
+    init_args: bytes
+    state_version: str
+    """Empty: no call has committed, so construct the object afresh."""
+    state: bytes | None = None
+    """Left out when the sandbox should still hold `state_version`. It may ask."""
+
+
+class Invoke(Wire):
+    """A tool call. `name` is the tool's, or `Class.method`."""
+
+    name: str
+    args: bytes
+    version: str
+    target: Target | None = None
+
+
+class Run(Wire):
+    """Host to controller. For a key that is already held, only a higher `attempt` means anything:
+    it replaces a failure, or supplies what `Need` asked for."""
+
+    instance: str
+    key: str
+    """The future's id, unique in the cluster and the same on each attempt: the idempotency key."""
+    shard: int
+    epoch: int
+    attempt: int
+    session: str
+    """The session's uid: its id and a token of its birth."""
+    work: Prompt | Invoke
+    timeout_s: float | None
+    hint: Hint
+
+
+class Done(Wire):
+    """Controller to host. The controller keeps the result until `Drop`."""
+
+    instance: str
+    key: str
+    shard: int
+    attempt: int
+    result: Result
+    fence: int = 0
+
+
+class Drop(Wire):
+    """Host to controller: the future is settled or unwanted. Abort it if it runs, and forget it."""
+
+    instance: str
+    key: str
+    shard: int
+    epoch: int
+
+
+class Need(Wire):
+    """Controller to host: I lack the rest of the chat, or the state, and have forgotten the step.
+    The host sends it again, whole."""
+
+    instance: str
+    key: str
+    shard: int
+    attempt: int
+
+
+class Returned(Wire):
+    """Controller to host: I have not started this step and never will. Place it again."""
+
+    instance: str
+    key: str
+    shard: int
+    attempt: int
+
+
+class Moved(Wire):
+    """Controller to host: `instance` holds the step now."""
+
+    instance: str
+    key: str
+    shard: int
+    attempt: int
+    move: int
+
+
+class Tokens(Wire):
+    """Controller to host: provisional output of a step whose prompt has `stream`."""
+
+    key: str
+    attempt: int
+    offset: int
+    """Characters of this attempt that came before `text`."""
+    text: str
+
+
+class Sync(Wire):
+    """Host to node, about once a second and on a takeover. The node answers with `Holding`, and
+    repeats `Done` for the results of these shards that it has kept for long or sent elsewhere."""
+
+    round: int
+    epochs: dict[int, int]
+
+
+class Holding(Wire):
+    """Node to host: the keys of these shards, by instance: queued, offered, running or finished."""
+
+    round: int
+    keys: dict[str, dict[int, list[str]]]
+    """Instance, then shard."""
+
+
+class Advise(Wire):
+    """Host to a model server's controller. `prompt` brings the chat, where it is to be warmed."""
+
+    instance: str
+    chat: str
+    advice: Advice
+    prompt: Prompt | None = None
+
+
+class Discard(Wire):
+    """Host to sandbox: these objects' agent has ended."""
+
+    instance: str
+    session: str
+    objects: list[str]
+
+
+class Release(Wire):
+    """Host to sandbox: stop serving this binding, for good, then answer `Released`."""
+
+    instance: str
+    session: str
+    shard: int
+    epoch: int
+    fence: int
+
+
+class Released(Wire):
+    """Sandbox to host: nothing of this binding runs here, and nothing ever will.
+
+    Only the incarnation that the binding names may be believed.
+    """
+
+    instance: str
+    incarnation: str
+    session: str
+    fence: int
+
+
+class Report(Wire):
+    """Node to every host, the global controller and its peers' nodes. It is the heartbeat too.
+    An instance that cannot serve (its engine is down, its lease has lapsed) is left out."""
+
+    node: str
+    incarnation: str
+    loads: list[Load]
+
+
+class Summarise(Wire):
+    """Host to global controller."""
+
+    summary: Summary
+
+
+class Publish(Wire):
+    """Global controller to everyone. Only a higher (election, counter) replaces the last one."""
+
+    election: int
+    counter: int
+    directive: Directive

@@ -1,0 +1,43 @@
+"""A chat as an append-only list of encoded messages, named by a chained hash."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+
+from xxhash import xxh3_64_intdigest
+
+
+class Transcript:
+    """Each message is the JSON of one OpenAI chat message.
+
+    `digests[n]` and `sizes[n]` describe the first `n` messages, so two chats share a prefix
+    exactly where their digests agree.
+    """
+
+    __slots__ = ("digests", "messages", "sizes")
+
+    def __init__(self, messages: Iterable[bytes] = ()) -> None:
+        self.messages: list[bytes] = []
+        self.digests = [0]
+        self.sizes = [0]
+        for message in messages:
+            self.append(message)
+
+    def __len__(self) -> int:
+        return len(self.messages)
+
+    def append(self, message: bytes) -> None:
+        self.messages.append(message)
+        self.digests.append(xxh3_64_intdigest(message, self.digests[-1]))
+        self.sizes.append(self.sizes[-1] + len(message))
+
+    def starts_with(self, count: int, digest: int) -> bool:
+        return count < len(self.digests) and self.digests[count] == digest
+
+    def prefix(self, count: int) -> Transcript:
+        """A copy of the first `count` messages."""
+        copy = Transcript()
+        copy.messages = self.messages[:count]
+        copy.digests = self.digests[: count + 1]
+        copy.sizes = self.sizes[: count + 1]
+        return copy

@@ -1,0 +1,1 @@
+"""What users import to write workflows, and the deterministic replay of agents."""

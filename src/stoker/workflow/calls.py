@@ -1,0 +1,136 @@
+"""The boundary between an agent's code and the host that runs it."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from enum import StrEnum
+from typing import NamedTuple, Protocol
+
+from stoker.protocol.outcomes import Entry, Status
+from stoker.protocol.transcript import Transcript
+
+LOOP_RULES = 1
+"""The version of the order in which an agent's loop runs things. Sessions record it."""
+
+
+class Kind(StrEnum):
+    MODEL = "model"
+    TOOL = "tool"
+    METHOD = "method"
+    AGENT = "agent"
+    SLEEP = "sleep"
+    RECEIVE = "receive"
+    EMIT = "emit"
+
+
+@dataclass(slots=True, eq=False)
+class ChatState:
+    number: int
+    """Unique within its agent, across restarts."""
+    transcript: Transcript
+    home: str | None = None
+    """The host's to write: the instance that last held the first `home_count` messages."""
+    home_count: int = 0
+
+
+@dataclass(slots=True, eq=False)
+class ObjectState:
+    """A stateful object as of the last call whose outcome its agent accepted."""
+
+    number: int
+    init_args: bytes
+    state: bytes | None = None
+    state_version: str = ""
+    fence: int = 0
+    """The host's to write: the binding under which `state` was made."""
+
+
+@dataclass(slots=True, eq=False)
+class Call:
+    """A call whose dependencies are resolved. The host answers it with exactly one `Entry`."""
+
+    index: int
+    kind: Kind
+    name: str
+    """A tool's or agent's name, `Class.method`, or a model pool."""
+    args: bytes
+    """A JSON object by parameter name. For a model, the options; for an emit, the value."""
+    fingerprint: int
+    at: float
+    """The agent's clock when it became ready. For a sleep, the wall time to wake."""
+    after: tuple[int, ...] = ()
+    """Its dependencies, and the call whose entry was being fed when it was made."""
+    retries: int = 0
+    timeout_s: float | None = None
+    chat: ChatState | None = None
+    """Its transcript is the whole prompt until this call is settled or cancelled."""
+    object: ObjectState | None = None
+
+
+class Start(NamedTuple):
+    """All that an agent's run depends on, besides its journal."""
+
+    session: str
+    uid: str
+    tenant: str
+    agent: str
+    """The path: `0` for the root, `0.4` for its call number 4. With `uid`, it seeds chance."""
+    name: str
+    args: bytes
+    at: float
+    first_index: int = 0
+    """Where calls, chats and objects are numbered from. Above 0 after a restart."""
+
+
+class Ended(NamedTuple):
+    status: Status
+    value: bytes
+    next_index: int
+    """Above every number that a call, chat or object of this run has."""
+
+
+class Parked(Exception):
+    """The run cannot go on: it strayed from its journal, or blocked. The message says how."""
+
+
+class AgentRun(Protocol):
+    """One agent on its own loop. The host drains `calls` and `cancels` after each method."""
+
+    calls: list[Call]
+    cancels: list[int]
+    """Calls already handed over that the agent no longer wants. Each still gets one entry,
+    which may be a result that was on its way."""
+    ended: Ended | None
+    """Set once the agent has returned and all its calls have settled."""
+    chats: list[ChatState]
+    objects: list[ObjectState]
+
+    def start(self, replaying: bool) -> None:
+        """Run until it waits. Raises `Parked`."""
+
+    def feed(self, entry: Entry, replaying: bool) -> None:
+        """Deliver one committed entry, and run until it waits. Raises `Parked`."""
+
+    def close(self) -> None:
+        """Abandon the run, with no further effects, and break its reference cycles."""
+
+
+class Program(Protocol):
+    """One version of an app, as a host sees it."""
+
+    name: str
+    version: str
+
+    def agent_names(self) -> list[str]: ...
+
+    def check_args(self, agent: str, args: bytes) -> None:
+        """Raises `NotFound` or `BadRequest`."""
+
+    def check_message(self, run: AgentRun, index: int, value: bytes) -> None:
+        """Raises `BadRequest` if the receive call `index` could not take this value."""
+
+    def begin(self, start: Start) -> AgentRun:
+        """Raises `Parked` if there is no such agent."""
+
+    def versions(self) -> dict[str, Program]:
+        """This version first, then the older ones that it keeps for live sessions."""
