@@ -1,0 +1,1 @@
+"""Logs, metrics, traces, and the account of where a turn's time went."""

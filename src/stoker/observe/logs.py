@@ -1,0 +1,60 @@
+"""Structured logs on stderr: one JSON object a line, or plain text on a terminal."""
+
+import logging
+import os
+import re
+import sys
+from datetime import UTC, datetime
+
+import msgspec
+
+from stoker.errors import ConfigError
+
+_STANDARD = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
+# Libraries quote the header or URL that they could not use, credentials and all.
+_CREDENTIAL = re.compile(r"(?i)(?<=bearer )[\w.~+/=-]{8,}|(?<=://)[^/\s@]{1,512}(?=@)")
+
+
+def redact(text: str) -> str:
+    """Blank bearer tokens, and the user and password of URLs."""
+    return _CREDENTIAL.sub("[redacted]", text)
+
+
+class _Formatter(logging.Formatter):
+    def __init__(self, node_name: str, as_json: bool) -> None:
+        super().__init__()
+        self._node_name = node_name
+        self._as_json = as_json
+
+    def format(self, record: logging.LogRecord) -> str:
+        at = datetime.fromtimestamp(record.created, UTC)
+        level = record.levelname.lower()
+        fields = {key: value for key, value in vars(record).items() if key not in _STANDARD}
+        trace = self.formatException(record.exc_info) if record.exc_info else ""
+        if not self._as_json:
+            words = [f"{at.astimezone():%H:%M:%S} {level:7} {self._node_name}:"]
+            words += [record.getMessage(), *(f"{key}={value}" for key, value in fields.items())]
+            return redact(f"{' '.join(words)}\n{trace}".rstrip())
+        line = {"at": at, "level": level, "node": self._node_name, "logger": record.name}
+        line |= {"message": record.getMessage(), **fields}
+        if trace:
+            line["traceback"] = trace
+        return redact(msgspec.json.encode(line, enc_hook=repr).decode())
+
+
+def configure(node_name: str) -> None:
+    """Set up this process's logs. What is passed as `extra=` becomes fields of the line.
+
+    `STOKER_LOG_LEVEL` sets Stoker's level (`info`), and `STOKER_LOG_FORMAT` is `json` or `text`.
+    """
+    level = os.environ.get("STOKER_LOG_LEVEL", "info").upper()
+    if level not in logging.getLevelNamesMapping():
+        raise ConfigError(f"STOKER_LOG_LEVEL is {level!r}: use debug, info, warning or error")
+    form = os.environ.get("STOKER_LOG_FORMAT", "text" if sys.stderr.isatty() else "json")
+    if form not in ("json", "text"):
+        raise ConfigError(f"STOKER_LOG_FORMAT is {form!r}: use json or text")
+    handler = logging.StreamHandler()
+    handler.setFormatter(_Formatter(node_name, form == "json"))
+    logging.basicConfig(handlers=[handler], level=logging.WARNING, force=True)
+    logging.getLogger("stoker").setLevel(level)
+    logging.captureWarnings(True)
