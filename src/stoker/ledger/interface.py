@@ -88,3 +88,12 @@ class Ledger(Protocol):
 def ledger_of(ledgers: Sequence[Ledger], shard: int) -> Ledger:
     """The map from shards to clusters. The first cluster also holds the membership."""
     return ledgers[shard % len(ledgers)]
+
+
+def check_txn(guards: Sequence[Guard], writes: Sequence[Write], reads: Sequence[Range]) -> int:
+    """Return the transaction's size in bytes. Passing a limit is the caller's bug."""
+    size = sum(len(first) + len(second) for first, second in writes)
+    ops = max(len(guards), len(writes) + len(reads))
+    if size > TXN_BYTES_MAX or ops > TXN_OPS_MAX:
+        raise ValueError(f"a transaction of {size} bytes and {ops} operations is over the limit")
+    return size

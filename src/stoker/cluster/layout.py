@@ -1,0 +1,70 @@
+"""Lays a cluster out on one machine: names, roles and free ports."""
+
+import socket
+from collections.abc import Callable, Sequence
+
+from msgspec.structs import replace
+
+from stoker.config import (
+    ClusterConfig,
+    InstanceConfig,
+    LedgerConfig,
+    LedgerMember,
+    NodeConfig,
+    Role,
+)
+
+LOOPBACK = "127.0.0.1"
+
+
+def free_port() -> int:
+    """A port that the kernel gives nobody else for a minute, since it is left in TIME_WAIT."""
+    with socket.create_server((LOOPBACK, 0)) as server:
+        address = server.getsockname()
+        with socket.create_connection(address):
+            server.accept()[0].close()
+        return int(address[1])
+
+
+def plan(
+    base: ClusterConfig,
+    groups: Sequence[Sequence[InstanceConfig]] = (),
+    *,
+    hosts: int = 2,
+    globals: int = 2,
+    ledgers: int = 1,
+    members: int = 3,
+    ip_of: Callable[[str], str] = lambda name: LOOPBACK,
+) -> ClusterConfig:
+    """Fill in `base.nodes` and `base.ledgers`. Each group of instances is one process.
+
+    The names are `host-N`, `global-N`, `instances-N` (in the order of `groups`) and
+    `ledger-CLUSTER-MEMBER`, all from 0. `ip_of` gives each its address.
+    """
+
+    def address(name: str) -> str:
+        return f"{ip_of(name)}:{free_port()}"
+
+    def member(name: str) -> LedgerMember:
+        return LedgerMember(
+            name=name, client=address(name), peer=address(name), supervisor=address(name)
+        )
+
+    def node(role: Role, index: int, instances: Sequence[InstanceConfig] = ()) -> NodeConfig:
+        name = f"{role}-{index}"
+        return NodeConfig(
+            name=name, role=role, address=address(name), http=address(name), instances=[*instances]
+        )
+
+    return replace(
+        base,
+        ledgers=[
+            LedgerConfig(members=[member(f"ledger-{cluster}-{n}") for n in range(members)])
+            for cluster in range(ledgers)
+        ],
+        nodes=[
+            *(node("host", n) for n in range(hosts)),
+            *(node("global", n) for n in range(globals)),
+            *(node("instances", n, group) for n, group in enumerate(groups)),
+        ],
+    )

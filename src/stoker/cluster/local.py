@@ -1,0 +1,168 @@
+"""A whole cluster on this machine, each node its own process."""
+
+import asyncio
+import sys
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+from typing import NamedTuple, Self
+
+import aiohttp
+from msgspec.structs import replace
+
+from stoker.cluster.configfile import write_config
+from stoker.cluster.processes import Child
+from stoker.config import ClusterConfig
+from stoker.errors import ConfigError, Unavailable
+from stoker.ledger.binary import find_etcd
+from stoker.ledger.etcd import EtcdLedger
+from stoker.net.tls import client_context
+
+_POLL_S = 0.05
+
+
+class Launch(NamedTuple):
+    """How one node is started."""
+
+    prefix: Sequence[str] = ()
+    """A command that execs the rest, such as `ip netns exec NAME`."""
+    env: Mapping[str, str] = {}
+
+
+class LocalCluster:
+    """Runs a configuration, usually from `layout.plan`.
+
+    `async with` starts everything, waits until it is ready, and stops it at the end. A name is a
+    node's or a ledger member's; a member's process is its supervisor, with etcd as its child. The
+    data folder gets `cluster.toml`, `logs/NAME.log` and a folder for each name that needs one.
+    """
+
+    def __init__(
+        self,
+        config: ClusterConfig,
+        *,
+        env: Mapping[str, str] | None = None,
+        launches: Mapping[str, Launch] | None = None,
+    ) -> None:
+        self.data = Path(config.data).resolve()
+        self.config = replace(config, data=str(self.data))
+        self.config_path = self.data / "cluster.toml"
+        self.members = [member.name for ledger in config.ledgers for member in ledger.members]
+        self.nodes = [node.name for node in config.nodes]
+        self.children: dict[str, Child] = {}
+        """The last start of each name, but for those stopped or killed through this object."""
+        self._env = env or {}
+        self._launches = launches or {}
+
+    @property
+    def urls(self) -> list[str]:
+        """Where the hosts serve clients."""
+        return [self.url(node.name) for node in self.config.nodes if node.role == "host"]
+
+    def url(self, name: str) -> str:
+        scheme = "https" if self.config.tls else "http"
+        return f"{scheme}://{next(node.http for node in self.config.nodes if node.name == name)}"
+
+    async def __aenter__(self) -> Self:
+        try:
+            self.start()
+            await self.wait_ready()
+        except BaseException:
+            await self.stop()
+            raise
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.stop()
+
+    def start(self, *names: str) -> None:
+        """Start these, or everything, unless it runs. A killed one comes back on its old data."""
+        find_etcd()
+        write_config(self.config, self.config_path)
+        for name in names or self.members + self.nodes:
+            if name not in self.children or self.children[name].exit_code is not None:
+                launch = self._launches.get(name, Launch())
+                self.children[name] = Child(
+                    [sys.executable, "-m", "stoker.cluster", str(self.config_path), name],
+                    self.data / "logs" / f"{name}.log",
+                    {**self._env, **launch.env},
+                    launch.prefix,
+                )
+
+    def kill(self, name: str) -> None:
+        """SIGKILL it and its descendants."""
+        if child := self.children.pop(name, None):
+            child.kill()
+
+    def signal(self, name: str, number: int) -> None:
+        """Signal it and its descendants, as with SIGSTOP and SIGCONT."""
+        self.children[name].signal(number)
+
+    def pids(self, *names: str) -> list[int]:
+        """The live processes of these, or of everything, with their descendants."""
+        chosen = (self.children[name] for name in names or self.children if name in self.children)
+        return [pid for child in chosen for pid in child.pids()]
+
+    async def stop(self, *names: str) -> None:
+        """SIGTERM these, or everything, the ledger last."""
+        for wave in (self.nodes, self.members):
+            chosen = [name for name in wave if name in self.children and name in (names or wave)]
+            await asyncio.gather(*(self.children.pop(name).stop() for name in chosen))
+
+    def check(self) -> None:
+        """Raise if a process has ended by itself."""
+        for name, child in self.children.items():
+            if child.exit_code is not None:
+                raise ConfigError(
+                    f"{name} exited with code {child.exit_code}. The end of {child.log}:\n"
+                    f"{child.log_tail()}"
+                )
+
+    async def ledger_leader(self, cluster: int = 0) -> str | None:
+        ledger = EtcdLedger(self.config.ledgers[cluster], self.config.tls)
+        try:
+            return next((m.name for m in (await ledger.health()).members if m.leader), None)
+        finally:
+            await ledger.close()
+
+    async def wait_ready(self, timeout_s: float = 120.0) -> None:
+        """Wait until every started ledger member votes and every started node says `/ready`."""
+        waiting = dict.fromkeys(self.children)
+        try:
+            async with asyncio.timeout(timeout_s):
+                await self._wait_for_members(waiting)
+                await self._wait_for_nodes(waiting)
+        except TimeoutError:
+            raise Unavailable(
+                f"not ready after {timeout_s:g} s: {', '.join(waiting)}. See {self.data / 'logs'}"
+            ) from None
+
+    async def _wait_for_members(self, waiting: dict[str, None]) -> None:
+        for config in self.config.ledgers:
+            ledger = EtcdLedger(config, self.config.tls)
+            try:
+                while any(member.name in waiting for member in config.members):
+                    members = (await ledger.health()).members
+                    led = any(member.leader for member in members)
+                    voting = (m.name for m in members if led and m.up and not m.learner)
+                    await self._note_ready(waiting, voting)
+            finally:
+                await ledger.close()
+
+    async def _wait_for_nodes(self, waiting: dict[str, None]) -> None:
+        tls = client_context(self.config.tls) if self.config.tls else True
+        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=5)) as http:
+            for node in self.config.nodes:
+                while node.name in waiting:
+                    try:
+                        if node.http:
+                            url = f"{self.url(node.name)}/ready"
+                            await http.head(url, ssl=tls, raise_for_status=True)
+                        del waiting[node.name]
+                    except (aiohttp.ClientError, TimeoutError):
+                        await self._note_ready(waiting, ())
+
+    async def _note_ready(self, waiting: dict[str, None], ready: Iterable[str]) -> None:
+        for name in ready:
+            waiting.pop(name, None)
+        self.check()
+        await asyncio.sleep(_POLL_S)

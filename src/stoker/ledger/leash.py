@@ -1,0 +1,29 @@
+"""Runs a command so that it dies with the process that started it (on Linux).
+
+The kernel's flag must be set between fork and exec, which is unsafe in a parent with threads. So
+the child is this file, which sets the flag and then becomes the command.
+"""
+
+import ctypes
+import os
+import signal
+import sys
+from collections.abc import Sequence
+
+_PR_SET_PDEATHSIG = 1
+
+
+def leashed(command: Sequence[str]) -> list[str]:
+    """Start the result from a long-lived thread: the kernel watches the thread, not the process."""
+    return [sys.executable, "-I", "-S", __file__, str(os.getpid()), *command]
+
+
+def _become(parent: int, command: list[str]) -> None:
+    if sys.platform == "linux":
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    os.kill(parent, 0)  # Raises if the parent died before the flag was set.
+    os.execvp(command[0], command)
+
+
+if __name__ == "__main__":
+    _become(int(sys.argv[1]), sys.argv[2:])
