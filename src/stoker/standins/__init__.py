@@ -1,0 +1,1 @@
+"""Stand-in model servers, for benchmarks, tests and `stoker dev`."""

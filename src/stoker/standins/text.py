@@ -1,0 +1,96 @@
+"""The text that stand-ins read and write, and what they must answer.
+
+A prompt is its messages' contents laid end to end; roles add nothing. It has one token for each
+`bytes_per_token` bytes of UTF-8, rounded up.
+"""
+
+import re
+import struct
+from functools import cache
+from hashlib import shake_128
+from typing import NamedTuple
+from zlib import crc32
+
+from xxhash import xxh3_64_intdigest
+
+BYTES_PER_TOKEN = 4
+
+_VOCABULARY_WORDS = 1 << 16
+_CORPUS_WORDS = 1 << 20
+_LETTERS = (b"abcdefghijklmnopqrstuvwxyz" * 10)[:256]
+_INSTRUCTION = re.compile(rb"<<(\d{1,9}) ([^<>]*)>>")
+
+
+@cache
+def _corpus() -> str:
+    """About 5 MB. A word carries two bytes of entropy in five, which bounds compression."""
+    letters = shake_128(b"letters").digest(6 * _VOCABULARY_WORDS).translate(_LETTERS).decode()
+    words = [letters[6 * i : 6 * i + 2 + i % 5] for i in range(_VOCABULARY_WORDS)]
+    picks = struct.iter_unpack("<H", shake_128(b"words").digest(2 * _CORPUS_WORDS))
+    return " ".join([words[pick] for (pick,) in picks])
+
+
+def text(seed: int | str, tokens: int, bytes_per_token: int = BYTES_PER_TOKEN) -> str:
+    """Exactly `tokens` of lower-case ASCII. It opens with a stamp of the seed, so that texts of
+    different seeds differ from their first bytes. Fewer tokens give a prefix of more."""
+    corpus, size = _corpus(), tokens * bytes_per_token
+    stamp = xxh3_64_intdigest(str(seed).encode())
+    start = stamp % len(corpus)
+    made = f"{stamp >> 16:012x} {corpus[start : start + size]}"
+    while len(made) < size:
+        made += corpus[: size - len(made)]
+    return made[:size]
+
+
+class Instruction(NamedTuple):
+    reply_tokens: int
+    tag: str
+
+
+def instruction(reply_tokens: int, tag: str = "") -> str:
+    """Put this anywhere in a request's last message. It counts as prompt text like any other.
+
+    The tag names the request in the server's records, and may not hold `<` or `>`.
+    """
+    return f"<<{reply_tokens} {tag}>>"
+
+
+def find_instruction(content: bytes) -> Instruction | None:
+    start = content.rfind(b"<<")
+    found = _INSTRUCTION.match(content, start) if start >= 0 else None
+    return Instruction(int(found[1]), found[2].decode()) if found else None
+
+
+def absorb(state: int, content: bytes) -> int:
+    """The model's state after reading more text. Where the text is cut makes no difference."""
+    return crc32(content, state)
+
+
+def reply_from(state: int, tokens: int, bytes_per_token: int = BYTES_PER_TOKEN) -> str:
+    return text(state, tokens, bytes_per_token)
+
+
+class Conversation:
+    """The reference: what a stand-in must answer, worked out with no cache and no blocks."""
+
+    __slots__ = ("bytes_per_token", "size", "state")
+
+    def __init__(self, bytes_per_token: int = BYTES_PER_TOKEN) -> None:
+        self.bytes_per_token = bytes_per_token
+        self.size = 0
+        self.state = 0
+
+    @property
+    def tokens(self) -> int:
+        return -(-self.size // self.bytes_per_token)
+
+    def add(self, content: str) -> None:
+        encoded = content.encode()
+        self.size += len(encoded)
+        self.state = absorb(self.state, encoded)
+
+    def reply(self, tokens: int) -> str:
+        """The reply to all that was added. It joins the conversation."""
+        reply = reply_from(self.state, tokens, self.bytes_per_token)
+        self.add(reply)
+        return reply
