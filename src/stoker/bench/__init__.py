@@ -1,0 +1,1 @@
+"""`stoker bench`: plays a scenario, checks every answer and promise, and reports the figures."""
