@@ -1,0 +1,135 @@
+"""One TCP connection between two nodes: its greeting, then its frames."""
+
+from __future__ import annotations
+
+import asyncio
+import socket
+import struct
+from typing import NamedTuple, Protocol, cast
+
+import msgspec
+
+from stoker.net.frames import PIECE_BYTES, BadFrame, FrameDecoder
+from stoker.protocol.messages import Message
+
+PROTOCOL_VERSION = 1
+GREETING_S = 3.0
+"""A connection that has not said who it is by then is closed."""
+
+# No HTTP, WebSocket or TLS request starts with this byte, so a browser cannot get past it.
+_MAGIC = b"\x00stoker\x00"
+_HELLO = struct.Struct("!8sHQB")
+_DECODER: msgspec.msgpack.Decoder[list[Message]] = msgspec.msgpack.Decoder(list[Message])
+
+
+class Hello(NamedTuple):
+    """The first bytes in each direction. Its layout is the same in every protocol version."""
+
+    address: str
+    rank: int
+    """Drawn by the dialler. Where a pair has two connections, both ends prefer the higher."""
+    version: int = PROTOCOL_VERSION
+
+    def encode(self) -> bytes:
+        address = self.address.encode()
+        return _HELLO.pack(_MAGIC, self.version, self.rank, len(address)) + address
+
+
+def read_hello(data: bytes) -> tuple[Hello, bytes] | None:
+    """The greeting and what follows it, or None if it is not all here. Raises `BadFrame`."""
+    if not _MAGIC.startswith(data[: len(_MAGIC)]):
+        raise BadFrame("a greeting that is not Stoker's (is TLS set on one side only?)")
+    if len(data) < _HELLO.size:
+        return None
+    _, version, rank, length = _HELLO.unpack_from(data)
+    end = _HELLO.size + length
+    if len(data) < end:
+        return None
+    return Hello(data[_HELLO.size : end].decode(errors="replace"), rank, version), data[end:]
+
+
+class LinkOwner(Protocol):
+    address: str
+
+    def link_ready(self, link: Link) -> None: ...
+    def link_writable(self, link: Link) -> None: ...
+    def link_closed(self, link: Link) -> None: ...
+    def link_refused(self, link: Link, reason: str) -> None: ...
+    def deliver(self, sender: str, messages: list[Message]) -> None: ...
+
+
+class Link(asyncio.Protocol):
+    """With a `peer`, this end dialled and speaks first."""
+
+    def __init__(self, owner: LinkOwner, peer: str = "", rank: int = 0) -> None:
+        self._owner = owner
+        self._loop = asyncio.get_running_loop()
+        self._dialled = bool(peer)
+        self._greeting = b""
+        self._frames = FrameDecoder(_DECODER)
+        self.peer = peer
+        self.rank = rank
+        self.ready = False
+        self.full = False
+        self.settled = asyncio.Event()
+        """Set once it is ready or closed."""
+        self.heard_at = self.wrote_at = self._loop.time()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        self.transport.set_write_buffer_limits(high=PIECE_BYTES)
+        if hasattr(socket, "TCP_NOTSENT_LOWAT"):
+            # A backlog in the kernel cannot be overtaken by a heartbeat. One in the outbox can.
+            raw = transport.get_extra_info("socket")
+            raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, PIECE_BYTES)
+        self._deadline = self._loop.call_later(GREETING_S, self.transport.abort)
+        if self._dialled:
+            self.write(Hello(self._owner.address, self.rank).encode())
+
+    def data_received(self, data: bytes) -> None:
+        self.heard_at = self._loop.time()
+        try:
+            if not self.ready:
+                data = self._greet(data)
+            for messages in self._frames.feed(data):
+                self._owner.deliver(self.peer, messages)
+        except BadFrame as error:
+            self._owner.link_refused(self, str(error))
+            self.transport.abort()
+
+    def _greet(self, data: bytes) -> bytes:
+        self._greeting += data
+        found = read_hello(self._greeting)
+        if found is None:
+            return b""
+        hello, rest = found
+        if not self._dialled:
+            self.peer, self.rank = hello.address, hello.rank
+            self.write(Hello(self._owner.address, self.rank).encode())
+        if hello.version != PROTOCOL_VERSION:
+            raise BadFrame(f"protocol {hello.version}, and this node speaks {PROTOCOL_VERSION}")
+        self._deadline.cancel()
+        self._greeting, self.ready = b"", True
+        self.settled.set()
+        self._owner.link_ready(self)
+        return rest
+
+    def write(self, data: bytes) -> None:
+        if self.transport.is_closing():
+            self.full = True
+        else:
+            self.wrote_at = self._loop.time()
+            self.transport.write(data)
+
+    def pause_writing(self) -> None:
+        self.full = True
+
+    def resume_writing(self) -> None:
+        self.full = False
+        self._owner.link_writable(self)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._deadline.cancel()
+        self.settled.set()
+        if self.ready:
+            self._owner.link_closed(self)

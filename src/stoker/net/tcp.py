@@ -1,0 +1,300 @@
+"""The real network: one multiplexed TCP connection for each pair of nodes.
+
+Both ends of a connection write at least every `PING_S`. When it falls silent, new connections
+are dialled beside it until one answers, because TCP's own retries back off for as long as the
+cut has lasted. The silent one is kept meanwhile: its peer may only be busy.
+"""
+
+import asyncio
+import logging
+import random
+import socket
+import ssl
+from collections import Counter
+
+import msgspec
+
+from stoker.config import TlsConfig
+from stoker.errors import ConfigError
+from stoker.limits import FRAME_BYTES_MAX
+from stoker.net.frames import PING, Outbox
+from stoker.net.interface import Receiver
+from stoker.net.link import GREETING_S, Link
+from stoker.net.tls import client_context, server_context
+from stoker.protocol.messages import Message
+
+OUTBOX_BYTES_MAX = 2 * FRAME_BYTES_MAX
+"""For each peer. A message that would pass it is dropped, unless it is tiny."""
+TINY_BYTES, TINY_RESERVE_BYTES = 16_384, 4_194_304
+"""Heartbeats still fit in an outbox that large messages have filled."""
+UNSENT_S = 1.0
+"""Messages wait this long for a connection, then are dropped."""
+TICK_S = 0.1
+PING_S = 0.3
+STALE_S = 0.8
+CONNECT_S = 0.5
+BACKOFF_MIN_S, BACKOFF_MAX_S = 0.02, 0.4
+SPARE_S = 3.0
+"""A connection that has been replaced is closed after this much silence."""
+FORGET_S = 30.0
+"""A peer that is neither heard nor written to is forgotten."""
+WRITES_PER_TURN = 8
+WARN_EVERY_S = 10.0
+
+log = logging.getLogger(__name__)
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or int(port) > 65535:
+        raise ConfigError(f"the address {address!r} is not host:port")
+    return host.strip("[]"), int(port)
+
+
+class _Peer:
+    def __init__(self, address: str, now: float) -> None:
+        self.address = address
+        self.outbox = Outbox()
+        self.links: list[Link] = []
+        self.link: Link | None = None
+        self.dialler: asyncio.Task[None] | None = None
+        self.wanted_at = self.waiting_since = now
+
+    def choose_link(self, now: float) -> None:
+        """Both ends rank alike and stop writing on the rest, so they settle on one."""
+        fresh = [link for link in self.links if now - link.heard_at < STALE_S]
+        if fresh:
+            best: Link | None = max(fresh, key=lambda link: link.rank)
+        else:
+            best = max(self.links, key=lambda link: link.heard_at, default=None)
+        if best is not self.link:
+            self.link, self.waiting_since = best, now
+            self.outbox.rewind()
+
+    def needs_link(self, now: float) -> bool:
+        silent = self.link is None or now - self.link.heard_at >= STALE_S
+        return silent and now - self.wanted_at < FORGET_S
+
+
+class TcpEndpoint:
+    """Messages to one peer keep their order, except that small ones overtake very large ones."""
+
+    def __init__(self, address: str, tls: TlsConfig | None = None) -> None:
+        self.address = address
+        self.counters: Counter[str] = Counter()
+        self._server_tls = server_context(tls) if tls else None
+        self._client_tls = client_context(tls) if tls else None
+        self._encode = msgspec.msgpack.Encoder().encode
+        self._receiver: Receiver | None = None
+        self._server: asyncio.Server | None = None
+        self._peers: dict[str, _Peer] = {}
+        self._dirty: dict[str, _Peer] = {}
+        self._ticker: asyncio.TimerHandle | None = None
+        self._warned_at: dict[str, float] = {}
+        self._closed = False
+
+    async def listen(self, receiver: Receiver) -> None:
+        self._receiver = receiver
+        host, port = split_address(self.address)
+        try:
+            self._server = await asyncio.get_running_loop().create_server(
+                lambda: Link(self),
+                host,
+                port,
+                backlog=1024,
+                ssl=self._server_tls,
+                ssl_handshake_timeout=GREETING_S if self._server_tls else None,
+            )
+        except OSError as error:
+            raise ConfigError(f"cannot listen on {self.address}: {error.strerror}") from None
+
+    def send(self, address: str, message: Message) -> None:
+        peer = self._dirty.get(address)
+        if peer is None:
+            if self._closed:
+                return
+            if address == self.address:
+                asyncio.get_running_loop().call_soon(self.deliver, address, [message])
+                return
+            peer = self._peer(address)
+            self._flush_soon(peer)
+        encoded = self._encode(message)
+        size = len(encoded)
+        if size > FRAME_BYTES_MAX:
+            self._warn("net_oversized", f"a message of {size} bytes passes {FRAME_BYTES_MAX}")
+        elif peer.outbox.size + size > OUTBOX_BYTES_MAX + TINY_RESERVE_BYTES * (size < TINY_BYTES):
+            self._warn("net_overflows", f"{address} is not reading: messages to it are dropped")
+        else:
+            peer.outbox.add(encoded)
+
+    async def close(self) -> None:
+        self._flush()
+        self._closed, self._receiver = True, None
+        if self._ticker:
+            self._ticker.cancel()
+        if self._server:
+            self._server.close()
+        peers, self._peers = list(self._peers.values()), {}
+        diallers = [peer.dialler for peer in peers if peer.dialler]
+        for dialler in diallers:
+            dialler.cancel()
+        for peer in peers:
+            for link in peer.links:
+                link.transport.abort()
+        await asyncio.gather(asyncio.sleep(0), *diallers, return_exceptions=True)
+
+    def deliver(self, sender: str, messages: list[Message]) -> None:
+        receiver = self._receiver
+        if receiver is None:
+            return
+        for message in messages:
+            try:
+                receiver(sender, message)
+            except Exception as error:
+                # The connection is not at fault. The process decides what a bug costs it.
+                context = {"message": f"handling {type(message).__name__}", "exception": error}
+                asyncio.get_running_loop().call_exception_handler(context)
+
+    def link_ready(self, link: Link) -> None:
+        if self._closed:
+            link.transport.abort()
+            return
+        self.counters["net_connections"] += 1
+        peer = self._peer(link.peer)
+        peer.links.append(link)
+        peer.choose_link(link.heard_at)
+        self.link_writable(link)
+
+    def link_writable(self, link: Link) -> None:
+        if (peer := self._peers.get(link.peer)) and peer.outbox.size:
+            self._flush_soon(peer)
+
+    def link_closed(self, link: Link) -> None:
+        if (peer := self._peers.get(link.peer)) and link in peer.links:
+            peer.links.remove(link)
+            peer.choose_link(asyncio.get_running_loop().time())
+            self.link_writable(link)
+
+    def link_refused(self, link: Link, reason: str) -> None:
+        source = link.transport.get_extra_info("peername")
+        self._warn("net_bad_frames", f"closed the connection with {source}: it sent {reason}")
+
+    def _peer(self, address: str) -> _Peer:
+        peer = self._peers.get(address)
+        if peer is None:
+            loop = asyncio.get_running_loop()
+            peer = self._peers[address] = _Peer(address, loop.time())
+            if self._ticker is None:
+                self._ticker = loop.call_later(TICK_S, self._tick, loop.time())
+        return peer
+
+    def _flush_soon(self, peer: _Peer) -> None:
+        if not self._dirty:
+            asyncio.get_running_loop().call_soon(self._flush)
+        self._dirty[peer.address] = peer
+
+    def _flush(self) -> None:
+        dirty, self._dirty = self._dirty, {}
+        if self._closed:
+            return
+        now = asyncio.get_running_loop().time()
+        for peer in dirty.values():
+            peer.wanted_at = now
+            link, outbox = peer.link, peer.outbox
+            if link is None:
+                self._dial_soon(peer)
+                continue
+            for _ in range(WRITES_PER_TURN):
+                if link.full or not outbox.size:
+                    break
+                link.write(outbox.take())
+            else:
+                self._flush_soon(peer)
+
+    def _tick(self, last_at: float) -> None:
+        loop = asyncio.get_running_loop()
+        now = loop.time()
+        self._ticker = loop.call_later(TICK_S, self._tick, now)
+        # After a stall of this process, silence only means that the sockets are still unread.
+        stalled = now - last_at > PING_S + TICK_S
+        for peer in list(self._peers.values()):
+            if not stalled:
+                self._tend(peer, now)
+            if peer.link and not peer.link.full and now - peer.link.wrote_at >= PING_S:
+                peer.link.write(PING)
+
+    def _tend(self, peer: _Peer, now: float) -> None:
+        if len(peer.links) > 1:
+            peer.choose_link(now)
+            self.link_writable(peer.links[0])
+        for link in peer.links:
+            if now - link.heard_at > (FORGET_S if link is peer.link else SPARE_S):
+                link.transport.abort()
+        if peer.link is None:
+            if not peer.outbox.size:
+                peer.waiting_since = now
+            elif now - peer.waiting_since > UNSENT_S:
+                peer.outbox = Outbox()
+                self.counters["net_undelivered"] += 1
+        if peer.needs_link(now):
+            self._dial_soon(peer)
+        elif not peer.links and peer.dialler is None:
+            del self._peers[peer.address]
+
+    def _dial_soon(self, peer: _Peer) -> None:
+        if peer.dialler is None:
+            peer.dialler = asyncio.create_task(self._dial(peer))
+
+    async def _dial(self, peer: _Peer) -> None:
+        loop = asyncio.get_running_loop()
+        backoff_s = BACKOFF_MIN_S
+        try:
+            while peer.needs_link(began_at := loop.time()):
+                try:
+                    await self._connect(peer.address)
+                except (ssl.SSLError, ConfigError, UnicodeError) as error:
+                    self._warn("net_dials_refused", f"cannot connect to {peer.address}: {error}")
+                except OSError:
+                    self.counters["net_dials_failed"] += 1
+                await asyncio.sleep(began_at + backoff_s * random.uniform(0.7, 1) - loop.time())
+                backoff_s = min(2 * backoff_s, BACKOFF_MAX_S)
+        finally:
+            peer.dialler = None
+
+    async def _connect(self, address: str) -> None:
+        host, port = split_address(address)
+        link = Link(self, address, random.getrandbits(64))
+        await asyncio.get_running_loop().create_connection(
+            lambda: link,
+            sock=await _open_socket(host, port),
+            ssl=self._client_tls,
+            server_hostname=host if self._client_tls else None,
+            ssl_handshake_timeout=GREETING_S if self._client_tls else None,
+        )
+        await link.settled.wait()
+
+    def _warn(self, counter: str, text: str) -> None:
+        self.counters[counter] += 1
+        now = asyncio.get_running_loop().time()
+        if now - self._warned_at.get(counter, now - WARN_EVERY_S) >= WARN_EVERY_S:
+            self._warned_at[counter] = now
+            log.warning("%s", text)
+
+
+async def _open_socket(host: str, port: int) -> socket.socket:
+    """Only the TCP handshake has the short deadline, not the name's look-up or TLS."""
+    loop = asyncio.get_running_loop()
+    failure: OSError = ConnectionError(f"{host} has no address")
+    for family, kind, _, _, target in await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM):
+        sock = socket.socket(family, kind, socket.IPPROTO_TCP)
+        try:
+            sock.setblocking(False)
+            async with asyncio.timeout(CONNECT_S):
+                await loop.sock_connect(sock, target)
+            return sock
+        except BaseException as error:
+            sock.close()
+            if not isinstance(error, OSError):
+                raise
+            failure = error
+    raise failure

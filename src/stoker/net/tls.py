@@ -1,0 +1,28 @@
+"""Mutual TLS: both ends must show a certificate signed by the cluster's own authority."""
+
+import ssl
+
+from stoker.config import TlsConfig
+from stoker.errors import ConfigError
+
+
+def server_context(tls: TlsConfig) -> ssl.SSLContext:
+    return _context(ssl.PROTOCOL_TLS_SERVER, tls)
+
+
+def client_context(tls: TlsConfig) -> ssl.SSLContext:
+    """Also checks that the server's certificate names the host that was dialled."""
+    return _context(ssl.PROTOCOL_TLS_CLIENT, tls)
+
+
+def _context(side: int, tls: TlsConfig) -> ssl.SSLContext:
+    context = ssl.SSLContext(side)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.verify_mode = ssl.CERT_REQUIRED
+    try:
+        context.load_verify_locations(tls.ca)
+        context.load_cert_chain(tls.cert, tls.key)
+    except OSError as error:
+        files = f"ca = {tls.ca}, cert = {tls.cert}, key = {tls.key}"
+        raise ConfigError(f"cannot load the TLS files ({files}): {error}") from None
+    return context
