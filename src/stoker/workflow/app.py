@@ -1,0 +1,190 @@
+"""An app: one version of a set of agents, tools, stateful classes and model pools."""
+
+from __future__ import annotations
+
+import inspect
+from collections.abc import Awaitable, Callable, Iterable
+from typing import Any, Protocol, TypeVar, overload
+
+from stoker.errors import ConfigError, NotFound
+from stoker.workflow.calls import AgentRun, Parked, Start
+from stoker.workflow.chats import Model
+from stoker.workflow.handles import Agent, Limits, Tool, make_stateful
+from stoker.workflow.run import Run
+from stoker.workflow.signatures import Signature
+from stoker.workflow.tooling import Routine
+
+R = TypeVar("R")
+C = TypeVar("C", bound=type)
+
+_HOOKS = ("snapshot", "restore")
+
+
+class _ToolDecorator(Protocol):
+    @overload
+    def __call__(self, function: Callable[..., Awaitable[R]], /) -> Tool[R]: ...
+    @overload
+    def __call__(self, function: Callable[..., R], /) -> Tool[R]: ...
+
+
+def _no_arguments(self: object) -> None: ...
+
+
+class App:
+    """New sessions run this `version`. Live ones finish on theirs, if it is in `previous`."""
+
+    def __init__(self, name: str, version: str = "1", previous: Iterable[App] = ()) -> None:
+        self.name = name
+        self.version = str(version)
+        self.agents: dict[str, Agent[Any]] = {}
+        self.routines: dict[str, Routine] = {}
+        self.pools: list[str] = []
+        self._older: dict[str, App] = {}
+        for app in previous:
+            for number, older in app.versions().items():
+                if number == self.version or self._older.setdefault(number, older) is not older:
+                    raise ConfigError(f"{name} has two apps with the version {number!r}")
+
+    def __repr__(self) -> str:
+        return f"App({self.name!r}, version={self.version!r})"
+
+    def model(
+        self, pool: str, *, retries: int = 2, timeout: float | None = None, **options: Any
+    ) -> Model:
+        """A pool of model servers. `options` are request fields, such as `temperature`."""
+        if pool not in self.pools:
+            self.pools.append(pool)
+        return Model(pool, Limits.checked(retries, timeout), options)
+
+    @overload
+    def agent(self, function: Callable[..., Awaitable[R]], /) -> Agent[R]: ...
+    @overload
+    def agent(
+        self, *, name: str | None = None
+    ) -> Callable[[Callable[..., Awaitable[R]]], Agent[R]]: ...
+    def agent(self, function: Any = None, /, *, name: str | None = None) -> Any:
+        """Register deterministic async code. Clients start it, and so can other agents."""
+        if function is None:
+            return lambda function: self._add_agent(function, name)
+        return self._add_agent(function, name)
+
+    def _add_agent(self, function: Callable[..., Any], name: str | None) -> Agent[Any]:
+        name = name or function.__name__
+        if not inspect.iscoroutinefunction(function):
+            raise ConfigError(f"the agent {name} must be an `async def` function")
+        if name in self.agents:
+            raise ConfigError(f"{self.name} already has an agent named {name!r}")
+        self.agents[name] = Agent(function, Signature(name, function))
+        return self.agents[name]
+
+    @overload
+    def tool(self, function: Callable[..., Awaitable[R]], /) -> Tool[R]: ...
+    @overload
+    def tool(self, function: Callable[..., R], /) -> Tool[R]: ...
+    @overload
+    def tool(
+        self,
+        *,
+        name: str | None = None,
+        retries: int = 0,
+        timeout: float | None = None,
+        isolated: bool = False,
+    ) -> _ToolDecorator: ...
+    def tool(
+        self,
+        function: Any = None,
+        /,
+        *,
+        name: str | None = None,
+        retries: int = 0,
+        timeout: float | None = None,
+        isolated: bool = False,
+    ) -> Any:
+        """Register a function that runs on any sandbox.
+
+        Async tools share a worker process. A plain `def`, or `isolated=True`, gets its own.
+        """
+
+        def add(function: Callable[..., Any]) -> Tool[Any]:
+            signature = Signature(name or function.__name__, function)
+            blocks = isolated or not inspect.iscoroutinefunction(function)
+            self._add_routine(Routine(function, signature, blocks))
+            return Tool(function, signature, Limits.checked(retries, timeout))
+
+        return add if function is None else add(function)
+
+    @overload
+    def stateful(self, cls: C, /) -> C: ...
+    @overload
+    def stateful(
+        self, *, retries: int = 0, timeout: float | None = None, isolated: bool = False
+    ) -> Callable[[C], C]: ...
+    def stateful(
+        self,
+        cls: Any = None,
+        /,
+        *,
+        retries: int = 0,
+        timeout: float | None = None,
+        isolated: bool = False,
+    ) -> Any:
+        """Register a class whose objects live on the session's sandbox, and survive its loss."""
+
+        def add(cls: Any) -> Any:
+            if hasattr(cls, "snapshot") != hasattr(cls, "restore"):
+                raise ConfigError(f"{cls.__name__} needs both `snapshot` and `restore`, or neither")
+            methods = {
+                name: function
+                for name in dir(cls)
+                if not name.startswith("_") and name not in _HOOKS
+                if inspect.isfunction(function := inspect.getattr_static(cls, name))
+            }
+            blocks = isolated or not all(map(inspect.iscoroutinefunction, methods.values()))
+            init = cls.__init__ if inspect.isfunction(cls.__init__) else _no_arguments
+            constructor = Signature(cls.__name__, init, method=True)
+            tools: dict[str, Tool[Any]] = {}
+            for name, function in methods.items():
+                signature = Signature(f"{cls.__name__}.{name}", function, method=True)
+                self._add_routine(Routine(function, signature, blocks, cls, constructor))
+                tools[name] = Tool(function, signature, Limits.checked(retries, timeout))
+            make_stateful(cls, constructor, tools)
+            return cls
+
+        return add if cls is None else add(cls)
+
+    def _add_routine(self, routine: Routine) -> None:
+        name = routine.signature.name
+        if self.routines.setdefault(name, routine) is not routine:
+            raise ConfigError(f"{self.name} already has a tool or method named {name!r}")
+
+    def check(self) -> None:
+        """Raises `ConfigError` for an annotation that cannot be used, before any session does."""
+        for app in self.versions().values():
+            for agent in app.agents.values():
+                _ = agent.signature.result
+            for routine in app.routines.values():
+                _ = routine.signature.result, routine.constructor and routine.constructor.result
+
+    # What a host sees: `calls.Program`.
+
+    def agent_names(self) -> list[str]:
+        return list(self.agents)
+
+    def check_args(self, agent: str, args: bytes) -> None:
+        if agent not in self.agents:
+            known = ", ".join(self.agents) or "none"
+            raise NotFound(f"{self.name} has no agent {agent[:80]!r}; it has {known}")
+        self.agents[agent].signature.decode(args)
+
+    def check_message(self, run: AgentRun, index: int, value: bytes) -> None:
+        assert isinstance(run, Run)
+        run.check_message(index, value)
+
+    def begin(self, start: Start) -> Run:
+        agent = self.agents.get(start.name)
+        if agent is None:
+            raise Parked(f"version {self.version!r} of {self.name} has no agent {start.name!r}")
+        return Run(start, agent.function, agent.signature)
+
+    def versions(self) -> dict[str, Any]:
+        return {self.version: self, **self._older}

@@ -1,0 +1,47 @@
+"""Exceptions on their way into a journal, and out of it again."""
+
+from __future__ import annotations
+
+import traceback
+
+from stoker.protocol.outcomes import Failure
+
+_TEXT_CHARS_MAX = 16_000
+
+
+class CallFailed(Exception):
+    """A tool, method, model call or agent failed, or something that it depended on did.
+
+    `kind` is the original exception's class name, or a word such as `Timeout`, `ContextTooLong`
+    or `BadReply`. `call` is the name of what failed first, and `traceback` shows where.
+    """
+
+    def __init__(self, call: str, kind: str, message: str, traceback: str = "") -> None:
+        super().__init__(call, kind, message)
+        self.call = call
+        self.kind = kind
+        self.message = message
+        self.traceback = traceback
+
+    def __str__(self) -> str:
+        return f"{self.call} failed: {self.kind}: {self.message}"
+
+
+def _storable(text: str) -> str:
+    if len(text) > _TEXT_CHARS_MAX:
+        text = f"{text[: _TEXT_CHARS_MAX // 2]} [...] {text[-_TEXT_CHARS_MAX // 2 :]}"
+    return text.encode(errors="backslashreplace").decode()
+
+
+def describe(error: BaseException) -> Failure:
+    """A failure keeps its kind and message as it passes up through agents."""
+    trace = "".join(traceback.format_exception(error))
+    while isinstance(error, BaseExceptionGroup):
+        error = error.exceptions[0]
+    if isinstance(error, CallFailed):
+        return Failure(error.kind, _storable(error.message), _storable(error.traceback + trace))
+    try:
+        message = str(error)
+    except Exception:
+        message = "(its message cannot be printed)"
+    return Failure(type(error).__name__, _storable(message), _storable(trace))

@@ -1,0 +1,124 @@
+"""What a sandbox worker needs to run an app's tools and the methods of its stateful objects.
+
+    routine = find_routine(app, invoke.name, invoke.version)
+    with running(Step(...)):
+        instance = await routine.open(target.init_args, state)     # methods only
+        value = await routine.call(invoke.args, instance)
+        state = await routine.snapshot(instance)                   # methods only
+
+Any of these may raise; `result_of` turns the exception into the attempt's result. Synchronous
+code is called directly, so an `isolated` routine needs a worker of its own.
+"""
+
+from __future__ import annotations
+
+import inspect
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any
+
+from stoker.errors import BadRequest, NotFound, StokerError, TooLarge
+from stoker.protocol.outcomes import Result, Retry, failed
+from stoker.workflow import snapshots
+from stoker.workflow.failures import describe
+from stoker.workflow.signatures import Signature
+from stoker.workflow.values import check_size
+
+if TYPE_CHECKING:
+    from stoker.workflow.app import App
+
+
+@dataclass(frozen=True, slots=True)
+class Step:
+    """The attempt that a tool or method is running as."""
+
+    key: str
+    """The idempotency key: unique in the cluster, and the same on every attempt."""
+    instance: str
+    session: str
+    attempt: int
+    object: str | None = None
+    """For a method: the stateful object's id, unique in the cluster."""
+    fence: int = 0
+    """For a method: rises each time that the session moves to another sandbox."""
+
+
+_STEP: ContextVar[Step] = ContextVar("stoker.step")
+
+
+def step() -> Step:
+    """Inside a tool or a method: the attempt that is running."""
+    try:
+        return _STEP.get()
+    except LookupError:
+        raise StokerError("stoker.step() works only inside a running tool or method") from None
+
+
+@contextmanager
+def running(attempt: Step) -> Iterator[None]:
+    token = _STEP.set(attempt)
+    try:
+        yield
+    finally:
+        _STEP.reset(token)
+
+
+async def _settled(value: Any) -> Any:
+    return await value if inspect.isawaitable(value) else value
+
+
+@dataclass(frozen=True, slots=True)
+class Routine:
+    """A tool, or one method of a stateful class."""
+
+    function: Callable[..., Any]
+    signature: Signature
+    isolated: bool
+    """It may block, so it needs its own killable worker. All of a class's methods agree."""
+    cls: type | None = None
+    constructor: Signature | None = None
+
+    async def call(self, args: bytes, instance: object = None) -> bytes:
+        """Decode the arguments, run the body, and encode its result."""
+        given = self.signature.decode(args)
+        own = () if self.cls is None else (instance,)
+        value = await _settled(self.function(*own, **given))
+        return self.signature.result.encode(value, self.signature.result_what)
+
+    async def open(self, init_args: bytes, state: bytes | None) -> object:
+        """The object as of `state`, or a new one for None."""
+        assert self.cls is not None and self.constructor is not None
+        if state is not None and not hasattr(self.cls, "restore"):
+            return snapshots.load(self.cls, state)
+        instance = self.cls(**self.constructor.decode(init_args))
+        if state is not None:
+            await _settled(instance.restore(state))
+        return instance
+
+    async def snapshot(self, instance: Any) -> bytes:
+        what = f"the snapshot of {type(instance).__name__}"
+        if not hasattr(instance, "snapshot"):
+            return check_size(snapshots.save(instance), what)
+        state = await _settled(instance.snapshot())
+        if not isinstance(state, bytes):
+            raise BadRequest(f"{what} must be bytes, not {type(state).__name__}")
+        return check_size(state, what)
+
+
+def find_routine(app: App, name: str, version: str) -> Routine:
+    """Raises `NotFound`, as it may during a deploy: another sandbox could have that version."""
+    code = app.versions().get(version)
+    if code is None:
+        raise NotFound(f"this sandbox does not have version {version!r} of {app.name}")
+    if name not in code.routines:
+        raise NotFound(f"version {version!r} of {app.name} has no tool or method {name!r}")
+    return code.routines[name]
+
+
+def result_of(error: BaseException) -> Result:
+    """A value that does not fit, or is too large, would fail again, so it is not retried."""
+    failure = describe(error)
+    retry = Retry.NEVER if isinstance(error, BadRequest | TooLarge | NotFound) else Retry.COUNTED
+    return failed(failure.kind, failure.message, retry, failure.traceback)

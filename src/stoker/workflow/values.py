@@ -1,0 +1,206 @@
+"""Values cross every boundary as JSON, and come back as their annotated types."""
+
+from __future__ import annotations
+
+import dataclasses
+import sys
+from collections.abc import Callable
+from functools import lru_cache
+from typing import Any
+
+import msgspec
+
+from stoker.errors import BadRequest, TooLarge
+from stoker.limits import VALUE_BYTES_MAX
+
+HOLE = b"\0"
+"""Stands for a value that is not known yet. JSON text never holds this byte."""
+
+_JSON_TYPES = (str, int, float, bool, list, dict)
+_UNENCODABLE = (TypeError, ValueError, OverflowError, RecursionError, msgspec.EncodeError)
+
+
+class Owned:
+    """Something that belongs to one agent: a future, a chat or a stateful object."""
+
+    __slots__ = ()
+
+    def _as_argument(self) -> Any:
+        """The future whose value takes this one's place in a call."""
+        raise NotImplementedError
+
+    @classmethod
+    def _from_plain(cls, plain: Any) -> Any:
+        raise TypeError(f"a {cls.__name__} cannot be passed")
+
+
+def _is_model(kind: Any) -> bool:
+    pydantic = sys.modules.get("pydantic")
+    return pydantic is not None and isinstance(kind, type) and issubclass(kind, pydantic.BaseModel)
+
+
+def _sort_sets(plain: Any, rich: Any) -> Any:
+    """Pydantic lists a set in hash order, which differs from one process to the next."""
+    if isinstance(plain, list) and isinstance(rich, set | frozenset):
+        return sorted(plain, key=msgspec.json.encode)
+    if isinstance(plain, list) and isinstance(rich, list | tuple) and len(plain) == len(rich):
+        return list(map(_sort_sets, plain, rich))
+    if isinstance(plain, dict) and isinstance(rich, dict) and len(plain) == len(rich):
+        return dict(zip(plain, map(_sort_sets, plain.values(), rich.values()), strict=True))
+    return plain
+
+
+def _to_plain(value: Any) -> Any:
+    if _is_model(type(value)):
+        plain = value.model_dump(mode="json", by_alias=True, round_trip=True)
+        return _sort_sets(plain, value.model_dump(by_alias=True, round_trip=True))
+    if isinstance(value, Owned):
+        raise TypeError(f"a {type(value).__name__} belongs to its agent; await it or leave it out")
+    raise TypeError(f"a {type(value).__name__} is not JSON, a dataclass or a Pydantic model")
+
+
+def _from_plain(kind: Any, plain: Any) -> Any:
+    if _is_model(kind):
+        return kind.model_validate_json(msgspec.json.encode(plain))
+    if isinstance(kind, type) and issubclass(kind, Owned):
+        return kind._from_plain(plain)
+    if isinstance(kind, type) and isinstance(plain, kind):
+        return plain
+    raise TypeError(f"JSON cannot be read as {kind!r}")
+
+
+def check_size(data: bytes, what: str) -> bytes:
+    if len(data) > VALUE_BYTES_MAX:
+        raise TooLarge(f"{what} is {len(data):,} bytes; VALUE_BYTES_MAX is {VALUE_BYTES_MAX:,}")
+    return data
+
+
+def to_json(value: Any, what: str, holes: list[Any] | None = None, sort: bool = False) -> bytes:
+    """With `holes`, each future met at any depth is appended to it, and leaves a `HOLE`."""
+
+    def hook(item: Any) -> Any:
+        if holes is None or not isinstance(item, Owned):
+            return _to_plain(item)
+        holes.append(item._as_argument())
+        return msgspec.Raw(HOLE)
+
+    try:
+        data = msgspec.json.encode(value, enc_hook=hook, order="deterministic" if sort else None)
+    except _UNENCODABLE as error:
+        raise BadRequest(f"{what} cannot be encoded: {error}") from None
+    return check_size(data, what)
+
+
+def fill(template: bytes, values: list[bytes], what: str) -> bytes:
+    """Put one encoded value in each `HOLE`."""
+    first, *rest = template.split(HOLE)
+    pieces = [first]
+    for value, piece in zip(values, rest, strict=True):
+        pieces += (value, piece)
+    return check_size(b"".join(pieces), what)
+
+
+def _fields(value: Any) -> list[str] | None:
+    if dataclasses.is_dataclass(value):
+        return [field.name for field in dataclasses.fields(value)]
+    if isinstance(value, msgspec.Struct):
+        return list(value.__struct_fields__)
+    return list(type(value).model_fields) if _is_model(type(value)) else None
+
+
+def _change(sent: Any, back: Any) -> str | None:
+    """How a trip through JSON altered a value. Plain data may become its annotated type."""
+    if isinstance(sent, list | tuple) and isinstance(back, list | tuple):
+        pairs = list(zip(sent, back, strict=False))
+    elif isinstance(sent, dict) and isinstance(back, dict):
+        for key in sent:
+            if key not in back and not isinstance(key, str):
+                return f"the key {key!r} would come back as a string"
+        pairs = [(item, back[key]) for key, item in sent.items() if key in back]
+    elif type(sent) is type(back) and (names := _fields(sent)) is not None:
+        pairs = [(getattr(sent, name), getattr(back, name)) for name in names]
+    elif (type(sent) in _JSON_TYPES and back is not None) or type(sent) is type(back):
+        return None
+    elif isinstance(sent, float):
+        return None if sent == back else f"{sent} is not a JSON number"
+    else:
+        return f"a {type(sent).__name__} would come back as a {type(back).__name__}"
+    return next(filter(None, (_change(a, b) for a, b in pairs if a != b)), None)
+
+
+def _holds_set(info: Any, seen: list[Any]) -> bool:
+    if isinstance(info, msgspec.inspect.SetType | msgspec.inspect.FrozenSetType):
+        return True
+    if isinstance(info, msgspec.Struct) and not any(info is other for other in seen):
+        seen.append(info)
+        info = msgspec.structs.astuple(info)
+    return isinstance(info, tuple) and any(_holds_set(part, seen) for part in info)
+
+
+class Codec:
+    """One annotated type. Errors are `BadRequest` or `TooLarge`, and begin with `what`."""
+
+    __slots__ = ("_adapter", "_decode", "_sort", "kind")
+
+    def __init__(self, kind: Any) -> None:
+        self.kind = kind
+        self._adapter: Any = None
+        self._sort = False
+        self._decode: Callable[[Any], Any]
+        try:
+            self._decode = msgspec.json.Decoder(kind, dec_hook=_from_plain).decode
+            self._sort = _holds_set(msgspec.inspect.type_info(kind), [])
+        except TypeError:
+            # Only Pydantic can tell the members of a union of models apart.
+            if not _mentions_model(kind):
+                raise
+            self._adapter = sys.modules["pydantic"].TypeAdapter(kind)
+            self._decode = lambda data: self._adapter.validate_json(bytes(data))
+
+    def encode(self, value: Any, what: str, holes: list[Any] | None = None) -> bytes:
+        """Refuses a value that would not come back the same. One with holes is checked on use."""
+        if type(value) is self.kind is str and value.isascii():
+            return check_size(msgspec.json.encode(value), what)
+        known = len(holes or ())
+        data = to_json(value, what, holes, self._sort)
+        if len(holes or ()) == known:
+            back = self.decode(data, what)
+            if back != value and (change := _change(value, back)):
+                raise BadRequest(f"{what} would not survive as JSON: {change}. Annotate its type")
+        return data
+
+    def decode(self, data: bytes | msgspec.Raw, what: str) -> Any:
+        try:
+            return self._decode(data)
+        except (ValueError, RecursionError, msgspec.DecodeError) as error:
+            raise BadRequest(f"{what} does not fit its type: {error}") from None
+
+    def schema(self) -> dict[str, Any]:
+        """A JSON Schema, with the definitions that it refers to under `$defs`."""
+        if self._adapter is not None:
+            return dict(self._adapter.json_schema())
+        nested: dict[str, Any] = {}
+
+        def hook(kind: Any) -> dict[str, Any]:
+            if not _is_model(kind):
+                raise NotImplementedError
+            schema = dict(kind.model_json_schema())
+            nested.update(schema.pop("$defs", {}))
+            return schema
+
+        schema = msgspec.json.schema(self.kind, schema_hook=hook)
+        definitions = schema.pop("$defs", {}) | nested
+        if "$ref" in schema:
+            schema = dict(definitions[schema["$ref"].rpartition("/")[2]])
+        if b'"$ref"' in msgspec.json.encode(schema):
+            schema["$defs"] = definitions
+        return schema
+
+
+def _mentions_model(kind: Any) -> bool:
+    return _is_model(kind) or any(map(_mentions_model, getattr(kind, "__args__", ())))
+
+
+@lru_cache(maxsize=4096)
+def codec_for(kind: Any) -> Codec:
+    return Codec(kind)
