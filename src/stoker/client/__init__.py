@@ -1,0 +1,19 @@
+"""The Python client: `AsyncClient`, and `Client`, which is the same and blocks."""
+
+from stoker.api.bodies import Status
+from stoker.client.asynchronous import AsyncClient, AsyncSession, Event
+from stoker.client.blocking import Client, Session
+from stoker.client.errors import SessionEnded, SessionFailed
+from stoker.protocol.requests import Provisional
+
+__all__ = [
+    "AsyncClient",
+    "AsyncSession",
+    "Client",
+    "Event",
+    "Provisional",
+    "Session",
+    "SessionEnded",
+    "SessionFailed",
+    "Status",
+]

@@ -1,0 +1,94 @@
+"""Who is calling, and whether a browser was tricked into it."""
+
+from collections.abc import Mapping
+from hashlib import sha256
+from ipaddress import ip_address
+from typing import NamedTuple
+
+from aiohttp import web
+from yarl import URL
+
+from stoker.api.checks import check_name
+from stoker.config import TenantConfig
+from stoker.errors import BadRequest, Forbidden, Unauthorized
+
+DEFAULT_TENANT = "default"
+
+
+class Caller(NamedTuple):
+    tenant: str
+    """The tenant that its new sessions belong to, unless an operator names another."""
+    operator: bool
+
+    def scope(self, named: str | None) -> str | None:
+        """The tenant whose sessions a request may see. None is every tenant."""
+        if named is None:
+            return None if self.operator else self.tenant
+        if named != self.tenant and not self.operator:
+            raise Forbidden("only an operator's token may name another tenant")
+        return check_name("tenant", named)
+
+    def require_operator(self) -> None:
+        if not self.operator:
+            raise Forbidden("this needs an operator's token")
+
+
+CALLER = web.RequestKey("caller", Caller)
+"""Set on every request that reaches a handler, but for those that are open to all."""
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+class Access:
+    """With no tokens the API is for this machine alone, and whoever reaches it is an operator."""
+
+    def __init__(self, tenants: Mapping[str, TenantConfig]) -> None:
+        self._by_digest = {
+            tenant.token_sha256.lower(): Caller(name, tenant.operator)
+            for name, tenant in tenants.items()
+            if tenant.token_sha256
+        }
+
+    @property
+    def has_tokens(self) -> bool:
+        return bool(self._by_digest)
+
+    def check_origin(self, request: web.Request) -> None:
+        """Refuse what a page from elsewhere makes a browser send.
+
+        A browser never adds a bearer token by itself, so this matters only without tokens. A page
+        whose own name resolves to this machine has the right origin, but the wrong `Host`.
+        """
+        if self.has_tokens:
+            return
+        try:
+            host = URL.build(scheme="http", authority=request.host).host or ""
+        except ValueError:
+            raise BadRequest("the Host header is malformed") from None
+        if not is_loopback(host):
+            raise Forbidden(
+                "without tokens, the Host header must be localhost or a loopback address"
+            )
+        own = f"{request.scheme}://{request.host}"
+        if request.headers.get("Origin", own) != own:
+            raise Forbidden("a page on another origin may not call this cluster")
+
+    def identify(self, request: web.Request) -> Caller:
+        if not self.has_tokens:
+            # A browser sends no Origin with an image or a script from another site.
+            if request.headers.get("Sec-Fetch-Site", "none") not in ("none", "same-origin"):
+                raise Forbidden("a page on another origin may not call this cluster")
+            return Caller(DEFAULT_TENANT, operator=True)
+        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+        if scheme.lower() != "bearer":
+            raise Unauthorized("this cluster needs a token: send `Authorization: Bearer TOKEN`")
+        # The look-up's timing tells of the digest only, which is of no help in finding a token.
+        caller = self._by_digest.get(sha256(token.strip().encode(errors="replace")).hexdigest())
+        if caller is None:
+            raise Unauthorized("the bearer token is not known to this cluster")
+        return caller

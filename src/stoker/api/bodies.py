@@ -1,0 +1,116 @@
+"""The JSON that crosses the HTTP API, in both directions. Users' values pass through as `Raw`."""
+
+from __future__ import annotations
+
+from msgspec import Raw, Struct
+
+from stoker.protocol import requests
+from stoker.protocol.outcomes import Failure
+from stoker.protocol.requests import ClusterStats, Drained, Provisional, State, Timeline
+
+_NULL = Raw(b"null")
+_NO_ARGUMENTS = Raw(b"{}")
+
+
+class Opening(Struct, forbid_unknown_fields=True, omit_defaults=True):
+    """The agent to run, and its arguments by name. `ticket` is from an earlier refusal."""
+
+    agent: str
+    args: Raw = _NO_ARGUMENTS
+    ticket: str = ""
+
+
+class Status(Struct, gc=False):
+    """A session. `turn_s` is the age of the turn under way, or the length of the last one."""
+
+    id: str
+    tenant: str
+    agent: str
+    version: str
+    state: State
+    created_at: float
+    updated_at: float
+    turns: int
+    events: int
+    turn_s: float
+    pending: int
+    result: Raw
+    error: Failure | None
+
+    @property
+    def stopped(self) -> bool:
+        """Whether it has ended or is parked, so that waiting for it is of no use."""
+        return self.state not in ("working", "waiting")
+
+
+class Emitted(Struct, gc=False):
+    """A value that the session emitted. Sequence numbers start at 1 and have no gaps."""
+
+    seq: int
+    at: float
+    value: Raw
+
+
+class EventPage(Struct, gc=False):
+    """Some of the events past a cursor. There are more if `status.events` is above the last."""
+
+    events: list[Emitted]
+    status: Status
+
+
+class SessionPage(Struct):
+    """`complete` is false if some hosts did not answer."""
+
+    sessions: list[Status]
+    complete: bool
+
+
+class Problem(Struct, omit_defaults=True):
+    """`code` is stable. A refusal also says when to try again, and gives a ticket to bring."""
+
+    code: str
+    message: str
+    retry_after_s: float | None = None
+    ticket: str = ""
+
+
+class ErrorBody(Struct):
+    error: Problem
+
+
+Body = Status | EventPage | SessionPage | Timeline | ClusterStats | Drained
+StreamItem = Emitted | Provisional | Status
+"""A `Status` is the last item of a stream: the session has stopped, and all its events are sent."""
+
+STREAM_ITEMS: dict[bytes, type[StreamItem]] = {
+    b"message": Emitted,
+    b"tokens": Provisional,
+    b"end": Status,
+}
+"""By the name of the server-sent event."""
+
+
+def present_status(status: requests.SessionStatus) -> Status:
+    result = _NULL if status.result is None else Raw(status.result)
+    return Status(
+        status.id, status.tenant, status.agent, status.version, status.state, status.created_at,
+        status.updated_at, status.turns, status.events, status.turn_s, status.pending, result,
+        status.error,
+    )  # fmt: skip
+
+
+def present_events(reply: requests.Events) -> list[Emitted]:
+    return [Emitted(event.seq, event.at, Raw(event.value)) for event in reply.events]
+
+
+def present(reply: requests.Reply) -> Body:
+    """What a client sees of a host's reply."""
+    match reply:
+        case requests.SessionStatus():
+            return present_status(reply)
+        case requests.Events():
+            return EventPage(present_events(reply), present_status(reply.status))
+        case requests.SessionList():
+            return SessionPage([present_status(each) for each in reply.sessions], reply.complete)
+        case _:
+            return reply

@@ -1,0 +1,59 @@
+"""The query strings that the routes take."""
+
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta, Struct
+
+from stoker.errors import BadRequest
+from stoker.protocol.requests import State
+
+WAIT_MAX_S = 60.0
+PAGE_SESSIONS_MAX = 1000
+
+Cursor = Annotated[int, Meta(ge=0, le=2**53, description="The last `seq` already seen.")]
+Wait = Annotated[float, Meta(ge=0, le=WAIT_MAX_S, description="How long to wait for news.")]
+
+
+class Query(Struct, forbid_unknown_fields=True, gc=False):
+    pass
+
+
+class Scoped(Query):
+    tenant: Annotated[str, Meta(description="For operators: act as this tenant.")] | None = None
+
+
+class Writing(Scoped):
+    stream: Annotated[bool, Meta(description="Have this turn's model calls send tokens.")] = False
+
+
+class Describing(Scoped):
+    wait_s: Wait = 0.0
+
+
+class Polling(Scoped):
+    after: Cursor = 0
+    wait_s: Wait = 0.0
+
+
+class Following(Scoped):
+    after: Cursor = 0
+    tokens: Annotated[bool, Meta(description="Also send provisional model output.")] = False
+
+
+class Listing(Scoped):
+    state: State | None = None
+    order: Literal["id", "slowest"] = "id"
+    after: Annotated[str, Meta(description="The last id of the page before.")] = ""
+    limit: Annotated[int, Meta(ge=1, le=PAGE_SESSIONS_MAX)] = 100
+
+
+Q = TypeVar("Q", bound=Query)
+
+
+def read_query(request: web.Request, kind: type[Q], **overrides: str) -> Q:
+    try:
+        return msgspec.convert({**request.query, **overrides}, kind, strict=False)
+    except (msgspec.ValidationError, UnicodeError) as error:
+        raise BadRequest(f"the query does not fit: {str(error)[:200]}") from None

@@ -1,0 +1,170 @@
+"""The routes that stand on `Sessions`. Each one's table entry also feeds the OpenAPI document."""
+
+from collections.abc import Awaitable, Callable
+from contextlib import aclosing, suppress
+from typing import Any, NamedTuple, TypeVar
+
+import msgspec
+from aiohttp import web
+
+from stoker.api import bodies, queries
+from stoker.api.access import CALLER
+from stoker.api.checks import check_name, check_value
+from stoker.api.exchange import decode_body, read_body, reply, write
+from stoker.api.streams import encode_frames, follow
+from stoker.errors import BadRequest, StokerError
+from stoker.protocol import requests
+
+SESSIONS = web.AppKey[requests.Sessions]("sessions")
+
+Handler = Callable[[web.Request, Any], Awaitable[web.StreamResponse]]
+H = TypeVar("H", bound=Handler)
+
+
+class Route(NamedTuple):
+    method: str
+    path: str
+    handler: Handler
+    query: type[queries.Query]
+    body: type | None
+    reply: type | None
+    """None: server-sent events."""
+    for_operators: bool
+
+    async def handle(self, request: web.Request) -> web.StreamResponse:
+        if self.for_operators:
+            request[CALLER].require_operator()
+        return await self.handler(request, queries.read_query(request, self.query))
+
+
+ROUTES: list[Route] = []
+
+
+def _route(
+    line: str,
+    query: type[queries.Query],
+    reply: type | None,
+    body: type | None = None,
+    for_operators: bool = False,
+) -> Callable[[H], H]:
+    def register(handler: H) -> H:
+        method, path = line.split()
+        ROUTES.append(Route(method, path, handler, query, body, reply, for_operators))
+        return handler
+
+    return register
+
+
+def _session(request: web.Request, query: queries.Scoped) -> tuple[str, str | None]:
+    return check_name("session id", request.match_info["id"]), request[CALLER].scope(query.tenant)
+
+
+async def _answer(request: web.Request, question: requests.Request) -> web.StreamResponse:
+    return await reply(request, bodies.present(await request.app[SESSIONS].ask(question)))
+
+
+@_route("PUT /v1/sessions/{id}", queries.Writing, bodies.Status, body=bodies.Opening)
+async def open_session(request: web.Request, query: queries.Writing) -> web.StreamResponse:
+    """Open a session. Repeating it is safe; the same id with other arguments is a conflict.
+    A full cluster answers 429: come back after `retry_after_s`, with the ticket."""
+    session, tenant = _session(request, query)
+    opening = decode_body(await read_body(request), bodies.Opening)
+    args = check_value("`args`", opening.args)
+    if not args.startswith(b"{"):
+        raise BadRequest("`args` must be an object of the agent's arguments, by name")
+    tenant = tenant or request[CALLER].tenant
+    question = requests.Open(session, tenant, opening.agent, args, opening.ticket, query.stream)
+    return await _answer(request, question)
+
+
+@_route("PUT /v1/sessions/{id}/messages/{message_id}", queries.Writing, bodies.Status, msgspec.Raw)
+async def send_message(request: web.Request, query: queries.Writing) -> web.StreamResponse:
+    """Send the body, any JSON value, to the session. It is durable once this answers.
+    A message whose id was seen before is ignored."""
+    session, tenant = _session(request, query)
+    message_id = check_name("message id", request.match_info["message_id"])
+    value = check_value("the message", await read_body(request))
+    return await _answer(request, requests.Send(session, tenant, message_id, value, query.stream))
+
+
+@_route("GET /v1/sessions/{id}", queries.Describing, bodies.Status)
+async def get_session(request: web.Request, query: queries.Describing) -> web.StreamResponse:
+    """Get a session's state and result, after waiting up to `wait_s` for it to end or park."""
+    return await _answer(request, requests.Describe(*_session(request, query), query.wait_s))
+
+
+@_route("GET /v1/sessions/{id}/events", queries.Polling, bodies.EventPage)
+async def poll_events(request: web.Request, query: queries.Polling) -> web.StreamResponse:
+    """Read events past a cursor, waiting up to `wait_s` for the first."""
+    question = requests.ReadEvents(*_session(request, query), query.after, query.wait_s)
+    return await _answer(request, question)
+
+
+@_route("GET /v1/sessions/{id}/stream", queries.Following, None)
+async def stream_events(request: web.Request, query: queries.Following) -> web.StreamResponse:
+    """Follow a session as server-sent events: `message`, `tokens`, and last `end`.
+    If the stream closes before `end`, ask any host again with `Last-Event-ID`."""
+    if last_seen := request.headers.get("Last-Event-ID"):
+        query = queries.read_query(request, queries.Following, after=last_seen)
+    tokens_after = 0 if query.tokens else None
+    question = requests.ReadEvents(*_session(request, query), query.after, 0.0, tokens_after)
+    async with aclosing(follow(request.app[SESSIONS], question)) as batches:
+        first = await anext(batches)  # Until something is sent, an error can have its own status.
+        headers = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}
+        response = web.StreamResponse(headers=headers)
+        await response.prepare(request)
+        with suppress(StokerError):
+            await write(request, response, encode_frames(first))
+            async for batch in batches:
+                await write(request, response, encode_frames(batch))
+    return response
+
+
+@_route("POST /v1/sessions/{id}/cancel", queries.Scoped, bodies.Status)
+async def cancel_session(request: web.Request, query: queries.Scoped) -> web.StreamResponse:
+    """Cancel the session's agent, and let it clean up."""
+    return await _answer(request, requests.Cancel(*_session(request, query)))
+
+
+@_route("POST /v1/sessions/{id}/close", queries.Scoped, bodies.Status)
+async def close_session(request: web.Request, query: queries.Scoped) -> web.StreamResponse:
+    """End the session now, running none of its code."""
+    return await _answer(request, requests.Close(*_session(request, query)))
+
+
+@_route("POST /v1/sessions/{id}/resume", queries.Scoped, bodies.Status)
+async def resume_session(request: web.Request, query: queries.Scoped) -> web.StreamResponse:
+    """Replay a parked session again."""
+    return await _answer(request, requests.Resume(*_session(request, query)))
+
+
+@_route("GET /v1/sessions/{id}/timeline", queries.Scoped, requests.Timeline)
+async def get_timeline(request: web.Request, query: queries.Scoped) -> web.StreamResponse:
+    """Get the futures of the current turn, or else the last one, and where its time went."""
+    return await _answer(request, requests.ReadTimeline(*_session(request, query)))
+
+
+@_route("GET /v1/sessions", queries.Listing, bodies.SessionPage)
+async def list_sessions(request: web.Request, query: queries.Listing) -> web.StreamResponse:
+    """List sessions by id, a page at a time, or the slowest first."""
+    tenant = request[CALLER].scope(query.tenant)
+    question = requests.ListSessions(tenant, query.state, query.order, query.after, query.limit)
+    return await _answer(request, question)
+
+
+@_route("GET /v1/stats", queries.Query, requests.ClusterStats, for_operators=True)
+async def get_stats(request: web.Request, query: queries.Query) -> web.StreamResponse:
+    """Get every host's and instance's raw figures. Their shape follows the policy's signals."""
+    return await _answer(request, requests.ReadStats())
+
+
+@_route("PUT /v1/drains/{name}", queries.Query, requests.Drained, for_operators=True)
+async def start_drain(request: web.Request, query: queries.Query) -> web.StreamResponse:
+    """Stop giving work to a node or an instance. Repeat it until `remaining` is 0."""
+    return await _answer(request, requests.Drain(request.match_info["name"]))
+
+
+@_route("DELETE /v1/drains/{name}", queries.Query, requests.Drained, for_operators=True)
+async def end_drain(request: web.Request, query: queries.Query) -> web.StreamResponse:
+    """Give work to a node or an instance again."""
+    return await _answer(request, requests.Drain(request.match_info["name"], undo=True))

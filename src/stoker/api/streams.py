@@ -1,0 +1,62 @@
+"""A session's events as a stream, and that stream as server-sent events."""
+
+from collections.abc import AsyncGenerator, Iterable
+
+import msgspec
+from msgspec.structs import replace
+
+from stoker.api.bodies import STREAM_ITEMS, Emitted, StreamItem, present_events, present_status
+from stoker.protocol.requests import Events, ReadEvents, Sessions
+
+HEARTBEAT_S = 15.0
+"""A quiet stream carries a comment this often, which keeps proxies from closing it."""
+
+_NAMES = {kind: name for name, kind in STREAM_ITEMS.items()}
+
+
+async def follow(sessions: Sessions, request: ReadEvents) -> AsyncGenerator[list[StreamItem]]:
+    """Yield batches: the first at once, and an empty one for each heartbeat."""
+    while True:
+        reply = await sessions.ask(request)
+        assert isinstance(reply, Events)
+        after = reply.events[-1].seq if reply.events else request.after
+        status = present_status(reply.status)
+        batch: list[StreamItem] = [*reply.provisional, *present_events(reply)]
+        if status.stopped and after >= status.events:
+            yield [*batch, status]
+            return
+        yield batch
+        tokens_after = None if request.tokens_after is None else reply.tokens_cursor
+        request = replace(request, after=after, wait_s=HEARTBEAT_S, tokens_after=tokens_after)
+
+
+def encode_frames(items: Iterable[StreamItem]) -> bytes:
+    frames = []
+    for item in items:
+        # In JSON a line break can only be white space, and here it would end the field.
+        data = msgspec.json.encode(item).replace(b"\n", b" ").replace(b"\r", b" ")
+        cursor = b"id: %d\n" % item.seq if isinstance(item, Emitted) else b""
+        frames.append(b"event: %b\n%bdata: %b\n\n" % (_NAMES[type(item)], cursor, data))
+    return b"".join(frames) or b":\n\n"
+
+
+class FrameDecoder:
+    """Reads what `encode_frames` wrote, however it was cut into chunks."""
+
+    def __init__(self) -> None:
+        self._buffer = bytearray()
+
+    def feed(self, chunk: bytes) -> list[StreamItem]:
+        searched = max(len(self._buffer) - 1, 0)
+        self._buffer += chunk
+        end = self._buffer.rfind(b"\n\n", searched)
+        if end < 0:
+            return []
+        frames = bytes(self._buffer[:end]).split(b"\n\n")
+        del self._buffer[: end + 2]
+        items: list[StreamItem] = []
+        for frame in frames:
+            fields = dict(line.partition(b": ")[::2] for line in frame.split(b"\n"))
+            if kind := STREAM_ITEMS.get(fields.get(b"event", b"")):
+                items.append(msgspec.json.decode(fields[b"data"], type=kind))
+        return items

@@ -1,0 +1,271 @@
+"""The client. Ids are made here before the first try, so a retry is never a second turn."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import AsyncGenerator, Mapping, Sequence
+from contextlib import aclosing
+from dataclasses import dataclass
+from random import Random, SystemRandom
+from ssl import SSLContext
+from typing import TYPE_CHECKING, Any, Generic, Literal, Self, TypeVar
+
+from stoker.api.bodies import Body, Emitted, EventPage, SessionPage, Status
+from stoker.api.checks import check_name, check_value
+from stoker.api.queries import PAGE_SESSIONS_MAX
+from stoker.client.errors import SessionFailed, why_stopped
+from stoker.client.failover import Failover
+from stoker.client.links import DirectLink, HttpLink, Link
+from stoker.errors import ConfigError, Refused, Unavailable
+from stoker.limits import RETRY_AFTER_MAX_S
+from stoker.protocol import requests
+from stoker.protocol.requests import ClusterStats, Provisional, Sessions, State, Timeline
+from stoker.workflow.values import codec_for, to_json
+
+if TYPE_CHECKING:
+    import typing_extensions
+
+    T = typing_extensions.TypeVar("T", default=Any)
+else:
+    T = TypeVar("T")
+B = TypeVar("B", bound=Body)
+
+ANY: Any = Any
+POLL_S = 30.0
+
+Hosts = str | Sessions | Sequence[str | Sessions]
+
+
+@dataclass(frozen=True, slots=True)
+class Event(Generic[T]):
+    """A value that the session emitted. `seq` starts at 1 and has no gaps."""
+
+    seq: int
+    at: float
+    value: T
+
+
+class AsyncClient:
+    """A cluster, through any of its hosts.
+
+    `hosts` are URLs (a list, or one string with commas), or `Sessions` objects in this process.
+    A request moves between hosts until it is served. It raises `Unavailable` once it has failed
+    for `timeout_s`; with None it never gives up. `tenant` is for operators who act for one.
+    """
+
+    def __init__(
+        self,
+        hosts: Hosts,
+        *,
+        token: str | None = None,
+        tenant: str | None = None,
+        timeout_s: float | None = 60.0,
+        ssl: SSLContext | None = None,
+        rng: Random | None = None,
+    ) -> None:
+        if isinstance(hosts, str):
+            hosts = hosts.replace(",", " ").split()
+        links = [
+            HttpLink(host, token, ssl) if isinstance(host, str) else DirectLink(host)
+            for host in (hosts if isinstance(hosts, Sequence) else [hosts])
+        ]
+        if not links:
+            raise ConfigError("a client needs the address of at least one host")
+        self._tenant = tenant
+        self._rng = rng or SystemRandom()
+        self._failover = Failover(links, timeout_s, self._rng)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exc_info: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Drop the connections. Sessions carry on."""
+        await self._failover.close()
+
+    def session(self, id: str, *, tenant: str | None = None) -> AsyncSession:
+        """A handle on a session that is already open. Nothing is sent."""
+        return AsyncSession(self, check_name("session id", id), tenant or self._tenant)
+
+    async def open(
+        self,
+        agent: str,
+        args: Mapping[str, Any] | None = None,
+        *,
+        id: str | None = None,
+        tenant: str | None = None,
+        stream: bool = False,
+        wait: bool = True,
+        ticket: str = "",
+    ) -> AsyncSession:
+        """Start `agent` with `args`, or rejoin the session `id` if it was started just so.
+
+        A full cluster is waited for in line. With `wait=False` it raises `Refused` instead: keep
+        the place by calling again with the same `id` and the error's `ticket`.
+        `stream` has the first turn's model calls send their tokens to `AsyncSession.stream`.
+        """
+        session = self.session(self._new_id() if id is None else id, tenant=tenant)
+        encoded = _encode("the arguments", dict(args or {}))
+        while True:
+            try:
+                request = requests.Open(session.id, session.tenant, agent, encoded, ticket, stream)
+                await self._ask(request, Status)
+                return session
+            except Refused as refusal:
+                if not wait:
+                    raise
+                session.refusals += 1
+                ticket, retry_after_s = refusal.ticket or ticket, refusal.retry_after_s
+            await asyncio.sleep(min(max(retry_after_s, 0.01), RETRY_AFTER_MAX_S))
+
+    async def list(
+        self,
+        *,
+        state: State | None = None,
+        order: Literal["id", "slowest"] = "id",
+        limit: int | None = None,
+        tenant: str | None = None,
+    ) -> Sequence[Status]:
+        """Up to `limit` sessions: all by default, though of the slowest 1,000 at most.
+
+        Raises `Unavailable` rather than leave some out.
+        """
+        found: list[Status] = []
+        while limit is None or len(found) < limit:
+            size = min(limit - len(found), PAGE_SESSIONS_MAX) if limit else PAGE_SESSIONS_MAX
+            after = found[-1].id if found else ""
+            request = requests.ListSessions(tenant or self._tenant, state, order, after, size)
+            page = await self._ask(request, SessionPage)
+            found += page.sessions
+            if order != "id" or len(page.sessions) < size:
+                break
+        return found
+
+    async def stats(self) -> ClusterStats:
+        """For operators: the figures of every host and instance."""
+        return await self._ask(requests.ReadStats(), ClusterStats)
+
+    async def drain(self, name: str, *, undo: bool = False) -> int:
+        """For operators: stop giving work to a node or an instance. Returns how much it holds."""
+        return (await self._ask(requests.Drain(name, undo), requests.Drained)).remaining
+
+    def _new_id(self) -> str:
+        return self._rng.randbytes(12).hex()
+
+    async def _ask(self, request: requests.Request, kind: type[B], wait_s: float = 0.0) -> B:
+        async def once(link: Link) -> B:
+            body = await link.ask(request)
+            if isinstance(body, SessionPage) and not body.complete:
+                raise Unavailable("some hosts did not list their sessions")
+            assert isinstance(body, kind)
+            return body
+
+        return await self._failover.call(once, wait_s)
+
+
+class AsyncSession:
+    """One session. `cursor` is the last event that this handle has given out; reading goes on
+    from there. `refusals` counts the times that it was turned away at the door."""
+
+    __slots__ = ("_client", "_unread", "cursor", "id", "refusals", "tenant")
+
+    def __init__(self, client: AsyncClient, id: str, tenant: str | None) -> None:
+        self._client = client
+        self._unread: dict[int, Emitted] = {}
+        self.id = id
+        self.tenant = tenant
+        self.cursor = 0
+        self.refusals = 0
+
+    def __repr__(self) -> str:
+        return f"<session {self.id}>"
+
+    async def send(self, value: object, *, id: str | None = None, stream: bool = False) -> Status:
+        """Returns once the message is durable. Give `id` to make your own retries safe too."""
+        message_id = self._client._new_id() if id is None else check_name("message id", id)
+        encoded = _encode("the message", value)
+        request = requests.Send(self.id, self.tenant, message_id, encoded, stream)
+        return await self._client._ask(request, Status)
+
+    async def next_event(self, returns: type[T] = ANY) -> Event[T]:
+        """Wait for the event after `cursor`. Raises `SessionEnded` if there will be none."""
+        while (emitted := self._unread.pop(self.cursor + 1, None)) is None:
+            request = requests.ReadEvents(self.id, self.tenant, self.cursor, POLL_S)
+            page = await self._client._ask(request, EventPage, POLL_S)
+            if page.status.stopped and self.cursor >= page.status.events:
+                raise why_stopped(page.status)
+            self._unread = {each.seq: each for each in page.events}
+        return self._deliver(emitted, returns)
+
+    async def events(
+        self, returns: type[T] = ANY, *, after: int | None = None
+    ) -> AsyncGenerator[Event[T]]:
+        """Every event past `after` (or `cursor`), once and in order, until the session ends.
+
+        Raises `SessionFailed` if it fails or parks.
+        """
+        async with aclosing(self._follow(returns, after, None)) as items:
+            async for item in items:
+                if isinstance(item, Event):
+                    yield item
+
+    def stream(
+        self, returns: type[T] = ANY, *, after: int | None = None
+    ) -> AsyncGenerator[Event[T] | Provisional]:
+        """As `events`, with the uncommitted tokens of turns that were started with `stream`."""
+        return self._follow(returns, after, 0)
+
+    async def result(self, returns: type[T] = ANY) -> T:
+        """Wait for what the agent returns. Raises `SessionFailed` if it will not."""
+        while True:
+            request = requests.Describe(self.id, self.tenant, POLL_S)
+            status = await self._client._ask(request, Status, POLL_S)
+            if status.state == "done":
+                result: T = codec_for(returns).decode(status.result, "the result")
+                return result
+            if status.stopped:
+                raise SessionFailed(status)
+
+    async def status(self) -> Status:
+        return await self._client._ask(requests.Describe(self.id, self.tenant), Status)
+
+    async def timeline(self) -> Timeline:
+        """The futures of the current turn, or else the last one, and where its time went."""
+        return await self._client._ask(requests.ReadTimeline(self.id, self.tenant), Timeline)
+
+    async def cancel(self) -> Status:
+        """Cancel the agent, and let it clean up."""
+        return await self._client._ask(requests.Cancel(self.id, self.tenant), Status)
+
+    async def close(self) -> Status:
+        """End the session now, running none of its code."""
+        return await self._client._ask(requests.Close(self.id, self.tenant), Status)
+
+    async def resume(self) -> Status:
+        """Replay a parked session again."""
+        return await self._client._ask(requests.Resume(self.id, self.tenant), Status)
+
+    async def _follow(
+        self, returns: type[T], after: int | None, tokens_after: int | None
+    ) -> AsyncGenerator[Event[T] | Provisional]:
+        after = self.cursor if after is None else after
+        request = requests.ReadEvents(self.id, self.tenant, after, 0.0, tokens_after)
+        async with aclosing(self._client._failover.follow(request)) as items:
+            async for item in items:
+                if isinstance(item, Emitted):
+                    yield self._deliver(item, returns)
+                elif isinstance(item, Provisional):
+                    yield item
+                elif item.state in ("failed", "parked"):
+                    raise SessionFailed(item)
+
+    def _deliver(self, emitted: Emitted, returns: type[T]) -> Event[T]:
+        value = codec_for(returns).decode(emitted.value, f"event {emitted.seq}")
+        self.cursor = emitted.seq
+        return Event(emitted.seq, emitted.at, value)
+
+
+def _encode(what: str, value: object) -> bytes:
+    return check_value(what, to_json(value, what))

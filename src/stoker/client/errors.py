@@ -1,0 +1,23 @@
+"""What a client raises when a session will not give what was waited for."""
+
+from stoker.api.bodies import Status
+from stoker.errors import StokerError
+
+
+class SessionEnded(StokerError):
+    """The session has stopped, so no further event can come. `status` says how."""
+
+    code = "session_ended"
+
+    def __init__(self, status: Status) -> None:
+        cause = f": {status.error.kind}: {status.error.message}" if status.error else ""
+        super().__init__(f"session {status.id} is {status.state}{cause}")
+        self.status = status
+
+
+class SessionFailed(SessionEnded):
+    """The session failed, was cancelled or closed, or is parked, so it has no result."""
+
+
+def why_stopped(status: Status) -> SessionEnded:
+    return SessionEnded(status) if status.state == "done" else SessionFailed(status)

@@ -1,0 +1,172 @@
+"""Choosing a host, noticing a silent one, and trying again. Every request is safe to repeat.
+
+A long poll looks the same on a healthy host and on a paused one. So each host with requests
+outstanding is probed, once for all of them: 10,000 waiting sessions cost two probes a second.
+"""
+
+import asyncio
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
+from contextlib import aclosing, suppress
+from random import Random
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from stoker.api.bodies import Emitted, Status, StreamItem
+from stoker.api.streams import HEARTBEAT_S
+from stoker.client.links import Link
+from stoker.errors import StokerError, Unavailable
+from stoker.protocol.requests import ReadEvents
+
+# Silence is counted in ticks, so that a stall of this process is not blamed on the hosts.
+TICK_S = 0.25
+PROBE_TICKS = 2
+SILENT_TICKS = 6
+SILENT_TICKS_ALONE = 20
+"""With no other host to go to, a slow one is given longer."""
+ATTEMPT_S = 30.0
+"""A request that a live host has held this long past its own wait is tried again."""
+BACKOFF_MAX_S = 0.5
+
+T = TypeVar("T")
+
+
+class _Host:
+    def __init__(self, link: Link) -> None:
+        self.link = link
+        self.usable = True
+        self.quiet_ticks = 0
+        self.attempts: dict[asyncio.Timeout, None] = {}
+        self.probe: asyncio.Task[None] | None = None
+
+    async def attempt(self, trying: Awaitable[T], wait_s: float) -> T:
+        deadline = asyncio.timeout(wait_s + ATTEMPT_S)
+        try:
+            async with deadline:
+                self.attempts[deadline] = None
+                answer = await trying
+        except TimeoutError:
+            raise Unavailable("it did not answer") from None
+        finally:
+            del self.attempts[deadline]
+        self.quiet_ticks = 0
+        return answer
+
+    def tick(self, silent_ticks: int) -> None:
+        if self.usable and not self.attempts:
+            self.quiet_ticks = 0
+            return
+        self.quiet_ticks += 1
+        if self.quiet_ticks >= silent_ticks:
+            self.usable, self.quiet_ticks = False, 0
+            self.abandon()
+        elif self.quiet_ticks >= PROBE_TICKS or not self.usable:
+            if self.probe is None or self.probe.done():
+                self.probe = asyncio.create_task(self._probe())
+
+    def abandon(self) -> None:
+        if self.probe is not None:
+            self.probe.cancel()
+        for deadline in self.attempts:
+            if not deadline.expired():
+                deadline.reschedule(0)
+
+    async def _probe(self) -> None:
+        with suppress(StokerError):
+            self.usable = await self.link.probe()
+            self.quiet_ticks = 0
+
+
+class _Outage:
+    """One request's run of failures."""
+
+    def __init__(self, timeout_s: float | None, rng: Random) -> None:
+        self._timeout_s = timeout_s
+        self._rng = rng
+        self._since = asyncio.get_running_loop().time()
+        self._failures = 0
+
+    async def back_off(self, host: _Host, error: Unavailable) -> None:
+        lasted_s = asyncio.get_running_loop().time() - self._since
+        if self._timeout_s is not None and lasted_s >= self._timeout_s:
+            raise Unavailable(
+                f"no host served the request for {lasted_s:.0f} s; last, {host.link.name}: {error}"
+            )
+        self._failures += 1
+        ceiling_s = min(0.01 * self._failures**2, BACKOFF_MAX_S)
+        await asyncio.sleep(self._rng.uniform(ceiling_s / 2, ceiling_s))
+
+
+class Failover:
+    def __init__(self, links: Sequence[Link], timeout_s: float | None, rng: Random) -> None:
+        self._hosts = [_Host(link) for link in links]
+        self._timeout_s = timeout_s
+        self._rng = rng
+        self._watcher: asyncio.Task[None] | None = None
+        self._closed = False
+
+    async def call(self, request: Callable[[Link], Awaitable[T]], wait_s: float = 0.0) -> T:
+        host, outage = None, None
+        while True:
+            host = self._choose(instead_of=host)
+            try:
+                return await host.attempt(request(host.link), wait_s)
+            except Unavailable as error:
+                outage = outage or _Outage(self._timeout_s, self._rng)
+                await outage.back_off(host, error)
+
+    async def follow(self, request: ReadEvents) -> AsyncGenerator[StreamItem]:
+        """Yield each event once and in order, whichever hosts it takes, and last the status."""
+        host, outage, after = None, None, request.after
+        while True:
+            host = self._choose(instead_of=host)
+            try:
+                async with aclosing(host.link.follow(replace(request, after=after))) as batches:
+                    while True:
+                        self._watch()
+                        batch = await host.attempt(anext(batches, None), HEARTBEAT_S)
+                        if batch is None:
+                            raise Unavailable("it closed the stream")
+                        outage = None
+                        for item in batch:
+                            if isinstance(item, Emitted):
+                                after = item.seq
+                            yield item
+                            if isinstance(item, Status):
+                                return
+            except Unavailable as error:
+                outage = outage or _Outage(self._timeout_s, self._rng)
+                await outage.back_off(host, error)
+
+    def _choose(self, instead_of: _Host | None) -> _Host:
+        self._watch()
+        others = [host for host in self._hosts if host is not instead_of]
+        usable = [host for host in others if host.usable]
+        if not usable and instead_of is not None and instead_of.usable:
+            return instead_of
+        return self._rng.choice(usable or others or self._hosts)
+
+    def _watch(self) -> None:
+        if self._closed:
+            raise RuntimeError("the client is closed")
+        if self._watcher is None or self._watcher.done():
+            self._watcher = asyncio.create_task(self._tick_while_busy())
+
+    async def _tick_while_busy(self) -> None:
+        while True:
+            await asyncio.sleep(TICK_S)
+            usable = sum(host.usable for host in self._hosts)
+            for host in self._hosts:
+                host.tick(SILENT_TICKS if usable > host.usable else SILENT_TICKS_ALONE)
+            if not any(host.attempts for host in self._hosts):
+                return
+
+    async def close(self) -> None:
+        self._closed = True
+        tasks = [task for task in (self._watcher, *(host.probe for host in self._hosts)) if task]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        for host in self._hosts:
+            host.abandon()
+            await host.link.close()

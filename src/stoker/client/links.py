@@ -1,0 +1,195 @@
+"""One try of one request at one host: over HTTP, or straight at a `Sessions`."""
+
+from collections.abc import AsyncGenerator, Iterator
+from contextlib import contextmanager
+from ssl import SSLContext
+from typing import Any, NamedTuple, Protocol
+from urllib.parse import quote, urlencode
+
+import aiohttp
+import msgspec
+from yarl import URL
+
+from stoker.api import bodies, streams
+from stoker.api.access import DEFAULT_TENANT
+from stoker.api.bodies import Body, StreamItem
+from stoker.errors import ConfigError, Refused, StokerError, Unavailable, error_for
+from stoker.protocol import requests
+from stoker.protocol.requests import ReadEvents, Request, Sessions
+
+
+class Link(Protocol):
+    """Whatever another try might get past is raised as `Unavailable`."""
+
+    name: str
+
+    async def ask(self, request: Request) -> Body: ...
+
+    def follow(self, request: ReadEvents) -> AsyncGenerator[list[StreamItem]]: ...
+
+    async def probe(self) -> bool:
+        """Whether the host is ready for requests. Any answer shows that it is alive."""
+
+    async def close(self) -> None: ...
+
+
+class DirectLink:
+    """A `Sessions` in this process. One that is not ready counts as silent."""
+
+    name = "a host in this process"
+
+    def __init__(self, sessions: Sessions) -> None:
+        self._sessions = sessions
+
+    async def ask(self, request: Request) -> Body:
+        if isinstance(request, requests.Open) and request.tenant is None:
+            request = msgspec.structs.replace(request, tenant=DEFAULT_TENANT)
+        return bodies.present(await self._sessions.ask(request))
+
+    def follow(self, request: ReadEvents) -> AsyncGenerator[list[StreamItem]]:
+        return streams.follow(self._sessions, request)
+
+    async def probe(self) -> bool:
+        if not self._sessions.ready:
+            raise Unavailable("it is not ready")
+        return True
+
+    async def close(self) -> None:
+        pass
+
+
+class _Call(NamedTuple):
+    method: str
+    path: str
+    reply: type[Body]
+    query: dict[str, Any]
+    body: bytes | None = None
+
+
+_VERBS = {requests.Cancel: "cancel", requests.Close: "close", requests.Resume: "resume"}
+
+
+def _call_for(request: Request) -> _Call:
+    match request:
+        case requests.ListSessions():
+            return _Call("GET", "sessions", bodies.SessionPage, msgspec.structs.asdict(request))
+        case requests.ReadStats():
+            return _Call("GET", "stats", requests.ClusterStats, {})
+        case requests.Drain(name=name, undo=undo):
+            path = f"drains/{quote(name, safe='')}"
+            return _Call("DELETE" if undo else "PUT", path, requests.Drained, {})
+    path, query = f"sessions/{request.session}", dict[str, Any](tenant=request.tenant)
+    match request:
+        case requests.Open(agent=agent, args=args, ticket=ticket, stream=stream):
+            body = msgspec.json.encode(bodies.Opening(agent, msgspec.Raw(args), ticket))
+            return _Call("PUT", path, bodies.Status, query | {"stream": int(stream)}, body)
+        case requests.Send(message_id=message_id, value=value, stream=stream):
+            query["stream"] = int(stream)
+            return _Call("PUT", f"{path}/messages/{message_id}", bodies.Status, query, value)
+        case requests.Describe(wait_s=wait_s):
+            return _Call("GET", path, bodies.Status, query | {"wait_s": wait_s})
+        case requests.ReadEvents(after=after, wait_s=wait_s):
+            query |= {"after": after, "wait_s": wait_s}
+            return _Call("GET", f"{path}/events", bodies.EventPage, query)
+        case requests.ReadTimeline():
+            return _Call("GET", f"{path}/timeline", requests.Timeline, query)
+    return _Call("POST", f"{path}/{_VERBS[type(request)]}", bodies.Status, query)
+
+
+def _error_from(status: int, body: bytes) -> StokerError:
+    try:
+        problem = msgspec.json.decode(body, type=bodies.ErrorBody).error
+    except msgspec.DecodeError:
+        kind = Unavailable if status in (502, 503, 504) else StokerError
+        return kind(f"HTTP {status}, with a body that is not one of Stoker's errors")
+    if problem.code == Refused.code:
+        return Refused(problem.message, problem.retry_after_s or 0.0, problem.ticket)
+    return error_for(problem.code, problem.message)
+
+
+def _base_url(address: str) -> URL:
+    try:
+        url = URL(address if "://" in address else f"http://{address}")
+    except ValueError:
+        url = URL()
+    if url.scheme not in ("http", "https") or not url.host or url.user or url.query:
+        raise ConfigError(
+            "a host's address looks like http://127.0.0.1:7420, with no user or query"
+        )
+    return url
+
+
+class HttpLink:
+    def __init__(self, address: str, token: str | None, ssl: SSLContext | None) -> None:
+        self.name = str(_base_url(address)).rstrip("/")
+        self._ssl = ssl or True
+        self._headers = {"Content-Type": "application/json"}
+        if token is not None:
+            self._headers["Authorization"] = f"Bearer {token.strip()}"
+        self._pools: dict[str, aiohttp.ClientSession] = {}
+
+    def _pool(self, purpose: str) -> aiohttp.ClientSession:
+        """Probes keep a connection of their own, so that a crowd of new ones cannot delay them."""
+        if purpose not in self._pools:
+            self._pools[purpose] = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(limit=0, ssl=self._ssl),
+                timeout=aiohttp.ClientTimeout(),
+                cookie_jar=aiohttp.DummyCookieJar(),
+                headers=self._headers,
+                skip_auto_headers=("Accept", "Accept-Encoding"),
+            )
+        return self._pools[purpose]
+
+    def _url(self, path: str, query: dict[str, Any]) -> URL:
+        given = urlencode([(key, value) for key, value in query.items() if value])
+        return URL(f"{self.name}/v1/{path}?{given}", encoded=True)
+
+    @contextmanager
+    def _translating(self) -> Iterator[None]:
+        try:
+            yield
+        except aiohttp.ClientConnectorCertificateError as error:
+            cause = error.certificate_error
+            raise ConfigError(f"{self.name} is not trusted; give its CA: {cause}") from None
+        except (aiohttp.ClientError, OSError) as error:
+            raise Unavailable(str(error) or type(error).__name__) from None
+        except msgspec.DecodeError as error:
+            raise StokerError(f"{self.name} does not answer as a Stoker host: {error}") from None
+
+    async def ask(self, request: Request) -> Body:
+        call = _call_for(request)
+        return await self.fetch(call.method, call.path, call.reply, call.query, call.body)
+
+    async def fetch(
+        self, method: str, path: str, reply: type[Body], query: dict[str, Any], body: bytes | None
+    ) -> Body:
+        url = self._url(path, query)
+        with self._translating():
+            sending = self._pool("requests").request(method, url, data=body, allow_redirects=False)
+            async with sending as response:
+                data = await response.read()
+            if response.status != 200:
+                raise _error_from(response.status, data)
+            return msgspec.json.decode(data, type=reply)
+
+    async def follow(self, request: ReadEvents) -> AsyncGenerator[list[StreamItem]]:
+        tokens = int(request.tokens_after is not None)
+        query = {"tenant": request.tenant, "after": request.after, "tokens": tokens}
+        url = self._url(f"sessions/{request.session}/stream", query)
+        with self._translating():
+            async with self._pool("requests").get(url, allow_redirects=False) as response:
+                if response.status != 200:
+                    raise _error_from(response.status, await response.read())
+                decoder = streams.FrameDecoder()
+                while chunk := await response.content.readany():
+                    yield decoder.feed(chunk)
+
+    async def probe(self) -> bool:
+        with self._translating():
+            async with self._pool("probes").get(f"{self.name}/ready") as response:
+                await response.read()
+        return response.status == 200
+
+    async def close(self) -> None:
+        while self._pools:
+            await self._pools.popitem()[1].close()
