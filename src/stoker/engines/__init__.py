@@ -1,0 +1,26 @@
+"""Adapters from a local controller to model servers."""
+
+from stoker.config import InstanceConfig
+from stoker.control.executors import Engine
+from stoker.engines.generic import OpenAIEngine
+from stoker.engines.llamacpp import LlamaCppEngine
+from stoker.engines.ranked import RankedEngine
+from stoker.engines.sglang import SGLangEngine
+from stoker.engines.vllm import VllmEngine
+from stoker.errors import ConfigError
+
+ENGINES: dict[str, type[OpenAIEngine]] = {
+    "openai": OpenAIEngine,
+    "vllm": VllmEngine,
+    "sglang": SGLangEngine,
+    "llamacpp": LlamaCppEngine,
+    "standin": RankedEngine,
+}
+
+
+def open_engine(config: InstanceConfig) -> Engine:
+    """Connects on first use. Raises `ConfigError`."""
+    if config.engine not in ENGINES:
+        known = ", ".join(ENGINES)
+        raise ConfigError(f"{config.name}: engine {config.engine!r} is not one of {known}")
+    return ENGINES[config.engine](config)

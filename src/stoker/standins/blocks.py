@@ -66,7 +66,7 @@ class BlockCache:
         return self.blocks[names[low - 1]] if low else self.root
 
     def acquire(self, tip: Block, more: int, context: str | None) -> bool:
-        """Pin a cached prefix and reserve `more` blocks after it, if running requests leave room."""
+        """Pin a cached prefix and reserve `more` blocks after it, if there is room."""
         self._pin(tip)
         if self.in_use + more > self.capacity:
             self._unpin(tip)

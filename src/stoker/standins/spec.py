@@ -21,6 +21,13 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     time_factor: float = 1.0
     """Multiplies every duration: a slow server's factor, over the run's speed."""
 
+    @property
+    def block_bytes(self) -> int:
+        return self.block_tokens * self.bytes_per_token
+
+    def tokens_in(self, size: int) -> int:
+        return -(-size // self.bytes_per_token)
+
 
 class Record(Struct, array_like=True, gc=False):
     """Written when a request starts, and again when it ends. Times are real wall seconds."""

@@ -61,7 +61,7 @@ def find_instruction(content: bytes) -> Instruction | None:
     return Instruction(int(found[1]), found[2].decode()) if found else None
 
 
-def absorb(state: int, content: bytes) -> int:
+def absorb(state: int, content: bytes | memoryview) -> int:
     """The model's state after reading more text. Where the text is cut makes no difference."""
     return crc32(content, state)
 

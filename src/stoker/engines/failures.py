@@ -1,0 +1,51 @@
+"""What each way that an engine can fail means for the step."""
+
+import re
+
+import msgspec
+
+from stoker.protocol.outcomes import Retry
+
+MESSAGE_CHARS_MAX = 1_000
+
+_BUSY = frozenset({408, 429, 502, 503, 504, 529})
+_TOO_LONG = re.compile(
+    r"context[ _](length|size|window)|max(imum)?[ _](model[ _]len|allowed length)|is too long",
+    re.IGNORECASE,
+)
+
+
+class EngineError(Exception):
+    """Becomes a failed `Result`; it never leaves the adapter."""
+
+    def __init__(self, kind: str, message: str, retry: Retry) -> None:
+        super().__init__(message)
+        self.kind = kind
+        self.retry = retry
+
+
+def from_status(status: int, body: bytes) -> EngineError:
+    try:
+        return from_error(status, msgspec.json.decode(body))
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return from_error(status, body.decode(errors="replace"))
+
+
+def from_error(status: int | None, error: object) -> EngineError:
+    """Reads nested errors (vLLM, llama.cpp) and flat ones (SGLang). One that comes inside a 200
+    has no `status` but its own `code`."""
+    if isinstance(error, dict):
+        error = error.get("error", error)
+    if isinstance(error, dict):
+        code = error.get("code")
+        status = status or (code if isinstance(code, int) else None)
+        error = error.get("message", error)
+    status = status or 500
+    message = f"HTTP {status}: {error}"
+    if status in _BUSY:
+        return EngineError("Overloaded", message, Retry.FREE)
+    if status == 413 or _TOO_LONG.search(message):
+        return EngineError("ContextTooLong", message, Retry.NEVER)
+    if status in (400, 422):
+        return EngineError("BadRequest", message, Retry.NEVER)
+    return EngineError("EngineError", message, Retry.COUNTED)

@@ -1,0 +1,29 @@
+"""llama.cpp's server: its cache is one context for each of its slots."""
+
+from msgspec import Struct
+
+from stoker.control.executors import Completion
+from stoker.engines.generic import Cache, OpenAIEngine
+
+
+class _Settings(Struct):
+    n_ctx: int
+
+
+class _Props(Struct):
+    total_slots: int
+    default_generation_settings: _Settings
+
+
+class LlamaCppEngine(OpenAIEngine):
+    async def _check_health(self) -> None:
+        await self._call("health")
+
+    async def _read_cache(self) -> Cache:
+        props = await self._ask("props", _Props)
+        if props is None:
+            return Cache()
+        return Cache(props.total_slots * props.default_generation_settings.n_ctx, block_tokens=1)
+
+    def _dialect(self, completion: Completion) -> dict[str, object]:
+        return {"cache_prompt": True}

@@ -1,0 +1,62 @@
+"""SGLang: priority, a cache salt, and sessions whose cache is released when a chat ends."""
+
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+from stoker.config import InstanceConfig
+from stoker.control.executors import Completion
+from stoker.engines.generic import Cache, OpenAIEngine
+from stoker.engines.outbox import Orders, Outbox
+from stoker.policy.interface import Evict, Rank
+
+
+class _ServerInfo(Struct):
+    max_total_num_tokens: int | None = None
+    page_size: int | None = None
+    enable_priority_scheduling: bool = False
+    schedule_low_priority_values_first: bool = False
+    enable_session_radix_cache: bool = False
+
+
+class SGLangEngine(OpenAIEngine):
+    """Uses only what the server says that it was started with."""
+
+    def __init__(self, config: InstanceConfig) -> None:
+        super().__init__(config)
+        self._info = _ServerInfo()
+        self._outbox = Outbox(self._close_sessions, linger_s=0.0)
+
+    def order(self, orders: Sequence[Rank | Evict]) -> None:
+        if self._info.enable_session_radix_cache:
+            for order in orders:
+                if isinstance(order, Evict):
+                    self._outbox.put(order.chat, None)
+
+    async def close(self) -> None:
+        await self._outbox.close()
+        await super().close()
+
+    async def _read_cache(self) -> Cache:
+        self._info = (
+            await self._ask("server_info", _ServerInfo)
+            or await self._ask("get_server_info", _ServerInfo)
+            or _ServerInfo()
+        )
+        return Cache(self._info.max_total_num_tokens or 0, self._info.page_size or 0)
+
+    def _dialect(self, completion: Completion) -> dict[str, object]:
+        info = self._info
+        fields: dict[str, object] = {}
+        if info.enable_priority_scheduling:
+            sign = 1 if info.schedule_low_priority_values_first else -1
+            fields["priority"] = sign * completion.priority
+        if info.enable_session_radix_cache:
+            fields["session_id"] = completion.chat
+        if completion.cache_salt:
+            fields["cache_salt"] = completion.cache_salt
+        return fields
+
+    async def _close_sessions(self, orders: Orders) -> None:
+        for chat in orders:
+            await self._call("close_session", {"session_id": chat})

@@ -1,0 +1,133 @@
+"""Drives a model server's core from an event loop's timers, real or virtual."""
+
+import asyncio
+from collections.abc import AsyncGenerator, Callable, Iterator
+from contextlib import contextmanager
+from typing import Literal
+
+from stoker.standins.core import ModelServer, Phase
+from stoker.standins.generation import Generation
+from stoker.standins.spec import ModelSpec, Record
+
+STREAM_PIECES_MAX = 20
+_TIMER_GRAIN_S = 0.001
+_ROUNDING_S = 1e-9
+_EVENTS: dict[Phase, Literal["started", "finished", "aborted"]] = {
+    Phase.PREFILLING: "started",
+    Phase.FINISHED: "finished",
+    Phase.ABORTED: "aborted",
+}
+
+
+class Runner:
+    def __init__(
+        self,
+        name: str,
+        spec: ModelSpec,
+        clock: Callable[[], float],
+        wall: Callable[[], float],
+        record: Callable[[Record], None] | None,
+    ) -> None:
+        self.name = name
+        self.spec = spec
+        self.core = ModelServer(spec)
+        self.prompt_tokens = 0
+        self.cached_tokens = 0
+        self._clock = clock
+        self._wall = wall
+        self._record = record
+        self._waiters: dict[Generation, tuple[Phase, asyncio.Future[None]]] = {}
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_s = 0.0
+
+    def refusal(self, generation: Generation) -> str | None:
+        """Why it can never run, in vLLM's words."""
+        if self.core.fits(generation):
+            return None
+        return (
+            f"This model's maximum context length is {self.spec.cache_tokens} tokens. However, "
+            f"you requested {generation.prompt_tokens + generation.reply_tokens} tokens."
+        )
+
+    async def complete(self, generation: Generation) -> None:
+        with self._serving(generation):
+            await self._until(generation, Phase.FINISHED)
+
+    async def stream(self, generation: Generation) -> AsyncGenerator[str, None]:
+        """The reply in pieces, as it is decoded. Closing the iterator aborts the request."""
+        with self._serving(generation):
+            await self._until(generation, Phase.DECODING)
+            reply, decode_s = generation.reply, generation.ended_s - generation.decoding_s
+            pieces, sent = min(generation.reply_tokens, STREAM_PIECES_MAX), 0
+            for piece in range(1, pieces):
+                due_s = generation.decoding_s + decode_s * piece / pieces
+                await asyncio.sleep(due_s - self._clock())
+                end = len(reply) * piece // pieces
+                yield reply[sent:end]
+                sent = end
+            await self._until(generation, Phase.FINISHED)
+            yield reply[sent:]
+
+    @contextmanager
+    def _serving(self, generation: Generation) -> Iterator[None]:
+        self.core.submit(generation, self._clock())
+        try:
+            self._settle()
+            yield
+        finally:
+            self._waiters.pop(generation, None)
+            if generation.phase is not Phase.FINISHED:
+                self.core.abort(generation, self._clock())
+                self._settle()
+
+    async def _until(self, generation: Generation, phase: Phase) -> None:
+        if generation.phase is not phase and generation.phase is not Phase.FINISHED:
+            reached = asyncio.get_running_loop().create_future()
+            self._waiters[generation] = (phase, reached)
+            await reached
+
+    def _wake(self) -> None:
+        self._timer = None
+        self._settle(least_s=_TIMER_GRAIN_S)
+
+    def _settle(self, least_s: float = 0.0) -> None:
+        core, now = self.core, self._clock()
+        core.advance(now + _ROUNDING_S)
+        for phase, generation in core.changes:
+            assert isinstance(generation, Generation)
+            if phase in _EVENTS:
+                self._note(phase, generation, now)
+            waiter = self._waiters.get(generation)
+            if waiter and waiter[0] is phase and not waiter[1].done():
+                waiter[1].set_result(None)
+        core.changes.clear()
+        wake_s = core.wake_s
+        if wake_s is not None and (self._timer is None or wake_s < self._timer_s):
+            if self._timer:
+                self._timer.cancel()
+            # uvloop's timers can fire up to a millisecond early; `least_s` stops a spin.
+            delay_s, self._timer_s = max(wake_s - now, least_s), wake_s
+            self._timer = asyncio.get_running_loop().call_later(delay_s, self._wake)
+
+    def _note(self, phase: Phase, generation: Generation, now: float) -> None:
+        due_s = generation.ended_s
+        if phase is Phase.PREFILLING:
+            due_s = generation.started_s
+            self.prompt_tokens += generation.prompt_tokens
+            self.cached_tokens += generation.cached_tokens
+        if self._record:
+            offset = self._wall() - self._clock()
+            self._record(
+                Record(
+                    _EVENTS[phase],
+                    generation.tag,
+                    self.name,
+                    generation.arrived_s + offset,
+                    generation.started_s + offset,
+                    due_s + offset,
+                    max(now - due_s, 0.0),
+                    generation.prompt_tokens,
+                    generation.cached_tokens,
+                    generation.reply_tokens,
+                )
+            )

@@ -1,0 +1,68 @@
+"""Many stand-in model servers in one process, each on its own port."""
+
+import time
+from collections.abc import AsyncIterator, Callable
+from contextlib import AsyncExitStack, asynccontextmanager
+from typing import BinaryIO
+
+import msgspec
+from aiohttp import web
+from msgspec import Struct
+
+from stoker.standins.routes import Routes
+from stoker.standins.runner import Runner
+from stoker.standins.spec import ModelSpec, Record
+from stoker.standins.text import text
+
+_READ_BUFFER_BYTES = 1 << 20
+_BACKLOG = 1024
+
+
+class Served(Struct, forbid_unknown_fields=True):
+    name: str
+    port: int = 0
+    spec: ModelSpec = ModelSpec()
+
+
+class Fleet(Struct, forbid_unknown_fields=True):
+    servers: list[Served]
+    host: str = "127.0.0.1"
+    records: str = ""
+    """A file to which each `Record` is appended, as a line of JSON."""
+
+
+def _recorder(file: BinaryIO) -> Callable[[Record], None]:
+    def record(entry: Record) -> None:
+        file.write(msgspec.json.encode(entry) + b"\n")
+
+    return record
+
+
+def _open_records(path: str) -> BinaryIO:
+    """Unbuffered, so that a killed server has recorded every reply that it sent."""
+    return open(path, "ab", buffering=0)
+
+
+@asynccontextmanager
+async def serving(fleet: Fleet) -> AsyncIterator[dict[str, str]]:
+    """Serve for the length of the block. Gives each server's base URL, by name."""
+    text(0, 1)  # Builds the corpus now, so that the first request does not wait for it.
+    urls = {}
+    async with AsyncExitStack() as stack:
+        record = None
+        if fleet.records:
+            record = _recorder(stack.enter_context(_open_records(fleet.records)))
+        for served in fleet.servers:
+            runner = Runner(served.name, served.spec, time.monotonic, time.time, record)
+            http = web.AppRunner(
+                Routes(runner).application(),
+                handler_cancellation=True,
+                access_log=None,
+                shutdown_timeout=0.01,
+                read_bufsize=_READ_BUFFER_BYTES,
+            )
+            await http.setup()
+            stack.push_async_callback(http.cleanup)
+            await web.TCPSite(http, fleet.host, served.port, backlog=_BACKLOG).start()
+            urls[served.name] = f"http://{fleet.host}:{http.addresses[0][1]}"
+        yield urls
