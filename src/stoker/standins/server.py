@@ -3,9 +3,7 @@
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
-from typing import BinaryIO
 
-import msgspec
 from aiohttp import web
 from msgspec import Struct
 
@@ -27,31 +25,19 @@ class Served(Struct, forbid_unknown_fields=True):
 class Fleet(Struct, forbid_unknown_fields=True):
     servers: list[Served]
     host: str = "127.0.0.1"
-    records: str = ""
-    """A file to which each `Record` is appended, as a line of JSON."""
-
-
-def _recorder(file: BinaryIO) -> Callable[[Record], None]:
-    def record(entry: Record) -> None:
-        file.write(msgspec.json.encode(entry) + b"\n")
-
-    return record
-
-
-def _open_records(path: str) -> BinaryIO:
-    """Unbuffered, so that a killed server has recorded every reply that it sent."""
-    return open(path, "ab", buffering=0)
 
 
 @asynccontextmanager
-async def serving(fleet: Fleet) -> AsyncIterator[dict[str, str]]:
-    """Serve for the length of the block. Gives each server's base URL, by name."""
+async def serving(
+    fleet: Fleet, record: Callable[[Record], None] | None = None
+) -> AsyncIterator[dict[str, str]]:
+    """Serve for the length of the block. Gives each server's base URL, by name.
+
+    A request's end is passed to `record` before its reply is sent.
+    """
     text(0, 1)  # Builds the corpus now, so that the first request does not wait for it.
     urls = {}
     async with AsyncExitStack() as stack:
-        record = None
-        if fleet.records:
-            record = _recorder(stack.enter_context(_open_records(fleet.records)))
         for served in fleet.servers:
             runner = Runner(served.name, served.spec, time.monotonic, time.time, record)
             http = web.AppRunner(
