@@ -1,0 +1,108 @@
+"""The chats that a model server's controller remembers, so that hosts send only what is new."""
+
+from collections import OrderedDict
+from dataclasses import dataclass
+
+import msgspec
+
+from stoker.limits import MIB
+from stoker.policy.interface import Warm
+from stoker.protocol.signals import Instance
+from stoker.protocol.steps import Prompt
+from stoker.protocol.transcript import Transcript
+
+_BYTES_MIN = 16 * MIB
+_BYTES_PER_CACHE_TOKEN = 16
+"""About four times the text that the engine can cache."""
+_ENTRY_BYTES = 512
+_REPLY_OPTIONS = ("max_completion_tokens", "min_tokens", "n", "response_format")
+
+
+@dataclass(slots=True, eq=False)
+class _Chat:
+    transcript: Transcript
+    options: bytes = b"{}"
+    cache_salt: str = ""
+    charged_bytes: int = 0
+    lent: bool = False
+    """A step is using the transcript, and may append its reply."""
+
+
+class Chats:
+    """Bounded by bytes, least recently used out first. Forgetting a chat costs one resend.
+
+    A remembered reply may never commit. It cannot reach a later prompt, because a prompt names its
+    base by digest, and because no two steps ever share a transcript.
+    """
+
+    def __init__(self, instance: Instance) -> None:
+        self._chats: OrderedDict[str, _Chat] = OrderedDict()
+        self._bytes_max = max(_BYTES_MIN, _BYTES_PER_CACHE_TOKEN * instance.cache_tokens)
+        self.bytes = 0
+
+    def get(self, name: str) -> Transcript | None:
+        chat = self._chats.get(name)
+        return None if chat is None else chat.transcript
+
+    def extend(self, prompt: Prompt, lend: bool) -> Transcript | None:
+        """The whole prompt, or None if its base is not here."""
+        chat = self._chats.get(prompt.chat)
+        if prompt.base_count == 0:
+            transcript = Transcript()
+        elif chat is None or not chat.transcript.starts_with(prompt.base_count, prompt.base_digest):
+            return None
+        elif chat.lent or len(chat.transcript.messages) > prompt.base_count:
+            transcript = chat.transcript.prefix(prompt.base_count)
+        else:
+            transcript = chat.transcript
+        for message in prompt.messages:
+            transcript.append(message)
+        if chat is None:
+            chat = self._chats[prompt.chat] = _Chat(transcript)
+        chat.transcript, chat.lent = transcript, lend
+        chat.options, chat.cache_salt = prompt.options, prompt.cache_salt
+        self._charge(prompt.chat, chat)
+        return transcript
+
+    def give_back(self, name: str, transcript: Transcript) -> None:
+        chat = self._chats.get(name)
+        if chat is not None and chat.transcript is transcript:
+            chat.lent = False
+            self._charge(name, chat)
+
+    def forget(self, name: str) -> None:
+        chat = self._chats.pop(name, None)
+        if chat is not None:
+            self.bytes -= chat.charged_bytes
+
+    def warming_prompt(self, order: Warm) -> Prompt | None:
+        """The request that fills the cache as the chat's next step will read it.
+
+        None if the chat is forgotten: without its salt, a private prefix would be cached for all.
+        """
+        chat = self._chats.get(order.chat)
+        if chat is None:
+            return None
+        messages = order.transcript.messages[:]
+        if order.last_message_chars is not None:
+            last = msgspec.json.decode(messages[-1])
+            if isinstance(last.get("content"), str):
+                last["content"] = last["content"][: order.last_message_chars]
+                messages[-1] = msgspec.json.encode(last)
+        options = msgspec.json.decode(chat.options)
+        for option in _REPLY_OPTIONS:
+            options.pop(option, None)
+        options["max_tokens"] = 1
+        return Prompt(order.chat, 0, 0, messages, msgspec.json.encode(options), chat.cache_salt)
+
+    def _charge(self, name: str, chat: _Chat) -> None:
+        size = chat.transcript.sizes[-1] + len(chat.options) + _ENTRY_BYTES
+        self.bytes += size - chat.charged_bytes
+        chat.charged_bytes = size
+        self._chats.move_to_end(name)
+        while self.bytes > self._bytes_max and len(self._chats) > 1:
+            self.forget(next(iter(self._chats)))
+
+    def check_invariants(self) -> None:
+        assert self.bytes == sum(chat.charged_bytes for chat in self._chats.values())
+        assert self.bytes <= self._bytes_max or len(self._chats) == 1

@@ -1,0 +1,339 @@
+"""The local controller of one instance: events and the time go in, effects come out."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from typing import cast
+
+from stoker.control.chats import Chats
+from stoker.control.effects import Abort, Outbox, Retain, Send, Start, StartWarm, WakeAt
+from stoker.control.held import FINISHED, OFFERED, QUEUED, RUNNING, Held, fence_of
+from stoker.control.mover import Mover
+from stoker.control.owners import Owners
+from stoker.policy.interface import CacheOrder, Scheduler, Warm
+from stoker.protocol.moves import Answer, Offer
+from stoker.protocol.outcomes import Result, Status
+from stoker.protocol.signals import Directive, Instance, Load
+from stoker.protocol.steps import Advise, Done, Drop, Moved, Need, Prompt, Returned, Run, Tokens
+
+REPEAT_AFTER_S = (0.5, 0.9, 1.9, 3.9)
+"""A kept result is repeated ever more seldom: the usual cause is a ledger that is down."""
+
+_NO_MESSAGES: list[bytes] = []
+
+
+class Controller:
+    """Holds the instance's steps from `Run` to `Drop`. The scheduler decides; this keeps the books.
+
+    The caller has checked each host message against `owners`.
+    """
+
+    def __init__(
+        self,
+        instance: Instance,
+        scheduler: Scheduler,
+        incarnation: str,
+        owners: Owners,
+        outbox: Outbox,
+        counters: Counter[str],
+    ) -> None:
+        self.instance = instance
+        self.name = instance.name
+        self.mover = Mover(instance.name, incarnation)
+        self.serving = False
+        self.draining = False
+        self._scheduler = scheduler
+        self._owners = owners
+        self._outbox = outbox
+        self._counters = counters
+        self._chats = Chats(instance)
+        self._shards: defaultdict[int, dict[str, Held]] = defaultdict(dict)
+        self._finished: dict[Held, None] = {}
+        self._alarm_s: float | None = None
+
+    # From hosts
+
+    def on_run(self, run: Run, now: float) -> None:
+        held = self._shards[run.shard].get(run.key)
+        if held is None or not self._absorbs(held, run, now):
+            step = self._receive(run, now)
+            if step is None:
+                self._counters["needs"] += 1
+                self._tell(run, Need(self.name, run.key, run.shard, run.attempt))
+            else:
+                self._shards[run.shard][run.key] = step
+                self._scheduler.enqueue(step, now)
+            self._advance(now)
+
+    def on_drop(self, drop: Drop, now: float) -> None:
+        step = self._shards[drop.shard].get(drop.key)
+        if step is not None:
+            self._withdraw(step, now)
+            if step.phase is not FINISHED:
+                self._counters[f"dropped_{step.phase}"] += 1
+                self._advance(now)
+
+    def on_advise(self, advise: Advise, now: float) -> None:
+        if advise.prompt is None:
+            transcript = self._chats.get(advise.chat)
+        else:
+            transcript = self._chats.extend(advise.prompt, lend=False)
+        self._scheduler.on_advice(advise.chat, advise.advice, transcript, now)
+        if advise.advice.release:
+            self._chats.forget(advise.chat)
+        self._advance(now)
+
+    def on_sync(self, shards: Iterable[int], now: float) -> dict[int, list[str]]:
+        """Repeat the results that the owner may lack, and list what is held."""
+        held = {shard: list(steps) for shard in shards if (steps := self._shards.get(shard))}
+        for step in self._finished:
+            shard = step.run.shard
+            if shard not in held:
+                continue
+            if step.told_epoch != self._owners.epochs[shard]:
+                step.repeats = 0
+            elif now - step.since_s >= REPEAT_AFTER_S[step.repeats]:
+                step.repeats = min(step.repeats + 1, len(REPEAT_AFTER_S) - 1)
+            else:
+                continue
+            self._counters["results_repeated"] += 1
+            self._send_result(step, now)
+        return held
+
+    def on_directive(self, directive: Directive, now: float) -> None:
+        """Takes effect at the next event or tick."""
+        self._scheduler.on_directive(directive, now)
+
+    # From the engine or sandbox
+
+    def on_finished(self, run: Run, result: Result, now: float) -> None:
+        step = self._running(run)
+        if step is None:
+            return
+        timing = result.timing
+        timing.instance, timing.moves = self.name, step.moves
+        timing.queued_s, timing.service_s = step.since_s - step.arrived_s, now - step.since_s
+        if step.transcript is not None:
+            if result.status is Status.OK:
+                step.transcript.append(result.value)
+            self._give_back(step)
+        step.phase, step.result, step.repeats = FINISHED, result, 0
+        self._finished[step] = None
+        self._scheduler.finished(step, result, now)
+        self._send_result(step, now)
+        self._advance(now)
+
+    def on_refused(self, run: Run, reply: type[Need | Returned], now: float) -> None:
+        """The sandbox lacks the step's state, or its binding."""
+        step = self._running(run)
+        if step is not None:
+            del self._shards[run.shard][run.key]
+            self._scheduler.finished(step, None, now)
+            self._counters["needs" if reply is Need else "unbound"] += 1
+            self._tell(run, reply(self.name, run.key, run.shard, step.attempt))
+            self._advance(now)
+
+    def on_text(self, run: Run, text: str) -> None:
+        step = self._running(run)
+        if step is not None:
+            self._tell(run, Tokens(run.key, step.attempt, step.streamed_chars, text))
+            step.streamed_chars += len(text)
+
+    def on_warmed(self, order: Warm, result: Result, now: float) -> None:
+        self._scheduler.warmed(order, result, now)
+        self._advance(now)
+
+    # From peers
+
+    def on_offer(self, offer: Offer, sender: str, now: float) -> None:
+        if not self.mover.is_new(offer):
+            self._counters["offers_stale"] += 1
+            return
+        run = offer.run
+        # An offer from before a takeover is declined. Otherwise this node might tell the new owner
+        # that it lacks the step, then take it, and the source might say that it lacks it too.
+        current = self._owners.admits(run.shard, run.epoch, offer.owner)
+        accepted = current and self.serving and not self.draining and self._take(offer, now)
+        answer = Answer(offer.source, offer.incarnation, offer.move, accepted)
+        self._outbox.append(Send(sender, answer))
+        if accepted:
+            self._tell(run, Moved(self.name, run.key, run.shard, run.attempt, offer.move))
+            self._advance(now)
+
+    def on_answer(self, answer: Answer, now: float) -> None:
+        offer = self.mover.close(answer)
+        if offer is None:
+            self._counters["answers_stale"] += 1
+            return
+        step, peer = offer
+        run = step.run
+        if answer.accepted:
+            self._counters["moves"] += 1
+            del self._shards[run.shard][run.key]
+            if step.chat is not None:
+                self._chats.forget(step.chat)
+            self._tell(run, Moved(peer, run.key, run.shard, step.attempt, step.move))
+        else:
+            self._counters["moves_declined"] += 1
+            self.mover.loads.pop(peer, None)  # or the same offer would be made again at once
+            step.phase = QUEUED
+            self._scheduler.enqueue(step, now)
+            self._advance(now)
+
+    # From the clock
+
+    def on_alarm(self, now: float) -> None:
+        self._alarm_s = None
+        self._advance(now)
+
+    def tick(self, now: float) -> Load | None:
+        """The load to report; None while the instance cannot serve.
+
+        Steps go back to the host here and not on arrival, which paces a host that has yet to hear.
+        """
+        for step in self.mover.expire(now):
+            self._counters["moves_unanswered"] += 1
+            self._return(step, now)
+        if self.draining or not self.serving:
+            for step in [step for step in self._steps() if step.phase is QUEUED and step.movable]:
+                self._return(step, now)
+        self._advance(now)
+        return self._scheduler.load(now) if self.serving else None
+
+    def retire(self, now: float) -> None:
+        """Give up all unfinished steps, before a new controller takes this one's place."""
+        self.serving = False
+        for step in [step for step in self._steps() if step.phase is not FINISHED]:
+            self._return(step, now)
+
+    # The books
+
+    def _absorbs(self, held: Held, run: Run, now: float) -> bool:
+        """Whether the step that is held already answers `run`. If not, it is withdrawn."""
+        if run.attempt <= held.attempt:
+            return True
+        failure = held.phase is FINISHED and held.result.status is not Status.OK
+        if failure or held.phase is OFFERED or fence_of(run) != fence_of(held.run):
+            self._withdraw(held, now)
+            return False
+        self._counters["attempts_absorbed"] += 1
+        held.attempt = run.attempt
+        if held.phase is FINISHED:
+            self._send_result(held, now)
+        return True
+
+    def _receive(self, run: Run, now: float) -> Held | None:
+        work = run.work
+        if isinstance(work, Prompt):
+            transcript = self._chats.extend(work, lend=True)
+            if transcript is None:
+                return None
+            step = Held(run.key, run.session, self.instance.pool, run.hint, now, True)
+            step.chat, step.transcript, step.streamed_chars = work.chat, transcript, 0
+        else:
+            step = Held(run.key, run.session, work.name, run.hint, now, work.target is None)
+        step.run, step.attempt, step.phase = run, run.attempt, QUEUED
+        return step
+
+    def _take(self, offer: Offer, now: float) -> bool:
+        run = offer.run
+        held = self._shards[run.shard].get(run.key)
+        if held is not None:
+            if held.phase is OFFERED:
+                return False  # if two offers crossed and both were accepted, nobody would hold it
+            if self._absorbs(held, run, now):
+                return True
+        step = self._receive(run, now - offer.queued_s)
+        assert step is not None and step.movable
+        step.moves = offer.moves
+        if not self._scheduler.accepts(step, now):
+            if step.chat is not None:
+                self._chats.forget(step.chat)
+            return False
+        self._shards[run.shard][run.key] = step
+        self._scheduler.enqueue(step, now)
+        return True
+
+    def _withdraw(self, step: Held, now: float) -> None:
+        del self._shards[step.run.shard][step.key]
+        if step.phase is FINISHED:
+            del self._finished[step]
+            return
+        self._give_back(step)
+        if step.phase is QUEUED:
+            self._scheduler.remove(step, now)
+        elif step.phase is OFFERED:
+            del self.mover.open[step.move]
+        else:
+            self._outbox.append(Abort(step.run))
+            self._scheduler.finished(step, None, now)
+
+    def _return(self, step: Held, now: float) -> None:
+        self._withdraw(step, now)
+        self._counters["returned"] += 1
+        self._tell(step.run, Returned(self.name, step.key, step.run.shard, step.attempt))
+
+    def _give_back(self, step: Held) -> None:
+        if step.chat is not None and step.transcript is not None:
+            self._chats.give_back(step.chat, step.transcript)
+
+    def _running(self, run: Run) -> Held | None:
+        step = self._shards[run.shard].get(run.key)
+        return step if step is not None and step.run is run and step.phase is RUNNING else None
+
+    def _steps(self) -> Iterator[Held]:
+        return (step for steps in self._shards.values() for step in steps.values())
+
+    def _tell(self, run: Run, message: Done | Need | Returned | Moved | Tokens) -> None:
+        self._outbox.append(Send(self._owners.addresses[run.shard], message))
+
+    def _send_result(self, step: Held, now: float) -> None:
+        run = step.run
+        step.since_s, step.told_epoch = now, self._owners.epochs[run.shard]
+        fence = fence_of(run)
+        self._tell(run, Done(self.name, run.key, run.shard, step.attempt, step.result, fence))
+
+    # The scheduler's decisions
+
+    def _advance(self, now: float) -> None:
+        if not self.serving:
+            return
+        scheduler, outbox = self._scheduler, self._outbox
+        while (job := scheduler.next_job(now)) is not None:
+            step: Held = job  # type: ignore[assignment]
+            assert step.phase is QUEUED
+            step.phase, step.since_s = RUNNING, now
+            messages = _NO_MESSAGES if step.transcript is None else step.transcript.messages[:]
+            outbox.append(Start(step.run, messages, step.engine_priority))
+        if orders := scheduler.orders(now):
+            self._obey(orders)
+        if self.mover.loads:
+            for job, peer in scheduler.offers(self.mover.loads, now):
+                step = cast(Held, job)
+                assert step.phase is QUEUED and step.movable
+                offer = self.mover.offer(step, peer, self._owners, now)
+                outbox.append(Send(self.mover.addresses[peer], offer))
+        wake_s = scheduler.wake_s
+        if wake_s is not None and (self._alarm_s is None or wake_s < self._alarm_s):
+            self._alarm_s = wake_s
+            outbox.append(WakeAt(self.name, wake_s))
+
+    def _obey(self, orders: Sequence[CacheOrder]) -> None:
+        if retention := [order for order in orders if not isinstance(order, Warm)]:
+            self._outbox.append(Retain(self.name, retention))
+        for order in orders:
+            if isinstance(order, Warm):
+                self._counters["warmings"] += 1
+                self._outbox.append(StartWarm(self.name, order, self._chats.warming_prompt(order)))
+
+    def check_invariants(self) -> None:
+        steps = list(self._steps())
+        assert all(self._shards[step.run.shard][step.key] is step for step in steps)
+        assert all(step.attempt >= step.run.attempt for step in steps)
+        assert set(self._finished) == {step for step in steps if step.phase is FINISHED}
+        offered = {step.move: step for step in steps if step.phase is OFFERED}
+        assert {move: step for move, (step, _) in self.mover.open.items()} == offered
+        assert all(step.movable for step in offered.values())
+        assert self.mover.loads.keys() <= self.mover.addresses.keys()
+        in_use = [s.transcript for s in steps if s.transcript is not None and s.phase != FINISHED]
+        assert len({id(transcript) for transcript in in_use}) == len(in_use)
+        self._chats.check_invariants()

@@ -1,0 +1,48 @@
+"""What a local controller asks its shell to do."""
+
+from collections import deque
+
+from msgspec import Struct
+
+from stoker.policy.interface import Evict, Rank, Warm
+from stoker.protocol.messages import Message
+from stoker.protocol.steps import Prompt, Run
+
+
+class Send(Struct, gc=False):
+    address: str
+    message: Message
+
+
+class Start(Struct, gc=False):
+    run: Run
+    messages: list[bytes]
+    """A model step's whole prompt."""
+    priority: int
+
+
+class Abort(Struct, gc=False):
+    run: Run
+
+
+class Retain(Struct, gc=False):
+    instance: str
+    orders: list[Rank | Evict]
+
+
+class StartWarm(Struct, gc=False):
+    instance: str
+    order: Warm
+    prompt: Prompt | None
+    """None: report a failure without asking the engine."""
+
+
+class WakeAt(Struct, gc=False):
+    """Replaces this instance's last alarm."""
+
+    instance: str
+    at_s: float
+
+
+Effect = Send | Start | Abort | Retain | StartWarm | WakeAt
+Outbox = deque[Effect]

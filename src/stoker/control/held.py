@@ -1,0 +1,46 @@
+"""A step's life in one local controller.
+
+    Run -> QUEUED -> RUNNING -> FINISHED -> (Drop)
+            |  ^
+            v  | declined
+           OFFERED -> (accepted: Moved; no answer: Returned)
+
+A Drop ends it in any phase.
+"""
+
+from typing import Final
+
+from stoker.policy.interface import Job
+from stoker.protocol.outcomes import Result
+from stoker.protocol.steps import Invoke, Run
+
+QUEUED: Final = "queued"
+OFFERED: Final = "offered"
+RUNNING: Final = "running"
+FINISHED: Final = "finished"
+
+
+class Held(Job):
+    """The scheduler's `Job`, with the controller's own fields in the same allocation."""
+
+    __slots__ = (
+        "attempt", "move", "phase", "repeats", "result", "run", "since_s", "streamed_chars",
+        "told_epoch",
+    )  # fmt: skip
+
+    run: Run
+    attempt: int
+    """The host's latest. It is above `run.attempt` if the host asked again for work under way."""
+    phase: str
+    since_s: float
+    """When it was offered, or started, or its result was last sent."""
+    move: int
+    streamed_chars: int
+    result: Result
+    told_epoch: int
+    repeats: int
+
+
+def fence_of(run: Run) -> int:
+    work = run.work
+    return work.target.fence if type(work) is Invoke and work.target is not None else 0

@@ -1,0 +1,178 @@
+"""The process that carries local controllers: a thin shell round a `Switchboard`."""
+
+import asyncio
+import logging
+from collections.abc import Mapping
+
+from stoker.config import SANDBOX_POOL
+from stoker.context import NodeContext
+from stoker.control.driver import EngineDriver
+from stoker.control.effects import Abort, Retain, Send, Start, StartWarm, WakeAt
+from stoker.control.executors import Engine, Sandboxes
+from stoker.control.roll import Roll
+from stoker.control.switchboard import Switchboard
+from stoker.ledger.directory import Member
+from stoker.protocol.messages import Message
+from stoker.protocol.outcomes import Result
+from stoker.protocol.signals import Instance
+from stoker.protocol.steps import Discard, Need, Release, Released, Returned, Run
+
+log = logging.getLogger(__name__)
+
+_TIMER_S = 0.001
+"""Event loops round timers to this, so a nearer alarm would ring before its time."""
+
+
+class InstanceNode:
+    """Serves `engines`, by instance name, and the sandboxes that `ctx.node` lists."""
+
+    def __init__(
+        self, ctx: NodeContext, engines: Mapping[str, Engine], sandboxes: Sandboxes | None
+    ) -> None:
+        self._ctx = ctx
+        self._engines = engines
+        self._sandboxes = sandboxes
+        self._sandbox_names = [i.name for i in ctx.node.instances if i.pool == SANDBOX_POOL]
+        self._drivers: dict[str, EngineDriver] = {}
+        self._alarms: dict[str, asyncio.TimerHandle] = {}
+        self._roll = Roll(ctx, self._on_membership)
+        self._report_due = False
+        self._stopped = False
+        self.board = Switchboard(
+            ctx.node.name,
+            ctx.incarnation,
+            ctx.cluster.shards,
+            lambda instance: ctx.policy.scheduler(instance, ctx.setting),
+            ctx.counters,
+        )
+
+    async def run(self) -> None:
+        """Serve until cancelled."""
+        ctx = self._ctx
+        self._loop = asyncio.get_running_loop()
+        for config in ctx.node.instances:
+            if config.pool == SANDBOX_POOL:
+                self.board.equip(
+                    Instance(config.name, config.pool, config.slots), self._loop.time()
+                )
+        async with asyncio.TaskGroup() as tasks:
+            try:
+                await self._start(tasks)
+                while True:
+                    self._report()
+                    await asyncio.sleep(ctx.tick_s)
+            finally:
+                self._stopped = True
+                for alarm in self._alarms.values():
+                    alarm.cancel()
+
+    async def _start(self, tasks: asyncio.TaskGroup) -> None:
+        for name, engine in self._engines.items():
+            driver = EngineDriver(name, engine, self.board, tasks, self._flush, self._on_health)
+            self._drivers[name] = driver
+            tasks.create_task(driver.watch())
+        if self._sandboxes is not None:
+            tasks.create_task(self._sandboxes.run(self))
+        await self._ctx.endpoint.listen(self._receive)
+        tasks.create_task(self._roll.keep(self._member))
+
+    def _member(self) -> Member:
+        ctx = self._ctx
+        instances = tuple(controller.instance for controller in self.board.controllers.values())
+        versions = () if self._sandboxes is None else self._sandboxes.versions
+        address = ctx.endpoint.address
+        return Member(ctx.node.name, "instances", address, ctx.incarnation, instances, versions)
+
+    def _on_membership(self) -> None:
+        directory = self._roll.directory
+        self.board.on_membership(directory.members.values(), directory.draining)
+
+    def _on_health(self) -> None:
+        """Tell the hosts now, once for all the engines that changed in this turn of the loop."""
+        if not self._report_due:
+            self._report_due = True
+            self._loop.call_soon(self._report_health)
+
+    def _report_health(self) -> None:
+        self._report_due = False
+        down = [name for name, held in self.board.controllers.items() if not held.serving]
+        log.info("an engine's health changed", extra={"down": down})
+        self._on_membership()
+        self._report()
+
+    def _report(self) -> None:
+        if self._sandboxes is not None:
+            serving = self._sandboxes.serving
+            for name in self._sandbox_names:
+                self.board.controllers[name].serving = serving
+        self.board.tick(self._loop.time())
+        self._flush()
+
+    def _receive(self, sender: str, message: Message) -> None:
+        if self._stopped:
+            return
+        if type(message) is Discard:
+            if self._sandboxes is not None:
+                self._sandboxes.discard(message)
+        elif type(message) is Release:
+            if self.board.admits(message.shard, message.epoch, sender) and self._sandboxes:
+                self._sandboxes.release(message)
+        else:
+            self.board.on_message(sender, message, self._loop.time())
+            self._flush()
+
+    def _flush(self) -> None:
+        outbox, endpoint = self.board.outbox, self._ctx.endpoint
+        while outbox and not self._stopped:
+            effect = outbox.popleft()
+            if type(effect) is Send:
+                if effect.address == endpoint.address:
+                    self.board.on_message(effect.address, effect.message, self._loop.time())
+                else:
+                    endpoint.send(effect.address, effect.message)
+            elif type(effect) is Start:
+                if driver := self._drivers.get(effect.run.instance):
+                    driver.start(effect)
+                else:
+                    assert self._sandboxes is not None
+                    self._sandboxes.start(effect.run)
+            elif type(effect) is Abort:
+                executor = self._drivers.get(effect.run.instance) or self._sandboxes
+                assert executor is not None
+                executor.abort(effect.run)
+            elif type(effect) is Retain:
+                self._drivers[effect.instance].engine.order(effect.orders)
+            elif type(effect) is StartWarm:
+                self._drivers[effect.instance].warm(effect)
+            elif type(effect) is WakeAt:
+                self._set_alarm(effect)
+
+    def _set_alarm(self, wake: WakeAt) -> None:
+        if alarm := self._alarms.get(wake.instance):
+            alarm.cancel()
+        at_s = max(wake.at_s, self._loop.time() + _TIMER_S)
+        self._alarms[wake.instance] = self._loop.call_at(at_s, self._on_alarm, wake.instance)
+
+    def _on_alarm(self, instance: str) -> None:
+        self.board.controllers[instance].on_alarm(self._loop.time())
+        self._flush()
+
+    # SandboxListener
+
+    def finished(self, run: Run, result: Result) -> None:
+        self.board.controllers[run.instance].on_finished(run, result, self._loop.time())
+        self._flush()
+
+    def needs_state(self, run: Run) -> None:
+        self.board.controllers[run.instance].on_refused(run, Need, self._loop.time())
+        self._flush()
+
+    def unbound(self, run: Run) -> None:
+        self.board.controllers[run.instance].on_refused(run, Returned, self._loop.time())
+        self._flush()
+
+    def released(self, instance: str, session: str, shard: int, fence: int) -> None:
+        if owner := self.board.owners.addresses[shard]:
+            self._ctx.endpoint.send(
+                owner, Released(instance, self._ctx.incarnation, session, fence)
+            )

@@ -1,0 +1,150 @@
+"""The synchronous half of a node: it hands each message to one of many local controllers."""
+
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Collection, Iterable
+
+from stoker.control.controller import Controller
+from stoker.control.effects import Outbox, Send
+from stoker.control.election import supersedes
+from stoker.control.owners import Owners
+from stoker.control.peers import peers_of
+from stoker.ledger.directory import Member
+from stoker.policy.interface import Scheduler
+from stoker.protocol.messages import Message
+from stoker.protocol.moves import Answer, Offer
+from stoker.protocol.signals import Instance, Load
+from stoker.protocol.steps import Advise, Drop, Holding, Publish, Report, Returned, Run, Sync
+
+
+class Switchboard:
+    """Fences off deposed hosts, tracks the membership and the policy, and makes the Reports."""
+
+    def __init__(
+        self,
+        node: str,
+        incarnation: str,
+        shards: int,
+        scheduler_for: Callable[[Instance], Scheduler],
+        counters: Counter[str],
+    ) -> None:
+        self.outbox: Outbox = deque()
+        self.owners = Owners(shards)
+        self.controllers: dict[str, Controller] = {}
+        self._node = node
+        self._incarnation = incarnation
+        self._scheduler_for = scheduler_for
+        self._counters = counters
+        self._published: Publish | None = None
+        self._listeners: dict[str, None] = {}
+        """Hosts and global controllers, by address."""
+        self._peer_nodes: dict[str, dict[str, None]] = {}
+        """For each node that carries a peer, the instances here that it wants to hear of."""
+        self._watchers: dict[str, list[Controller]] = {}
+        """For each peer, the controllers here that may offer it steps."""
+
+    def equip(self, instance: Instance, now: float) -> Controller:
+        """The instance's controller: a new one, unless it is described just as before."""
+        old = self.controllers.get(instance.name)
+        if old is not None and old.instance == instance:
+            return old
+        if old is not None:
+            old.retire(now)
+        scheduler = self._scheduler_for(instance)
+        controller = self.controllers[instance.name] = Controller(
+            instance, scheduler, self._incarnation, self.owners, self.outbox, self._counters
+        )
+        if self._published is not None:
+            controller.on_directive(self._published.directive, now)
+        return controller
+
+    def on_message(self, sender: str, message: Message, now: float) -> None:
+        if type(message) is Run:
+            if not self.admits(message.shard, message.epoch, sender):
+                return
+            if controller := self.controllers.get(message.instance):
+                controller.on_run(message, now)
+            else:
+                returned = Returned(message.instance, message.key, message.shard, message.attempt)
+                self.outbox.append(Send(sender, returned))
+        elif type(message) is Drop:
+            controller = self.controllers.get(message.instance)
+            if self.admits(message.shard, message.epoch, sender) and controller:
+                controller.on_drop(message, now)
+        elif type(message) is Advise:
+            if controller := self.controllers.get(message.instance):
+                controller.on_advise(message, now)
+        elif type(message) is Report:
+            for load in message.loads:
+                for controller in self._watchers.get(load.instance, ()):
+                    controller.mover.on_load(load, now)
+        elif type(message) is Offer:
+            if controller := self.controllers.get(message.run.instance):
+                controller.on_offer(message, sender, now)
+        elif type(message) is Answer:
+            if controller := self.controllers.get(message.source):
+                controller.on_answer(message, now)
+        elif type(message) is Sync:
+            self._on_sync(sender, message, now)
+        elif type(message) is Publish:
+            self._on_publish(message, now)
+
+    def admits(self, shard: int, epoch: int, sender: str) -> bool:
+        if self.owners.admits(shard, epoch, sender):
+            return True
+        self._counters["stale_epochs"] += 1
+        return False
+
+    def _on_sync(self, sender: str, sync: Sync, now: float) -> None:
+        self._listeners[sender] = None  # a host that joined while this node had no ledger
+        shards = [
+            shard for shard, epoch in sync.epochs.items() if self.admits(shard, epoch, sender)
+        ]
+        keys = {
+            name: held
+            for name, controller in self.controllers.items()
+            if (held := controller.on_sync(shards, now))
+        }
+        self.outbox.append(Send(sender, Holding(sync.round, keys)))
+
+    def _on_publish(self, publish: Publish, now: float) -> None:
+        if supersedes(publish, self._published):
+            self._published = publish
+            for controller in self.controllers.values():
+                controller.on_directive(publish.directive, now)
+
+    def on_membership(self, members: Iterable[Member], draining: Collection[str]) -> None:
+        self._listeners = {}
+        pools: defaultdict[str, dict[str, str]] = defaultdict(dict)
+        for member in members:
+            if member.role != "instances":
+                self._listeners[member.address] = None
+            elif member.name not in draining:
+                for instance in member.instances:
+                    if instance.name not in draining:
+                        pools[instance.pool][instance.name] = member.address
+        rings = {pool: sorted(addresses) for pool, addresses in pools.items()}
+        self._peer_nodes, self._watchers = {}, {}
+        for name, controller in self.controllers.items():
+            controller.draining = name in draining or self._node in draining
+            addresses, ring = pools[controller.instance.pool], rings.get(controller.instance.pool)
+            peers = peers_of(ring.index(name), ring) if ring and name in addresses else []
+            controller.mover.set_peers({peer: addresses[peer] for peer in peers})
+            for peer in peers:
+                self._peer_nodes.setdefault(addresses[peer], {})[name] = None
+                self._watchers.setdefault(peer, []).append(controller)
+
+    def tick(self, now: float) -> None:
+        loads: dict[str, Load] = {}
+        for name, controller in self.controllers.items():
+            if (load := controller.tick(now)) is not None:
+                loads[name] = load
+        report = Report(self._node, self._incarnation, list(loads.values()))
+        for address in self._listeners:
+            self.outbox.append(Send(address, report))
+        for address, names in self._peer_nodes.items():
+            wanted = [loads[name] for name in names if name in loads]
+            self.outbox.append(Send(address, Report(self._node, self._incarnation, wanted)))
+
+    def check_invariants(self) -> None:
+        for controller in self.controllers.values():
+            controller.check_invariants()
