@@ -2,14 +2,13 @@
 
 from collections.abc import Mapping
 from hashlib import sha256
-from ipaddress import ip_address
 from typing import NamedTuple
 
 from aiohttp import web
 from yarl import URL
 
 from stoker.api.checks import check_name
-from stoker.config import TenantConfig
+from stoker.config import TenantConfig, is_loopback
 from stoker.errors import BadRequest, Forbidden, Unauthorized
 
 DEFAULT_TENANT = "default"
@@ -35,13 +34,6 @@ class Caller(NamedTuple):
 
 CALLER = web.RequestKey("caller", Caller)
 """Set on every request that reaches a handler, but for those that are open to all."""
-
-
-def is_loopback(host: str) -> bool:
-    try:
-        return ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 class Access:

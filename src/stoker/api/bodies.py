@@ -4,9 +4,10 @@ from __future__ import annotations
 
 from msgspec import Raw, Struct
 
+from stoker.observe.account import Account, account_for
 from stoker.protocol import requests
 from stoker.protocol.outcomes import Failure
-from stoker.protocol.requests import ClusterStats, Drained, Provisional, State, Timeline
+from stoker.protocol.requests import ClusterStats, Drained, Provisional, State
 
 _NULL = Raw(b"null")
 _NO_ARGUMENTS = Raw(b"{}")
@@ -65,6 +66,11 @@ class SessionPage(Struct):
     complete: bool
 
 
+class Timeline(Struct):
+    status: Status
+    turn: Account
+
+
 class Problem(Struct, omit_defaults=True):
     """`code` is stable. A refusal also says when to try again, and gives a ticket to bring."""
 
@@ -112,5 +118,7 @@ def present(reply: requests.Reply) -> Body:
             return EventPage(present_events(reply), present_status(reply.status))
         case requests.SessionList():
             return SessionPage([present_status(each) for each in reply.sessions], reply.complete)
+        case requests.Timeline():
+            return Timeline(present_status(reply.status), account_for(reply))
         case _:
             return reply

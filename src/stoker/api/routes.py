@@ -13,9 +13,12 @@ from stoker.api.checks import check_name, check_value
 from stoker.api.exchange import decode_body, read_body, reply, write
 from stoker.api.streams import encode_frames, follow
 from stoker.errors import BadRequest, StokerError
+from stoker.observe.overview import Overview
+from stoker.observe.watch import Watch
 from stoker.protocol import requests
 
 SESSIONS = web.AppKey[requests.Sessions]("sessions")
+WATCH = web.AppKey("watch", Watch)
 
 Handler = Callable[[web.Request, Any], Awaitable[web.StreamResponse]]
 H = TypeVar("H", bound=Handler)
@@ -138,7 +141,7 @@ async def resume_session(request: web.Request, query: queries.Scoped) -> web.Str
     return await _answer(request, requests.Resume(*_session(request, query)))
 
 
-@_route("GET /v1/sessions/{id}/timeline", queries.Scoped, requests.Timeline)
+@_route("GET /v1/sessions/{id}/timeline", queries.Scoped, bodies.Timeline)
 async def get_timeline(request: web.Request, query: queries.Scoped) -> web.StreamResponse:
     """Get the futures of the current turn, or else the last one, and where its time went."""
     return await _answer(request, requests.ReadTimeline(*_session(request, query)))
@@ -150,6 +153,12 @@ async def list_sessions(request: web.Request, query: queries.Listing) -> web.Str
     tenant = request[CALLER].scope(query.tenant)
     question = requests.ListSessions(tenant, query.state, query.order, query.after, query.limit)
     return await _answer(request, question)
+
+
+@_route("GET /v1/overview", queries.Query, Overview, for_operators=True)
+async def get_overview(request: web.Request, query: queries.Query) -> web.StreamResponse:
+    """Get the fleet, the door and the gate, the ledger's health, and what is wrong."""
+    return await reply(request, await request.app[WATCH].overview())
 
 
 @_route("GET /v1/stats", queries.Query, requests.ClusterStats, for_operators=True)

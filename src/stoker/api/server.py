@@ -1,29 +1,68 @@
-"""One node's HTTP server. A host serves the API; every node serves health and metrics."""
+"""One node's HTTP server. A host serves the API and the page; every node, health and metrics."""
 
+import asyncio
 import logging
+import os
 import ssl
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from functools import cache
+from importlib.resources import files
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
-from yarl import URL
 
-from stoker.api.access import CALLER, Access, is_loopback
-from stoker.api.exchange import BODY_BYTES_MAX, error_reply
-from stoker.api.routes import ROUTES, SESSIONS
-from stoker.config import TlsConfig
+from stoker.api import openapi
+from stoker.api.access import CALLER, Access
+from stoker.api.exchange import BODY_BYTES_MAX, error_reply, reply
+from stoker.api.routes import ROUTES, SESSIONS, WATCH
+from stoker.config import TlsConfig, is_loopback, split_address
 from stoker.context import NodeContext
 from stoker.errors import BadRequest, ConfigError, NotFound, StokerError, Unavailable
-from stoker.observe.pauses import Pauses
+from stoker.observe import metrics
+from stoker.observe.watch import Watch
 from stoker.protocol.requests import Sessions
 
 log = logging.getLogger(__name__)
 
+IDLE_CONNECTION_S = 75.0
+
 _ACCESS = web.AppKey("access", Access)
-_OPEN_TO_ALL = frozenset({"/health", "/ready"})
+_METRICS = web.AppKey("metrics", metrics.NodeMetrics)
+
+_MEDIA_TYPES = {
+    "html": "text/html",
+    "css": "text/css",
+    "js": "text/javascript",
+    "svg": "image/svg+xml",
+}
+_PAGE = {
+    "/" if file.name == "index.html" else f"/page/{file.name}": file
+    for file in files("stoker.api").joinpath("page").iterdir()
+}
+_PAGE_HEADERS = {
+    "Content-Security-Policy": (
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
+        " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+        " require-trusted-types-for 'script'"
+    ),
+    "X-Content-Type-Options": "nosniff",
+    "Cache-Control": "no-cache",
+}
+_OPEN_TO_ALL = frozenset({"/health", "/ready", "/openapi.json", *_PAGE})
+"""These tell nothing of sessions or the fleet."""
 
 
 @web.middleware
 async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
+    response = await _respond(request, handler)
+    route = request.match_info.route
+    label = f"{route.method} {route.resource.canonical}" if route.resource else "unknown"
+    request.app[_METRICS].requests[label, response.status] += 1
+    return response
+
+
+async def _respond(request: web.Request, handler: Handler) -> web.StreamResponse:
     """Admit the caller, and give every failure the same shape."""
     try:
         access = request.app[_ACCESS]
@@ -34,7 +73,7 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
     except StokerError as error:
         return error_reply(error)
     except web.HTTPNotFound:
-        return error_reply(NotFound("there is no such route: /openapi.json lists a host's"))
+        return error_reply(NotFound("there is no such route; a host lists them at /openapi.json"))
     except web.HTTPMethodNotAllowed as error:
         response = error_reply(BadRequest(f"this route takes {error.headers['Allow']}"), 405)
         response.headers["Allow"] = error.headers["Allow"]
@@ -43,23 +82,63 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
         return web.Response(status=499)  # Nobody is left to read it.
 
 
-def build(ctx: NodeContext, sessions: Sessions | None, pauses: Pauses) -> web.Application:
-    async def health(request: web.Request) -> web.Response:
-        return web.json_response({"node": ctx.node.name})
+async def _health(request: web.Request) -> web.StreamResponse:
+    return await reply(request, {"status": "ok"})
 
-    async def ready(request: web.Request) -> web.Response:
-        if sessions is not None and not sessions.ready:
-            raise Unavailable(f"{ctx.node.name} is starting, draining or cut off from the ledger")
-        return await health(request)
 
+async def _ready(request: web.Request) -> web.StreamResponse:
+    if SESSIONS in request.app and not request.app[SESSIONS].ready:
+        raise Unavailable("this host is starting, draining or cut off from the ledger")
+    return await _health(request)
+
+
+async def _node_metrics(request: web.Request) -> web.Response:
+    request[CALLER].require_operator()
+    body = request.app[_METRICS].render()
+    return web.Response(body=body, headers={"Content-Type": metrics.CONTENT_TYPE})
+
+
+async def _cluster_metrics(request: web.Request) -> web.Response:
+    request[CALLER].require_operator()
+    body = metrics.render_cluster(await request.app[WATCH].overview())
+    return web.Response(body=body, headers={"Content-Type": metrics.CONTENT_TYPE})
+
+
+async def _openapi(request: web.Request) -> web.StreamResponse:
+    return await reply(request, openapi.describe())
+
+
+@cache
+def _page_file(path: str) -> bytes:
+    return _PAGE[path].read_bytes()
+
+
+async def _page(request: web.Request) -> web.Response:
+    return web.Response(
+        body=_page_file(request.path),
+        content_type=_MEDIA_TYPES[_PAGE[request.path].name.rpartition(".")[2]],
+        charset="utf-8",
+        headers=_PAGE_HEADERS,
+    )
+
+
+def _build(ctx: NodeContext, sessions: Sessions | None) -> web.Application:
     app = web.Application(middlewares=[_guard], client_max_size=BODY_BYTES_MAX)
     app[_ACCESS] = Access(ctx.cluster.tenants)
-    app.router.add_get("/health", health)
-    app.router.add_get("/ready", ready)
-    if sessions is not None:
-        app[SESSIONS] = sessions
-        for route in ROUTES:
-            app.router.add_route(route.method, route.path, route.handle)
+    app[_METRICS] = metrics.NodeMetrics(ctx, sessions)
+    app.router.add_get("/health", _health)
+    app.router.add_get("/ready", _ready)
+    app.router.add_get("/metrics", _node_metrics)
+    if sessions is None:
+        return app
+    app[SESSIONS] = sessions
+    app[WATCH] = Watch(sessions, ctx.ledgers)
+    for route in ROUTES:
+        app.router.add_route(route.method, route.path, route.handle)
+    app.router.add_get("/metrics/cluster", _cluster_metrics)
+    app.router.add_get("/openapi.json", _openapi)
+    for path in _PAGE:
+        app.router.add_get(path, _page)
     return app
 
 
@@ -72,26 +151,51 @@ def _https(tls: TlsConfig | None) -> ssl.SSLContext | None:
     return context
 
 
+@asynccontextmanager
+async def _tracing(ctx: NodeContext, sessions: Sessions | None) -> AsyncIterator[None]:
+    endpoints = {"OTEL_EXPORTER_OTLP_ENDPOINT", "OTEL_EXPORTER_OTLP_TRACES_ENDPOINT"}
+    if sessions is None or not any(map(os.environ.get, endpoints)):
+        yield
+        return
+    try:
+        from stoker.observe.traces import Traces
+    except ImportError:
+        log.warning("an OTLP endpoint is set, but traces need the `otel` extra; sending none")
+        yield
+        return
+    traces = Traces(ctx)
+    sessions.observe_turns(traces.turn_ended)
+    try:
+        yield
+    finally:
+        await asyncio.to_thread(traces.close)
+
+
 async def serve(ctx: NodeContext, sessions: Sessions | None) -> None:
     """Serve `ctx.node.http` until cancelled."""
-    address = URL(f"//{ctx.node.http}")
-    pauses = Pauses()
-    app = build(ctx, sessions, pauses)
-    if not is_loopback(address.host or "") and not app[_ACCESS].has_tokens:
+    host, port = split_address(ctx.node.http)
+    app = _build(ctx, sessions)
+    if not is_loopback(host) and not app[_ACCESS].has_tokens:
         raise ConfigError(
             f"{ctx.node.name} would serve {ctx.node.http} to anyone: beyond loopback, give a"
             " tenant a `token_sha256`"
         )
-    runner = web.AppRunner(app, access_log=None, handler_cancellation=True, shutdown_timeout=0.1)
+    runner = web.AppRunner(
+        app,
+        access_log=None,
+        handler_cancellation=True,
+        keepalive_timeout=IDLE_CONNECTION_S,
+        shutdown_timeout=0.1,
+    )
     await runner.setup()
     try:
-        site = web.TCPSite(
-            runner, address.host, address.port, ssl_context=_https(ctx.cluster.tls), backlog=4096
-        )
-        try:
-            await site.start()
-        except OSError as error:
-            raise ConfigError(f"{ctx.node.name} cannot serve {ctx.node.http}: {error}") from None
-        await pauses.run()
+        async with _tracing(ctx, sessions):
+            try:
+                https = _https(ctx.cluster.tls)
+                await web.TCPSite(runner, host, port, ssl_context=https, backlog=4096).start()
+            except OSError as error:
+                message = f"{ctx.node.name} cannot serve {ctx.node.http}: {error}"
+                raise ConfigError(message) from None
+            await app[_METRICS].pauses.run()
     finally:
         await runner.cleanup()

@@ -8,9 +8,11 @@ from contextlib import aclosing
 from dataclasses import dataclass
 from random import Random, SystemRandom
 from ssl import SSLContext
-from typing import TYPE_CHECKING, Any, Generic, Literal, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Generic, Literal, Self, TypeVar, cast
 
-from stoker.api.bodies import Body, Emitted, EventPage, SessionPage, Status
+from msgspec import Raw
+
+from stoker.api.bodies import Body, Emitted, EventPage, SessionPage, Status, Timeline
 from stoker.api.checks import check_name, check_value
 from stoker.api.queries import PAGE_SESSIONS_MAX
 from stoker.client.errors import SessionFailed, why_stopped
@@ -18,8 +20,9 @@ from stoker.client.failover import Failover
 from stoker.client.links import DirectLink, HttpLink, Link
 from stoker.errors import ConfigError, Refused, Unavailable
 from stoker.limits import RETRY_AFTER_MAX_S
+from stoker.observe.overview import Overview
 from stoker.protocol import requests
-from stoker.protocol.requests import ClusterStats, Provisional, Sessions, State, Timeline
+from stoker.protocol.requests import ClusterStats, Provisional, Sessions, State
 from stoker.workflow.values import codec_for, to_json
 
 if TYPE_CHECKING:
@@ -143,6 +146,10 @@ class AsyncClient:
                 break
         return found
 
+    async def overview(self) -> Overview:
+        """For operators: the cluster at a glance, and what is wrong with it."""
+        return await self._failover.call(lambda link: link.overview())
+
     async def stats(self) -> ClusterStats:
         """For operators: the figures of every host and instance."""
         return await self._ask(requests.ReadStats(), ClusterStats)
@@ -223,8 +230,7 @@ class AsyncSession:
             request = requests.Describe(self.id, self.tenant, POLL_S)
             status = await self._client._ask(request, Status, POLL_S)
             if status.state == "done":
-                result: T = codec_for(returns).decode(status.result, "the result")
-                return result
+                return _decode("the result", status.result, returns)
             if status.stopped:
                 raise SessionFailed(status)
 
@@ -262,10 +268,14 @@ class AsyncSession:
                     raise SessionFailed(item)
 
     def _deliver(self, emitted: Emitted, returns: type[T]) -> Event[T]:
-        value = codec_for(returns).decode(emitted.value, f"event {emitted.seq}")
+        value = _decode(f"event {emitted.seq}", emitted.value, returns)
         self.cursor = emitted.seq
         return Event(emitted.seq, emitted.at, value)
 
 
 def _encode(what: str, value: object) -> bytes:
     return check_value(what, to_json(value, what))
+
+
+def _decode(what: str, data: Raw, returns: type[T]) -> T:
+    return cast(T, codec_for(cast(Any, returns)).decode(data, what))

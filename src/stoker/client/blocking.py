@@ -162,5 +162,6 @@ class Client(_Blocking):
 
     open = _as_session(_blocking(AsyncClient.open))
     list = _blocking(AsyncClient.list)
+    overview = _blocking(AsyncClient.overview)
     stats = _blocking(AsyncClient.stats)
     drain = _blocking(AsyncClient.drain)

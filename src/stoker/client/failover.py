@@ -60,9 +60,10 @@ class _Host:
         if self.quiet_ticks >= silent_ticks:
             self.usable, self.quiet_ticks = False, 0
             self.abandon()
-        elif self.quiet_ticks >= PROBE_TICKS or not self.usable:
-            if self.probe is None or self.probe.done():
-                self.probe = asyncio.create_task(self._probe())
+            return
+        due = self.quiet_ticks >= PROBE_TICKS or not self.usable
+        if due and (self.probe is None or self.probe.done()):
+            self.probe = asyncio.create_task(self._probe())
 
     def abandon(self) -> None:
         if self.probe is not None:

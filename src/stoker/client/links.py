@@ -3,7 +3,7 @@
 from collections.abc import AsyncGenerator, Iterator
 from contextlib import contextmanager
 from ssl import SSLContext
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol, TypeVar
 from urllib.parse import quote, urlencode
 
 import aiohttp
@@ -14,8 +14,12 @@ from stoker.api import bodies, streams
 from stoker.api.access import DEFAULT_TENANT
 from stoker.api.bodies import Body, StreamItem
 from stoker.errors import ConfigError, Refused, StokerError, Unavailable, error_for
+from stoker.observe.overview import Overview
+from stoker.observe.watch import Watch
 from stoker.protocol import requests
 from stoker.protocol.requests import ReadEvents, Request, Sessions
+
+T = TypeVar("T")
 
 
 class Link(Protocol):
@@ -26,6 +30,8 @@ class Link(Protocol):
     async def ask(self, request: Request) -> Body: ...
 
     def follow(self, request: ReadEvents) -> AsyncGenerator[list[StreamItem]]: ...
+
+    async def overview(self) -> Overview: ...
 
     async def probe(self) -> bool:
         """Whether the host is ready for requests. Any answer shows that it is alive."""
@@ -48,6 +54,9 @@ class DirectLink:
 
     def follow(self, request: ReadEvents) -> AsyncGenerator[list[StreamItem]]:
         return streams.follow(self._sessions, request)
+
+    async def overview(self) -> Overview:
+        return await Watch(self._sessions, []).overview()
 
     async def probe(self) -> bool:
         if not self._sessions.ready:
@@ -92,7 +101,7 @@ def _call_for(request: Request) -> _Call:
             query |= {"after": after, "wait_s": wait_s}
             return _Call("GET", f"{path}/events", bodies.EventPage, query)
         case requests.ReadTimeline():
-            return _Call("GET", f"{path}/timeline", requests.Timeline, query)
+            return _Call("GET", f"{path}/timeline", bodies.Timeline, query)
     return _Call("POST", f"{path}/{_VERBS[type(request)]}", bodies.Status, query)
 
 
@@ -157,13 +166,13 @@ class HttpLink:
             raise StokerError(f"{self.name} does not answer as a Stoker host: {error}") from None
 
     async def ask(self, request: Request) -> Body:
-        call = _call_for(request)
-        return await self.fetch(call.method, call.path, call.reply, call.query, call.body)
+        method, path, reply, query, body = _call_for(request)
+        return await self._fetch(method, self._url(path, query), reply, body)
 
-    async def fetch(
-        self, method: str, path: str, reply: type[Body], query: dict[str, Any], body: bytes | None
-    ) -> Body:
-        url = self._url(path, query)
+    async def overview(self) -> Overview:
+        return await self._fetch("GET", self._url("overview", {}), Overview)
+
+    async def _fetch(self, method: str, url: URL, reply: type[T], body: bytes | None = None) -> T:
         with self._translating():
             sending = self._pool("requests").request(method, url, data=body, allow_redirects=False)
             async with sending as response:

@@ -1,0 +1,127 @@
+"""Prometheus metrics. No label holds a session, a tenant or anything else that a client chose."""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Mapping
+
+from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from stoker.context import NodeContext
+from stoker.observe.overview import Overview
+from stoker.observe.pauses import RECENT_S, Pauses
+from stoker.protocol.requests import HostStats, Sessions
+
+CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+_POOL_GAUGES = {
+    "slots": "Slots of the instances that are not lost.",
+    "running": "Steps in service.",
+    "queued": "Steps in local controllers' queues.",
+}
+_MODEL_POOL_GAUGES = {
+    "cache_fill": "Mean share of the cache in use.",
+    "prefill_busy": "Mean share of time spent on prefill.",
+    "hit_rate_predicted": "Mean cache hit rate that the policy expected.",
+    "hit_rate_observed": "Mean cache hit rate that the engines reported.",
+}
+
+
+class _Collected(Collector):
+    def __init__(self, collect: Callable[[], Iterable[Metric]]) -> None:
+        self._collect = collect
+
+    def collect(self) -> Iterable[Metric]:
+        return self._collect()
+
+
+def _gauge(name: str, text: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"stoker_{name}", text, value)
+
+
+def _gauges(name: str, text: str, label: str, values: Mapping[str, float]) -> Metric:
+    family = GaugeMetricFamily(f"stoker_{name}", text, labels=[label])
+    for key, value in values.items():
+        family.add_metric([key], value)
+    return family
+
+
+class NodeMetrics:
+    """One process. Figures are read when scraped, so only a request's count costs anything."""
+
+    def __init__(self, ctx: NodeContext, sessions: Sessions | None) -> None:
+        self._ctx = ctx
+        self._sessions = sessions
+        self.pauses = Pauses()
+        self.requests = Counter[tuple[str, int]]()
+        """By route and status."""
+        self._registry = CollectorRegistry()
+        self._registry.register(_Collected(self._collect))
+        ProcessCollector(registry=self._registry)
+
+    def render(self) -> bytes:
+        return generate_latest(self._registry)
+
+    def _collect(self) -> Iterator[Metric]:
+        stats = self._sessions.stats() if self._sessions else None
+        node = self._ctx.node
+        info = GaugeMetricFamily("stoker_node_info", "Who this is.", labels=["node", "role"])
+        info.add_metric([node.name, node.role], 1)
+        yield info
+        events = CounterMetricFamily("stoker_events", "Events since the start.", labels=["event"])
+        for name, count in sorted(
+            {**self._ctx.counters, **(stats.counters if stats else {})}.items()
+        ):
+            events.add_metric([name], count)
+        yield events
+        labels = ["route", "status"]
+        requests = CounterMetricFamily("stoker_http_requests", "Replies sent.", labels=labels)
+        for (route, status), count in self.requests.items():
+            requests.add_metric([route, str(status)], count)
+        yield requests
+        text = "The event loop's longest pause"
+        yield _gauge("loop_pause_max_seconds", f"{text} ever.", self.pauses.longest_s)
+        recent_s = self.pauses.longest_recent_s
+        yield _gauge("loop_pause_recent_seconds", f"{text} in {RECENT_S} s.", recent_s)
+        if stats:
+            yield from _of_host(stats)
+
+
+def _of_host(stats: HostStats) -> Iterator[Metric]:
+    yield _gauges("sessions", "This host's sessions.", "state", stats.sessions)
+    yield _gauge("shards", "Shards that this host owns.", stats.shards)
+    yield _gauge("pending_futures", "Calls that have not settled.", stats.pending_futures)
+    yield _gauge("agents_running", "Agents with a step outstanding.", stats.summary.running_agents)
+    yield _gauge("agents_held", "Agents held at the gate.", stats.summary.gated_agents)
+    yield _gauge("ledger_reachable", "1 if commits succeed.", stats.ledger_reachable)
+    yield _gauge("commit_p50_seconds", "Median time of recent commits.", stats.commit_ms_p50 / 1e3)
+    yield _gauge("commit_p99_seconds", "Their 99th percentile.", stats.commit_ms_p99 / 1e3)
+
+
+def render_cluster(overview: Overview) -> bytes:
+    """What is the same from every host, so scrape it from one."""
+    registry = CollectorRegistry()
+    registry.register(_Collected(lambda: _of_cluster(overview)))
+    return generate_latest(registry)
+
+
+def _of_cluster(overview: Overview) -> Iterator[Metric]:
+    models = [pool for pool in overview.pools if pool.serves_models]
+    for gauges, pools in ((_POOL_GAUGES, overview.pools), (_MODEL_POOL_GAUGES, models)):
+        for name, text in gauges.items():
+            yield _gauges(f"pool_{name}", text, "pool", {p.name: getattr(p, name) for p in pools})
+    instances = GaugeMetricFamily("stoker_pool_instances", "Instances.", labels=["pool", "state"])
+    for pool in overview.pools:
+        for state in ("up", "draining", "lost"):
+            instances.add_metric([pool.name, state], sum(i.state == state for i in pool.instances))
+    yield instances
+    members = [member for ledger in overview.ledgers for member in ledger.members]
+    voting = {each.name: each.role in ("leader", "follower") for each in members}
+    yield _gauges("ledger_voting", "1 if the member is up and votes.", "member", voting)
+    used = {each.name: each.used_bytes for each in members}
+    yield _gauges("ledger_used_bytes", "The size of the member's database.", "member", used)
+    if overview.gate.limit is not None:
+        yield _gauge("gate_limit_agents", "The budget of running agents.", overview.gate.limit)
+    if overview.door.limit_per_s is not None:
+        yield _gauge("door_limit_per_second", "The admission rate.", overview.door.limit_per_s)
+    yield _gauge("warnings", "Warnings that `stoker status` shows.", len(overview.warnings))

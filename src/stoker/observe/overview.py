@@ -1,0 +1,293 @@
+"""The cluster at a glance, and what is wrong with it. The page, the CLI and metrics show this."""
+
+from __future__ import annotations
+
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterator, Sequence
+from statistics import fmean
+from typing import Literal
+
+from msgspec import Struct
+
+from stoker.config import SANDBOX_POOL
+from stoker.ledger.interface import Health
+from stoker.observe.wording import some_of
+from stoker.protocol.requests import ClusterStats, InstanceStats
+from stoker.protocol.signals import Load
+
+WINDOW_S = 30.0
+LATE_SHARE_MAX = 0.01
+"""The promise is about the 99th percentile."""
+SHORT_STEPS_MIN = 100
+HIT_RATE_GAP_MAX = 0.15
+LEDGER_FILL_MAX = 0.6
+
+
+class InstanceView(Struct, gc=False):
+    """Shares are from 0 to 1, and are 0 on a sandbox."""
+
+    name: str
+    node: str
+    state: Literal["up", "draining", "lost"]
+    slots: int
+    running: int
+    queued: int
+    cache_fill: float
+    prefill_busy: float
+    hit_rate_predicted: float
+    hit_rate_observed: float
+
+
+class PoolView(Struct):
+    """Sums and means over the instances that are not lost."""
+
+    name: str
+    serves_models: bool
+    slots: int
+    running: int
+    queued: int
+    cache_fill: float
+    prefill_busy: float
+    hit_rate_predicted: float
+    hit_rate_observed: float
+    instances: list[InstanceView]
+
+
+class HostView(Struct):
+    name: str
+    shards: int
+    live_sessions: int
+    pending_futures: int
+    commit_ms_p50: float
+    commit_ms_p99: float
+    ledger_reachable: bool
+
+
+class MemberView(Struct):
+    name: str
+    role: Literal["leader", "follower", "learner", "down"]
+    used_bytes: int
+
+
+class LedgerView(Struct):
+    members: list[MemberView]
+    quota_bytes: int
+
+
+class Door(Struct):
+    """`limit_per_s` is null while the policy sets none."""
+
+    admitted_per_s: float
+    refused_per_s: float
+    limit_per_s: float | None
+
+
+class Gate(Struct):
+    """Agents with a step outstanding, those held back, and the policy's budget if it has one."""
+
+    running: int
+    held: int
+    limit: float | None
+
+
+class ShortSteps(Struct):
+    """A short step is late if it takes over 3 times its service time. At most 1% may be."""
+
+    recent: int
+    recent_late: int
+    total: int
+    total_late: int
+
+
+class Overview(Struct):
+    """Rates and `recent` counts are over the last `window_s`."""
+
+    app: str
+    version: str
+    agents: list[str]
+    policy: str
+    global_controller: str | None
+    window_s: float
+    sessions: dict[str, int]
+    pending_futures: int
+    steps_per_s: float
+    turns_per_s: float
+    door: Door
+    gate: Gate
+    short_steps: ShortSteps
+    pools: list[PoolView]
+    hosts: list[HostView]
+    ledgers: list[LedgerView]
+    warnings: list[str]
+
+
+class Window:
+    """Turns hosts' counters, which start again with their process, into recent counts."""
+
+    def __init__(self) -> None:
+        self._samples: deque[tuple[float, dict[str, dict[str, int]]]] = deque()
+
+    def add(self, stats: ClusterStats, now: float) -> None:
+        self._samples.append((now, {host.name: dict(host.counters) for host in stats.hosts}))
+        while now - self._samples[0][0] > WINDOW_S:
+            self._samples.popleft()
+
+    @property
+    def length_s(self) -> float:
+        return self._samples[-1][0] - self._samples[0][0]
+
+    def growth(self, counter: str) -> int:
+        grown, last = 0, dict[str, int]()
+        for _, hosts in self._samples:
+            for host, counters in hosts.items():
+                value = counters.get(counter, 0)
+                before = last.get(host, value)
+                grown += value - before if value >= before else value
+                last[host] = value
+        return grown
+
+    def per_s(self, counter: str) -> float:
+        return self.growth(counter) / self.length_s if self.length_s else 0.0
+
+
+def summarise(stats: ClusterStats, ledgers: Sequence[Health], window: Window) -> Overview:
+    sessions, totals = Counter[str](), Counter[str]()
+    for host in stats.hosts:
+        sessions.update(host.sessions)
+        totals.update(host.counters)
+    by_pool: defaultdict[str, list[InstanceView]] = defaultdict(list)
+    for instance in stats.instances:
+        by_pool[instance.pool].append(_instance(instance))
+    directive = stats.directive
+    overview = Overview(
+        app=stats.app,
+        version=stats.version,
+        agents=stats.agents,
+        policy=stats.policy,
+        global_controller=stats.global_controller,
+        window_s=window.length_s,
+        sessions=dict(sessions),
+        pending_futures=sum(host.pending_futures for host in stats.hosts),
+        steps_per_s=window.per_s("steps"),
+        turns_per_s=window.per_s("turns"),
+        door=Door(
+            window.per_s("admitted"),
+            window.per_s("refused"),
+            directive.admissions_per_s if directive else None,
+        ),
+        gate=Gate(
+            sum(host.summary.running_agents for host in stats.hosts),
+            sum(host.summary.gated_agents for host in stats.hosts),
+            directive.running_agents_max if directive else None,
+        ),
+        short_steps=ShortSteps(
+            window.growth("short_steps"),
+            window.growth("short_steps_late"),
+            totals["short_steps"],
+            totals["short_steps_late"],
+        ),
+        pools=[_pool(name, instances) for name, instances in sorted(by_pool.items())],
+        hosts=_hosts(stats),
+        ledgers=[_ledger(health) for health in ledgers],
+        warnings=[],
+    )
+    overview.warnings += _of_ledgers(overview.ledgers)
+    overview.warnings += _of_hosts(overview, stats.shards)
+    overview.warnings += _of_fleet(overview)
+    return overview
+
+
+def _instance(stats: InstanceStats) -> InstanceView:
+    load = stats.load or Load(stats.name)
+    return InstanceView(
+        stats.name, stats.node, stats.state, stats.slots, load.running, load.queued,
+        load.cache_fill, load.prefill_busy, load.hit_rate_predicted, load.hit_rate_observed,
+    )  # fmt: skip
+
+
+def _pool(name: str, instances: list[InstanceView]) -> PoolView:
+    live = [each for each in instances if each.state != "lost"]
+    used = [each for each in live if each.hit_rate_predicted or each.hit_rate_observed]
+    return PoolView(
+        name=name,
+        serves_models=name != SANDBOX_POOL,
+        slots=sum(each.slots for each in live),
+        running=sum(each.running for each in live),
+        queued=sum(each.queued for each in live),
+        cache_fill=fmean([each.cache_fill for each in live] or [0]),
+        prefill_busy=fmean([each.prefill_busy for each in live] or [0]),
+        hit_rate_predicted=fmean([each.hit_rate_predicted for each in used] or [0]),
+        hit_rate_observed=fmean([each.hit_rate_observed for each in used] or [0]),
+        instances=sorted(instances, key=lambda each: (len(each.name), each.name)),
+    )
+
+
+def _hosts(stats: ClusterStats) -> list[HostView]:
+    return [
+        HostView(
+            host.name,
+            host.shards,
+            sum(host.sessions.get(state, 0) for state in ("working", "waiting", "parked")),
+            host.pending_futures,
+            host.commit_ms_p50,
+            host.commit_ms_p99,
+            host.ledger_reachable,
+        )
+        for host in sorted(stats.hosts, key=lambda host: (len(host.name), host.name))
+    ]
+
+
+def _ledger(health: Health) -> LedgerView:
+    view = LedgerView([], health.quota_bytes)
+    for each in health.members:
+        member = MemberView(each.name, "down", each.used_bytes)
+        if each.up:
+            member.role = "leader" if each.leader else "learner" if each.learner else "follower"
+        view.members.append(member)
+    return view
+
+
+def _of_ledgers(ledgers: list[LedgerView]) -> Iterator[str]:
+    for ledger in ledgers:
+        out = [each.name for each in ledger.members if each.role in ("down", "learner")]
+        led = any(each.role == "leader" for each in ledger.members)
+        if not led or 2 * len(out) >= len(ledger.members):
+            yield "The ledger has no leader with a majority. Sessions pause until it has one."
+        if out:
+            yield f"Ledger members that are down or catching up: {some_of(out)}."
+        used_bytes = max((each.used_bytes for each in ledger.members), default=0)
+        if ledger.quota_bytes and used_bytes > LEDGER_FILL_MAX * ledger.quota_bytes:
+            yield (
+                f"The ledger has used {used_bytes / ledger.quota_bytes:.0%} of its quota. "
+                "New sessions are refused before it is full."
+            )
+
+
+def _of_hosts(overview: Overview, shards: int) -> Iterator[str]:
+    if (unowned := shards - sum(host.shards for host in overview.hosts)) > 0:
+        yield f"{unowned} of {shards} shards have no host that answers. Their sessions are paused."
+    if cut_off := [host.name for host in overview.hosts if not host.ledger_reachable]:
+        yield f"Hosts that cannot reach the ledger: {some_of(cut_off)}."
+    if overview.global_controller is None:
+        yield "No global controller is acting. Sessions carry on under the last policy."
+    if parked := overview.sessions.get("parked"):
+        yield f"Parked sessions: {parked:,}. See `stoker list --state parked`."
+
+
+def _of_fleet(overview: Overview) -> Iterator[str]:
+    short = overview.short_steps
+    if short.recent >= SHORT_STEPS_MIN and short.recent_late > LATE_SHARE_MAX * short.recent:
+        yield (
+            f"{short.recent_late / short.recent:.1%} of short steps took over 3 times their "
+            f"service time. The promise allows {LATE_SHARE_MAX:.0%}."
+        )
+    for pool in overview.pools:
+        if lost := [each.name for each in pool.instances if each.state == "lost"]:
+            yield f"Instances of {pool.name} that are lost: {some_of(lost)}."
+        predicted, observed = pool.hit_rate_predicted, pool.hit_rate_observed
+        if predicted and abs(predicted - observed) > HIT_RATE_GAP_MAX:
+            yield (
+                f"{pool.name}: the policy predicts {predicted:.0%} cache hits and the engines "
+                f"report {observed:.0%}. Check `cache_tokens`, that the engines report cached "
+                "tokens, and that nothing else uses them."
+            )
