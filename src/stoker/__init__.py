@@ -1,0 +1,60 @@
+"""Stoker: a durable runtime for agent workflows that share model servers and tool sandboxes."""
+
+from importlib import import_module
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from stoker.client import AsyncClient, Client
+    from stoker.errors import (
+        BadRequest,
+        ConfigError,
+        Conflict,
+        NotFound,
+        Refused,
+        StokerError,
+        TooLarge,
+        Unavailable,
+    )
+    from stoker.workflow.app import App
+    from stoker.workflow.chats import Chat, Model
+    from stoker.workflow.failures import CallFailed
+    from stoker.workflow.futures import Future
+    from stoker.workflow.handles import Agent, Tool
+    from stoker.workflow.messages import Reply, ToolCall
+    from stoker.workflow.tooling import Step, step
+    from stoker.workflow.verbs import Info, emit, info, now, random, receive, restart, uuid
+
+__version__ = "0.1.0"
+
+__all__ = [
+    "Agent", "App", "AsyncClient", "BadRequest", "CallFailed", "Chat", "Client", "ConfigError",
+    "Conflict", "Future", "Info", "Model", "NotFound", "Refused", "Reply", "Step", "StokerError",
+    "TooLarge", "Tool", "ToolCall", "Unavailable", "emit", "info", "now", "random", "receive",
+    "restart", "step", "uuid",
+]  # fmt: skip
+
+# Loaded on first use, so that the command line and sandbox workers start quickly.
+_HOMES = {
+    "client": "AsyncClient Client",
+    "errors": "BadRequest ConfigError Conflict NotFound Refused StokerError TooLarge Unavailable",
+    "workflow.app": "App",
+    "workflow.chats": "Chat Model",
+    "workflow.failures": "CallFailed",
+    "workflow.futures": "Future",
+    "workflow.handles": "Agent Tool",
+    "workflow.messages": "Reply ToolCall",
+    "workflow.tooling": "Step step",
+    "workflow.verbs": "Info emit info now random receive restart uuid",
+}
+
+if not TYPE_CHECKING:
+
+    def __getattr__(name: str) -> Any:
+        for home, names in _HOMES.items():
+            if name in names.split():
+                globals()[name] = getattr(import_module(f"stoker.{home}"), name)
+                return globals()[name]
+        raise AttributeError(f"module 'stoker' has no attribute {name!r}")
+
+    def __dir__() -> list[str]:
+        return sorted({*globals(), *__all__})

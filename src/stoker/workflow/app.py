@@ -60,7 +60,7 @@ class App:
     def agent(self, function: Callable[..., Awaitable[R]], /) -> Agent[R]: ...
     @overload
     def agent(
-        self, *, name: str | None = None
+        self, /, *, name: str | None = None
     ) -> Callable[[Callable[..., Awaitable[R]]], Agent[R]]: ...
     def agent(self, function: Any = None, /, *, name: str | None = None) -> Any:
         """Register deterministic async code. Clients start it, and so can other agents."""
@@ -84,6 +84,7 @@ class App:
     @overload
     def tool(
         self,
+        /,
         *,
         name: str | None = None,
         retries: int = 0,
@@ -117,7 +118,7 @@ class App:
     def stateful(self, cls: C, /) -> C: ...
     @overload
     def stateful(
-        self, *, retries: int = 0, timeout: float | None = None, isolated: bool = False
+        self, /, *, retries: int = 0, timeout: float | None = None, isolated: bool = False
     ) -> Callable[[C], C]: ...
     def stateful(
         self,
@@ -184,7 +185,10 @@ class App:
         agent = self.agents.get(start.name)
         if agent is None:
             raise Parked(f"version {self.version!r} of {self.name} has no agent {start.name!r}")
-        return Run(start, agent.function, agent.signature)
+        return Run(start, agent.function, agent.signature, self._names)  # type: ignore[abstract]
+
+    def _names(self) -> list[str]:
+        return [*self.agents, *self.routines, *self.pools]
 
     def versions(self) -> dict[str, Any]:
         return {self.version: self, **self._older}

@@ -54,7 +54,7 @@ def _attributes(instance: object) -> dict[str, Any]:
 
 
 def save(instance: object) -> bytes:
-    cls = type(instance)
+    cls: type = type(instance)
     saved = {}
     for name, value in _attributes(instance).items():
         what = f"{cls.__name__}.{name}"

@@ -109,7 +109,7 @@ class Routine:
 
 def find_routine(app: App, name: str, version: str) -> Routine:
     """Raises `NotFound`, as it may during a deploy: another sandbox could have that version."""
-    code = app.versions().get(version)
+    code: App | None = app.versions().get(version)
     if code is None:
         raise NotFound(f"this sandbox does not have version {version!r} of {app.name}")
     if name not in code.routines:

@@ -1,0 +1,232 @@
+"""An agent's unsettled calls: what each waits for, and when it is handed to the host.
+
+Everything here follows from the agent's code and its journal, so replay repeats it exactly.
+"""
+
+from __future__ import annotations
+
+from typing import Any
+
+import msgspec
+
+from stoker.errors import BadRequest, StokerError, TooLarge
+from stoker.limits import PENDING_CALLS_MAX
+from stoker.protocol.outcomes import Entry, Failure, Status
+from stoker.workflow.calls import Call, Kind
+from stoker.workflow.failures import CallFailed
+from stoker.workflow.futures import Future, Work
+from stoker.workflow.loop import AgentLoop
+
+_FAILURE = msgspec.json.Decoder(Failure)
+
+
+class Book:
+    __slots__ = (
+        "_advancing", "_fresh", "_loop", "_queue", "cancels", "cause", "errors", "fed",
+        "frozen", "next_index", "open", "unheard",
+    )  # fmt: skip
+
+    def __init__(self, loop: AgentLoop, first_index: int) -> None:
+        self._loop = loop
+        self.next_index = first_index
+        self.open: dict[int, Work] = {}
+        """By index, oldest first."""
+        self.cancels: list[int] = []
+        self.cause: tuple[int, ...] = ()
+        """The index of the entry being fed."""
+        self.fed = 0
+        self.frozen = False
+        """The run is being abandoned, so nothing starts."""
+        self.errors: list[BaseException] = []
+        """Each may reach itself through its traceback, so the run clears those at its end."""
+        self.unheard: CallFailed | None = None
+        """The failure of an emit that nobody awaited."""
+        self._fresh: list[Work] = []
+        self._queue: list[Work] = []
+        self._advancing = False
+
+    def submit(self, work: Work) -> Future[Any]:
+        loop, call = self._loop, work.call
+        for needed in work.holes:
+            if needed.get_loop() is not loop:
+                raise BadRequest(f"{call.name} was given a future that belongs to another agent")
+        if not work.local:
+            if len(self.open) >= PENDING_CALLS_MAX:
+                raise TooLarge(
+                    f"an agent can have {PENDING_CALLS_MAX:,} unsettled calls "
+                    "(PENDING_CALLS_MAX): await some first"
+                )
+            call.index = self.next_index
+            self.next_index += 1
+            self.open[call.index] = work
+        future: Future[Any] = Future(loop=loop)
+        future._serial, future._index, future._work = loop.next_serial(), call.index, work
+        future._needs = future._consumers = ()
+        future.timing = None
+        work.future = future
+        call.after = self.cause
+        if work.holes:
+            self._link(work)
+        if work.lane is not None:
+            work.lane.append(work)
+        self._queue.append(work)
+        self._advance()
+        return future
+
+    def _link(self, work: Work) -> None:
+        call, needs = work.call, []
+        for needed in dict.fromkeys(work.holes):
+            if needed._index >= 0 and not work.local:
+                needs.append(needed._index)
+                needed._consumers = needed._consumers or []
+                needed._consumers.append(call.index)  # type: ignore[union-attr]
+            if needed._work is not None and not needed.done():
+                work.waiting += 1
+                needed._work.dependents = needed._work.dependents or []
+                needed._work.dependents.append(work)
+            elif needed.cancelled() or needed.exception():
+                work.waiting = -len(work.holes)
+        work.future._needs = tuple(needs)
+        call.after = tuple(dict.fromkeys((*needs, *call.after)))
+
+    def _advance(self) -> None:
+        """Start whatever has become ready. A queue, since chains can be thousands of calls long."""
+        if self._advancing or self.frozen:
+            return
+        self._advancing = True
+        try:
+            for work in self._queue:
+                if work.settled or work.started >= 0:
+                    continue
+                if work.waiting < 0:
+                    self._fail(work, _inherited_error(work))
+                elif work.waiting == 0 and (work.lane is None or work.lane[0] is work):
+                    self._start(work)
+        finally:
+            self._queue.clear()
+            self._advancing = False
+
+    def _start(self, work: Work) -> None:
+        call = work.call
+        call.at = self._loop.clock
+        try:
+            outcome = work.prepare([needed._data for needed in work.holes] if work.holes else [])
+        except StokerError as error:
+            self._fail(work, CallFailed(call.name, type(error).__name__, str(error)))
+            return
+        if outcome is not None:
+            self._succeed(work, *outcome)
+            return
+        work.holes, work.started = (), self.fed
+        self._fresh.append(work)
+        if call.kind is Kind.EMIT:
+            self._leave_lane(work)
+
+    def hand_over(self, calls: list[Call]) -> None:
+        """Add the calls that started since the last entry, unless they were cancelled since."""
+        for work in self._fresh:
+            if not work.settled:
+                calls.append(work.call)
+        self._fresh.clear()
+        self.fed += 1
+
+    def deliver(self, work: Work, entry: Entry) -> None:
+        future, name = work.future, work.call.name
+        future.timing = entry.timing
+        if future.done():
+            work.abandon(entry)
+            self._settle(work)
+        elif entry.status is Status.OK:
+            try:
+                value, data = work.accept(entry)
+            except StokerError as error:
+                work.abandon(None)
+                kind = "BadReply" if work.call.kind is Kind.MODEL else type(error).__name__
+                self._fail(work, CallFailed(name, kind, str(error)))
+            else:
+                self._succeed(work, value, data)
+        else:
+            work.abandon(entry)
+            failure = Failure("Cancelled", "it was cancelled")
+            if entry.status is Status.FAILED:
+                failure = _FAILURE.decode(entry.value)
+            self._fail(work, CallFailed(name, failure.kind, failure.message, failure.traceback))
+        if self._queue:
+            self._advance()
+
+    def cancel(self, work: Work) -> None:
+        """Its future has just been cancelled."""
+        self._tell_dependents(work, succeeded=False)
+        if 0 <= work.started < self.fed:
+            self.cancels.append(work.call.index)
+        else:
+            if work.started >= 0:
+                work.abandon(None)
+            self._settle(work)
+        self._advance()
+
+    def _succeed(self, work: Work, value: Any, data: bytes) -> None:
+        work.future._data = data
+        work.future.set_result(value)
+        if work.dependents:
+            self._tell_dependents(work, succeeded=True)
+        self._settle(work)
+
+    def _fail(self, work: Work, error: CallFailed) -> None:
+        future = work.future
+        if work.call.kind is Kind.EMIT and not future._callbacks:
+            self.unheard = self.unheard or error
+        future.set_exception(error)
+        if self._loop.replaying:
+            future.exception()  # It was logged the first time, if nobody looked at it.
+        self.errors.append(error)
+        self._tell_dependents(work, succeeded=False)
+        self._settle(work)
+
+    def _tell_dependents(self, work: Work, succeeded: bool) -> None:
+        for dependent in work.dependents or ():
+            dependent.waiting = dependent.waiting - 1 if succeeded else -1
+            if dependent.waiting <= 0:
+                self._queue.append(dependent)
+        work.dependents = None
+
+    def _settle(self, work: Work) -> None:
+        work.settled, work.holes, work.future._work = True, (), None
+        self.open.pop(work.call.index, None)
+        if work.lane is not None:
+            self._leave_lane(work)
+
+    def _leave_lane(self, work: Work) -> None:
+        lane, work.lane = work.lane, None
+        assert lane is not None
+        if lane[-1] is work:
+            lane.pop()
+        else:
+            lane.remove(work)
+            self._queue.append(lane[0])
+
+    def forget(self) -> None:
+        """Drop everything, leaving no cycle. The book is frozen, so this only unlinks."""
+        for work in list(self.open.values()):
+            for other in (work, *(work.lane or ()), *(work.dependents or ())):
+                other.future._work, other.holes = None, ()
+            if work.lane is not None:
+                work.lane.clear()
+        for error in self.errors:
+            error.__traceback__ = error.__context__ = None
+        self.open.clear()
+        self.errors.clear()
+        self._queue.clear()
+        self._fresh.clear()
+        self.unheard = None
+        del self._loop
+
+
+def _inherited_error(work: Work) -> CallFailed:
+    for needed in work.holes:
+        if needed.cancelled():
+            message = f"its dependency {needed.id} was cancelled"
+            return CallFailed(work.call.name, "Cancelled", message)
+        if needed.done() and isinstance(error := needed.exception(), CallFailed):
+            return CallFailed(error.call, error.kind, error.message, error.traceback)
+    raise AssertionError("no dependency failed")

@@ -1,0 +1,135 @@
+"""A call's future, and the work that stands behind it until it settles."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, Any, TypeVar
+
+from xxhash import xxh3_64_intdigest
+
+from stoker.protocol.outcomes import Entry, Timing
+from stoker.workflow.calls import Call, Kind
+from stoker.workflow.loop import Numbered
+from stoker.workflow.values import Owned
+
+if TYPE_CHECKING:
+    from stoker.workflow.run import Run
+
+T = TypeVar("T")
+
+_KINDS = {kind: number for number, kind in enumerate(Kind)}
+_DETAIL_BITS = 44
+
+
+class Future(Numbered, Owned, asyncio.Future[T]):
+    """The outcome of a call. Await it, cancel it, or pass it to another call."""
+
+    __slots__ = ("_consumers", "_data", "_index", "_needs", "_serial", "_work", "timing")
+
+    timing: Timing | None
+    """Where the step's time went, once it is done."""
+    _index: int
+    _needs: tuple[int, ...]
+    _consumers: tuple[int, ...] | list[int]
+    _work: Work | None
+    _data: bytes
+    """The value as JSON, safe from whatever the agent does to the decoded one."""
+
+    @property
+    def _run(self) -> Run:
+        return self.get_loop()  # type: ignore[return-value]
+
+    @property
+    def id(self) -> str:
+        """Such as `0.4.2`: call 2 of the agent that is call 4 of the session's first agent."""
+        return self._id(self._index)
+
+    @property
+    def session(self) -> str:
+        return self._run.origin.session
+
+    @property
+    def dependencies(self) -> list[str]:
+        """The ids of the futures among its arguments."""
+        return list(map(self._id, self._needs))
+
+    @property
+    def consumers(self) -> list[str]:
+        """The ids of the calls that have taken it as an argument so far."""
+        return list(map(self._id, self._consumers))
+
+    def _id(self, index: int) -> str:
+        return f"{self._run.origin.agent}.{index}"
+
+    def _as_argument(self) -> Future[T]:
+        return self
+
+    def cancel(self, msg: Any = None) -> bool:
+        work = self._work
+        if (work is not None and not work.cancellable()) or not super().cancel(msg):
+            return False
+        if work is not None:
+            self._run.book.cancel(work)
+        return True
+
+    def __repr__(self) -> str:
+        return f"<stoker.Future {self.id} {'done' if self.done() else 'pending'}>"
+
+    def __format__(self, spec: str) -> str:
+        raise TypeError("a future has no text yet: await it, or pass it as an argument of its own")
+
+
+class Work:
+    """Each kind of call says how to make its request, and what its entry means."""
+
+    __slots__ = ("call", "dependents", "future", "holes", "lane", "settled", "started", "waiting")
+
+    local = False
+    """It is done on the spot, with no index and no entry."""
+    future: Future[Any]
+
+    def __init__(self, call: Call, holes: Sequence[Future[Any]], lane: list[Work] | None) -> None:
+        self.call = call
+        self.holes = holes
+        """The futures whose values it needs."""
+        self.lane = lane
+        """The unsettled work on its chat or object, in order. Only the first may start."""
+        self.dependents: list[Work] | None = None
+        self.waiting = 0
+        self.started = -1
+        """The number of the entry in whose wake it was handed over."""
+        self.settled = False
+
+    def prepare(self, values: list[bytes]) -> tuple[Any, bytes] | None:
+        """Complete `call`, given the holes' values. Or return the outcome, as `accept` does."""
+        raise NotImplementedError
+
+    def accept(self, entry: Entry) -> tuple[Any, bytes]:
+        """The future's value and its JSON, from a successful entry."""
+        raise NotImplementedError
+
+    def abandon(self, entry: Entry | None) -> None:
+        """It failed or was cancelled after `prepare`, so undo that."""
+
+    def cancellable(self) -> bool:
+        return True
+
+
+def fingerprint(kind: Kind, name: str, detail: bytes, seed: int = 0) -> int:
+    """The top bits tell the kind and the name, so that a mismatch can say what was there."""
+    label = _KINDS[kind] << 16 | xxh3_64_intdigest(name.encode()) & 0xFFFF
+    return label << _DETAIL_BITS | xxh3_64_intdigest(detail, seed) >> (64 - _DETAIL_BITS)
+
+
+def describe_call(kind: Kind, name: str) -> str:
+    return kind.value if name == kind.value else f"{kind.value} {name}"
+
+
+def guess_call(mark: int, names: Sequence[str]) -> str:
+    """The call that a fingerprint was made from, as far as that can be told."""
+    for kind in Kind:
+        for name in (kind.value, *names):
+            if fingerprint(kind, name, b"") >> _DETAIL_BITS == mark >> _DETAIL_BITS:
+                return describe_call(kind, name)
+    return "a call that this code does not have"

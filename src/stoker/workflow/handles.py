@@ -1,0 +1,223 @@
+"""What the decorators of an app return: calling one of these starts a step or an agent."""
+
+from __future__ import annotations
+
+import asyncio
+import inspect
+import math
+from collections.abc import Callable
+from functools import update_wrapper
+from typing import Any, Generic, NamedTuple, NoReturn, TypeVar
+
+from stoker.errors import BadRequest, ConfigError, TooLarge
+from stoker.limits import AGENT_DEPTH_MAX
+from stoker.protocol.outcomes import Entry
+from stoker.workflow.calls import Call, Kind, ObjectState
+from stoker.workflow.futures import Future, Work, fingerprint
+from stoker.workflow.run import Run, current
+from stoker.workflow.signatures import Signature
+from stoker.workflow.values import HOLE, Owned, fill
+
+R = TypeVar("R")
+
+KEEP: Any = object()
+"""As a default: leave this option as it is."""
+
+
+class Limits(NamedTuple):
+    retries: int = 0
+    timeout_s: float | None = None
+
+    @classmethod
+    def checked(cls, retries: int, timeout: float | None) -> Limits:
+        if not isinstance(retries, int) or not 0 <= retries < 1 << 31:
+            raise ConfigError(f"retries must be a whole number, 0 or more, not {retries!r}")
+        if timeout is None:
+            return cls(retries)
+        if not isinstance(timeout, int | float) or not 0 < timeout < math.inf:
+            raise ConfigError(f"timeout must be seconds above 0, or None, not {timeout!r}")
+        return cls(retries, float(timeout))
+
+    def changed(self, retries: int, timeout: float | None) -> Limits:
+        if retries is KEEP and timeout is KEEP:
+            return self
+        return self.checked(
+            self.retries if retries is KEEP else retries,
+            self.timeout_s if timeout is KEEP else timeout,
+        )
+
+
+class _Invocation(Work):
+    __slots__ = ("signature",)
+    signature: Signature
+
+    def prepare(self, values: list[bytes]) -> None:
+        call = self.call
+        if values:
+            call.args = fill(call.args, values, f"the argument list of {call.name}")
+        seed = 0 if call.object is None else call.object.number + 1
+        call.fingerprint = fingerprint(call.kind, call.name, call.args, seed)
+
+    def accept(self, entry: Entry) -> tuple[Any, bytes]:
+        value = self.signature.result.decode(entry.value, self.signature.result_what)
+        if (target := self.call.object) is not None:
+            target.state, target.state_version = entry.state, entry.state_version
+        return value, entry.value
+
+
+class _Construction(Work):
+    """Waits for the futures among a constructor's arguments. Each method call depends on it,
+    through a hole that its empty value leaves no mark in."""
+
+    __slots__ = ()
+    local = True
+
+    def prepare(self, values: list[bytes]) -> tuple[None, bytes]:
+        target = self.call.object
+        assert target is not None
+        target.init_args = fill(target.init_args, values, f"the argument list of {self.call.name}")
+        return None, b""
+
+
+class _Handle(Generic[R]):
+    _kind: Kind
+
+    def __init__(
+        self, function: Callable[..., Any], signature: Signature, limits: Limits | None = None
+    ) -> None:
+        self.function = function
+        """The plain function, for tests and for use inside tools."""
+        self.signature = signature
+        self._limits = limits or Limits()
+        update_wrapper(self, function, updated=())  # type: ignore[arg-type]
+
+    def __repr__(self) -> str:
+        return f"<{self._kind} {self.signature.name}>"
+
+    def _start(
+        self,
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any],
+        limits: Limits,
+        target: StatefulObject | None = None,
+    ) -> Future[R]:
+        signature = self.signature
+        run = asyncio._get_running_loop()
+        if not isinstance(run, Run):
+            run = current(f"{signature.name}(...), unlike {signature.name}.function(...),")
+        holes: list[Future[Any]] = []
+        data = signature.encode(args, kwargs, holes)
+        call = Call(-1, self._kind, signature.name, data, 0, 0.0, (), *limits)
+        work = _Invocation(call, holes, None)
+        work.signature = signature
+        if target is not None:
+            if target._run is not run:
+                raise BadRequest(f"{signature.name} was called on another agent's object")
+            call.kind, call.object, work.lane = Kind.METHOD, target._state, target._lane
+            if target._built is not None:
+                holes.append(target._built)
+                call.args += HOLE
+        return run.book.submit(work)
+
+
+class Agent(_Handle[R]):
+    """Calling it inside another agent starts it as a child."""
+
+    _kind = Kind.AGENT
+
+    def __call__(self, /, *args: Any, **kwargs: Any) -> Future[R]:
+        if current("calling an agent").origin.agent.count(".") + 1 >= AGENT_DEPTH_MAX:
+            raise TooLarge(f"agents can nest {AGENT_DEPTH_MAX} deep (AGENT_DEPTH_MAX)")
+        return self._start(args, kwargs, self._limits)
+
+
+class Tool(_Handle[R]):
+    """Calling it inside an agent runs it on a sandbox."""
+
+    _kind = Kind.TOOL
+
+    def __call__(self, /, *args: Any, **kwargs: Any) -> Future[R]:
+        return self._start(args, kwargs, self._limits)
+
+    def options(self, *, retries: int = KEEP, timeout: float | None = KEEP) -> BoundTool[R]:
+        """The same tool with other limits: `docs.options(timeout=2)("query")`."""
+        return BoundTool(self, self._limits.changed(retries, timeout), None)
+
+    def schema(self) -> dict[str, Any]:
+        """How a model is told of this tool: its name, docstring and parameters."""
+        function = {
+            "name": self.signature.name,
+            "description": inspect.getdoc(self.function) or "",
+            "parameters": self.signature.schema(),
+        }
+        return {"type": "function", "function": function}
+
+
+class BoundTool(Generic[R]):
+    """A tool with its own limits, or a method of one stateful object."""
+
+    __slots__ = ("_limits", "_target", "_tool")
+
+    def __init__(self, tool: Tool[R], limits: Limits, target: StatefulObject | None) -> None:
+        self._tool, self._limits, self._target = tool, limits, target
+
+    def __call__(self, /, *args: Any, **kwargs: Any) -> Future[R]:
+        return self._tool._start(args, kwargs, self._limits, self._target)
+
+    def options(self, *, retries: int = KEEP, timeout: float | None = KEEP) -> BoundTool[R]:
+        return BoundTool(self._tool, self._limits.changed(retries, timeout), self._target)
+
+    def schema(self) -> dict[str, Any]:
+        """A method is offered to a model under its own name, without its class's."""
+        schema = self._tool.schema()
+        schema["function"]["name"] = self._tool.signature.name.rpartition(".")[2]
+        return schema
+
+
+class StatefulObject(Owned):
+    """What an agent holds in place of an object that lives on a sandbox."""
+
+    __slots__ = ("_built", "_lane", "_methods", "_name", "_run", "_state")
+
+    def __init__(
+        self, run: Run, name: str, methods: dict[str, Tool[Any]], args: bytes, holes: list[Any]
+    ) -> None:
+        self._run, self._name, self._methods = run, name, methods
+        self._state = ObjectState(run.origin.first_index + len(run.objects), args)
+        self._lane: list[Work] = []
+        self._built: Future[Any] | None = None
+        run.objects.append(self._state)
+        if holes:
+            call = Call(-1, Kind.METHOD, name, b"", 0, 0.0, object=self._state)
+            self._built = run.book.submit(_Construction(call, holes, None))
+
+    def __getattr__(self, name: str) -> BoundTool[Any]:
+        if name not in self._methods:
+            raise AttributeError(
+                f"an agent can only call the public methods of {self._name} "
+                f"({', '.join(self._methods)}), and {name!r} is not one"
+            )
+        method = self._methods[name]
+        return BoundTool(method, method._limits, self)
+
+    def _as_argument(self) -> NoReturn:
+        raise TypeError(
+            f"a {self._name} is stateful and belongs to the agent that made it, "
+            "so it cannot be passed or returned"
+        )
+
+
+def make_stateful(cls: Any, constructor: Signature, methods: dict[str, Tool[Any]]) -> None:
+    """Inside an agent, `cls(...)` now gives a `StatefulObject`. Elsewhere it is as it was."""
+
+    def new(kind: type, /, *args: Any, **kwargs: Any) -> Any:
+        run = asyncio._get_running_loop()
+        if not isinstance(run, Run):
+            return object.__new__(kind)
+        if kind is not cls:
+            raise ConfigError(f"{kind.__name__} needs its own @app.stateful")
+        holes: list[Future[Any]] = []
+        data = constructor.encode(args, kwargs, holes)
+        return StatefulObject(run, cls.__name__, methods, data, holes)
+
+    cls.__new__ = staticmethod(new)

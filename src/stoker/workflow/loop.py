@@ -1,0 +1,272 @@
+"""One agent's event loop: first in, first out, on the journal's clock, with no I/O.
+
+Any change to the order in which this runs things needs a new `calls.LOOP_RULES`.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import inspect
+import logging
+import sys
+from collections.abc import AsyncGenerator, Callable, Collection
+from contextvars import Context, copy_context
+from heapq import heapify, heappop, heappush
+from types import CodeType, FrameType
+from typing import Any, NoReturn
+
+from stoker.errors import StokerError
+from stoker.workflow.watchdog import WATCHDOG, Blocked
+
+_log = logging.getLogger("stoker.workflow")
+_set_running_loop = asyncio._set_running_loop
+_get_running_loop = asyncio._get_running_loop
+_ONE_TASK_A_THREAD = sys.version_info >= (3, 14)
+
+
+class Callback:
+    """Stands in for asyncio's `Handle` and `TimerHandle`."""
+
+    __slots__ = ("args", "at", "context", "function")
+
+    def __init__(
+        self, function: Any, args: tuple[Any, ...], context: Context | None, at: float = 0.0
+    ) -> None:
+        self.function = function
+        self.args = args
+        self.context = copy_context() if context is None else context
+        self.at = at
+
+    def cancel(self) -> None:
+        self.function, self.args = None, ()
+
+    def cancelled(self) -> bool:
+        return self.function is None
+
+    def when(self) -> float:
+        return self.at
+
+
+class Numbered:
+    """Hashes by order of creation, not by address, so that sets iterate alike on each replay."""
+
+    __slots__ = ()
+    _serial: int
+
+    def __hash__(self) -> int:
+        return self._serial
+
+
+class _Task(Numbered, asyncio.Task[Any]):
+    __slots__ = ("_serial",)
+
+    def __init__(self, coroutine: Any, loop: AgentLoop, **options: Any) -> None:
+        self._serial = loop.next_serial()
+        super().__init__(coroutine, loop=loop, **options)
+
+
+class _Future(Numbered, asyncio.Future[Any]):
+    __slots__ = ("_serial",)
+
+
+async def _await(awaitable: Any) -> Any:
+    return await awaitable
+
+
+def _as_completed_code() -> CodeType:
+    iterator = getattr(asyncio.tasks, "_AsCompletedIterator", None)
+    return (asyncio.as_completed if iterator is None else iterator.__init__).__code__
+
+
+_AS_COMPLETED = _as_completed_code()
+
+
+def _as_completed_arguments(frame: FrameType | None) -> Any:
+    while frame is not None and frame.f_code.co_filename == _AS_COMPLETED.co_filename:
+        if frame.f_code is _AS_COMPLETED:
+            return frame.f_locals[_AS_COMPLETED.co_varnames[_AS_COMPLETED.co_name == "__init__"]]
+        frame = frame.f_back
+    return None
+
+
+class AgentLoop(asyncio.AbstractEventLoop):
+    __slots__ = (
+        "_early", "_generators", "_ready", "_serial", "_timers", "_timers_max",
+        "blocked_at", "clock", "replaying", "tasks",
+    )  # fmt: skip
+
+    def __init__(self, clock: float, seed: int) -> None:
+        self.clock = clock
+        self.replaying = False
+        self.blocked_at: str | None = None
+        self.tasks: dict[asyncio.Task[Any], None] = {}
+        """Those that have not ended, oldest first."""
+        # asyncio keeps every task of the process in one set, so agents must not share hashes.
+        self._serial = seed >> 16
+        self._ready: list[Callback] = []
+        self._timers: list[tuple[float, int, Callback]] = []
+        self._timers_max = 64
+        self._generators: list[Any] | None = None
+        self._early: dict[Any, asyncio.Task[Any]] | None = None
+
+    def next_serial(self) -> int:
+        self._serial += 1
+        return self._serial
+
+    def enter(self, body: Callable[[Any], None], argument: Any) -> None:
+        """Call `body` with this as the running loop, under the watchdog."""
+        outer, hooks = _get_running_loop(), sys.get_asyncgen_hooks()
+        task = asyncio.current_task() if _ONE_TASK_A_THREAD and outer else None
+        if outer is not None and task is not None:
+            asyncio._leave_task(outer, task)
+        _set_running_loop(self)
+        sys.set_asyncgen_hooks(self._keep_generator, None)
+        WATCHDOG.steps += 1
+        WATCHDOG.watched = self
+        try:
+            body(argument)
+        except Blocked:
+            pass
+        finally:
+            WATCHDOG.watched = None
+            sys.set_asyncgen_hooks(*hooks)
+            _set_running_loop(outer)
+            if outer is not None and task is not None:
+                asyncio._enter_task(outer, task)
+
+    def run_ready(self) -> None:
+        """Run callbacks, then timers that are due, until nothing can go on without an entry."""
+        while self._ready or (self._timers and self._release_timer()):
+            batch, self._ready = self._ready, []
+            for callback in batch:
+                if self.blocked_at is not None:
+                    raise Blocked
+                if callback.function is not None:
+                    try:
+                        callback.context.run(callback.function, *callback.args)
+                    except (Exception, SystemExit, asyncio.CancelledError) as error:
+                        self.call_exception_handler({"message": "failed", "exception": error})
+
+    def _release_timer(self) -> bool:
+        due = self.next_timer()
+        if due is None or due > self.clock:
+            return False
+        self._ready.append(heappop(self._timers)[2])
+        return True
+
+    def next_timer(self) -> float | None:
+        timers = self._timers
+        while timers and timers[0][2].function is None:
+            heappop(timers)
+        return timers[0][0] if timers else None
+
+    def _keep_generator(self, generator: AsyncGenerator[Any, Any]) -> None:
+        # Held until the agent ends: if the garbage collector closed it, replay would differ.
+        kept = self._generators = self._generators or []
+        while kept and kept[-1].ag_frame is None:
+            kept.pop()
+        kept.append(generator)
+
+    def close_generators(self) -> bool:
+        """Start closing unfinished async generators. False if there are none."""
+        unfinished = [kept for kept in self._generators or () if kept.ag_frame is not None]
+        self._generators = None
+        for generator in unfinished:
+            self.create_task(_await(generator.aclose()))
+        return bool(unfinished)
+
+    def forget(self) -> None:
+        self._ready.clear()
+        self._timers.clear()
+        self.tasks.clear()
+        self._generators = self._early = None
+
+    # What asyncio itself calls.
+
+    def time(self) -> float:
+        return self.clock
+
+    def call_soon(self, callback: Any, *args: Any, context: Any = None) -> Any:  # type: ignore[override]
+        handle = Callback(callback, args, context)
+        self._ready.append(handle)
+        return handle
+
+    def call_later(  # type: ignore[override]
+        self, delay: float, callback: Any, *args: Any, context: Context | None = None
+    ) -> Any:
+        return self.call_at(self.clock + delay, callback, *args, context=context)
+
+    def call_at(  # type: ignore[override]
+        self, when: float, callback: Any, *args: Any, context: Context | None = None
+    ) -> Any:
+        if when != when:
+            raise ValueError("a delay cannot be NaN")
+        if len(self._timers) > self._timers_max:
+            self._timers = [timer for timer in self._timers if timer[2].function is not None]
+            self._timers_max = 64 + 2 * len(self._timers)
+            heapify(self._timers)
+        handle = Callback(callback, args, context, when)
+        heappush(self._timers, (when, self.next_serial(), handle))
+        return handle
+
+    def create_future(self) -> asyncio.Future[Any]:
+        future = _Future(loop=self)
+        future._serial = self.next_serial()
+        return future
+
+    def create_task(self, coro: Any, **options: Any) -> asyncio.Task[Any]:
+        # `as_completed` starts coroutines in the order of their addresses. So at the first one,
+        # start them all in the order given.
+        if not self._early and (given := _as_completed_arguments(sys._getframe(1))) is not None:
+            if not isinstance(given, Collection) or isinstance(given, set | frozenset):
+                raise TypeError("in an agent, give asyncio.as_completed its coroutines as a list")
+            coroutines = dict.fromkeys(filter(inspect.iscoroutine, given))
+            self._early = {coroutine: self.spawn(coroutine) for coroutine in coroutines}
+        if self._early and coro in self._early:
+            return self._early.pop(coro)
+        if not asyncio.isfuture(coro):
+            return self.spawn(coro, options.get("name"), options.get("context"))
+        task = self.spawn(_await(coro), options.get("name"), options.get("context"))
+        task.add_done_callback(lambda _: coro.cancel())
+        return task
+
+    def spawn(
+        self, coroutine: Any, name: str | None = None, context: Context | None = None
+    ) -> asyncio.Task[Any]:
+        task = _Task(coroutine, self, name=name or "task", context=context)
+        task._log_destroy_pending = False  # type: ignore[attr-defined]
+        self.tasks[task] = None
+        task.add_done_callback(self._task_ended)
+        return task
+
+    def _task_ended(self, task: asyncio.Task[Any]) -> None:
+        self.tasks.pop(task, None)
+
+    def get_debug(self) -> bool:
+        return False
+
+    def is_running(self) -> bool:
+        return True
+
+    def is_closed(self) -> bool:
+        return False
+
+    def call_exception_handler(self, context: dict[str, Any]) -> None:
+        error = context.get("exception")
+        if not self.replaying and not isinstance(error, Blocked):
+            _log.warning("in an agent: %s: %r", context["message"], error)
+
+
+def _refusal(name: str) -> Callable[..., NoReturn]:
+    def refuse(*args: Any, **kwargs: Any) -> NoReturn:
+        raise StokerError(
+            f"an agent cannot use sockets, threads or processes (it reached loop.{name}), "
+            "because its code is replayed. Move that work into an @app.tool"
+        )
+
+    return refuse
+
+
+for _name in vars(asyncio.AbstractEventLoop):
+    if not _name.startswith("_") and _name not in vars(AgentLoop):
+        setattr(AgentLoop, _name, _refusal(_name))

@@ -1,0 +1,293 @@
+"""One run of one agent: its life from the first line to the last settled call."""
+
+from __future__ import annotations
+
+import asyncio
+import math
+from collections.abc import Callable, Sequence
+from contextvars import Context
+from dataclasses import replace
+from random import Random
+from typing import Any
+
+import msgspec
+from xxhash import xxh3_64_intdigest
+
+from stoker.errors import StokerError
+from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Status
+from stoker.workflow.book import Book
+from stoker.workflow.calls import Call, ChatState, Ended, Kind, ObjectState, Parked, Start
+from stoker.workflow.failures import describe
+from stoker.workflow.futures import Future, describe_call, fingerprint, guess_call
+from stoker.workflow.loop import AgentLoop
+from stoker.workflow.mailbox import UNREAD, Mailbox
+from stoker.workflow.signatures import Signature, split_object
+from stoker.workflow.values import fill
+from stoker.workflow.watchdog import BLOCKING_S_MAX, WATCHDOG
+
+_UNWIND_ROUNDS_MAX = 8
+_DETERMINISM = "An agent must take time, chance and outside data from Stoker or from a tool"
+
+
+def current(what: str) -> Run:
+    run = asyncio._get_running_loop()
+    if not isinstance(run, Run):
+        raise StokerError(f"{what} works only inside an agent")
+    return run
+
+
+class Run(AgentLoop):
+    """Implements `calls.AgentRun`. `names` are those that the app's calls can have."""
+
+    __slots__ = (
+        "_alarms", "_asked_to_stop", "_function", "_mailbox", "_main", "_names", "_outcome",
+        "_random", "_stopping", "book", "calls", "chats", "ended", "objects", "origin",
+        "signature",
+    )  # fmt: skip
+
+    def __init__(
+        self,
+        start: Start,
+        function: Callable[..., Any],
+        signature: Signature,
+        names: Callable[[], Sequence[str]],
+    ) -> None:
+        self.origin = start
+        super().__init__(start.at, xxh3_64_intdigest(self._seed()))
+        self.signature = signature
+        self.book = Book(self, start.first_index)
+        self.calls: list[Call] = []
+        self.ended: Ended | None = None
+        self.chats: list[ChatState] = []
+        self.objects: list[ObjectState] = []
+        self._function = function
+        self._names = names
+        self._main: asyncio.Task[None] | None = None
+        self._outcome: tuple[Status, bytes, Sequence[Future[Any]]] | None = None
+        self._asked_to_stop = False
+        self._stopping = 0
+        """How far the end has come: 1 once tasks are cancelled, 2 once calls are."""
+        self._alarms: dict[int, Call] = {}
+        """Sleep calls that are out, latest wake time first."""
+        self._mailbox: Mailbox | None = None
+        self._random: Random | None = None
+
+    def _seed(self) -> bytes:
+        return f"{self.origin.uid}/{self.origin.agent}/{self.origin.first_index}".encode()
+
+    @property
+    def cancels(self) -> list[int]:
+        return self.book.cancels
+
+    @cancels.setter
+    def cancels(self, cancels: list[int]) -> None:
+        self.book.cancels = cancels
+
+    @property
+    def random(self) -> Random:
+        self._random = self._random or Random(self._seed())
+        return self._random
+
+    @property
+    def mailbox(self) -> Mailbox:
+        self._mailbox = self._mailbox or Mailbox()
+        return self._mailbox
+
+    def check_message(self, index: int, value: bytes) -> None:
+        Mailbox.check(self.book.open.get(index), value)
+
+    def start(self, replaying: bool) -> None:
+        WATCHDOG.start()
+        self._main = self.spawn(self._live(), "main", Context())
+        self._step(None, replaying)
+
+    def feed(self, entry: Entry, replaying: bool) -> None:
+        if entry.index != CANCEL_INDEX:
+            work = self.book.open.get(entry.index)
+            call = work.call if work and work.started >= 0 else self._alarms.get(entry.index)
+            if call is None or call.fingerprint != entry.fingerprint:
+                raise Parked(self._mismatch(entry, call))
+        if self.ended is None:
+            self._step(entry, replaying)
+
+    def _mismatch(self, entry: Entry, call: Call | None) -> str:
+        before = guess_call(entry.fingerprint, self._names())
+        now = "has made no such call"
+        if call is not None:
+            made = describe_call(call.kind, call.name)
+            now = f"calls {made}" + (" with other arguments" if made == before else "")
+        return (
+            f"the agent {self.origin.name} strayed from its journal: call "
+            f"{self.origin.agent}.{entry.index} was {before}, but the code now {now}. "
+            f"{_DETERMINISM}, and changed code needs a new App version"
+        )
+
+    def _step(self, entry: Entry | None, replaying: bool) -> None:
+        self.replaying = replaying
+        self.enter(self._proceed, entry)
+        if self.blocked_at is not None:
+            raise Parked(
+                f"the agent {self.origin.name} ran for over {BLOCKING_S_MAX} s without waiting, "
+                f"at {self.blocked_at}. Move blocking or heavy work into an @app.tool"
+            )
+        if self.ended is not None:
+            self.close()
+
+    def _proceed(self, entry: Entry | None) -> None:
+        if entry is not None:
+            self._deliver(entry)
+        self.run_ready()
+        while self._wind_down():
+            self.run_ready()
+        self.book.hand_over(self.calls)
+        if self._timers and self._stopping < 2:
+            self._set_alarm()
+        if self._stopping == 2 and not self.book.open and not self._alarms:
+            self._end()
+
+    def _deliver(self, entry: Entry) -> None:
+        if entry.at > self.clock:
+            self.clock = entry.at
+        if entry.index == CANCEL_INDEX:
+            self.book.cause = ()
+            self._stop()
+            return
+        self.book.cause = (entry.index,)
+        if entry.index in self._alarms:
+            alarm = self._alarms.pop(entry.index)
+            if entry.status is Status.OK:
+                self.clock = max(self.clock, alarm.at)
+        else:
+            self.book.deliver(self.book.open[entry.index], entry)
+
+    def _set_alarm(self) -> None:
+        """An alarm whose timer was cancelled stays out, and covers later timers until it rings.
+
+        So a timeout around each step costs an entry once a timeout, not twice a step.
+        """
+        due = self.next_timer()
+        if due is None or due == math.inf:
+            return
+        if self._alarms and next(reversed(self._alarms.values())).at <= due:
+            return
+        book, mark = self.book, fingerprint(Kind.SLEEP, "sleep", repr(float(due)).encode())
+        alarm = Call(book.next_index, Kind.SLEEP, "sleep", b"{}", mark, due, book.cause)
+        book.next_index += 1
+        self._alarms[alarm.index] = alarm
+        self.calls.append(alarm)
+
+    async def _live(self) -> None:
+        signature = self.signature
+        try:
+            fields = split_object(self.origin.args, signature.name)
+            if UNREAD in fields:
+                self.mailbox.inherit(fields.pop(UNREAD))
+            value = await self._function(**signature.decode_fields(fields))
+            holes: list[Future[Any]] = []
+            data = signature.result.encode(value, signature.result_what, holes)
+            if any(hole._index >= 0 for hole in holes):
+                raise TypeError(f"{signature.name} returned a future: await it first")
+            self._outcome = self._outcome or (Status.OK, data, holes)
+        except BaseException as error:
+            if self._asked_to_stop and isinstance(error, asyncio.CancelledError):
+                self._outcome = self._outcome or (Status.CANCELLED, b"null", ())
+            elif self._outcome is None:
+                self._fail(error)
+            error.__traceback__ = None
+
+    def _fail(self, error: BaseException) -> None:
+        self._outcome = Status.FAILED, msgspec.json.encode(describe(error)), ()
+        self._stopping = min(self._stopping, 1)
+
+    def _stop(self) -> None:
+        assert self._main is not None
+        self._asked_to_stop = True
+        if self._outcome is not None and self._outcome[0] is not Status.FAILED:
+            self._outcome = Status.CANCELLED, b"null", ()
+        if not self._main.cancel():
+            self._stopping = 0
+
+    def restart(self, args: bytes, holes: list[Future[Any]]) -> None:
+        assert self._main is not None
+        self._outcome = self._outcome or (Status.RESTARTED, args, holes)
+        if asyncio.current_task() is not self._main:
+            self._main.cancel()
+
+    def _wind_down(self) -> bool:
+        """Take one step towards the end, if it has come. False: wait for an entry."""
+        assert self._main is not None
+        if self.book.unheard is not None:
+            if self._outcome is None or self._outcome[0] in (Status.OK, Status.RESTARTED):
+                self._fail(self.book.unheard)
+                self._main.cancel()
+            self.book.unheard = None
+            return True
+        if self.tasks and not self.book.open and self.next_timer() is None:
+            if self._outcome is None:
+                self._fail(StokerError("the agent waits for something that can never happen"))
+            if self._stopping:
+                self.tasks.clear()
+        elif not self._main.done():
+            return False
+        if self._stopping == 0:
+            self._stopping = 1
+            for task in list(self.tasks):
+                task.cancel()
+            return True
+        if self.tasks or self._stopping == 2:
+            return False
+        if not self.close_generators():
+            self._stopping = 2
+            self._cancel_calls()
+        return True
+
+    def _cancel_calls(self) -> None:
+        """After a return, calls run to their end. A wait for a person or a timer does not."""
+        assert self._outcome is not None
+        returned = self._outcome[0] in (Status.OK, Status.RESTARTED)
+        for work in reversed(list(self.book.open.values())):
+            if not returned or work.call.kind is Kind.RECEIVE:
+                work.future.cancel()
+        for index, alarm in self._alarms.items():
+            if alarm.at < math.inf:
+                self._alarms[index] = replace(alarm, at=math.inf)
+                self.book.cancels.append(index)
+
+    def _end(self) -> None:
+        assert self._outcome is not None
+        status, value, holes = self._outcome
+        try:
+            for hole in holes:
+                hole.result()
+            if holes:
+                value = fill(value, [hole._data for hole in holes], self.signature.result_what)
+        except (Exception, asyncio.CancelledError) as error:
+            status, value = Status.FAILED, msgspec.json.encode(describe(error))
+        if status is Status.RESTARTED and self._mailbox is not None:
+            value = self._mailbox.bequeath(value)
+        used = max(len(self.chats), len(self.objects), 1)
+        self.ended = Ended(status, value, max(self.book.next_index, self.origin.first_index + used))
+
+    def close(self) -> None:
+        if self.book.frozen:
+            return
+        self.book.frozen = self.replaying = True
+        kept = len(self.book.cancels)
+        self._outcome = Status.CANCELLED, b"null", ()
+        if self.tasks or self._generators:
+            self.blocked_at = None
+            self.enter(self._unwind, None)
+        del self.book.cancels[kept:]
+        self.book.forget()
+        self.forget()
+        self._main = self._mailbox = None
+
+    def _unwind(self, _: None) -> None:
+        """Let `finally` blocks run here, where the calls that they make go nowhere."""
+        for _round in range(_UNWIND_ROUNDS_MAX):
+            if not self.tasks and not self.close_generators():
+                return
+            self.run_ready()
+            for task in list(self.tasks):
+                task.cancel()
+            self.run_ready()

@@ -1,0 +1,78 @@
+"""What an agent can do besides making calls."""
+
+from __future__ import annotations
+
+import asyncio
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from random import Random
+from typing import Any, NoReturn, TypeVar, overload
+from uuid import UUID
+
+from stoker.errors import StokerError
+from stoker.workflow.futures import Future
+from stoker.workflow.mailbox import Emit, Receive
+from stoker.workflow.run import current
+from stoker.workflow.values import codec_for, to_json
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True, slots=True)
+class Info:
+    session: str
+    tenant: str
+    agent: str
+    """The path: `0` for the session's first agent, `0.4` for its call number 4."""
+    name: str
+    replaying: bool
+    """This line has run before. Use it to skip logging, never to decide what to call."""
+
+
+def info() -> Info:
+    """Which agent this is."""
+    run = current("stoker.info()")
+    start = run.origin
+    return Info(start.session, start.tenant, start.agent, start.name, run.replaying)
+
+
+def emit(value: Any) -> Future[None]:
+    """Send the client an event. Events keep their order, and there is no need to await one."""
+    run = current("stoker.emit()")
+    holes: list[Future[Any]] = []
+    return run.book.submit(Emit(run.mailbox, to_json(value, "the event", holes), holes))
+
+
+@overload
+def receive(kind: type[T], /) -> Future[T]: ...
+@overload
+def receive(kind: Any = ..., /) -> Future[Any]: ...
+def receive(kind: Any = Any, /) -> Future[Any]:
+    """The client's next message. Waiting for it holds no slot."""
+    run = current("stoker.receive()")
+    if "." in run.origin.agent:
+        raise StokerError("only a session's first agent receives messages: pass them on from there")
+    return run.book.submit(Receive(run.mailbox, codec_for(kind)))
+
+
+def restart(*args: Any, **kwargs: Any) -> NoReturn:
+    """Once its calls have settled, run this agent afresh with new arguments and no history."""
+    run = current("stoker.restart()")
+    holes: list[Future[Any]] = []
+    run.restart(run.signature.encode(args, kwargs, holes), holes)
+    raise asyncio.CancelledError
+
+
+def now() -> datetime:
+    """The time, in UTC, at which the agent last heard an outcome."""
+    return datetime.fromtimestamp(current("stoker.now()").clock, UTC)
+
+
+def random() -> Random:
+    """This agent's own generator, which replays. It is not fit for secrets."""
+    return current("stoker.random()").random
+
+
+def uuid() -> UUID:
+    """A unique id that replays."""
+    return UUID(int=current("stoker.uuid()").random.getrandbits(128), version=4)

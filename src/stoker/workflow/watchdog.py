@@ -1,0 +1,115 @@
+"""Interrupts an agent that blocks, since it would stall every session of its host.
+
+A step only stores two attributes. One thread looks at them ten times a second, and charges the
+step for CPU time and for being asleep, but not for waiting on a busy or paused machine.
+"""
+
+from __future__ import annotations
+
+import inspect
+import os
+import signal
+import sys
+import threading
+import time
+import traceback
+from itertools import takewhile
+from types import FrameType
+from typing import Any, NoReturn, Protocol
+
+import psutil
+
+BLOCKING_S_MAX = 0.5
+_EXCUSED = ("importlib._bootstrap", "bdb")
+"""An import must not be left half done, and a debugger waits for a person."""
+_TICK_S = 0.1
+_SIGNAL = signal.SIGURG
+
+
+class Blocked(BaseException):
+    """Raised inside the agent. It is no `Exception`, so that retry loops let it through."""
+
+
+class Watched(Protocol):
+    blocked_at: str | None
+
+
+def _is_ours(frame: FrameType) -> bool:
+    return bool(frame.f_globals.get("__package__") == __package__)
+
+
+def _until(stack: list[FrameType], name: str) -> list[FrameType]:
+    """The frames that were called from our function of this name, innermost first."""
+    return list(takewhile(lambda frame: frame.f_code.co_name != name or not _is_ours(frame), stack))
+
+
+def _place(stack: list[FrameType]) -> str:
+    """The innermost line of the file in which the agent's code begins."""
+    theirs = [frame for frame in stack if not _is_ours(frame)]
+    if not any(frame.f_code.co_flags & inspect.CO_COROUTINE for frame in theirs):
+        return "a loop that never waits for a call or a timer"
+    path = theirs[-1].f_code.co_filename
+    line = next(frame.f_lineno for frame in theirs if frame.f_code.co_filename == path)
+    return f"{path}, line {line}"
+
+
+def _raise_blocked(frame: FrameType, event: str, argument: Any) -> NoReturn:
+    raise Blocked
+
+
+class Watchdog:
+    """It watches the main thread, which is where hosts run: only that one can be interrupted."""
+
+    def __init__(self) -> None:
+        self.watched: Watched | None = None
+        self.steps = 0
+        self._overdue_step = -1
+        self._pid = 0
+
+    def start(self) -> None:
+        if self._pid or threading.current_thread() is not threading.main_thread():
+            return
+        self._pid = os.getpid()
+        signal.signal(_SIGNAL, self._interrupt)
+        os.register_at_fork(after_in_child=self.__init__)  # type: ignore[misc]
+        threading.Thread(target=self._watch, name="stoker-watchdog", daemon=True).start()
+
+    def _watch(self) -> None:
+        process = psutil.Process(self._pid)
+        main = threading.main_thread().ident or 0
+        seen, charged_s, cpu_s = -1, 0.0, 0.0
+        while True:
+            time.sleep(_TICK_S)
+            step, cpu_before_s, cpu_s = self.steps, cpu_s, time.process_time()
+            if self.watched is None or step != seen:
+                seen, charged_s = step, 0.0
+                continue
+            # The cap keeps one long pause, such as a garbage collection, from counting in full.
+            asleep = process.status() == psutil.STATUS_SLEEPING
+            charged_s += _TICK_S if asleep else min(cpu_s - cpu_before_s, _TICK_S)
+            if charged_s >= BLOCKING_S_MAX:
+                self._overdue_step = step
+                signal.pthread_kill(main, _SIGNAL)
+
+    def _interrupt(self, number: int, frame: FrameType | None) -> None:
+        if self.watched is None or self.steps != self._overdue_step:
+            return
+        stack = [caller for caller, _ in traceback.walk_stack(frame)]
+        if any(caller.f_globals.get("__name__") in _EXCUSED for caller in _until(stack, "enter")):
+            self.steps += 1
+            return
+        caught_before = self.watched.blocked_at is not None
+        self.watched.blocked_at = self.watched.blocked_at or _place(_until(stack, "run_ready"))
+        # The runtime's own code is never interrupted: its loop stops at the next callback.
+        frames = list(takewhile(lambda caller: not _is_ours(caller), stack))
+        if not frames:
+            return
+        if caught_before:
+            # A trace function can raise inside the `except` clause that swallowed the last one.
+            for caller in frames:
+                caller.f_trace = _raise_blocked
+            sys.settrace(lambda *_: None)
+        raise Blocked
+
+
+WATCHDOG = Watchdog()
