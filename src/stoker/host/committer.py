@@ -1,0 +1,90 @@
+"""Group commit: one transaction at a time for all of a host's shards in one ledger cluster."""
+
+import asyncio
+from collections import Counter, deque
+from collections.abc import Callable
+
+from stoker.host.log import Commit, ShardLog
+from stoker.ledger.interface import TXN_BYTES_MAX, TXN_OPS_MAX, Ledger, LedgerUnavailable, Range
+
+RETRY_S = 0.02
+
+
+class Committer:
+    def __init__(
+        self,
+        ledger: Ledger,
+        counters: Counter[str],
+        interval_s: Callable[[], float],
+        after_commit: Callable[[], None],
+    ) -> None:
+        self.latencies_s: deque[float] = deque(maxlen=1000)
+        self._ledger = ledger
+        self._counters = counters
+        self._interval_s = interval_s
+        self._after_commit = after_commit
+        self._waiting: dict[ShardLog, None] = {}
+        self._work = asyncio.Event()
+
+    def wake(self, log: ShardLog) -> None:
+        self._waiting[log] = None
+        self._work.set()
+
+    async def run(self) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            await self._work.wait()
+            batch, full = self._next_batch()
+            if not batch:
+                self._work.clear()
+                continue
+            began = loop.time()
+            if await self._commit(batch):
+                self.latencies_s.append(loop.time() - began)
+            for log, _ in batch:
+                if log.pending:
+                    self._waiting[log] = None
+            self._after_commit()
+            # A commit costs about the same whatever it holds, so a busy host lets work gather.
+            pause_s = began + self._interval_s() - loop.time()
+            await asyncio.sleep(0 if full else max(pause_s, 0))
+
+    def _next_batch(self) -> tuple[list[tuple[ShardLog, Commit]], bool]:
+        """The shards that have waited longest, and whether any were left for lack of room."""
+        batch: list[tuple[ShardLog, Commit]] = []
+        size = ops = 0
+        for log in list(self._waiting):
+            if log.pending:
+                commit = log.next_commit()
+                size += commit.size
+                ops += len(commit.writes)
+                if batch and (size > TXN_BYTES_MAX * 0.9 or ops > TXN_OPS_MAX):
+                    return batch, True
+                batch.append((log, commit))
+            del self._waiting[log]
+        return batch, False
+
+    async def _commit(self, batch: list[tuple[ShardLog, Commit]]) -> bool:
+        guards = [commit.guard for _, commit in batch]
+        writes = [write for _, commit in batch for write in commit.writes]
+        try:
+            if (await self._ledger.txn(guards, writes)).ok:
+                self._counters["commits"] += 1
+                for log, _ in batch:
+                    log.committed()
+                return True
+            heads = await self._ledger.read([Range.key(guard.key) for guard in guards])
+        except LedgerUnavailable:
+            # If this attempt lands after all, the next one's guard fails and the heads tell.
+            self._counters["commits_unanswered"] += 1
+            await asyncio.sleep(RETRY_S)
+            return False
+        for (log, commit), found in zip(batch, heads, strict=True):
+            value = found[0][1] if found else None
+            if value == commit.head_value:
+                self._counters["commits_landed_late"] += 1
+                log.committed()
+            elif value != commit.guard.value:
+                self._counters["commits_fenced"] += 1
+                log.lost()
+        return False

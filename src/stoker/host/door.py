@@ -1,0 +1,51 @@
+"""The door: whether a new session may open, and the tickets that order those refused."""
+
+import hmac
+
+from stoker.errors import Refused
+from stoker.host.runtime import Runtime
+from stoker.limits import RETRY_AFTER_MAX_S
+
+TICKET_LIFE_S = 5 * RETRY_AFTER_MAX_S
+LEDGER_FULL_SHARE = 0.8
+"""New sessions are refused from here on, so that the admitted ones have room to finish."""
+
+
+class Door:
+    def __init__(self, runtime: Runtime) -> None:
+        self.secret = b""
+        self.ledger_share_used = 0.0
+        self._rt = runtime
+
+    def admit(self, session: str, tenant: str, ticket: str) -> None:
+        """Raises `Refused`."""
+        rt, wall = self._rt, self._rt.wall()
+        first_try = self._first_try(session, tenant, ticket, wall)
+        if self.ledger_share_used > LEDGER_FULL_SHARE:
+            reason, wait_s = "the ledger is nearly full", RETRY_AFTER_MAX_S
+        else:
+            reason = "the cluster is at capacity"
+            wait_s = rt.policy.admit(tenant, max(wall - first_try, 0), rt.now())
+        if wait_s <= 0:
+            rt.counters["admitted"] += 1
+            return
+        rt.counters["refused"] += 1
+        times = f"{first_try:.3f}_{wall + TICKET_LIFE_S:.0f}"
+        raise Refused(
+            f"{reason}, so it opens no new session now",
+            min(wait_s, RETRY_AFTER_MAX_S / rt.config.speed),
+            f"{times}_{self._sign(session, tenant, times)}",
+        )
+
+    def _first_try(self, session: str, tenant: str, ticket: str, wall: float) -> float:
+        """A ticket that is forged, expired or another's only loses its place in the line."""
+        times, _, signature = ticket.rpartition("_")
+        if ticket and ticket.isascii():
+            genuine = hmac.compare_digest(signature, self._sign(session, tenant, times))
+            if genuine and wall < float(times.partition("_")[2]):
+                return float(times.partition("_")[0])
+        return wall
+
+    def _sign(self, session: str, tenant: str, times: str) -> str:
+        message = f"{session}/{times}/{tenant}".encode()
+        return hmac.digest(self.secret, message, "sha256")[:16].hex()

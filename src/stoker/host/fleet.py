@@ -1,0 +1,129 @@
+"""A host's view of the instances: which may be given work, and which are lost."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from stoker.ledger.directory import Member
+from stoker.limits import SILENCE_S
+from stoker.policy.interface import Dispatcher
+from stoker.protocol.signals import Instance, Load
+from stoker.protocol.steps import Report
+
+UNANSWERED_S = 3.5
+"""A node that is heard but answers no `Sync` for this long cannot hear us."""
+
+
+@dataclass(slots=True, eq=False)
+class Node:
+    member: Member
+    answered_s: float
+    answered_round: int = 0
+    servers: list["Server"] = field(default_factory=list)
+
+
+@dataclass(slots=True, eq=False)
+class Server:
+    """An instance in one incarnation of its node."""
+
+    instance: Instance
+    node: Node
+    heard_s: float
+    load: Load | None = None
+    """None if the node's last report left it out."""
+    draining: bool = False
+    lost: bool = False
+    up: bool = False
+    """What the policy was last told."""
+
+
+class Fleet:
+    def __init__(self, policy: Dispatcher) -> None:
+        self.servers: dict[str, Server] = {}
+        self.nodes: dict[str, Node] = {}
+        """By address."""
+        self.pools: set[str] = set()
+        self._policy = policy
+        self._newly_lost: set[str] = set()
+
+    def on_directory(
+        self, members: Mapping[str, Member], draining: frozenset[str], now: float
+    ) -> None:
+        current = {m.address: m for m in members.values() if m.role == "instances"}
+        for address, node in list(self.nodes.items()):
+            member = current.get(address)
+            if member is None or member.incarnation != node.member.incarnation:
+                self._remove(self.nodes.pop(address), now)
+        for address, member in current.items():
+            node = self.nodes.setdefault(address, Node(member, now))
+            node.member = member
+            for instance in member.instances:
+                server = self._server(node, instance, now)
+                server.draining = instance.name in draining or member.name in draining
+                self._tell(server, now)
+
+    def on_report(self, address: str, report: Report, now: float) -> None:
+        node = self.nodes.get(address)
+        if node is None or node.member.incarnation != report.incarnation:
+            return
+        loads = {load.instance: load for load in report.loads}
+        hears_us = now - node.answered_s < UNANSWERED_S
+        for server in node.servers:
+            server.load = load = loads.get(server.instance.name)
+            if load is not None and hears_us:
+                server.heard_s = now
+                server.lost = False
+            self._tell(server, now)
+            if load is not None and server.up:
+                self._policy.on_load(load, now)
+
+    def excuse(self, now: float) -> None:
+        """The silence was ours, or the ledger's: start every wait again."""
+        for node in self.nodes.values():
+            if any(not server.lost for server in node.servers):
+                node.answered_s = now
+        for server in self.servers.values():
+            server.heard_s = now
+
+    def take_lost(self, now: float) -> set[str]:
+        """The instances that were lost since the last call."""
+        for name, server in self.servers.items():
+            if not server.lost and now - server.heard_s > SILENCE_S:
+                server.lost = True
+                self._newly_lost.add(name)
+                self._tell(server, now)
+        lost, self._newly_lost = self._newly_lost, set()
+        return lost
+
+    @property
+    def reachable(self) -> bool:
+        return any(not server.lost and server.load for server in self.servers.values())
+
+    def _server(self, node: Node, instance: Instance, now: float) -> Server:
+        server = self.servers.get(instance.name)
+        if server is not None and server.node is node and server.instance == instance:
+            return server
+        if server is not None:
+            server.load = None
+            self._tell(server, now)
+            server.node.servers.remove(server)
+        server = self.servers[instance.name] = Server(instance, node, now)
+        node.servers.append(server)
+        self.pools.add(instance.pool)
+        return server
+
+    def _remove(self, node: Node, now: float) -> None:
+        for server in node.servers:
+            server.lost = True
+            self._tell(server, now)
+            self._newly_lost.add(server.instance.name)
+            del self.servers[server.instance.name]
+        node.servers.clear()
+
+    def _tell(self, server: Server, now: float) -> None:
+        up = server.load is not None and not server.lost and not server.draining
+        if up != server.up:
+            server.up = up
+            if up:
+                self._policy.instance_up(server.instance, now)
+            else:
+                self._policy.instance_down(server.instance.name, now)

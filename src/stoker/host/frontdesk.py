@@ -1,0 +1,121 @@
+"""Where every request arrives: it is served here, forwarded to its owner, or put to all hosts."""
+
+import asyncio
+import re
+from collections.abc import Callable
+
+from stoker.context import NodeContext
+from stoker.errors import BadRequest, NotFound, StokerError, Unavailable
+from stoker.host import overview, views
+from stoker.host.forwarding import Forwarder
+from stoker.host.holdings import Holdings
+from stoker.host.ownership import Ownership
+from stoker.host.runtime import Runtime
+from stoker.host.service import COMMIT_WAIT_S, Service, ShardMoved
+from stoker.host.shard import shard_of
+from stoker.ledger.directory import Directory
+from stoker.limits import NAME_CHARS_MAX
+from stoker.protocol import requests as rq
+
+OWNER_WAIT_S = 5.0
+"""How long a request waits for its shard to have an owner that serves."""
+GATHER_WAIT_S = 1.5
+RETRY_S = 0.02
+
+_SESSION_ID = re.compile(rf"[A-Za-z0-9._:@-]{{1,{NAME_CHARS_MAX}}}")
+
+
+class FrontDesk:
+    def __init__(
+        self,
+        ctx: NodeContext,
+        runtime: Runtime,
+        *,
+        service: Service,
+        holdings: Holdings,
+        ownership: Ownership,
+        directory: Directory,
+        forwarder: Forwarder,
+        cluster_stats: Callable[[], rq.ClusterStats],
+    ) -> None:
+        self._ctx = ctx
+        self._rt = runtime
+        self._service = service
+        self._holdings = holdings
+        self._ownership = ownership
+        self._directory = directory
+        self._forwarder = forwarder
+        self._cluster_stats = cluster_stats
+
+    async def ask(self, request: rq.Request) -> rq.Reply:
+        if not isinstance(request, rq.SessionRequest):
+            return await self._gather(request)
+        if not _SESSION_ID.fullmatch(request.session):
+            raise BadRequest(
+                f"a session id has 1 to {NAME_CHARS_MAX} letters, digits or characters of ._:@-"
+            )
+        shard = shard_of(request.session, self._ctx.cluster.shards)
+        wait_s = request.wait_s if isinstance(request, rq.Describe | rq.ReadEvents) else 0.0
+        deadline_s = self._rt.now() + wait_s + OWNER_WAIT_S
+        while self._rt.now() < deadline_s:
+            self._require_ledger()
+            address = self._ownership.owner_address(shard)
+            try:
+                if shard in self._holdings.stewards:
+                    return await self.answer(request)
+                if address is not None and address != self._ctx.endpoint.address:
+                    patience_s = wait_s + COMMIT_WAIT_S + 1
+                    return await self._forwarder.ask(address, request, patience_s, shard)
+            except ShardMoved:
+                self._ctx.counters["requests_rerouted"] += 1
+            await asyncio.sleep(RETRY_S)
+        raise Unavailable("the session's shard has no owner that serves yet")
+
+    async def answer(self, request: rq.Request, own: bool = False) -> rq.Reply:
+        """Answer from this host's shards alone."""
+        match request:
+            case rq.ListSessions():
+                complete = all(shard.replayed for shard in self._rt.shards.values())
+                return rq.SessionList(views.list_sessions(self._rt, request), complete)
+            case rq.ReadStats():
+                stats = self._cluster_stats()
+                stats.instances = overview.instance_stats(self._rt) if own else []
+                return stats
+            case rq.Drain():
+                shards = len(self._holdings.held()) if request.name == self._ctx.node.name else 0
+                return rq.Drained(shards + overview.still_held(self._rt, request.name))
+        steward = self._holdings.stewards.get(shard_of(request.session, self._ctx.cluster.shards))
+        if steward is None or steward.shard.recovering or not self._ownership.confirmed:
+            raise ShardMoved("this host does not serve the session's shard now")
+        reply = await self._service.serve(steward, request)
+        self._require_ledger()
+        return reply
+
+    def _require_ledger(self) -> None:
+        if not self._ownership.confirmed:
+            raise Unavailable("this host cannot reach a majority of the ledger")
+
+    async def _gather(self, request: overview.ClusterRequest) -> rq.Reply:
+        if isinstance(request, rq.Drain):
+            await self._set_draining(request)
+        hosts, me = self._ownership.hosts, self._ctx.incarnation
+        answers = await asyncio.gather(
+            *(self._ask_host(beat.address, request) for name, beat in hosts.items() if name != me)
+        )
+        replies = [await self.answer(request, own=True), *filter(None, answers)]
+        all_owned = all(head.owner in hosts for head in self._ownership.heads)
+        complete = all_owned and all(answers) and self._ownership.confirmed
+        return overview.merge(request, replies, complete)
+
+    async def _ask_host(self, address: str, request: rq.Request) -> rq.Reply | None:
+        try:
+            return await self._forwarder.ask(address, request, GATHER_WAIT_S)
+        except StokerError:
+            return None
+
+    async def _set_draining(self, request: rq.Drain) -> None:
+        directory, name = self._directory, request.name
+        if name not in directory.members and name not in self._rt.fleet.servers:
+            raise NotFound(f"there is no node or instance named {name!r}")
+        if (name in directory.draining) == request.undo:
+            await directory.set_draining(name, not request.undo)

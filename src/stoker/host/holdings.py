@@ -1,0 +1,114 @@
+"""The shards that this host runs: starting and stopping their stewards, and the rounds of `Sync`."""
+
+import asyncio
+from collections.abc import Callable, Coroutine
+from functools import partial
+
+from stoker.context import NodeContext
+from stoker.host.committer import Committer
+from stoker.host.log import ShardLog
+from stoker.host.records import Head
+from stoker.host.runtime import Runtime
+from stoker.host.shard import Shard
+from stoker.host.steward import Steward
+from stoker.protocol.steps import Holding, Sync
+
+SYNC_S = 1.0
+CLAIMS_WAIT_S = 0.5
+"""How long a new owner waits for live nodes to say which of its steps they hold."""
+PACE_PER_SESSION_S = 0.0002
+PACE_MAX_S = 0.012
+
+Spawn = Callable[[Coroutine[None, None, None]], asyncio.Task[None]]
+
+
+class Holdings:
+    def __init__(
+        self,
+        ctx: NodeContext,
+        runtime: Runtime,
+        spawn: Spawn,
+        fit_to_own: Callable[[], bool],
+        poke_hosts: Callable[[], None],
+    ) -> None:
+        self.stewards: dict[int, Steward] = {}
+        self.committers = [
+            Committer(ledger, ctx.counters, self._pace_s, runtime.dispatch.poll_policy)
+            for ledger in ctx.ledgers
+        ]
+        self.fit_to_own = fit_to_own
+        self._ctx = ctx
+        self._rt = runtime
+        self._spawn = spawn
+        self._poke_hosts = poke_hosts
+        self._logs: dict[int, ShardLog] = {}
+        self._tasks: dict[int, asyncio.Task[None]] = {}
+
+    def _pace_s(self) -> float:
+        """A lone session commits at once. Many share fewer, larger commits."""
+        return min(len(self._rt.working) * PACE_PER_SESSION_S, PACE_MAX_S / self._ctx.cluster.speed)
+
+    def held(self) -> dict[int, int]:
+        self._logs = {number: log for number, log in self._logs.items() if not log.gone}
+        return {number: log.head.epoch for number, log in self._logs.items()}
+
+    def busy(self, shard: int) -> bool:
+        return shard in self._rt.shards and bool(self._rt.shards[shard].sessions)
+
+    def acquire(self, shard: int, head: Head) -> None:
+        cluster = shard % len(self._ctx.ledgers)
+        log = self._logs[shard] = ShardLog(shard, head, self.committers[cluster].wake)
+        log.on_lost = partial(self._stop, shard)
+        owned = self._rt.shards[shard] = Shard(self._rt, log)
+        steward = Steward(self._rt, owned, self._ctx.ledgers[cluster], self._spawn)
+        self.stewards[shard] = steward
+        self._tasks[shard] = self._spawn(steward.run(partial(self._await_claims, owned)))
+        self._poke_hosts()
+
+    def give_up(self, shard: int) -> None:
+        if shard in self.stewards:
+            self._ctx.counters["shards_given"] += 1
+            self._stop(shard)
+            self._logs[shard].leave(self._poke_hosts)
+
+    def lose(self, shard: int) -> None:
+        self._logs[shard].lost()
+
+    def stop_all(self) -> None:
+        for shard in list(self.stewards):
+            self._stop(shard)
+
+    def _stop(self, shard: int) -> None:
+        if (steward := self.stewards.pop(shard, None)) is not None:
+            self._tasks.pop(shard).cancel()
+            steward.shard.abandon()
+
+    async def keep_in_sync(self) -> None:
+        while True:
+            self._rt.dispatch.begin_round()
+            epochs = {n: shard.epoch for n, shard in self._rt.shards.items() if shard.replayed}
+            self._sync(epochs)
+            await asyncio.sleep(SYNC_S)
+
+    def _sync(self, epochs: dict[int, int], round: int | None = None) -> None:
+        message = Sync(self._rt.dispatch.round if round is None else round, epochs)
+        for address in self._rt.fleet.nodes:
+            self._rt.send(address, message)
+
+    def on_holding(self, address: str, holding: Holding) -> None:
+        if (node := self._rt.fleet.nodes.get(address)) is None:
+            return
+        node.answered_s = self._rt.now()
+        node.answered_round = max(node.answered_round, holding.round)
+        self._rt.dispatch.on_holding(holding)
+        if holding.round < 0 and (shard := self._rt.shards.get(-holding.round - 1)):
+            shard.unheard.discard(address)
+
+    async def _await_claims(self, shard: Shard) -> None:
+        """Ask about one shard, out of turn: a negative round proves nothing about the others."""
+        nodes = self._rt.fleet.nodes.items()
+        shard.unheard = {a for a, node in nodes if any(not s.lost for s in node.servers)}
+        self._sync({shard.number: shard.epoch}, round=-shard.number - 1)
+        deadline_s = self._rt.now() + CLAIMS_WAIT_S
+        while shard.unheard and self._rt.now() < deadline_s:  # noqa: ASYNC110
+            await asyncio.sleep(0.005)

@@ -1,0 +1,180 @@
+"""One shard's queue of writes, cut into transactions that its head guards."""
+
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple
+
+import msgspec
+
+from stoker.host.history import weight
+from stoker.host.records import Head, Item, Piece, Rebound, head_key, log_key
+from stoker.ledger.interface import Guard, Put, Range, Write
+from stoker.protocol import stored
+from stoker.protocol.bindings import binding_key, revocation_key
+
+PIECE_BYTES = 400_000
+"""The most that a shard adds to a transaction in records, and again in chores."""
+SHARD_OPS_MAX = 24
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Chore(NamedTuple):
+    """Writes that land together, after every chore before them."""
+
+    writes: list[Write]
+    size: int
+    done: Callable[[], None] | None = None
+
+
+class Commit(NamedTuple):
+    """A shard's part of a transaction. It is sent again, unchanged, until its fate is known: the
+    head lets only one copy land, so it does not matter which."""
+
+    guard: Guard
+    head: Head
+    head_value: bytes
+    writes: list[Write]
+    size: int
+    items: list[Item]
+    callbacks: list[Callable[[], None]]
+
+
+def _binding_writes(record: Rebound) -> list[Write]:
+    binding = record.binding
+    bound, revoked = binding_key(binding.session), revocation_key(binding)
+    match record.change:
+        case "bound":
+            return [Put(bound, stored.encode(binding))]
+        case "revoked":
+            return [Range.key(bound), Put(revoked, stored.encode(binding))]
+        case "over":
+            return [Range.key(bound), Range.key(revoked)]
+
+
+class ShardLog:
+    def __init__(self, shard: int, head: Head, wake: Callable[["ShardLog"], None]) -> None:
+        self.shard = shard
+        self.head = head
+        self.applied = head.seq
+        """Every record that begins at or before this sequence number has been applied."""
+        self.unfolded_bytes = 0
+        self.on_items: Callable[[list[Item]], None] = lambda items: None
+        self.on_lost: Callable[[], None] = lambda: None
+        self.gone = False
+        self._wake = wake
+        self._head_value = stored.encode(head)
+        self._queue: deque[Item] = deque()
+        self._taken = 0
+        self._barriers: deque[tuple[int, Callable[[], None]]] = deque()
+        self._chores: deque[Chore] = deque()
+        self._pieces: deque[Piece] = deque()
+        self._large: list[Item] = []
+        self._leaving = False
+        self._commit: Commit | None = None
+
+    @property
+    def pending(self) -> bool:
+        work = self._commit or self._queue or self._pieces or self._barriers or self._chores
+        return not self.gone and bool(work or self._leaving)
+
+    def append(self, item: Item) -> None:
+        if not self._queue:
+            self._wake(self)
+        self._queue.append(item)
+
+    def barrier(self, done: Callable[[], None]) -> None:
+        """Call back after a commit that starts later, and holds all that was appended so far."""
+        self._barriers.append((self._taken + len(self._queue), done))
+        self._wake(self)
+
+    def add_chore(self, chore: Chore) -> None:
+        self._chores.append(chore)
+        self._wake(self)
+
+    def leave(self, done: Callable[[], None]) -> None:
+        """Commit the records that wait, then let the shard go."""
+        self._leaving = True
+        self._chores.clear()
+        self.barrier(done)
+
+    def next_commit(self) -> Commit:
+        if self._commit is None:
+            self._commit = self._build()
+        return self._commit
+
+    def committed(self) -> None:
+        commit, self._commit = self._commit, None
+        assert commit is not None
+        self.head, self._head_value = commit.head, commit.head_value
+        self.gone = self.gone or not commit.head.owner
+        if not self._pieces:
+            self.applied = commit.head.seq
+        if commit.items:
+            self.on_items(commit.items)
+        for callback in commit.callbacks:
+            callback()
+
+    def lost(self) -> None:
+        if not self.gone:
+            self.gone = True
+            self.on_lost()
+
+    def _build(self) -> Commit:
+        seq = self.head.seq + 1
+        writes: list[Write] = []
+        callbacks: list[Callable[[], None]] = []
+        items: list[Item] = []
+        size = 0
+        if self._queue and not self._pieces:
+            self._cut_pieces(writes)
+        if self._pieces:
+            piece = self._pieces.popleft()
+            writes.append(Put(log_key(self.shard, seq), stored.encode(piece)))
+            size = len(piece.data)
+            self.unfolded_bytes += size
+            if piece.last:
+                items, self._large = self._large, []
+        while not self._pieces and self._barriers and self._barriers[0][0] <= self._taken:
+            callbacks.append(self._barriers.popleft()[1])
+        size += self._take_chores(writes, callbacks)
+        left = self._leaving and not self._queue and not self._pieces
+        head = Head(self.head.epoch, "" if left else self.head.owner, seq)
+        key, value = head_key(self.shard), stored.encode(head)
+        writes.append(Put(key, value))
+        return Commit(Guard(key, self._head_value), head, value, writes, size, items, callbacks)
+
+    def _cut_pieces(self, writes: list[Write]) -> None:
+        """Take the next records. A binding's keys must land with its record, so a batch that has
+        one is never cut; a record larger than a piece is always alone."""
+        queue, items, size = self._queue, self._large, 0
+        while queue and len(writes) < SHARD_OPS_MAX // 2:
+            record = queue[0][1]
+            size += weight(record)
+            if items and size > PIECE_BYTES:
+                break
+            items.append(queue.popleft())
+            if type(record) is Rebound:
+                writes += _binding_writes(record)
+        self._taken += len(items)
+        data = _encode(items)
+        if writes:
+            self._pieces.append(Piece(True, True, data))
+            return
+        for start in range(0, len(data), PIECE_BYTES):
+            end = start + PIECE_BYTES
+            self._pieces.append(Piece(start == 0, end >= len(data), data[start:end]))
+
+    def _take_chores(self, writes: list[Write], callbacks: list[Callable[[], None]]) -> int:
+        size = 0
+        while self._chores:
+            chore = self._chores[0]
+            too_large = size and size + chore.size > PIECE_BYTES
+            if too_large or len(writes) + len(chore.writes) >= SHARD_OPS_MAX:
+                break
+            self._chores.popleft()
+            writes += chore.writes
+            size += chore.size
+            if chore.done:
+                callbacks.append(chore.done)
+        return size

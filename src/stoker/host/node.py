@@ -1,0 +1,260 @@
+"""The host's shell: it wires the parts together, and feeds them messages and time."""
+
+import asyncio
+import secrets
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from statistics import quantiles
+from typing import Any
+
+from stoker.context import NodeContext
+from stoker.errors import Unavailable
+from stoker.host import overview
+from stoker.host.door import Door
+from stoker.host.forwarding import Forwarder
+from stoker.host.frontdesk import FrontDesk
+from stoker.host.holdings import Holdings
+from stoker.host.ownership import BEAT_S, Ownership
+from stoker.host.runtime import Runtime
+from stoker.host.service import Service
+from stoker.ledger.directory import Directory, Member
+from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
+from stoker.limits import SILENCE_S
+from stoker.protocol import requests as rq
+from stoker.protocol import steps, stored
+from stoker.protocol.messages import Message
+from stoker.protocol.signals import Summary
+from stoker.workflow.calls import Program
+
+DIRECTORY_S = 0.5
+LEDGER_HEALTH_S = 5.0
+TICK_MAX_S = 0.1
+_SECRET = b"door/secret"
+
+
+class Host:
+    """Satisfies `protocol.requests.Sessions`."""
+
+    def __init__(self, ctx: NodeContext, program: Program) -> None:
+        self._ctx = ctx
+        self._program = program
+        self._directory = Directory(ctx.ledgers[0], ctx.incarnation)
+        self._forwarder = Forwarder(ctx.endpoint, first_id=ctx.rng.getrandbits(48))
+        self._group = asyncio.TaskGroup()
+        self._running = False
+        self._summary = Summary(ctx.node.name)
+        self._published: steps.Publish | None = None
+        self._publisher = ""
+        self._published_s = 0.0
+        self._poke_due = False
+
+        self._rt = rt = Runtime(ctx, program, asyncio.get_running_loop())
+        self._door = Door(rt)
+        self._holdings = Holdings(ctx, rt, self._spawn, self._fit_to_own, self._poke_hosts)
+        self._ownership = Ownership(ctx, self._holdings, self._forwarder.on_moved)
+        self._desk = FrontDesk(
+            ctx,
+            rt,
+            service=Service(rt, self._door, self._newest_common_program),
+            holdings=self._holdings,
+            ownership=self._ownership,
+            directory=self._directory,
+            forwarder=self._forwarder,
+            cluster_stats=self._cluster_stats,
+        )
+        self._from_controllers: dict[type, Callable[[Any], None]] = {
+            steps.Done: rt.dispatch.on_done,
+            steps.Need: rt.dispatch.on_need,
+            steps.Returned: rt.dispatch.on_returned,
+            steps.Moved: rt.dispatch.on_moved,
+            steps.Tokens: self._on_tokens,
+            steps.Released: self._on_released,
+            rq.Told: self._forwarder.on_told,
+        }
+
+    async def run(self) -> None:
+        try:
+            async with self._group:
+                self._running = True
+                await self._ctx.endpoint.listen(self._receive)
+                await self._enrol()
+                for committer in self._holdings.committers:
+                    self._spawn(committer.run())
+                self._spawn(self._holdings.keep_in_sync())
+                self._spawn(self._follow_directory())
+                self._spawn(self._watch_ledger_space())
+                self._spawn(self._ownership.run())
+                try:
+                    await self._tick()
+                finally:
+                    self._running = False
+        finally:
+            self._running = False
+            self._holdings.stop_all()
+
+    async def ask(self, request: rq.Request) -> rq.Reply:
+        if not self._running:
+            raise Unavailable("this host is not running")
+        return await self._desk.ask(request)
+
+    @property
+    def ready(self) -> bool:
+        ownership = self._ownership
+        owned = all(head.owner in ownership.hosts for head in ownership.heads)
+        return ownership.confirmed and owned
+
+    def stats(self) -> rq.HostStats:
+        rt = self._rt
+        latencies = [s * 1000 for c in self._holdings.committers for s in c.latencies_s]
+        cuts = quantiles(latencies, n=100, method="inclusive") if len(latencies) > 1 else [0.0] * 99
+        agents = sum(len(s.agents.live) - 1 for s in rt.working.values() if s.agents)
+        return rq.HostStats(
+            self._ctx.node.name, len(rt.shards), overview.session_counts(rt),
+            len(rt.dispatch.steps) + agents, dict(rt.counters), cuts[49], cuts[98],
+            self._ownership.confirmed, self._summary,
+        )  # fmt: skip
+
+    def _cluster_stats(self) -> rq.ClusterStats:
+        program, config = self._newest_common_program(), self._ctx.cluster
+        acting = self._published is not None and self._rt.now() - self._published_s < SILENCE_S
+        names = (m.name for m in self._directory.members.values() if m.address == self._publisher)
+        return rq.ClusterStats(
+            program.name, program.version, program.agent_names(), config.policy, config.shards,
+            [self.stats()], [], next(names, None) if acting else None,
+            self._published.directive if self._published else None,
+        )  # fmt: skip
+
+    def _spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
+        return self._group.create_task(work)
+
+    # Messages
+
+    def _receive(self, address: str, message: Message) -> None:
+        if not self._running:
+            return
+        if (handle := self._from_controllers.get(type(message))) is not None:
+            handle(message)
+            return
+        match message:
+            case steps.Report():
+                self._rt.fleet.on_report(address, message, self._rt.now())
+            case steps.Holding():
+                self._holdings.on_holding(address, message)
+            case steps.Publish():
+                self._on_publish(address, message)
+            case rq.Ask(id, request):
+                self._spawn(self._forwarder.answer(address, id, self._desk.answer, request))
+            case rq.Poke():
+                self._ownership.poke()
+
+    def _on_publish(self, address: str, publish: steps.Publish) -> None:
+        last = self._published
+        if last is None or (publish.election, publish.counter) > (last.election, last.counter):
+            self._published, self._publisher, self._published_s = publish, address, self._rt.now()
+            self._rt.policy.on_directive(publish.directive, self._rt.now())
+
+    def _on_tokens(self, tokens: steps.Tokens) -> None:
+        if (step := self._rt.dispatch.current(tokens.key, tokens.attempt)) is not None:
+            future = tokens.key.partition("/")[2]
+            step.session.on_tokens(rq.Provisional(future, tokens.offset, tokens.text))
+
+    def _on_released(self, released: steps.Released) -> None:
+        if (binder := self._rt.bound.get(released.session)) is not None:
+            binder.on_released(released)
+
+    def _poke_hosts(self) -> None:
+        def poke() -> None:
+            self._poke_due = False
+            for beat in self._ownership.hosts.values():
+                if beat.incarnation != self._ctx.incarnation:
+                    self._rt.send(beat.address, rq.Poke())
+
+        if not self._poke_due:
+            self._poke_due = True
+            self._rt.clock.call_later(0.005, poke)
+
+    # The directory
+
+    async def _enrol(self) -> None:
+        ctx = self._ctx
+        member = Member(
+            ctx.node.name, "host", ctx.endpoint.address, ctx.incarnation,
+            versions=tuple(self._rt.programs),
+        )  # fmt: skip
+        secret = Put(_SECRET, stored.encode(secrets.token_bytes(32)))
+        while True:
+            with suppress(LedgerUnavailable):
+                reply = await ctx.ledgers[0].txn(
+                    [Guard(_SECRET, None)], [secret], [Range.key(_SECRET)]
+                )
+                self._door.secret = stored.decode(reply.reads[0][0][1], bytes)
+                await self._directory.enrol(member)
+                await self._refresh_directory()
+                return
+            await asyncio.sleep(BEAT_S)
+
+    async def _follow_directory(self) -> None:
+        while True:
+            await asyncio.sleep(DIRECTORY_S)
+            with suppress(LedgerUnavailable):
+                await self._refresh_directory()
+
+    async def _refresh_directory(self) -> None:
+        directory, rt = self._directory, self._rt
+        if await directory.refresh():
+            rt.fleet.on_directory(directory.members, directory.draining, rt.now())
+            rt.review_bindings()
+
+    def _newest_common_program(self) -> Program:
+        """During a rolling deploy, new sessions wait for the last live node to have the code."""
+        live = [
+            m for m in self._directory.members.values() if m.incarnation in self._ownership.hosts
+        ]
+        nodes = self._rt.fleet.nodes.values()
+        live += [node.member for node in nodes if any(not s.lost for s in node.servers)]
+        for version, program in self._rt.programs.items():
+            if all(version in member.versions for member in live if member.versions):
+                return program
+        return self._program
+
+    def _fit_to_own(self) -> bool:
+        return self._ctx.node.name not in self._directory.draining and self._rt.fleet.reachable
+
+    async def _watch_ledger_space(self) -> None:
+        while True:
+            with suppress(LedgerUnavailable):
+                healths = [await ledger.health() for ledger in self._ctx.ledgers]
+                self._door.ledger_share_used = max(
+                    (
+                        m.used_bytes / h.quota_bytes
+                        for h in healths
+                        for m in h.members
+                        if h.quota_bytes
+                    ),
+                    default=0.0,
+                )
+            await asyncio.sleep(LEDGER_HEALTH_S)
+
+    # Time
+
+    async def _tick(self) -> None:
+        rt, period_s = self._rt, min(self._ctx.tick_s, TICK_MAX_S)
+        summarised_s = 0.0
+        while True:
+            slept_s = rt.now()
+            await asyncio.sleep(period_s)
+            now = rt.now()
+            if max(now - slept_s, self._ownership.silent_s) > SILENCE_S / 2:
+                rt.fleet.excuse(now)
+            rt.tick()
+            if now - summarised_s > self._ctx.tick_s - period_s / 2:
+                summarised_s = now
+                self._summarise(now)
+
+    def _summarise(self, now: float) -> None:
+        rt = self._rt
+        live = sum(shard.live for shard in rt.shards.values())
+        self._summary = rt.policy.summary(len(rt.shards) / rt.config.shards, live, now)
+        for member in self._directory.members.values():
+            if member.role == "global":
+                rt.send(member.address, steps.Summarise(self._summary))

@@ -1,0 +1,49 @@
+"""Requests about the whole cluster: each host answers for its shards, and one host merges."""
+
+from collections import Counter
+from collections.abc import Sequence
+from typing import cast
+
+from stoker.host import views
+from stoker.host.runtime import Runtime
+from stoker.protocol import requests as rq
+
+ClusterRequest = rq.ListSessions | rq.ReadStats | rq.Drain
+
+
+def session_counts(runtime: Runtime) -> dict[str, int]:
+    return dict(Counter(found.state for _, found in views.every_session(runtime)))
+
+
+def instance_stats(runtime: Runtime) -> list[rq.InstanceStats]:
+    return [
+        rq.InstanceStats(
+            name, server.node.member.name, server.instance.pool, server.instance.slots,
+            "lost" if server.lost else "draining" if server.draining else "up", server.load,
+        )
+        for name, server in runtime.fleet.servers.items()
+    ]  # fmt: skip
+
+
+def still_held(runtime: Runtime, name: str) -> int:
+    """This host's steps and bindings on an instance, or on any of a node's instances."""
+    servers = runtime.fleet.servers.items()
+    names = {key: server for key, server in servers if name in (key, server.node.member.name)}
+    steps = sum(step.instance in names for step in runtime.dispatch.steps.values())
+    bindings = sum(binder.instance in names for binder in runtime.bound.values())
+    unaware = sum(not server.draining for server in names.values())
+    return steps + bindings + unaware
+
+
+def merge(request: ClusterRequest, replies: Sequence[rq.Reply], complete: bool) -> rq.Reply:
+    """The first reply is this host's own."""
+    if isinstance(request, rq.ListSessions):
+        pages = cast(Sequence[rq.SessionList], replies)
+        sessions = views.merge_pages((page.sessions for page in pages), request)
+        return rq.SessionList(sessions, complete and all(page.complete for page in pages))
+    if isinstance(request, rq.Drain):
+        remaining = sum(reply.remaining for reply in cast(Sequence[rq.Drained], replies))
+        return rq.Drained(0 if request.undo else remaining + (not complete))
+    stats = cast(Sequence[rq.ClusterStats], replies)
+    stats[0].hosts = sorted((host for s in stats for host in s.hosts), key=lambda host: host.name)
+    return stats[0]

@@ -1,0 +1,173 @@
+"""Taking, keeping and giving up shards.
+
+Hosts beat through the ledger, so "alive" means "can commit", which is the only kind that matters
+to a shard. A wrong suspicion costs a replay and nothing else: the head fences the old owner.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Protocol
+
+from msgspec import Struct
+
+from stoker.context import NodeContext
+from stoker.host import placement
+from stoker.host.records import HEADS, Head, head_key
+from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range, ledger_of
+from stoker.protocol import stored
+
+logger = logging.getLogger(__name__)
+
+BEAT_S = 0.2
+SUSPECT_S = 1.0
+CONFIRMED_S = 2.0
+"""A host that has not heard from the ledger for this long refuses requests."""
+BUSY_SHARDS_GIVEN = 2
+"""At each beat, so that their next owners replay a few at a time."""
+_BEATS = b"beat/"
+
+
+class Beat(Struct, array_like=True):
+    incarnation: str
+    address: str
+    count: int
+    fit: bool
+
+
+class Holder(Protocol):
+    """The host, as `Ownership` sees it."""
+
+    def fit_to_own(self) -> bool: ...
+    def held(self) -> dict[int, int]:
+        """The epoch of each shard that it runs or is still letting go of."""
+
+    def busy(self, shard: int) -> bool: ...
+    def acquire(self, shard: int, head: Head) -> None: ...
+    def give_up(self, shard: int) -> None: ...
+    def lose(self, shard: int) -> None: ...
+
+
+class Ownership:
+    def __init__(self, ctx: NodeContext, holder: Holder, on_moved: Callable[[int], None]) -> None:
+        self.hosts: dict[str, Beat] = {}
+        """The live hosts, by incarnation."""
+        self.heads = [Head(0, "", 0)] * ctx.cluster.shards
+        self._ctx = ctx
+        self._holder = holder
+        self._on_moved = on_moved
+        self._values: list[bytes | None] = [None] * ctx.cluster.shards
+        self._silences: dict[bytes, tuple[bytes, float]] = {}
+        self._count = 0
+        self._confirmed_s = -1e9
+        self._whole = True
+        """Whether every ledger cluster answered last time."""
+        self._poked = asyncio.Event()
+
+    @property
+    def silent_s(self) -> float:
+        """How long ago the ledger last answered."""
+        return asyncio.get_running_loop().time() - self._confirmed_s
+
+    @property
+    def confirmed(self) -> bool:
+        return self.silent_s < CONFIRMED_S
+
+    def owner_address(self, shard: int) -> str | None:
+        beat = self.hosts.get(self.heads[shard].owner)
+        return beat.address if beat else None
+
+    def poke(self) -> None:
+        self._poked.set()
+
+    async def run(self) -> None:
+        while True:
+            self._poked.clear()
+            try:
+                await self._beat()
+                await self._move_shards()
+            except LedgerUnavailable:
+                # The others are probably stalled too, so their silence means nothing yet.
+                self._silences = {
+                    key: (value, silent_s if silent_s > SUSPECT_S else 0.0)
+                    for key, (value, silent_s) in self._silences.items()
+                }
+                await asyncio.sleep(BEAT_S / 4)
+                continue
+            with suppress(TimeoutError):
+                async with asyncio.timeout(BEAT_S):
+                    await self._poked.wait()
+
+    async def _beat(self) -> None:
+        ctx, heads = self._ctx, Range.prefix(HEADS)
+        self._count += 1
+        fit = self._whole and self._holder.fit_to_own()
+        beat = Beat(ctx.incarnation, ctx.endpoint.address, self._count, fit)
+        put = Put(_BEATS + ctx.node.name.encode(), stored.encode(beat))
+        beats, found = (await ctx.ledgers[0].txn([], [put], [Range.prefix(_BEATS), heads])).reads
+        self._observe_beats(beats, min(self.silent_s, 1.5 * BEAT_S))
+        self._confirmed_s = asyncio.get_running_loop().time()
+        others = await asyncio.gather(
+            *(ledger.read([heads]) for ledger in ctx.ledgers[1:]), return_exceptions=True
+        )
+        self._whole = True
+        for answer in others:
+            if isinstance(answer, LedgerUnavailable):
+                self._whole = False
+            elif isinstance(answer, BaseException):
+                raise answer
+            else:
+                found += answer[0]
+        for key, value in found:
+            self._observe_head(int(key[len(HEADS) :]), value)
+
+    def _observe_beats(self, beats: list[tuple[bytes, bytes]], elapsed_s: float) -> None:
+        self.hosts = {}
+        for key, value in beats:
+            last, silent_s = self._silences.get(key, (b"", 0.0))
+            silent_s = silent_s + elapsed_s if value == last else 0.0
+            self._silences[key] = value, silent_s
+            if silent_s <= SUSPECT_S:
+                beat = stored.decode(value, Beat)
+                self.hosts[beat.incarnation] = beat
+
+    def _observe_head(self, shard: int, value: bytes) -> None:
+        if value == self._values[shard]:
+            return
+        old, new = self.heads[shard], stored.decode(value, Head)
+        self.heads[shard], self._values[shard] = new, value
+        if (old.epoch, old.owner) != (new.epoch, new.owner):
+            if self._holder.held().get(shard, new.epoch) < new.epoch:
+                self._holder.lose(shard)
+            self._on_moved(shard)
+
+    async def _move_shards(self) -> None:
+        me, held = self._ctx.incarnation, self._holder.held()
+        # A head that names us but that we do not hold is a takeover whose answer was lost.
+        owners = [
+            "" if head.owner == me and shard not in held else head.owner
+            for shard, head in enumerate(self.heads)
+        ]
+        unfinished = [s for s, head in enumerate(self.heads) if head.owner == me and s not in held]
+        moves = placement.plan(owners, {name: beat.fit for name, beat in self.hosts.items()}, me)
+        mine = [shard for shard, owner in enumerate(owners) if owner == me]
+        busy_given = 0
+        for shard in sorted(mine, key=self._holder.busy)[: moves.surplus]:
+            busy_given += self._holder.busy(shard)
+            if busy_given <= BUSY_SHARDS_GIVEN:
+                self._holder.give_up(shard)
+        wanted = [shard for shard in sorted({*moves.take, *unfinished}) if shard not in held]
+        await asyncio.gather(*map(self._take, wanted))
+
+    async def _take(self, shard: int) -> None:
+        old, key = self.heads[shard], head_key(shard)
+        head = Head(old.epoch + 1, self._ctx.incarnation, old.seq + 1)
+        value, ledger = stored.encode(head), ledger_of(self._ctx.ledgers, shard)
+        with suppress(LedgerUnavailable):
+            if (await ledger.txn([Guard(key, self._values[shard])], [Put(key, value)])).ok:
+                if old.owner:
+                    self._ctx.counters["takeovers"] += 1
+                    logger.info("took shard %d over from %s", shard, old.owner)
+                self._holder.acquire(shard, head)
+                self._observe_head(shard, value)

@@ -1,0 +1,148 @@
+"""What a host stores, and under which keys.
+
+head/SHARD                       epoch, owner and sequence; guards every write to the shard
+log/SHARD/SEQ                    the records of one commit, or a piece of a large one
+row/SHARD/SESSION                a session's summary, and which chunks hold it
+chunk/SHARD/SESSION/SEQ.PART     compressed: a whole `History`, or the records since
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from stoker.protocol.bindings import Binding
+from stoker.protocol.outcomes import Entry
+
+Ending = Literal["done", "failed", "cancelled", "closed"]
+
+HEADS = b"head/"
+
+
+class _Record(Struct, array_like=True, gc=False):
+    pass
+
+
+class Opened(_Record, tag=1):
+    uid: str
+    tenant: str
+    agent: str
+    args: bytes
+    version: str
+    loop_rules: int
+    at: float
+
+
+class Posted(_Record, tag=2):
+    """A client's message joins the inbox."""
+
+    message_id: str
+    value: bytes
+
+
+class Delivered(_Record, tag=3):
+    """The oldest message of the inbox resolves a receive call."""
+
+    agent: str
+    index: int
+    fingerprint: int
+    at: float
+
+
+class Emitted(_Record, tag=4):
+    """An emit call resolves, and its value becomes the session's next event."""
+
+    agent: str
+    index: int
+    fingerprint: int
+    at: float
+    value: bytes
+
+
+class Restarted(_Record, tag=5):
+    agent: str
+    args: bytes
+    first_index: int
+    at: float
+
+
+class Finished(_Record, tag=6):
+    state: Ending
+    value: bytes
+    at: float
+
+
+class Rebound(_Record, tag=7):
+    """A binding begins, is revoked, or is over: released, or revoked and waited out."""
+
+    binding: Binding
+    change: Literal["bound", "revoked", "over"]
+
+
+Record = Entry | Opened | Posted | Delivered | Emitted | Restarted | Finished | Rebound
+Item = tuple[str, Record]
+"""A session's id and one of its records."""
+
+
+class Head(Struct, array_like=True, frozen=True):
+    epoch: int
+    owner: str
+    """A host's incarnation, or empty once it has let the shard go."""
+    seq: int
+
+
+class Piece(Struct, array_like=True):
+    """A value in the log. Joined from a `first` to a `last`, pieces are a list of `Item`."""
+
+    first: bool
+    last: bool
+    data: bytes
+
+
+class Row(Struct, array_like=True, gc=False):
+    """Enough of a session to list it and to know when to load it."""
+
+    tenant: str
+    agent: str
+    version: str
+    state: Literal["working", "waiting", "parked"] | Ending
+    created_at: float
+    updated_at: float
+    turns: int
+    events: int
+    turn_s: float
+    wake_at: float | None
+    """When it needs a host's attention without being asked. 0: at once."""
+    through: int
+    """The log's records up to this sequence number are in the chunks."""
+    chunks: tuple[tuple[int, int], ...]
+    """The sequence number and count of parts of each chunk. The first is a whole history."""
+    stored_bytes: int
+    """The chunks' size before compression."""
+
+
+def head_key(shard: int) -> bytes:
+    return b"%s%04d" % (HEADS, shard)
+
+
+def log_prefix(shard: int) -> bytes:
+    return b"log/%04d/" % shard
+
+
+def log_key(shard: int, seq: int) -> bytes:
+    return b"log/%04d/%016x" % (shard, seq)
+
+
+def row_prefix(shard: int) -> bytes:
+    return b"row/%04d/" % shard
+
+
+def row_key(shard: int, session: str) -> bytes:
+    return row_prefix(shard) + session.encode()
+
+
+def chunk_prefix(shard: int, session: str) -> bytes:
+    return b"chunk/%04d/%s/" % (shard, session.encode())
+
+
+def chunk_key(shard: int, session: str, seq: int, part: int) -> bytes:
+    return chunk_prefix(shard, session) + b"%016x.%04x" % (seq, part)

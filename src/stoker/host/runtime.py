@@ -1,0 +1,65 @@
+"""What a host's sessions share: the policy, the fleet, the table of steps, and the clock."""
+
+from __future__ import annotations
+
+import hashlib
+from typing import TYPE_CHECKING
+
+from stoker.context import NodeContext
+from stoker.host.dispatch import Dispatch
+from stoker.host.fleet import Fleet
+from stoker.host.futures import Clock
+from stoker.host.timelines import Timelines
+from stoker.workflow.calls import Program
+
+if TYPE_CHECKING:
+    from stoker.host.binder import Binder
+    from stoker.host.session import Session
+    from stoker.host.shard import Shard
+
+
+class Runtime:
+    def __init__(self, ctx: NodeContext, program: Program, clock: Clock) -> None:
+        self.config = ctx.cluster
+        self.counters = ctx.counters
+        self.rng = ctx.rng
+        self.wall = ctx.wall
+        self.send = ctx.endpoint.send
+        self.clock = clock
+        self.now = clock.time
+        self.programs = program.versions()
+        self.configured_pools = {i.pool for node in ctx.cluster.nodes for i in node.instances}
+        self.policy = ctx.policy.dispatcher(ctx.setting)
+        self.fleet = Fleet(self.policy)
+        self.dispatch = Dispatch(self)
+        self.timelines = Timelines()
+        self.shards: dict[int, Shard] = {}
+        self.working: dict[str, Session] = {}
+        """Sessions in a turn, by uid."""
+        self.bound: dict[str, Binder] = {}
+        """Of sessions that have a binding, by uid."""
+        self.unsettled_binders: dict[Binder, None] = {}
+        """Those that wait for something that sends no event."""
+        self._salts = {
+            name: hashlib.sha256(f"cache/{name}/{tenant.token_sha256}".encode()).hexdigest()
+            for name, tenant in ctx.cluster.tenants.items()
+            if tenant.private_cache
+        }
+
+    def cache_salt(self, tenant: str) -> str:
+        return self._salts.get(tenant, "")
+
+    def tick(self) -> None:
+        if lost := self.fleet.take_lost(self.now()):
+            self.counters["instances_lost"] += len(lost)
+            self.review_bindings()
+            self.dispatch.recall_from(lost)
+        binders, self.unsettled_binders = self.unsettled_binders, {}
+        for binder in binders:
+            binder.advance()
+        self.dispatch.place_waiting()
+        self.dispatch.poll_policy()
+
+    def review_bindings(self) -> None:
+        for binder in list(self.bound.values()):
+            binder.advance()

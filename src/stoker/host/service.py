@@ -1,0 +1,232 @@
+"""Clients' requests about one session, served by the host that owns it."""
+
+import asyncio
+from collections.abc import Callable
+from itertools import islice
+
+import msgspec
+
+from stoker.errors import Conflict, NotFound, StokerError, TooLarge, Unavailable
+from stoker.host.door import Door
+from stoker.host.records import Finished, Opened, Row
+from stoker.host.runtime import Runtime
+from stoker.host.session import Session
+from stoker.host.shard import ENDINGS, Shard
+from stoker.host.steward import Steward
+from stoker.host.views import status_of
+from stoker.limits import INBOX_MESSAGES_MAX, MIB, SESSION_BYTES_MAX, VALUE_BYTES_MAX
+from stoker.protocol import requests as rq
+from stoker.workflow.calls import LOOP_RULES, Program
+
+COMMIT_WAIT_S = 5.0
+PAGE_EVENTS_MAX = 1000
+PAGE_BYTES = 4 * MIB
+
+
+class ShardMoved(StokerError):
+    """This host does not serve the shard now. The request is tried again at its owner."""
+
+    code, http_status = "moved", 503
+
+
+class Service:
+    def __init__(self, runtime: Runtime, door: Door, newest: Callable[[], Program]) -> None:
+        self._rt = runtime
+        self._door = door
+        self._newest = newest
+
+    async def serve(self, steward: Steward, request: rq.SessionRequest) -> rq.Reply:
+        if isinstance(request, rq.Open):
+            return await self._open(steward, request)
+        if isinstance(request, rq.ReadEvents):
+            return await self._read_events(steward, request)
+        if isinstance(request, rq.Describe):
+            return await self._describe(steward, request)
+        session = await self._session(steward, request)
+        match request:
+            case rq.ReadTimeline():
+                spans = session.spans if session.turn else self._rt.timelines.get(session.uid)
+                return rq.Timeline(self._status(session), self._rt.wall(), spans[:])
+            case rq.Send():
+                self._send(session, request)
+            case rq.Cancel():
+                session.wake()
+                session.cancel()
+            case rq.Close():
+                session.close(Finished("closed", b"", self._rt.wall()))
+            case rq.Resume():
+                await self._resume(session)
+        await self._barrier(steward.shard)
+        return self._status(session)
+
+    def _status(self, session: Session) -> rq.SessionStatus:
+        return status_of(session.id, session, self._rt.now())
+
+    # Waiting
+
+    async def _wait(self, shard: Shard, id: str, wait_s: float, commit: bool = False) -> bool:
+        """Wait for news of a session, or with `commit` for a barrier. False if time ran out."""
+        loop = asyncio.get_running_loop()
+        outcome: asyncio.Future[bool] = loop.create_future()
+
+        def finish(in_time: bool = True) -> None:
+            if not outcome.done():
+                outcome.set_result(in_time)
+
+        if commit:
+            shard.log.barrier(finish)
+        watchers = shard.watchers.setdefault(id, {})
+        watchers[finish] = None
+        timer = loop.call_later(wait_s, finish, False)
+        try:
+            in_time = await outcome
+        finally:
+            timer.cancel()
+            del watchers[finish]
+            if not watchers and shard.watchers.get(id) is watchers:
+                del shard.watchers[id]
+        if not shard.owned:
+            raise ShardMoved(f"shard {shard.number} has moved")
+        return in_time
+
+    async def _barrier(self, shard: Shard) -> None:
+        """Return once all that was proposed is durable, and we were still the owner after now."""
+        if not await self._wait(shard, "", COMMIT_WAIT_S, commit=True):
+            raise Unavailable("the ledger has no majority within reach")
+
+    # Finding
+
+    async def _find(self, steward: Steward, id: str, load: bool) -> Session | Row | None:
+        shard = steward.shard
+        while True:
+            found: Session | Row | None = shard.rows.get(id)
+            if load or found is None:
+                found = await steward.load(id)
+            if not shard.owned:
+                raise ShardMoved(f"shard {shard.number} has moved")
+            if not isinstance(found, Session) or found.opened:
+                return found
+            await self._barrier(shard)
+
+    async def _look_up(
+        self, steward: Steward, request: rq.SessionRequest, load: bool
+    ) -> Session | Row:
+        found = await self._find(steward, request.session, load)
+        if found is None or request.tenant not in (None, found.tenant):
+            await self._barrier(steward.shard)  # a deposed owner must not deny a session
+            raise NotFound(f"there is no session {request.session!r}")
+        return found
+
+    async def _session(self, steward: Steward, request: rq.SessionRequest) -> Session:
+        session = await self._look_up(steward, request, load=True)
+        assert isinstance(session, Session)
+        return session
+
+    # Writing
+
+    async def _open(self, steward: Steward, request: rq.Open) -> rq.SessionStatus:
+        rt, tenant = self._rt, request.tenant or ""
+        _check_size(request.args)
+        session = await self._find(steward, request.session, load=True)
+        if session is None:
+            program = self._newest()
+            program.check_args(request.agent, request.args)
+            self._door.admit(request.session, tenant, request.ticket)
+            uid = f"{request.session}~{rt.rng.getrandbits(40):010x}"
+            opened = Opened(
+                uid, tenant, request.agent, request.args, program.version, LOOP_RULES, rt.wall()
+            )
+            session = steward.shard.open(request.session, opened)
+        assert isinstance(session, Session)
+        opened = session.history.opened
+        if (opened.tenant, opened.agent) != (tenant, request.agent) or not (
+            opened.args == request.args
+            or msgspec.json.decode(opened.args) == msgspec.json.decode(request.args)
+        ):
+            raise Conflict(f"the id {request.session!r} belongs to a session opened differently")
+        if request.stream:
+            session.listen()
+        if not session.opened:
+            await self._barrier(steward.shard)
+        return self._status(session)
+
+    def _send(self, session: Session, request: rq.Send) -> None:
+        history, value = session.history, request.value
+        if request.stream:
+            session.listen()
+        if request.message_id in history.message_ids or request.message_id in session.posting:
+            return
+        session.wake()
+        if session.finishing:
+            raise Conflict(f"session {session.id!r} has ended")
+        _check_size(value)
+        if session.unclaimed_messages >= INBOX_MESSAGES_MAX:
+            raise TooLarge(f"a session may have {INBOX_MESSAGES_MAX} unread messages")
+        if history.size + len(value) > SESSION_BYTES_MAX:
+            raise TooLarge(f"a session may hold {SESSION_BYTES_MAX} bytes")
+        if session.agents is not None and session.agents.receivers:
+            receiver = session.agents.receivers[0]
+            assert receiver.owner.run is not None
+            program = self._rt.programs[history.opened.version]
+            program.check_message(receiver.owner.run, receiver.call.index, value)
+        session.post(request.message_id, value)
+
+    async def _resume(self, session: Session) -> None:
+        while session.parked and session.unsettled:
+            await self._barrier(session.shard)
+        if session.parked:
+            session.parked = None
+            session.wake(in_turn=True)
+
+    # Reading
+
+    async def _describe(self, steward: Steward, request: rq.Describe) -> rq.SessionStatus:
+        deadline_s = self._rt.now() + request.wait_s
+        if not request.wait_s:
+            await self._barrier(steward.shard)
+        while True:
+            found = await self._look_up(steward, request, load=False)
+            if found.state in ENDINGS or found.state == "parked":
+                return self._status(await self._session(steward, request))
+            if (left_s := deadline_s - self._rt.now()) < 0.002:
+                return status_of(request.session, found, self._rt.now())
+            await self._wait(steward.shard, request.session, left_s)
+
+    async def _read_events(self, steward: Steward, request: rq.ReadEvents) -> rq.Events:
+        deadline_s = self._rt.now() + request.wait_s
+        if not request.wait_s:
+            await self._barrier(steward.shard)
+        while True:
+            found = await self._look_up(steward, request, load=False)
+            if isinstance(found, Row) and (found.events > request.after or found.state in ENDINGS):
+                found = await self._session(steward, request)
+            page = rq.Events([], status_of(request.session, found, self._rt.now()))
+            page.tokens_cursor = request.tokens_after or 0
+            if isinstance(found, Session):
+                _fill(page, found, request)
+            over = found.state in ENDINGS or found.state == "parked"
+            left_s = deadline_s - self._rt.now()
+            if page.events or page.provisional or over or left_s < 0.002:
+                return page
+            await self._wait(steward.shard, request.session, left_s)
+
+
+def _check_size(value: bytes) -> None:
+    if len(value) > VALUE_BYTES_MAX:
+        raise TooLarge(f"a value may have {VALUE_BYTES_MAX} bytes, and this has {len(value)}")
+
+
+def _fill(page: rq.Events, session: Session, request: rq.ReadEvents) -> None:
+    size, after = 0, max(request.after, 0)
+    for seq, (at, value) in enumerate(
+        session.history.events[after : after + PAGE_EVENTS_MAX], after + 1
+    ):
+        page.events.append(rq.Event(seq, at, value))
+        if (size := size + len(value)) > PAGE_BYTES:
+            break
+    if request.tokens_after is not None:
+        session.listen()
+        assert session.provisional is not None
+        unseen = max(session.provisional_cursor - request.tokens_after, 0)
+        page.provisional = list(islice(reversed(session.provisional), unseen))[::-1]
+        page.tokens_cursor = session.provisional_cursor

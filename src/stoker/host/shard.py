@@ -1,0 +1,99 @@
+"""The sessions of one shard that this host owns: those in memory, and the rows of the rest."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import TYPE_CHECKING, get_args
+
+from xxhash import xxh3_64_intdigest
+
+from stoker.host.futures import Step, Timer
+from stoker.host.history import History
+from stoker.host.log import ShardLog
+from stoker.host.records import Ending, Item, Opened, Row
+from stoker.host.session import Session
+
+if TYPE_CHECKING:
+    from stoker.host.runtime import Runtime
+
+ENDINGS = get_args(Ending)
+
+
+def shard_of(session: str, shards: int) -> int:
+    return xxh3_64_intdigest(session.encode()) % shards
+
+
+class Shard:
+    def __init__(self, runtime: Runtime, log: ShardLog) -> None:
+        self.number = log.shard
+        self.epoch = log.head.epoch
+        self.log = log
+        self.sessions: dict[str, Session] = {}
+        self.rows: dict[str, Row] = {}
+        """Of the sessions that are not in memory."""
+        self.alarms: dict[str, Timer] = {}
+        self.live = 0
+        self.owned = True
+        self.replayed = False
+        """Every step that its sessions want is in the table, so any other key is unwanted."""
+        self.recovering = True
+        """Steps are not sent yet, since controllers may still hold them."""
+        self.orphans: list[Step] = []
+        self.unheard: set[str] = set()
+        """The nodes that have yet to say which orphans they hold."""
+        self.watchers: dict[str, dict[Callable[[], None], None]] = {}
+        self._rt = runtime
+        log.on_items = self._apply
+
+    def open(self, id: str, opened: Opened) -> Session:
+        session = self.admit(id, History.begin(opened), None)
+        session.opened = False
+        self.live += 1
+        session.propose(opened)
+        return session
+
+    def admit(self, id: str, history: History, row: Row | None) -> Session:
+        """Take a session into memory."""
+        self.rows.pop(id, None)
+        session = self.sessions[id] = Session(self._rt, self, id, history, row)
+        return session
+
+    def evict(self, session: Session) -> None:
+        """Let go of a session whose every record is in its chunks."""
+        assert session.row is not None and not session.unfolded and not session.unsettled
+        session.unload()
+        self.rows[session.id] = session.row
+        del self.sessions[session.id], session.binder
+
+    def notify(self, id: str) -> None:
+        for watcher in self.watchers.pop(id, ()):
+            watcher()
+
+    def recovered(self) -> None:
+        self.recovering = False
+        orphans, self.orphans = self.orphans, []
+        for step in sorted(orphans, key=lambda step: step.instance is None):
+            self._rt.dispatch.announce(step)
+
+    def abandon(self) -> None:
+        """Another host has the shard, or is about to."""
+        self.owned = False
+        del self._rt.shards[self.number]
+        for session in self.sessions.values():
+            session.unload()
+            session.binder.stop()
+            del session.binder
+        for alarm in self.alarms.values():
+            alarm.cancel()
+        for id in list(self.watchers):
+            self.notify(id)
+        self.sessions.clear()
+        self.rows.clear()
+        self.alarms.clear()
+        self.orphans.clear()
+
+    def _apply(self, items: list[Item]) -> None:
+        if self.owned:
+            sessions = self.sessions
+            for id, record in items:
+                sessions[id].on_committed(record)

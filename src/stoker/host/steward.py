@@ -1,0 +1,241 @@
+"""The care of one owned shard: recovering it, loading sessions, folding its log, and expiry."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from functools import partial
+
+from stoker.errors import Unavailable
+from stoker.host import chunks
+from stoker.host.history import History, weight
+from stoker.host.log import Chore
+from stoker.host.records import (
+    Finished,
+    Opened,
+    Record,
+    Row,
+    chunk_key,
+    chunk_prefix,
+    log_key,
+    log_prefix,
+    row_key,
+    row_prefix,
+)
+from stoker.host.runtime import Runtime
+from stoker.host.session import Session
+from stoker.host.shard import ENDINGS, Shard
+from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Put, Range, Write
+from stoker.limits import MIB
+from stoker.protocol import stored
+
+FOLD_EVERY_S = 40.0
+FOLD_BYTES = 6 * MIB
+EVICT_AFTER_S = 60.0
+CHUNKS_MAX = 64
+RETRY_S = 0.1
+SLICE_BYTES = 200_000
+"""How much is replayed or folded before the event loop gets a turn."""
+READ_SESSIONS = 64
+
+
+class Steward:
+    def __init__(
+        self,
+        runtime: Runtime,
+        shard: Shard,
+        ledger: Ledger,
+        spawn: Callable[[Coroutine[None, None, None]], object],
+    ) -> None:
+        self.shard = shard
+        self._rt = runtime
+        self._ledger = ledger
+        self._spawn = spawn
+        self._sliced_bytes = 0
+
+    async def run(self, reconcile: Callable[[], Awaitable[None]]) -> None:
+        """Cancelled when the shard is abandoned."""
+        await self._recover()
+        self.shard.replayed = True
+        if self.shard.orphans:
+            await reconcile()
+        self.shard.recovered()
+        while True:
+            due_s = self._rt.now() + FOLD_EVERY_S * self._rt.rng.uniform(0.5, 1.5)
+            while self._rt.now() < due_s and self.shard.log.unfolded_bytes < FOLD_BYTES:  # noqa: ASYNC110
+                await asyncio.sleep(1)
+            await self._fold()
+            self._evict()
+            self._expire()
+
+    async def load(self, id: str) -> Session | None:
+        """The session, read from the ledger if need be. None if there is none."""
+        shard = self.shard
+        while (row := shard.rows.get(id)) is not None:
+            (found,) = await self._ledger.read([chunks.chunks_of(shard.number, id)])
+            if shard.rows.get(id) is row:
+                self._rt.counters["sessions_loaded"] += 1
+                shard.admit(id, chunks.unpack(shard.number, id, row, found), row)
+        if (session := shard.sessions.get(id)) is not None:
+            session.touched_s = self._rt.now()
+        return session
+
+    # Recovery
+
+    async def _read(self, ranges: Sequence[Range]) -> list[Items]:
+        while True:
+            try:
+                return await self._ledger.read(ranges)
+            except LedgerUnavailable:
+                await asyncio.sleep(RETRY_S)
+
+    async def _breathe(self, size: int) -> None:
+        self._sliced_bytes += size
+        if self._sliced_bytes > SLICE_BYTES:
+            self._sliced_bytes = 0
+            await asyncio.sleep(0)
+
+    async def _recover(self) -> None:
+        """The head has moved, so nothing that an earlier owner sent can change what is read."""
+        shard, prefix = self.shard, row_prefix(self.shard.number)
+        rows, log = await self._read([Range.prefix(prefix), Range.prefix(log_prefix(shard.number))])
+        shard.rows = {key[len(prefix) :].decode(): stored.decode(row, Row) for key, row in rows}
+        shard.log.unfolded_bytes = sum(len(value) for _, value in log)
+        tails: dict[str, list[Record]] = {id: [] for id, r in shard.rows.items() if r.wake_at == 0}
+        for seq, items in chunks.read_log(log):
+            for id, record in items:
+                if type(record) is Opened and seq > getattr(shard.rows.get(id), "through", 0):
+                    shard.rows.pop(id, None)  # the id of an expired session is in use again
+                    tails[id] = [record]
+                elif seq > shard.rows[id].through if id in shard.rows else id in tails:
+                    tails.setdefault(id, []).append(record)
+            await self._breathe(1000 * len(items))
+        ids = list(tails)
+        for start in range(0, len(ids), READ_SESSIONS):
+            batch = ids[start : start + READ_SESSIONS]
+            folded = [id for id in batch if id in shard.rows]
+            found = await self._read([chunks.chunks_of(shard.number, id) for id in folded])
+            stored_chunks = dict(zip(folded, found, strict=True))
+            for id in batch:
+                session = self._revive(id, stored_chunks.get(id, []), tails.pop(id))
+                await self._breathe(session.history.size)
+        for id, row in shard.rows.items():
+            shard.live += row.state not in ENDINGS
+            self._set_alarm(id, row)
+
+    def _revive(self, id: str, found: Items, tail: list[Record]) -> Session:
+        shard = self.shard
+        if (row := shard.rows.get(id)) is not None:
+            history = chunks.unpack(shard.number, id, row, found)
+        else:
+            assert isinstance(tail[0], Opened)
+            history = History.begin(tail[0])
+        for record in tail:
+            history.apply(record)
+        session = shard.admit(id, history, row)
+        session.unfolded, session.unfolded_bytes = tail, sum(map(weight, tail))
+        shard.live += history.finished is None
+        session.binder.on_committed()
+        session.wake(in_turn=True)
+        if session.agents is None:
+            session.binder.release()
+        return session
+
+    # Folding
+
+    async def _fold(self) -> None:
+        """Move every session's records from the log into its chunks, then trim the log."""
+        shard, log = self.shard, self.shard.log
+        through, had_records = log.applied, log.unfolded_bytes > 0
+        log.unfolded_bytes = 0
+        changed = False
+        for session in list(shard.sessions.values()):
+            if session.opened and (session.unfolded or self._row_is_stale(session)):
+                changed = True
+                await self._breathe(self._fold_session(session))
+        if changed or had_records:
+            done = asyncio.Event()
+            trim = Range(log_prefix(shard.number), log_key(shard.number, through + 1))
+            log.add_chore(Chore([trim], 0, done.set))
+            await done.wait()
+            self._rt.counters["folds"] += 1
+
+    @staticmethod
+    def _row_is_stale(session: Session) -> bool:
+        row = session.row
+        return row is None or (row.state, row.wake_at) != (session.state, session.wake_at())
+
+    def _fold_session(self, session: Session) -> int:
+        number, log, id = self.shard.number, self.shard.log, session.id
+        history, old, seq = session.history, session.row, log.applied
+        kept = old.chunks if old else ()
+        size = (old.stored_bytes if old else 0) + session.unfolded_bytes
+        wasteful = size > 2 * history.size or len(kept) >= CHUNKS_MAX
+        writes: list[Write] = []
+        parts: list[Chore] = []
+        if session.unfolded and (not kept or wasteful or history.finished):
+            parts, kept, size = chunks.pack(number, id, seq, history), (), history.size
+            writes.append(Range(chunk_prefix(number, id), chunk_key(number, id, seq, 0)))
+        elif session.unfolded:
+            parts = chunks.pack(number, id, seq, session.unfolded)
+        opened = history.opened
+        session.row = row = Row(
+            opened.tenant, opened.agent, opened.version, session.state, opened.at,
+            history.updated_at, history.turns, len(history.events), session.turn_s,
+            session.wake_at(), seq, (*kept, (seq, len(parts))) if parts else kept, size,
+        )  # fmt: skip
+        session.unfolded, session.unfolded_bytes = [], 0
+        value = stored.encode(row)
+        for chore in (*parts, Chore([*writes, Put(row_key(number, id), value)], len(value))):
+            log.add_chore(chore)
+        return 2000 + 3 * sum(part.size for part in parts)
+
+    # Leaving memory, and coming back
+
+    def _evict(self) -> None:
+        shard, now = self.shard, self._rt.now()
+        for session in list(shard.sessions.values()):
+            if session.state in ("working", "parked") or session.unsettled:
+                continue
+            if not session.finishing and now - session.touched_s < EVICT_AFTER_S:
+                continue
+            if not session.binder.idle:
+                session.binder.release()
+            elif not session.unfolded and not self._row_is_stale(session):
+                self._rt.counters["sessions_evicted"] += 1
+                shard.evict(session)
+                self._set_alarm(session.id, shard.rows[session.id])
+
+    def _set_alarm(self, id: str, row: Row) -> None:
+        if row.wake_at is not None and id not in self.shard.alarms:
+            delay_s = max(row.wake_at - self._rt.wall(), 0)
+            self.shard.alarms[id] = self._rt.clock.call_later(delay_s, partial(self._ring, id))
+
+    def _ring(self, id: str) -> None:
+        del self.shard.alarms[id]
+        self._spawn(self._with_session(id, Session.wake))
+
+    async def _with_session(self, id: str, action: Callable[[Session], None]) -> None:
+        while self.shard.owned:
+            try:
+                if (session := await self.load(id)) is not None:
+                    action(session)
+                return
+            except Unavailable:
+                await asyncio.sleep(RETRY_S)
+
+    def _expire(self) -> None:
+        shard, config, wall = self.shard, self._rt.config, self._rt.wall()
+
+        def close_if_idle(session: Session) -> None:
+            if session.state == "waiting" and session.history.updated_at < idle_before:
+                session.close(Finished("closed", b"", self._rt.wall()))
+
+        idle_before, ended_before = wall - config.idle_expiry_s, wall - config.retention_s
+        horizon = max(idle_before, ended_before)
+        for id, row in [item for item in shard.rows.items() if item[1].updated_at < horizon]:
+            if row.state in ENDINGS and row.updated_at < ended_before:
+                del shard.rows[id]
+                keys = [chunks.chunks_of(shard.number, id), Range.key(row_key(shard.number, id))]
+                shard.log.add_chore(Chore([*keys], 0))
+                self._rt.counters["sessions_expired"] += 1
+            elif row.state == "waiting" and row.wake_at is None and row.updated_at < idle_before:
+                self._spawn(self._with_session(id, close_if_idle))
