@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from msgspec import Raw, Struct
+from msgspec import Raw, Struct, field
 
 from stoker.observe.account import Account, account_for
 from stoker.protocol import requests
@@ -10,14 +10,13 @@ from stoker.protocol.outcomes import Failure
 from stoker.protocol.requests import ClusterStats, Drained, Provisional, State
 
 _NULL = Raw(b"null")
-_NO_ARGUMENTS = Raw(b"{}")
 
 
 class Opening(Struct, forbid_unknown_fields=True, omit_defaults=True):
     """The agent to run, and its arguments by name. `ticket` is from an earlier refusal."""
 
     agent: str
-    args: Raw = _NO_ARGUMENTS
+    args: Raw = field(default_factory=lambda: Raw(b"{}"))
     ticket: str = ""
 
 

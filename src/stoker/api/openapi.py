@@ -20,10 +20,6 @@ def describe() -> dict[str, Any]:
     references, components = msgspec.json.schema_components(
         kinds, ref_template="#/components/schemas/{name}"
     )
-    for component in components.values():
-        for field in component.get("properties", {}).values():
-            if isinstance(field.get("default"), msgspec.Raw):
-                field["default"] = msgspec.json.decode(field["default"])
     schemas: Schemas = dict(zip(kinds, references, strict=True))
     paths: dict[str, dict[str, Any]] = {}
     for route in ROUTES:

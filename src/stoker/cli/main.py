@@ -4,7 +4,8 @@ from typing import Any
 
 import click
 
-from stoker.cli import bench, cluster
+from stoker.cli import bench, cluster, fleet, sessions
+from stoker.cli.text import printable
 from stoker.errors import StokerError
 
 
@@ -13,12 +14,12 @@ class _Stoker(click.Group):
         try:
             return super().invoke(ctx)
         except StokerError as error:
-            raise click.ClickException(str(error)) from error
+            raise click.ClickException(printable(str(error))) from error
 
 
 @click.group(
     cls=_Stoker,
-    commands=[*cluster.COMMANDS, *bench.COMMANDS],
+    commands=[*cluster.COMMANDS, *fleet.COMMANDS, *sessions.COMMANDS, *bench.COMMANDS],
     context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
 )
 @click.version_option(package_name="stoker", prog_name="stoker")

@@ -1,0 +1,100 @@
+"""The options of every command that talks to a running cluster."""
+
+from __future__ import annotations
+
+import os
+import ssl
+from collections.abc import Callable
+from functools import wraps
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+
+from stoker.errors import ConfigError, Unauthorized, Unavailable
+
+if TYPE_CHECKING:
+    from stoker.client import Client
+
+DEFAULT_URL = "http://127.0.0.1:7420"
+DEFAULT_CONFIG = Path("stoker-data/cluster.toml")
+
+_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+_OPTIONS = [
+    click.option("--json", "as_json", is_flag=True, help="Print JSON, one value a line."),
+    click.option("--url", envvar="STOKER_URL", show_envvar=True, help="Hosts, with commas."),
+    click.option(
+        "--config",
+        type=_FILE,
+        envvar="STOKER_CONFIG",
+        show_envvar=True,
+        help=f"Take the hosts and the CA from this file.  [default: {DEFAULT_CONFIG}]",
+    ),
+    click.option("--ca", type=_FILE, envvar="STOKER_CA", show_envvar=True, help="Trust this CA."),
+    click.option("--tenant", help="For operators: act as this tenant."),
+    click.option(
+        "--timeout",
+        type=click.FloatRange(min=0),
+        default=5.0,
+        show_default=True,
+        help="Seconds to keep trying while no host serves.",
+    ),
+]
+
+
+def connected(command: Callable[..., None]) -> Callable[..., None]:
+    """Add the options, and pass the command a client first. The token comes from the environment
+    alone, because other users of a machine can read a process's arguments."""
+
+    @wraps(command)
+    def run(
+        url: str | None,
+        config: Path | None,
+        ca: Path | None,
+        tenant: str | None,
+        timeout: float,
+        **options: Any,
+    ) -> None:
+        from stoker.client import Client
+
+        if config is None and url is None and DEFAULT_CONFIG.exists():
+            config = DEFAULT_CONFIG
+        urls, config_ca = _read_hosts(config) if config else (DEFAULT_URL, None)
+        token, trusted = os.environ.get("STOKER_TOKEN") or None, _trusting(ca or config_ca)
+        client = Client(url or urls, token=token, tenant=tenant, timeout_s=timeout, ssl=trusted)
+        with client:
+            _run_with_hints(command, client, options)
+
+    decorated: Callable[..., None] = run
+    for option in reversed(_OPTIONS):
+        decorated = option(decorated)
+    return decorated
+
+
+def _run_with_hints(command: Callable[..., None], client: Client, options: dict[str, Any]) -> None:
+    try:
+        command(client, **options)
+    except Unauthorized as error:
+        raise Unauthorized(f"{error}\nPut the token in STOKER_TOKEN.") from None
+    except Unavailable as error:
+        hint = "Start a cluster with `stoker dev APP`, or name yours with --url or --config."
+        raise Unavailable(f"{error}\n{hint}") from None
+
+
+def _read_hosts(path: Path) -> tuple[str, Path | None]:
+    from stoker.cluster.configfile import parse_config
+
+    try:
+        config = parse_config(path)
+    except ConfigError as error:
+        raise ConfigError(f"{path}: {error}") from None
+    scheme = "https" if config.tls else "http"
+    urls = [f"{scheme}://{node.http}" for node in config.nodes if node.role == "host" and node.http]
+    return ",".join(urls), Path(config.tls.ca) if config.tls else None
+
+
+def _trusting(ca: Path | None) -> ssl.SSLContext | None:
+    try:
+        return ssl.create_default_context(cafile=ca) if ca else None
+    except OSError as error:
+        raise ConfigError(f"cannot read a certificate from {ca}: {error}") from None

@@ -1,0 +1,113 @@
+"""`stoker status` and `stoker drain`."""
+
+from __future__ import annotations
+
+import time
+from typing import TYPE_CHECKING
+
+import click
+
+from stoker.cli.connection import connected
+from stoker.cli.text import echo, echo_json, echo_table
+
+if TYPE_CHECKING:
+    from stoker.client import Client
+    from stoker.observe.overview import InstanceView, Overview, PoolView
+
+_DRAIN_POLL_S = 0.5
+_LOAD_HEADINGS = ["running", "queued", "cache", "prefill", "hits predicted", "observed"]
+
+
+@click.command()
+@click.option("--instances", is_flag=True, help="Also list every instance.")
+@connected
+def status(client: Client, as_json: bool, instances: bool) -> None:
+    """Show the cluster at a glance, and what is wrong with it."""
+    overview = client.overview()
+    if as_json:
+        echo_json(overview)
+        return
+    _echo_figures(overview)
+    echo()
+    rows = [[p.name, str(len(p.instances)), *_load(p, p.serves_models)] for p in overview.pools]
+    echo_table(["pool", "instances", *_LOAD_HEADINGS], rows)
+    if instances:
+        echo()
+        rows = [
+            [each.name, each.node, each.state, *_load(each, pool.serves_models)]
+            for pool in overview.pools
+            for each in pool.instances
+        ]
+        echo_table(["instance", "node", "state", *_LOAD_HEADINGS], rows)
+    echo()
+    _echo_hosts_and_ledgers(overview)
+    echo()
+    for warning in overview.warnings:
+        echo(f"warning: {warning}", fg="yellow")
+    if not overview.warnings:
+        echo("No warnings.", fg="green")
+
+
+def _echo_figures(overview: Overview) -> None:
+    door, gate, short = overview.door, overview.gate, overview.short_steps
+    sessions = [f"{count:,} {state}" for state, count in overview.sessions.items() if count]
+    door_limit = "" if door.limit_per_s is None else f", limit {door.limit_per_s:,.1f}/s"
+    gate_limit = "" if gate.limit is None else f", limit {gate.limit:,.0f}"
+    lines = {
+        "app": f"{overview.app}, version {overview.version}; agents: {', '.join(overview.agents)}",
+        "policy": f"{overview.policy}; global controller: {overview.global_controller or 'none'}",
+        "sessions": ", ".join(sessions) or "none",
+        "work": f"{overview.pending_futures:,} pending futures, {overview.steps_per_s:,.0f} steps/s",
+        "door": f"{door.admitted_per_s:,.1f} admitted/s, {door.refused_per_s:,.1f} refused/s"
+        + door_limit,
+        "gate": f"{gate.running:,} agents running, {gate.held:,} held{gate_limit}",
+        "short steps": f"{short.total_late:,} of {short.total:,} took over 3x their service time",
+    }
+    for label, line in lines.items():
+        echo(f"{label:<12} {line}")
+
+
+def _load(view: PoolView | InstanceView, serves_models: bool) -> list[str]:
+    shares = view.cache_fill, view.prefill_busy, view.hit_rate_predicted, view.hit_rate_observed
+    cells = [f"{share:.0%}" if serves_models else "-" for share in shares]
+    return [f"{view.running:,}/{view.slots:,}", f"{view.queued:,}", *cells]
+
+
+def _echo_hosts_and_ledgers(overview: Overview) -> None:
+    rows = [
+        [
+            host.name,
+            *(f"{count:,}" for count in (host.shards, host.live_sessions, host.pending_futures)),
+            *(f"{ms:.1f} ms" for ms in (host.commit_ms_p50, host.commit_ms_p99)),
+        ]
+        for host in overview.hosts
+    ]
+    echo_table(["host", "shards", "sessions", "pending", "commit p50", "p99"], rows)
+    echo()
+    members = (member for ledger in overview.ledgers for member in ledger.members)
+    rows = [[each.name, each.role, f"{each.used_bytes / 1e6:,.1f} MB"] for each in members]
+    echo_table(["ledger member", "role", "size"], rows)
+
+
+@click.command()
+@click.argument("name")
+@click.option("--undo", is_flag=True, help="Give it work again.")
+@click.option("--wait/--no-wait", default=True, help="Wait until it holds nothing.")
+@connected
+def drain(client: Client, as_json: bool, name: str, undo: bool, wait: bool) -> None:
+    """Move all work off a node or an instance, so that it can be stopped."""
+    remaining, shown = client.drain(name, undo=undo), None
+    while remaining and wait and not undo:
+        if remaining != shown:
+            echo(f"{name} still holds {remaining:,} shards, steps or bindings", err=True)
+        time.sleep(_DRAIN_POLL_S)
+        remaining, shown = client.drain(name), remaining
+    if as_json:
+        echo_json({"name": name, "draining": not undo, "remaining": remaining})
+    elif undo:
+        echo(f"{name} takes work again")
+    else:
+        echo(f"{name} is draining; {remaining:,} left" if remaining else f"{name} is drained")
+
+
+COMMANDS = [status, drain]

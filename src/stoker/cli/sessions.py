@@ -1,0 +1,227 @@
+"""The commands that start, inspect and steer sessions."""
+
+from __future__ import annotations
+
+import time
+from typing import TYPE_CHECKING, Any, BinaryIO, get_args
+
+import click
+import msgspec
+
+from stoker.cli.connection import connected
+from stoker.cli.text import echo, echo_json, echo_table, echo_value
+from stoker.cli.timeline import echo_timeline
+from stoker.errors import BadRequest, Refused
+from stoker.observe.wording import duration
+from stoker.protocol.requests import Provisional, State
+
+if TYPE_CHECKING:
+    from stoker.client import Client, Session, Status
+
+_SESSION = click.argument("session_id", metavar="ID")
+
+
+def _parse_json(what: str, text: bytes) -> Any:
+    from stoker.api.checks import check_value
+
+    return msgspec.Raw(check_value(what, text))
+
+
+def _read_file(file: BinaryIO) -> Any:
+    return _parse_json(file.name, file.read().removeprefix(b"\xef\xbb\xbf"))
+
+
+def _parse_arguments(pairs: tuple[str, ...], file: BinaryIO | None) -> dict[str, Any]:
+    try:
+        args = msgspec.json.decode(_read_file(file), type=dict[str, Any]) if file else {}
+    except msgspec.ValidationError as error:
+        raise BadRequest(f"--file must hold an object of arguments, by name: {error}") from None
+    for pair in pairs:
+        name, equals, text = pair.partition("=")
+        if not equals or not name.rstrip(":"):
+            raise click.UsageError(f"{pair!r} is not an argument: write NAME=TEXT or NAME:=JSON")
+        if name.endswith(":"):
+            args[name[:-1]] = _parse_json(f"`{name[:-1]}`", text.encode(errors="surrogateescape"))
+        else:
+            args[name] = text
+    return args
+
+
+@click.command()
+@click.argument("agent")
+@click.argument("pairs", nargs=-1, metavar="[NAME=TEXT | NAME:=JSON]...")
+@click.option("--file", type=click.File("rb"), help="A JSON object of arguments; - is stdin.")
+@click.option("--id", "session_id", help="The session's id. Repeating it starts nothing new.")
+@click.option("--follow", "-f", "following", is_flag=True, help="Print its events and result.")
+@click.option("--tokens", is_flag=True, help="With --follow, show model output as it comes.")
+@click.option("--wait/--no-wait", default=True, help="Wait in line if the cluster is full.")
+@connected
+def start(
+    client: Client,
+    as_json: bool,
+    agent: str,
+    pairs: tuple[str, ...],
+    file: BinaryIO | None,
+    session_id: str | None,
+    following: bool,
+    tokens: bool,
+    wait: bool,
+) -> None:
+    """Start a session of AGENT, and print its id.
+
+    \b
+    stoker start assistant request="Fix the failing test" retries:=3 --follow
+    """
+    import secrets
+
+    args, session_id = _parse_arguments(pairs, file), session_id or secrets.token_hex(6)
+    try:
+        session = client.open(agent, args, id=session_id, stream=tokens, wait=False)
+    except Refused as refusal:
+        if not wait:
+            raise
+        echo(f"{refusal}; waiting in line", err=True)
+        time.sleep(refusal.retry_after_s)
+        session = client.open(agent, args, id=session_id, stream=tokens, ticket=refusal.ticket)
+    if following:
+        echo(f"session {session.id}", err=True)
+        _follow(session, 0, tokens, as_json)
+    elif as_json:
+        echo_json(session.status())
+    else:
+        echo(session.id)
+
+
+@click.command()
+@_SESSION
+@click.option("--after", type=click.IntRange(min=0), default=0, help="Skip this many events.")
+@click.option("--tokens", is_flag=True, help="Show model output as it comes, on stderr.")
+@connected
+def follow(client: Client, as_json: bool, session_id: str, after: int, tokens: bool) -> None:
+    """Print a session's events as they come, and last its result."""
+    _follow(client.session(session_id), after, tokens, as_json)
+
+
+def _follow(session: Session, after: int, tokens: bool, as_json: bool) -> None:
+    speaker = None
+    for item in session.stream(after=after) if tokens else session.events(after=after):
+        if as_json:
+            echo_json(item)
+        elif isinstance(item, Provisional):
+            if item.future != speaker or item.offset == 0:
+                echo(f"\n[{item.future}] ", err=True, nl=False, fg="cyan")
+            speaker = item.future
+            echo(item.text, err=True, nl=False)
+        else:
+            if speaker:
+                echo(err=True)
+            speaker = None
+            echo_value(item.value)
+    if speaker:
+        echo(err=True)
+    status = session.status()
+    if as_json:
+        echo_json(status)
+    elif status.state != "done":
+        echo(f"session {status.id} is {status.state}", err=True)
+    elif (value := msgspec.json.decode(status.result)) is not None:
+        echo_value(value)
+
+
+@click.command()
+@_SESSION
+@click.argument("text", required=False)
+@click.option("--value", help="Send this JSON in place of TEXT.")
+@click.option("--file", type=click.File("rb"), help="Send this file's JSON; - is stdin.")
+@click.option("--id", "message_id", help="The message's id. Repeating it sends nothing new.")
+@click.option("--tokens", is_flag=True, help="Have this turn stream to `follow --tokens`.")
+@connected
+def send(
+    client: Client,
+    as_json: bool,
+    session_id: str,
+    text: str | None,
+    value: str | None,
+    file: BinaryIO | None,
+    message_id: str | None,
+    tokens: bool,
+) -> None:
+    """Send a message to a session."""
+    if [text, value, file].count(None) != 2:
+        raise click.UsageError("give the message once: as TEXT, --value or --file")
+    message = _read_file(file) if file else text
+    if value is not None:
+        message = _parse_json("--value", value.encode(errors="surrogateescape"))
+    _echo_state(client.session(session_id).send(message, id=message_id, stream=tokens), as_json)
+
+
+@click.command()
+@_SESSION
+@connected
+def result(client: Client, as_json: bool, session_id: str) -> None:
+    """Wait for a session to end, and print what its agent returned."""
+    (echo_json if as_json else echo_value)(client.session(session_id).result())
+
+
+@click.command("list")
+@click.option("--state", type=click.Choice(get_args(State)))
+@click.option("--slowest", is_flag=True, help="The longest turns first.")
+@click.option("--limit", type=click.IntRange(min=0), default=100, help="0 is all.  [default: 100]")
+@connected
+def list_sessions(
+    client: Client, as_json: bool, state: State | None, slowest: bool, limit: int
+) -> None:
+    """List sessions."""
+    found = client.list(state=state, order="slowest" if slowest else "id", limit=limit or None)
+    if as_json:
+        echo_json(found)
+        return
+    now = time.time()
+    rows = [
+        [
+            *(each.id, each.tenant, each.agent, each.state, str(each.turns)),
+            *(duration(each.turn_s), str(each.pending), duration(max(now - each.created_at, 0))),
+        ]
+        for each in found
+    ]
+    echo_table(["id", "tenant", "agent", "state", "turns", "turn time", "pending", "age"], rows)
+    if len(found) == limit > 0:
+        echo(f"These are the first {limit:,}; --limit 0 lists all.", err=True)
+
+
+@click.command()
+@_SESSION
+@click.option("--all", "every", is_flag=True, help="Every future, not only the critical path.")
+@connected
+def show(client: Client, as_json: bool, session_id: str, every: bool) -> None:
+    """Show a session, and why its turn took as long as it did."""
+    timeline = client.session(session_id).timeline()
+    if as_json:
+        echo_json(timeline)
+    else:
+        echo_timeline(timeline, every)
+
+
+def _steering(verb: str, text: str) -> click.Command:
+    @click.command(verb, help=text)
+    @_SESSION
+    @connected
+    def command(client: Client, as_json: bool, session_id: str) -> None:
+        _echo_state(getattr(client.session(session_id), verb)(), as_json)
+
+    return command
+
+
+def _echo_state(status: Status, as_json: bool) -> None:
+    if as_json:
+        echo_json(status)
+    else:
+        echo(f"session {status.id} is {status.state}")
+
+
+COMMANDS = [
+    *(start, follow, send, result, list_sessions, show),
+    _steering("cancel", "Cancel a session's agent, and let it clean up."),
+    _steering("close", "End a session now, running none of its code."),
+    _steering("resume", "Replay a parked session again."),
+]
