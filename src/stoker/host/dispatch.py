@@ -248,15 +248,14 @@ class Dispatch:
         step.session.resolve(step, result)
 
     def on_need(self, need: Need) -> None:
-        if step := self.current(need.key, need.attempt):
+        step = self.current(need.key, need.attempt)
+        if step is not None and need.instance == step.instance and need.instance in self._servers:
             self._rt.counters["sent_whole"] += 1
-            if need.instance in self._servers and need.instance == step.instance:
-                self.send(step, need.instance, whole=True)
-            else:
-                self._bounce(step)
+            self.send(step, need.instance, whole=True)
 
     def on_returned(self, returned: Returned) -> None:
-        if step := self.current(returned.key, returned.attempt):
+        step = self.current(returned.key, returned.attempt)
+        if step is not None and returned.instance == step.instance:
             self._rt.counters["steps_returned"] += 1
             self._bounce(step)
 

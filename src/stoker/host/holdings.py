@@ -1,4 +1,4 @@
-"""The shards that this host runs: starting and stopping their stewards, and the rounds of `Sync`."""
+"""The shards that this host runs: their stewards, their committers, and the rounds of `Sync`."""
 
 import asyncio
 from collections.abc import Callable, Coroutine

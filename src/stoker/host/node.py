@@ -4,6 +4,7 @@ import asyncio
 import secrets
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
+from functools import partial
 from statistics import quantiles
 from typing import Any
 
@@ -17,6 +18,7 @@ from stoker.host.holdings import Holdings
 from stoker.host.ownership import BEAT_S, Ownership
 from stoker.host.runtime import Runtime
 from stoker.host.service import Service
+from stoker.host.views import timeline_of
 from stoker.ledger.directory import Directory, Member
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
@@ -113,6 +115,9 @@ class Host:
             len(rt.dispatch.steps) + agents, dict(rt.counters), cuts[49], cuts[98],
             self._ownership.confirmed, self._summary,
         )  # fmt: skip
+
+    def observe_turns(self, observer: Callable[[Callable[[], rq.Timeline]], None]) -> None:
+        self._rt.on_turn_ended = lambda session: observer(partial(timeline_of, self._rt, session))
 
     def _cluster_stats(self) -> rq.ClusterStats:
         program, config = self._newest_common_program(), self._ctx.cluster
@@ -218,7 +223,8 @@ class Host:
         return self._program
 
     def _fit_to_own(self) -> bool:
-        return self._ctx.node.name not in self._directory.draining and self._rt.fleet.reachable
+        cut_off = all(server.lost for server in self._rt.fleet.servers.values())
+        return self._ctx.node.name not in self._directory.draining and not cut_off
 
     async def _watch_ledger_space(self) -> None:
         while True:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import hashlib
+from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from stoker.context import NodeContext
@@ -40,6 +41,7 @@ class Runtime:
         """Of sessions that have a binding, by uid."""
         self.unsettled_binders: dict[Binder, None] = {}
         """Those that wait for something that sends no event."""
+        self.on_turn_ended: Callable[[Session], None] | None = None
         self._salts = {
             name: hashlib.sha256(f"cache/{name}/{tenant.token_sha256}".encode()).hexdigest()
             for name, tenant in ctx.cluster.tenants.items()

@@ -13,7 +13,7 @@ from stoker.host.runtime import Runtime
 from stoker.host.session import Session
 from stoker.host.shard import ENDINGS, Shard
 from stoker.host.steward import Steward
-from stoker.host.views import status_of
+from stoker.host.views import status_of, timeline_of
 from stoker.limits import INBOX_MESSAGES_MAX, MIB, SESSION_BYTES_MAX, VALUE_BYTES_MAX
 from stoker.protocol import requests as rq
 from stoker.workflow.calls import LOOP_RULES, Program
@@ -45,8 +45,7 @@ class Service:
         session = await self._session(steward, request)
         match request:
             case rq.ReadTimeline():
-                spans = session.spans if session.turn else self._rt.timelines.get(session.uid)
-                return rq.Timeline(self._status(session), self._rt.wall(), spans[:])
+                return timeline_of(self._rt, session)
             case rq.Send():
                 self._send(session, request)
             case rq.Cancel():

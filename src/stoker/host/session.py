@@ -5,6 +5,7 @@ from __future__ import annotations
 import logging
 from collections import deque
 from collections.abc import Callable
+from math import inf
 from typing import TYPE_CHECKING, Any
 
 from stoker.host.agents import ROOT, Agents
@@ -108,8 +109,9 @@ class Session:
         if in_turn:
             self.begin_turn(since=self.history.turn_at)
         self._guarded(self.agents.launch_root)
-        self.spans = [s for s in self.spans if (s.finished_at or 1e18) >= self.history.turn_at]
-        self._review()
+        since = self.history.turn_at if in_turn else inf
+        self.spans = [span for span in self.spans if (span.finished_at or inf) >= since]
+        self._review(finished=False)
 
     def unload(self, for_good: bool = False) -> None:
         """Stop running here. Whatever has committed can be replayed."""
@@ -142,18 +144,21 @@ class Session:
         rt.policy.turn_ended(turn, finished, rt.now())
         rt.counters["turns"] += finished
         del rt.working[self.uid]
-        self.turn, self.turn_s, self._quiet_since = None, rt.now() - turn.began_s, rt.wall()
+        self.turn, self._quiet_since = None, self.history.updated_at
+        self.turn_s = max(rt.now() - turn.began_s - (rt.wall() - self._quiet_since), 0)
+        if finished and rt.on_turn_ended is not None:
+            rt.on_turn_ended(self)
         if self.spans:
             rt.timelines.keep(self.uid, self.spans)
             self.spans = []
 
-    def _review(self) -> None:
+    def _review(self, finished: bool = True) -> None:
         """End the turn if all that the agents wait for is a person, or a distant time."""
         agents = self.agents
         if agents is None or agents.steps or self.unsettled or self.turn is None:
             return
-        if agents.receivers or (agents.wake_at() or 1e18) > self._rt.wall() + LONG_SLEEP_S:
-            self._end_turn(finished=True)
+        if agents.receivers or (agents.wake_at() or inf) > self._rt.wall() + LONG_SLEEP_S:
+            self._end_turn(finished)
             if not any(agent.states for agent in agents.live.values()):
                 self.binder.release()
 

@@ -62,9 +62,8 @@ class Steward:
             due_s = self._rt.now() + FOLD_EVERY_S * self._rt.rng.uniform(0.5, 1.5)
             while self._rt.now() < due_s and self.shard.log.unfolded_bytes < FOLD_BYTES:  # noqa: ASYNC110
                 await asyncio.sleep(1)
-            await self._fold()
+            await self._fold(changed=self._expire())
             self._evict()
-            self._expire()
 
     async def load(self, id: str) -> Session | None:
         """The session, read from the ledger if need be. None if there is none."""
@@ -141,12 +140,11 @@ class Steward:
 
     # Folding
 
-    async def _fold(self) -> None:
+    async def _fold(self, changed: bool) -> None:
         """Move every session's records from the log into its chunks, then trim the log."""
         shard, log = self.shard, self.shard.log
         through, had_records = log.applied, log.unfolded_bytes > 0
         log.unfolded_bytes = 0
-        changed = False
         for session in list(shard.sessions.values()):
             if session.opened and (session.unfolded or self._row_is_stale(session)):
                 changed = True
@@ -205,7 +203,9 @@ class Steward:
                 self._set_alarm(session.id, shard.rows[session.id])
 
     def _set_alarm(self, id: str, row: Row) -> None:
-        if row.wake_at is not None and id not in self.shard.alarms:
+        if (earlier := self.shard.alarms.pop(id, None)) is not None:
+            earlier.cancel()
+        if row.wake_at is not None:
             delay_s = max(row.wake_at - self._rt.wall(), 0)
             self.shard.alarms[id] = self._rt.clock.call_later(delay_s, partial(self._ring, id))
 
@@ -222,7 +222,9 @@ class Steward:
             except Unavailable:
                 await asyncio.sleep(RETRY_S)
 
-    def _expire(self) -> None:
+    def _expire(self) -> bool:
+        """Whether anything is to be deleted. That must commit before a later fold reuses an id."""
+        rows_before = len(self.shard.rows)
         shard, config, wall = self.shard, self._rt.config, self._rt.wall()
 
         def close_if_idle(session: Session) -> None:
@@ -239,3 +241,4 @@ class Steward:
                 self._rt.counters["sessions_expired"] += 1
             elif row.state == "waiting" and row.wake_at is None and row.updated_at < idle_before:
                 self._spawn(self._with_session(id, close_if_idle))
+        return len(shard.rows) < rows_before

@@ -5,11 +5,12 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 
+from stoker.host.futures import Phase
 from stoker.host.records import Row
 from stoker.host.runtime import Runtime
 from stoker.host.session import Session
-from stoker.protocol.outcomes import Failure
-from stoker.protocol.requests import ListSessions, SessionStatus
+from stoker.protocol.outcomes import Failure, Timing
+from stoker.protocol.requests import ListSessions, SessionStatus, Timeline
 
 Entry = tuple[str, Session | Row]
 
@@ -33,6 +34,18 @@ def status_of(id: str, found: Session | Row, now: float, brief: bool = False) ->
     elif finished is not None and finished.state == "done" and not brief:
         status.result = finished.value
     return status
+
+
+def timeline_of(runtime: Runtime, session: Session) -> Timeline:
+    for agent in session.agents.live.values() if session.agents else ():
+        for future in agent.futures.values():
+            if (step := future.step) is not None and step.phase is not Phase.GATED:
+                future.span.timing = Timing(
+                    step.instance or "", gated_s=step.gated_s, attempts=max(step.sends, 1)
+                )
+    under_way = session.turn is not None or any(span.finished_at for span in session.spans)
+    spans = session.spans[:] if under_way else runtime.timelines.get(session.uid)
+    return Timeline(status_of(session.id, session, runtime.now()), runtime.wall(), spans)
 
 
 def _turn_s(found: Session | Row, now: float) -> float:

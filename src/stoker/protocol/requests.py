@@ -1,5 +1,6 @@
 """What clients ask of sessions, and the replies. Any host takes any request (`Sessions.ask`)."""
 
+from collections.abc import Callable
 from typing import Literal, Protocol
 
 from msgspec import Struct
@@ -236,6 +237,9 @@ class Sessions(Protocol):
     async def ask(self, request: Request) -> Reply: ...
 
     def stats(self) -> HostStats: ...
+
+    def observe_turns(self, observer: Callable[[Callable[[], Timeline]], None]) -> None:
+        """As each turn ends here, call `observer`, which may at once ask for its timeline."""
 
     @property
     def ready(self) -> bool: ...
