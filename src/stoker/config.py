@@ -1,10 +1,13 @@
 """The shape of a cluster: the one TOML file that every node reads."""
 
+from ipaddress import ip_address
 from typing import Literal
+from urllib.parse import urlsplit
 
 from msgspec import Struct, field
 
 SANDBOX_POOL = "sandbox"
+DEFAULT_PORT = 7420
 
 Role = Literal["host", "global", "instances"]
 
@@ -95,3 +98,18 @@ class ClusterConfig(_Table, kw_only=True):
     nodes: list[NodeConfig] = []
     tls: TlsConfig | None = None
     tenants: dict[str, TenantConfig] = field(default_factory=dict)
+
+
+def split_address(address: str) -> tuple[str, int]:
+    """Split `host:port` or `[v6]:port`. Raises `ValueError`."""
+    parts = urlsplit(f"//{address}")
+    if parts.netloc != address or "@" in address or not parts.hostname or not parts.port:
+        raise ValueError(address)
+    return parts.hostname, parts.port
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

@@ -82,7 +82,7 @@ class LocalCluster:
             if name not in self.children or self.children[name].exit_code is not None:
                 launch = self._launches.get(name, Launch())
                 self.children[name] = Child(
-                    [sys.executable, "-m", "stoker.cluster", str(self.config_path), name],
+                    [sys.executable, "-m", "stoker", "node", str(self.config_path), name],
                     self.data / "logs" / f"{name}.log",
                     {**self._env, **launch.env},
                     launch.prefix,

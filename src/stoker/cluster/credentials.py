@@ -1,0 +1,136 @@
+"""Makes certificates for mutual TLS, and bearer tokens."""
+
+import hashlib
+import os
+import secrets
+from collections.abc import Iterable
+from datetime import UTC, datetime, timedelta
+from ipaddress import ip_address
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from stoker.cluster.validation import listeners
+from stoker.config import ClusterConfig, TenantConfig, TlsConfig
+from stoker.errors import ConfigError
+
+_AUTHORITY_DAYS = 3650
+CERTIFICATE_DAYS = 825
+_PEM = serialization.Encoding.PEM
+
+
+def new_token() -> tuple[str, str]:
+    """A token, and the digest that goes in the configuration."""
+    token = "stk_" + secrets.token_urlsafe(32)
+    return token, hashlib.sha256(token.encode()).hexdigest()
+
+
+def secure(config: ClusterConfig) -> str:
+    """Give a configuration certificates in its data folder, and return an operator's token."""
+    config.tls = tls_files(Path(config.data).resolve() / "tls")
+    issue_certificates(config.tls, (each.host for each in listeners(config)))
+    token, digest = new_token()
+    config.tenants["operator"] = TenantConfig(token_sha256=digest, operator=True)
+    return token
+
+
+def tls_files(folder: Path) -> TlsConfig:
+    ca, cert, key = (str(folder / name) for name in ("ca.crt", "node.crt", "node.key"))
+    return TlsConfig(ca=ca, cert=cert, key=key)
+
+
+def authority_key_path(tls: TlsConfig) -> Path:
+    return Path(tls.ca).with_suffix(".key")
+
+
+def issue_certificates(tls: TlsConfig, hosts: Iterable[str]) -> None:
+    """Write one certificate that is good on all these hosts, as a server and as a client.
+
+    An authority that is already there is kept, so old and new certificates trust each other.
+    """
+    authority, authority_key = _authority(tls)
+    key = ec.generate_private_key(ec.SECP256R1())
+    names = dict.fromkeys([*hosts, "localhost", "127.0.0.1", "::1"])
+    uses = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+    signer = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key())
+    certificate = (
+        _draft("Stoker node", key, CERTIFICATE_DAYS, is_authority=False)
+        .issuer_name(authority.subject)
+        .add_extension(x509.SubjectAlternativeName(map(_alternative_name, names)), critical=False)
+        .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
+        .add_extension(signer, critical=False)
+        .sign(authority_key, hashes.SHA256())
+    )
+    _save(certificate, Path(tls.cert), key, Path(tls.key))
+
+
+def _authority(tls: TlsConfig) -> tuple[x509.Certificate, ec.EllipticCurvePrivateKey]:
+    path, key_path = Path(tls.ca), authority_key_path(tls)
+    if not path.exists():
+        fresh = ec.generate_private_key(ec.SECP256R1())
+        draft = _draft("Stoker authority", fresh, _AUTHORITY_DAYS, is_authority=True)
+        signed = draft.issuer_name(_name("Stoker authority")).sign(fresh, hashes.SHA256())
+        _save(signed, path, fresh, key_path)
+    try:
+        key = serialization.load_pem_private_key(key_path.read_bytes(), None)
+        if not isinstance(key, ec.EllipticCurvePrivateKey):
+            raise TypeError("it was not made by `stoker certs`")
+        return x509.load_pem_x509_certificate(path.read_bytes()), key
+    except (OSError, TypeError, ValueError) as error:
+        raise ConfigError(f"cannot sign with {path} and its key {key_path}: {error}") from None
+
+
+def _name(common_name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+
+
+def _alternative_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _draft(
+    common_name: str, key: ec.EllipticCurvePrivateKey, days: int, is_authority: bool
+) -> x509.CertificateBuilder:
+    now = datetime.now(UTC)
+    usage = x509.KeyUsage(
+        digital_signature=True,
+        key_cert_sign=is_authority,
+        crl_sign=is_authority,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    return (
+        x509.CertificateBuilder()
+        .subject_name(_name(common_name))
+        .public_key(key.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - timedelta(days=1))
+        .not_valid_after(now + timedelta(days=days))
+        .add_extension(x509.BasicConstraints(is_authority, None), critical=True)
+        .add_extension(usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+    )
+
+
+def _save(
+    certificate: x509.Certificate, path: Path, key: ec.EllipticCurvePrivateKey, key_path: Path
+) -> None:
+    for folder in (path.parent, key_path.parent):
+        folder.mkdir(parents=True, exist_ok=True)
+    secret = key.private_bytes(
+        _PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+    key_path.unlink(missing_ok=True)
+    with open(os.open(key_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+        file.write(secret)
+    path.write_bytes(certificate.public_bytes(_PEM))

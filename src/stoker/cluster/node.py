@@ -1,0 +1,83 @@
+"""Assembles one node from its parts."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+from collections.abc import Callable
+
+from stoker.api.server import serve
+from stoker.cluster.runtime import collect_garbage
+from stoker.cluster.shape import check_shape
+from stoker.config import SANDBOX_POOL, ClusterConfig, NodeConfig
+from stoker.context import NodeContext
+from stoker.control.node import InstanceNode
+from stoker.control.overseer import GlobalNode
+from stoker.engines import open_engine
+from stoker.host.node import Host
+from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.interface import Ledger
+from stoker.net.tcp import TcpEndpoint
+from stoker.policy.registry import load_policy
+from stoker.sandbox.node import open_sandboxes
+from stoker.workflow.loading import load_app
+
+log = logging.getLogger(__name__)
+
+
+async def run_alone(config: ClusterConfig, node: NodeConfig) -> None:
+    """Be this process's only node, on the replicated ledger."""
+    async with contextlib.AsyncExitStack() as stack:
+        ledgers = [EtcdLedger(ledger, config.tls) for ledger in config.ledgers]
+        for ledger in ledgers:
+            stack.push_async_callback(ledger.close)
+        async with asyncio.TaskGroup() as tasks:
+            for ledger in ledgers:
+                tasks.create_task(ledger.fail_if_rewound())
+            await run_nodes(config, [node], [*ledgers])
+
+
+async def run_nodes(
+    config: ClusterConfig,
+    nodes: list[NodeConfig],
+    ledgers: list[Ledger],
+    on_ready: Callable[[], None] = lambda: None,
+) -> None:
+    """Run until cancelled. If any part fails they all stop, and the process should exit."""
+    await check_shape(ledgers, config.shards)
+    async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
+        hosts = []
+        for node in nodes:
+            endpoint = TcpEndpoint(node.address, config.tls)
+            stack.push_async_callback(endpoint.close)
+            incarnation = f"{node.name}.{secrets.token_hex(6)}"
+            policy = load_policy(config.policy)
+            ctx = NodeContext(config, node, incarnation, endpoint, ledgers, policy)
+            if host := _start(ctx, tasks, stack):
+                hosts.append(host)
+            log.debug("started", extra={"incarnation": incarnation, "address": node.address})
+        tasks.create_task(collect_garbage())
+        while not all(host.ready for host in hosts):  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+        on_ready()
+
+
+def _start(
+    ctx: NodeContext, tasks: asyncio.TaskGroup, stack: contextlib.AsyncExitStack
+) -> Host | None:
+    host = None
+    if ctx.node.role == "host":
+        host = Host(ctx, load_app(ctx.cluster.app))
+        tasks.create_task(host.run())
+    elif ctx.node.role == "global":
+        tasks.create_task(GlobalNode(ctx).run())
+    else:
+        models = [each for each in ctx.node.instances if each.pool != SANDBOX_POOL]
+        engines = {each.name: open_engine(each) for each in models}
+        for engine in engines.values():
+            stack.push_async_callback(engine.close)
+        sandboxes = open_sandboxes(ctx) if len(models) < len(ctx.node.instances) else None
+        tasks.create_task(InstanceNode(ctx, engines, sandboxes).run())
+    if ctx.node.http:
+        tasks.create_task(serve(ctx, host))
+    return host

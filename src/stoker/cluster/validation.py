@@ -1,0 +1,154 @@
+"""What makes a well-typed configuration usable and safe."""
+
+import math
+import re
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+from urllib.parse import urlsplit
+
+from stoker.config import (
+    SANDBOX_POOL,
+    ClusterConfig,
+    InstanceConfig,
+    NodeConfig,
+    is_loopback,
+    split_address,
+)
+from stoker.errors import ConfigError
+
+SHARDS_MAX = 4096
+QUOTA_BYTES_MIN = 16 << 20
+_NAME = re.compile(r"[A-Za-z0-9][\w.-]{0,62}", re.ASCII)
+_WILDCARDS = ("0.0.0.0", "::")
+
+
+class Listener(NamedTuple):
+    owner: str
+    key: str
+    host: str
+    port: int
+
+
+def validate(config: ClusterConfig) -> None:
+    """Raise `ConfigError` for the first problem found."""
+    _check_numbers(config)
+    _check_ledgers(config)
+    check_nodes(config.nodes)
+    members = [member.name for ledger in config.ledgers for member in ledger.members]
+    instances = [instance for node in config.nodes for instance in node.instances]
+    names = [*members, *(node.name for node in config.nodes), *(each.name for each in instances)]
+    for name in names:
+        _require(
+            _NAME.fullmatch(name),
+            f"the name {name!r} must be 1 to 63 letters, digits, dots, dashes or underscores",
+        )
+    _check_unique(names, "the name")
+    _check_unique((f"{each.host}:{each.port}" for each in listeners(config)), "the address")
+    _check_security(config)
+
+
+def listeners(config: ClusterConfig) -> Iterator[Listener]:
+    """Every address that something listens on."""
+    named = [
+        (member.name, key, getattr(member, key))
+        for ledger in config.ledgers
+        for member in ledger.members
+        for key in ("client", "peer", "supervisor")
+    ]
+    named += [(node.name, "address", node.address) for node in config.nodes]
+    named += [(node.name, "http", node.http) for node in config.nodes if node.http]
+    for owner, key, address in named:
+        try:
+            host, port = split_address(address)
+        except ValueError:
+            raise ConfigError(
+                f"{owner}: `{key}` must be host:port, as in 10.0.0.1:7000, not {address!r}"
+            ) from None
+        _require(
+            key == "http" or host not in _WILDCARDS,
+            f"{owner}: other machines connect to `{key}`, so it cannot be {host}",
+        )
+        yield Listener(owner, key, host, port)
+
+
+def check_nodes(nodes: list[NodeConfig]) -> None:
+    _require(any(node.role == "host" for node in nodes), 'no node has role = "host"')
+    for node in nodes:
+        _check_node(node)
+        for instance in node.instances:
+            _check_instance(instance)
+
+
+def _check_instance(instance: InstanceConfig) -> None:
+    name = instance.name
+    _require(instance.slots >= 1, f"{name}: `slots` must be at least 1")
+    _require(instance.cache_tokens >= 0, f"{name}: `cache_tokens` cannot be negative")
+    if instance.pool == SANDBOX_POOL:
+        _require(not instance.url, f"{name} has a `url`, so it needs the `pool` that it serves")
+        return
+    try:
+        url = urlsplit(instance.url)
+        usable = url.scheme in ("http", "https") and url.hostname and url.port != 0
+    except ValueError:
+        usable = False
+    _require(usable, f"{name}: a model server needs a `url` such as http://10.0.0.1:8000")
+    _require(
+        re.fullmatch(r"([A-Za-z_]\w*)?", instance.api_key_env),
+        f"{name}: `api_key_env` is the name of an environment variable, not the key itself",
+    )
+
+
+def _require(holds: object, problem: str) -> None:
+    if not holds:
+        raise ConfigError(problem)
+
+
+def _check_unique(values: Iterable[str], what: str) -> None:
+    for value, count in Counter(values).items():
+        _require(count == 1, f"{what} {value} is used {count} times")
+
+
+def _check_numbers(config: ClusterConfig) -> None:
+    _require(config.app, "`app` is empty")
+    _require(1 <= config.shards <= SHARDS_MAX, f"`shards` must be from 1 to {SHARDS_MAX}")
+    for key in ("speed", "retention_s", "idle_expiry_s"):
+        _require(0 < getattr(config, key) < math.inf, f"`{key}` must be a number above 0")
+
+
+def _check_ledgers(config: ClusterConfig) -> None:
+    _require(config.ledgers, "there is no [[ledgers]] table. `stoker init` writes a whole file")
+    _require(len(config.ledgers) <= config.shards, "there are more ledgers than shards")
+    for index, ledger in enumerate(config.ledgers):
+        count = len(ledger.members)
+        _require(count in (1, 3, 5, 7), f"ledgers[{index}] has {count} members: use 3 or 5")
+        _require(
+            ledger.quota_bytes >= QUOTA_BYTES_MIN,
+            f"ledgers[{index}]: `quota_bytes` must be at least {QUOTA_BYTES_MIN}",
+        )
+
+
+def _check_node(node: NodeConfig) -> None:
+    if node.role == "instances":
+        _require(node.instances, f"{node.name} has no [[nodes.instances]] table")
+    else:
+        _require(not node.instances, f'{node.name} lists instances, so it needs role = "instances"')
+    _require(node.role != "host" or node.http, f"{node.name} is a host, so it needs `http`")
+    _require(node.workers >= 0, f"{node.name}: `workers` cannot be negative")
+
+
+def _check_security(config: ClusterConfig) -> None:
+    digests = {
+        name: each.token_sha256 for name, each in config.tenants.items() if each.token_sha256
+    }
+    for name, digest in digests.items():
+        _require(
+            re.fullmatch(r"[0-9a-f]{64}", digest),
+            f"tenants.{name}: `token_sha256` must be 64 lower-case hex digits, from `stoker token`",
+        )
+    _require(len(set(digests.values())) == len(digests), "two tenants have the same token")
+    exposed = next((each for each in listeners(config) if not is_loopback(each.host)), None)
+    if exposed:
+        why = f"{exposed.owner} listens on {exposed.host}, beyond loopback, so the cluster needs"
+        _require(config.tls, f"{why} a [tls] table: see `stoker certs --help`")
+        _require(digests, f"{why} a tenant with a token: see `stoker token --help`")

@@ -1,0 +1,28 @@
+"""Finds the etcd program."""
+
+import os
+import shutil
+from pathlib import Path
+
+from stoker.errors import ConfigError
+
+_CHECKOUT_BIN = Path(__file__).parents[3] / ".tools" / "etcd" / "bin"
+
+_HOW_TO_GET_IT = """\
+etcd was not found, and a replicated ledger needs it (3.4 or newer). Get it in one of these ways:
+  apt install etcd-server                  (Debian, Ubuntu)
+  conda install -c conda-forge etcd
+  brew install etcd                        (macOS)
+  make etcd                                (in a checkout of Stoker; installs nothing system-wide)
+Then put it on PATH, or name it in STOKER_ETCD. `stoker dev` runs without it, on one replica."""
+
+
+def find_etcd() -> str:
+    """`STOKER_ETCD`, else the one on PATH, else the one that `make etcd` unpacked."""
+    if named := os.environ.get("STOKER_ETCD"):
+        if found := shutil.which(named):
+            return found
+        raise ConfigError(f"STOKER_ETCD is {named}, which is not a program")
+    if found := shutil.which("etcd") or shutil.which("etcd", path=_CHECKOUT_BIN):
+        return found
+    raise ConfigError(_HOW_TO_GET_IT)

@@ -1,0 +1,188 @@
+"""The ledger on an etcd cluster."""
+
+import asyncio
+from collections import deque
+from collections.abc import Sequence
+
+from stoker.config import LedgerConfig, TlsConfig
+from stoker.ledger.channel import Channel, EtcdError
+from stoker.ledger.interface import (
+    TXN_OPS_MAX,
+    Committed,
+    Guard,
+    Health,
+    Items,
+    LedgerUnavailable,
+    MemberHealth,
+    Put,
+    Range,
+    Write,
+    check_txn,
+)
+from stoker.ledger.steering import Steering
+from stoker.ledger.wire import etcd_pb2 as pb
+
+_PAGE_BYTES = 4 << 20
+_PAGE_KEYS_FIRST = 512
+_PAGE_KEYS_MAX = 16_384
+_READ_ATTEMPTS = 3
+_SURVEY_GAP_S = 0.5
+_REWOUND = "the ledger has gone back in time, as after a restore, so this process must restart"
+
+
+class EtcdLedger:
+    """Talks to one member at a time, the leader if it can, since that saves a hop."""
+
+    def __init__(self, config: LedgerConfig, tls: TlsConfig | None = None) -> None:
+        self._config = config
+        self.channels = [Channel(member.client, tls) for member in config.members]
+        self._steering = Steering(len(self.channels))
+        self._survey: asyncio.Task[None] | None = None
+        self._term = 0
+        self._cluster_id = 0
+        self.revision = 0
+        """The highest that any answer has shown."""
+        self._rewound = asyncio.Event()
+
+    @property
+    def channel(self) -> Channel:
+        """The member in use."""
+        return self.channels[self._steering.member]
+
+    async def txn(
+        self, guards: Sequence[Guard], writes: Sequence[Write], reads: Sequence[Range] = ()
+    ) -> Committed:
+        size = check_txn(guards, writes, reads)
+        reply = await self._send(_transaction(guards, writes, reads), size)
+        answers = reply.responses[len(writes) if reply.succeeded else 0 :] if reads else ()
+        found = [[(kv.key, kv.value) for kv in answer.range.kvs] for answer in answers]
+        return Committed(reply.succeeded, reply.header.revision, found)
+
+    async def read(self, ranges: Sequence[Range]) -> list[Items]:
+        found: list[Items] = [[] for _ in ranges]
+        unread = deque(zip(ranges, found, strict=True))
+        page_keys, failures = _PAGE_KEYS_FIRST, 0
+        while unread:
+            batch = [unread.popleft() for _ in range(min(len(unread), TXN_OPS_MAX, page_keys))]
+            try:
+                answers = await self._page([span for span, _ in batch], page_keys // len(batch))
+            except EtcdError as error:
+                failures += 1
+                if failures == _READ_ATTEMPTS:
+                    raise
+                if error.timed_out:  # The values may be huge.
+                    page_keys = max(1, page_keys // 16)
+                unread.extendleft(batch)
+                continue
+            keys = size = failures = 0
+            for (span, items), answer in zip(batch, answers, strict=True):
+                page = [(kv.key, kv.value) for kv in answer.kvs]
+                items += page
+                keys += len(page)
+                size += sum(len(value) for _, value in page)
+                if answer.more:
+                    unread.append((Range(page[-1][0] + b"\0", span.end), items))
+            fitting = _PAGE_BYTES * (keys + 1) // (size + 1)
+            page_keys = max(1, min(fitting, 4 * page_keys, _PAGE_KEYS_MAX))
+        return found
+
+    async def _page(self, spans: list[Range], limit: int) -> list[pb.RangeResponse]:
+        request = pb.TxnRequest()
+        for span in spans:
+            target = request.success.add().range
+            target.key, target.range_end, target.limit = span.start, _end(span), limit
+        wide = any(_end(span) for span in spans)
+        reply = await self._send(request, _PAGE_BYTES // 4 if wide else 0)
+        return [answer.range for answer in reply.responses]
+
+    async def _send(self, request: pb.TxnRequest, size: int) -> pb.TxnResponse:
+        if self._rewound.is_set():
+            raise LedgerUnavailable(_REWOUND)
+        steering, clock = self._steering, asyncio.get_running_loop().time
+        member, started, floor = steering.member, clock(), self.revision
+        try:
+            reply = await self.channels[member].call(
+                "KV/Txn", request, pb.TxnResponse, steering.deadline_s(size)
+            )
+        except EtcdError as error:
+            steering.failed(member, error.timed_out)
+            self._term = 0
+            raise
+        steering.answered(clock() - started)
+        header = reply.header
+        self._cluster_id = self._cluster_id or header.cluster_id
+        if header.cluster_id != self._cluster_id or header.revision < floor:
+            self._rewound.set()
+            raise LedgerUnavailable(_REWOUND)
+        self.revision = max(self.revision, header.revision)
+        if header.raft_term != self._term and (self._survey is None or self._survey.done()):
+            self._survey = asyncio.create_task(self._follow_leader(header.raft_term))
+        return reply
+
+    async def fail_if_rewound(self) -> None:
+        """Raise if the ledger ever shows less than it has confirmed. All calls fail after that."""
+        await self._rewound.wait()
+        raise LedgerUnavailable(_REWOUND)
+
+    async def _follow_leader(self, term: int) -> None:
+        self._term = term
+        for member, status in enumerate(await self.statuses(_SURVEY_GAP_S)):
+            if status and status.leader == status.header.member_id and status.raft_term >= term:
+                self._steering.member = member
+        await asyncio.sleep(_SURVEY_GAP_S)
+
+    async def statuses(self, timeout_s: float = 1.0) -> list[pb.StatusResponse | None]:
+        """Each member's view, in the order of the configuration."""
+        return await asyncio.gather(*(channel.status(timeout_s) for channel in self.channels))
+
+    async def health(self) -> Health:
+        statuses = await self.statuses()
+        term = max((status.raft_term for status in statuses if status), default=0)
+        members = [
+            MemberHealth(
+                member.name,
+                up=True,
+                leader=status.leader == status.header.member_id and status.raft_term == term,
+                learner=status.is_learner,
+                used_bytes=status.db_size_in_use,
+            )
+            if status
+            else MemberHealth(member.name, up=False, leader=False, learner=False, used_bytes=0)
+            for member, status in zip(self._config.members, statuses, strict=True)
+        ]
+        return Health(members, self._config.quota_bytes)
+
+    async def close(self) -> None:
+        if self._survey is not None:
+            self._survey.cancel()
+            await asyncio.wait([self._survey])
+        for channel in self.channels:
+            await channel.close()
+
+
+def _end(span: Range) -> bytes:
+    """etcd looks one key up faster when the range has no end."""
+    return b"" if span.end == span.start + b"\0" else span.end
+
+
+def _transaction(
+    guards: Sequence[Guard], writes: Sequence[Write], reads: Sequence[Range]
+) -> pb.TxnRequest:
+    request = pb.TxnRequest()
+    compare, then, otherwise = request.compare.add, request.success.add, request.failure.add
+    for key, value in guards:
+        if value is None:
+            compare(key=key, version=0)
+        else:
+            compare(key=key, target=pb.Compare.VALUE, value=value)
+    for write in writes:
+        if isinstance(write, Put):
+            put = then().put
+            put.key, put.value = write
+        else:
+            delete = then().delete
+            delete.key, delete.range_end = write.start, _end(write)
+    for span in reads:
+        for target in (then().range, otherwise().range):
+            target.key, target.range_end = span.start, _end(span)
+    return request

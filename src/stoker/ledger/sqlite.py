@@ -1,0 +1,99 @@
+"""A ledger with one replica, in a file, for `stoker dev`."""
+
+import asyncio
+import shutil
+import sqlite3
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from stoker.errors import ConfigError
+from stoker.ledger.interface import (
+    Committed,
+    Guard,
+    Health,
+    Items,
+    LedgerUnavailable,
+    MemberHealth,
+    Put,
+    Range,
+    Write,
+    check_txn,
+)
+
+T = TypeVar("T")
+
+_SETUP = """
+    PRAGMA locking_mode = EXCLUSIVE;
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    CREATE TABLE IF NOT EXISTS items (key BLOB PRIMARY KEY, value BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS revision AS SELECT 1 AS revision;
+"""
+
+
+class SqliteLedger:
+    """Every commit is synced. One thread does the work, so calls apply in the order made."""
+
+    def __init__(self, path: str | Path) -> None:
+        self._path = Path(path)
+        try:
+            self._path.parent.mkdir(parents=True, exist_ok=True)
+            self._db = sqlite3.connect(self._path, timeout=1.0, check_same_thread=False)
+            self._db.executescript(_SETUP)
+        except (OSError, sqlite3.Error) as error:
+            busy = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY
+            cause = "another process is using it" if busy else error
+            raise ConfigError(f"cannot open the ledger {path}: {cause}") from None
+        self._thread = ThreadPoolExecutor(1, "ledger")
+
+    async def txn(
+        self, guards: Sequence[Guard], writes: Sequence[Write], reads: Sequence[Range] = ()
+    ) -> Committed:
+        check_txn(guards, writes, reads)
+        return await self._run(lambda: self._apply(guards, writes, reads))
+
+    async def read(self, ranges: Sequence[Range]) -> list[Items]:
+        return await self._run(lambda: [self._scan(span) for span in ranges])
+
+    async def health(self) -> Health:
+        return await self._run(self._health)
+
+    async def close(self) -> None:
+        await self._run(self._db.close)
+        self._thread.shutdown()
+
+    async def _run(self, work: Callable[[], T]) -> T:
+        try:
+            return await asyncio.get_running_loop().run_in_executor(self._thread, work)
+        except sqlite3.OperationalError as error:
+            raise LedgerUnavailable(f"the ledger {self._path} failed: {error}") from None
+
+    def _apply(
+        self, guards: Sequence[Guard], writes: Sequence[Write], reads: Sequence[Range]
+    ) -> Committed:
+        with self._db as db:
+            ok = all(dict(self._scan(Range.key(key))).get(key) == value for key, value in guards)
+            if ok and writes:
+                db.execute("UPDATE revision SET revision = revision + 1")
+                for write in writes:
+                    if isinstance(write, Put):
+                        db.execute("REPLACE INTO items VALUES (?, ?)", write)
+                    else:
+                        db.execute("DELETE FROM items WHERE key >= ? AND key < ?", write)
+            revision = self._number("SELECT revision FROM revision")
+            return Committed(ok, revision, [self._scan(span) for span in reads])
+
+    def _scan(self, span: Range) -> Items:
+        query = "SELECT key, value FROM items WHERE key >= ? AND key < ? ORDER BY key"
+        return self._db.execute(query, span).fetchall()
+
+    def _number(self, query: str) -> int:
+        return int(self._db.execute(query).fetchone()[0])
+
+    def _health(self) -> Health:
+        pages = self._number("PRAGMA page_count") - self._number("PRAGMA freelist_count")
+        used = pages * self._number("PRAGMA page_size")
+        room = shutil.disk_usage(self._path).free
+        return Health([MemberHealth("sqlite", True, True, False, used)], used + room)

@@ -1,0 +1,118 @@
+"""One member's folder, and the command line of its etcd."""
+
+import os
+import platform
+import shutil
+import socket
+from collections.abc import Mapping
+from pathlib import Path
+
+from stoker.config import LedgerConfig, LedgerMember, TlsConfig, split_address
+from stoker.errors import ConfigError
+from stoker.ledger.binary import find_etcd
+
+_TUNING = (
+    "--heartbeat-interval=50",
+    "--election-timeout=500",
+    "--pre-vote=true",
+    "--snapshot-count=10000",
+    "--backend-batch-interval=25ms",
+    # Its check refuses a learner for 5 s after any member connects, and while any is down.
+    "--strict-reconfig-check=false",
+    # The JSON gateway would let any web page write to a ledger on loopback.
+    "--enable-grpc-gateway=false",
+    "--logger=zap",
+    "--log-level=warn",
+)
+
+
+def hard_quota_bytes(ledger: LedgerConfig) -> int:
+    """etcd refuses even our deletes at its quota, so it gets more than hosts are told of."""
+    return ledger.quota_bytes * 5 // 4
+
+
+def url(address: str, tls: TlsConfig | None) -> str:
+    return f"{'https' if tls else 'http'}://{address}"
+
+
+class Folder:
+    """Holds etcd's data, and marks that must outlive the supervisor."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.data = path / "etcd"
+        self.learner_mark = path / "learner"
+        """There from before the member gives up its seat until it is promoted."""
+        self.override = path / "force-start"
+        """Left by an operator, and used once."""
+
+    def mark_learner(self) -> None:
+        self.learner_mark.touch()
+        descriptor = os.open(self.path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+    def discard_data(self) -> None:
+        """Renames first, so that a crash cannot leave half a disk."""
+        discarded = self.path / "discarded"
+        shutil.rmtree(discarded, ignore_errors=True)
+        if self.data.exists():
+            shutil.rmtree(self.data.rename(discarded))
+
+
+def etcd_command(
+    ledger: LedgerConfig,
+    member: LedgerMember,
+    data: Path,
+    tls: TlsConfig | None,
+    joining: Mapping[str, str] | None = None,
+) -> list[str]:
+    """`joining` gives the peer URLs, by name, of a cluster that exists. A disk overrules it."""
+    peers = joining or {each.name: url(each.peer, tls) for each in ledger.members}
+    command = [
+        find_etcd(),
+        f"--name={member.name}",
+        f"--data-dir={data}",
+        f"--listen-client-urls={url(_bindable(member.client), tls)}",
+        f"--advertise-client-urls={url(member.client, tls)}",
+        f"--listen-peer-urls={url(_bindable(member.peer), tls)}",
+        f"--initial-advertise-peer-urls={url(member.peer, tls)}",
+        f"--initial-cluster={','.join(f'{name}={peer}' for name, peer in peers.items())}",
+        f"--initial-cluster-state={'existing' if joining else 'new'}",
+        f"--quota-backend-bytes={hard_quota_bytes(ledger)}",
+        *_TUNING,
+    ]
+    for side in ("", "peer-") if tls else ():
+        assert tls is not None
+        command += [f"--{side}cert-file={tls.cert}", f"--{side}key-file={tls.key}"]
+        command += [f"--{side}trusted-ca-file={tls.ca}", f"--{side}client-cert-auth=true"]
+    return command
+
+
+def etcd_environment() -> dict[str, str]:
+    """etcd would take any `ETCD_*` variable as a flag."""
+    env = {key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
+    if platform.machine() in ("aarch64", "arm64"):
+        env["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # Only 3.4 asks for it.
+    return env
+
+
+def check_ports(member: LedgerMember) -> None:
+    """Raise unless etcd could listen. This also shows that no earlier etcd still votes here."""
+    for address in (member.client, member.peer):
+        try:
+            family, _, _, _, where = socket.getaddrinfo(*split_address(address))[0]
+            socket.create_server(where, family=family).close()
+        except OSError as error:
+            raise ConfigError(
+                f"{member.name} cannot listen on {address}: {error.strerror}"
+            ) from None
+
+
+def _bindable(address: str) -> str:
+    """etcd listens only on IP addresses."""
+    host, port = split_address(address)
+    ip = str(socket.getaddrinfo(host, port)[0][4][0])
+    return f"[{ip}]:{port}" if ":" in ip else f"{ip}:{port}"

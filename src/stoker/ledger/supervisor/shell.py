@@ -1,0 +1,176 @@
+"""The supervisor's loop: wait to be admitted, run etcd, and look after it until it exits."""
+
+import asyncio
+import contextlib
+import logging
+import shutil
+from pathlib import Path
+
+from stoker.config import LedgerConfig, LedgerMember, TlsConfig
+from stoker.ledger.binary import find_etcd
+from stoker.ledger.interface import LedgerUnavailable
+from stoker.ledger.leash import leashed
+from stoker.ledger.supervisor import reports
+from stoker.ledger.supervisor.admission import (
+    Log,
+    Report,
+    Start,
+    Wait,
+    after_barrier,
+    without_majority,
+)
+from stoker.ledger.supervisor.member import Folder, check_ports, etcd_command, etcd_environment
+from stoker.ledger.supervisor.membership import Membership
+from stoker.ledger.supervisor.upkeep import Upkeep
+from stoker.ledger.supervisor.wal import read_log
+
+log = logging.getLogger(__name__)
+
+FREE_BYTES_MIN = 160 << 20
+"""etcd allocates two log segments of 64 MB as it starts."""
+_POLL_S = 0.1
+_UPKEEP_S = 1.0
+_COMPLAINT_GAP_S = 5.0
+_DISTRUST_S = 10.0
+_STOP_GRACE_S = 1.5
+
+
+class Supervisor:
+    def __init__(
+        self, ledger: LedgerConfig, member: LedgerMember, folder: Path, tls: TlsConfig | None
+    ) -> None:
+        self._ledger = ledger
+        self._member = member
+        self._folder = Folder(folder)
+        self._tls = tls
+        self._log: Log | None = None
+        self._log_known = False
+        self._running = False
+        self._served = False
+        self._distrusted_until = 0.0
+
+    async def run(self) -> None:
+        """Keep the member in the cluster until cancelled."""
+        find_etcd()
+        self._folder.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        membership = Membership(self._ledger, self._member, self._tls)
+        try:
+            async with (
+                reports.serving(self._member, self._tls, self._report),
+                asyncio.TaskGroup() as tasks,
+            ):
+                tasks.create_task(membership.ledger.fail_if_rewound())
+                while True:
+                    self._log = await asyncio.to_thread(read_log, self._folder.data)
+                    self._log_known = True
+                    check_ports(self._member)
+                    await self._run_etcd(await self._admitted(membership), membership)
+        finally:
+            await membership.ledger.close()
+
+    def _report(self) -> Report | None:
+        if not self._log_known:
+            return None
+        unfit = self._folder.learner_mark.exists() or self._distrusted or self._short_of_space
+        return Report(self._log, self._running, unfit)
+
+    @property
+    def _distrusted(self) -> bool:
+        return not self._running and asyncio.get_running_loop().time() < self._distrusted_until
+
+    @property
+    def _short_of_space(self) -> bool:
+        return not self._running and shutil.disk_usage(self._folder.path).free < FREE_BYTES_MIN
+
+    async def _admitted(self, membership: Membership) -> list[str]:
+        """Wait until it is safe to start, and return etcd's command."""
+        clock = asyncio.get_running_loop().time
+        complained_at = clock()
+        while True:
+            try:
+                verdict = await self._decide(membership)
+                if isinstance(verdict, Start):
+                    return await self._prepare(verdict, membership)
+            except LedgerUnavailable as error:
+                verdict = Wait(str(error))
+            if clock() - complained_at >= _COMPLAINT_GAP_S:
+                log.warning("not starting yet: %s", verdict.reason)
+                complained_at = clock()
+            await asyncio.sleep(_POLL_S)
+
+    async def _decide(self, membership: Membership) -> Start | Wait:
+        if self._short_of_space:
+            return Wait(f"{self._folder.path} has under {FREE_BYTES_MIN >> 20} MiB free")
+        if self._folder.override.exists() and self._log:
+            start = Start[self._folder.override.read_text()]
+            log.warning("starting on an operator's word: confirmed writes may be lost")
+            return start
+        with contextlib.suppress(LedgerUnavailable):
+            barrier = await membership.barrier()
+            return after_barrier(Report(self._log, unfit=self._distrusted), barrier)
+        gathered = await reports.gather(self._ledger, self._tls)
+        return without_majority(self._member.name, gathered | {self._member.name: self._report()})
+
+    async def _prepare(self, start: Start, membership: Membership) -> list[str]:
+        peers = None
+        self._folder.override.unlink(missing_ok=True)
+        if start is Start.REJOIN:
+            self._folder.mark_learner()
+            peers = await membership.reseat()
+        elif start is Start.TAKE_SEAT:
+            peers = await membership.peers()
+        if peers:
+            self._log = None
+            await asyncio.to_thread(self._folder.discard_data)
+        log.info("starting etcd", extra={"how": start.name.lower()})
+        command = etcd_command(self._ledger, self._member, self._folder.data, self._tls, peers)
+        return [*command, "--force-new-cluster"] if start is Start.ALONE else command
+
+    async def _run_etcd(self, command: list[str], membership: Membership) -> None:
+        self._running, self._served = True, False
+        etcd = await asyncio.create_subprocess_exec(*leashed(command), env=etcd_environment())
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tending = tasks.create_task(self._tend(membership))
+                code = await etcd.wait()
+                tending.cancel()
+        finally:
+            await _stop(etcd)
+        self._running = self._log_known = False
+        log.error("etcd exited", extra={"code": code})
+        if code > 0 and not self._served and not self._short_of_space:
+            self._distrusted_until = asyncio.get_running_loop().time() + _DISTRUST_S
+        await asyncio.sleep(_POLL_S if self._served else _UPKEEP_S)
+
+    async def _tend(self, membership: Membership) -> None:
+        upkeep = Upkeep(self._ledger, membership.ledger, membership.own)
+        while True:
+            # etcd answers only once it has committed its own arrival.
+            status = await membership.own.status()
+            if status is None:
+                await asyncio.sleep(_POLL_S)
+                continue
+            self._served, self._distrusted_until = True, 0.0
+            header, index = status.header, status.raft_applied_index
+            self._log = Log(header.cluster_id, header.member_id, status.raft_term, index, index)
+            try:
+                if status.is_learner:
+                    await membership.promote(header.member_id)
+                    log.info("caught up, and promoted to vote")
+                self._folder.learner_mark.unlink(missing_ok=True)
+                await upkeep.step(status, asyncio.get_running_loop().time())
+                await membership.record(index)
+            except LedgerUnavailable as error:
+                log.debug("upkeep failed", extra={"cause": str(error)})
+            await asyncio.sleep(_UPKEEP_S)
+
+
+async def _stop(etcd: asyncio.subprocess.Process) -> None:
+    """On SIGTERM a leader hands over, which cannot finish if the others are stopping too."""
+    with contextlib.suppress(ProcessLookupError):
+        etcd.terminate()
+        try:
+            await asyncio.wait_for(etcd.wait(), _STOP_GRACE_S)
+        except TimeoutError:
+            etcd.kill()
+            await etcd.wait()

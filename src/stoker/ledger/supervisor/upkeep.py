@@ -1,0 +1,79 @@
+"""Keeps etcd's file small: compaction, and recovery when the quota is hit."""
+
+import logging
+
+from stoker.config import LedgerConfig
+from stoker.ledger.channel import Channel
+from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.supervisor.member import hard_quota_bytes
+from stoker.ledger.supervisor.membership import OWN_PREFIX
+from stoker.ledger.wire import etcd_pb2 as pb
+
+log = logging.getLogger(__name__)
+
+HOLD_KEY = OWN_PREFIX + b"hold"
+"""A backup reads one old revision, and rewrites this key to keep it from being compacted."""
+_HOLD_S = 30.0
+_COMPACTION_GAP_S = 5.0
+_TIMEOUT_S = 5.0
+_DEFRAGMENT_TIMEOUT_S = 600.0
+
+
+class Upkeep:
+    """Each member shrinks its own file. The leader's supervisor does what is done only once."""
+
+    def __init__(self, config: LedgerConfig, ledger: EtcdLedger, own: Channel) -> None:
+        self._quota_bytes = config.quota_bytes
+        self._roomy_bytes = hard_quota_bytes(config) * 19 // 20
+        self._ledger = ledger
+        self._own = own
+        self._compacted_revision = 0
+        self._compacted_at = 0.0
+        self._hold = (0, 0.0)
+
+    async def step(self, status: pb.StatusResponse, now: float) -> None:
+        """Call it about once a second. Raises `LedgerUnavailable`."""
+        full = any("NOSPACE" in error for error in status.errors)
+        leading = status.leader == status.header.member_id
+        tight = full or status.db_size_in_use > self._quota_bytes // 2
+        if leading and (tight or now - self._compacted_at >= _COMPACTION_GAP_S):
+            await self._compact(now, despite_hold=full)
+        # Freed pages are reused, so this is worth its pause only when writes have stopped anyway.
+        if full and status.db_size_in_use < self._roomy_bytes <= status.db_size:
+            log.warning("the ledger is full: defragmenting", extra={"bytes": status.db_size})
+            await self._own.call(
+                "Maintenance/Defragment", pb.Empty(), pb.Ack, _DEFRAGMENT_TIMEOUT_S
+            )
+        if full and leading:
+            await self._disarm()
+
+    async def _compact(self, now: float, despite_hold: bool) -> None:
+        request = pb.RangeRequest(key=HOLD_KEY)
+        reply = await self._own.call("KV/Range", request, pb.RangeResponse, _TIMEOUT_S)
+        for hold in reply.kvs:
+            if hold.mod_revision != self._hold[0]:
+                self._hold = (hold.mod_revision, now)
+            if now - self._hold[1] < _HOLD_S and not despite_hold:
+                return
+        if reply.header.revision > self._compacted_revision:
+            self._compacted_revision, self._compacted_at = reply.header.revision, now
+            compaction = pb.CompactionRequest(revision=reply.header.revision)
+            await self._own.call("KV/Compact", compaction, pb.Ack, _TIMEOUT_S)
+
+    async def _disarm(self) -> None:
+        sizes = [status.db_size for status in await self._ledger.statuses() if status]
+        if max(sizes, default=0) >= self._roomy_bytes:
+            log.error(
+                "the ledger is full. If this lasts, raise quota_bytes and restart each member"
+            )
+            return
+        for alarm in (await self._alarms(pb.AlarmRequest())).alarms:
+            if alarm.type == pb.Alarm.NOSPACE:
+                action = pb.AlarmRequest.DEACTIVATE
+                await self._alarms(
+                    pb.AlarmRequest(action=action, member_id=alarm.member_id, type=alarm.type)
+                )
+        log.warning("the ledger has room again")
+
+    async def _alarms(self, request: pb.AlarmRequest) -> pb.AlarmResponse:
+        return await self._own.call("Maintenance/Alarm", request, pb.AlarmResponse, _TIMEOUT_S)

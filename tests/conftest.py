@@ -1,0 +1,34 @@
+"""Fixtures that every part's tests may use."""
+
+import asyncio
+import inspect
+import os
+
+import pytest
+
+from stoker.errors import ConfigError
+from stoker.ledger.binary import find_etcd
+
+
+@pytest.fixture(scope="session")
+def etcd():
+    """The etcd program's path. Without it the test is skipped, or in CI it fails."""
+    try:
+        return find_etcd()
+    except ConfigError as error:
+        (pytest.fail if os.environ.get("CI") else pytest.skip)(str(error))
+
+
+@pytest.fixture(scope="session")
+def until():
+    """`await until(check)` polls a plain or async function, and returns its first true value."""
+
+    async def wait(check, timeout_s=60):
+        async with asyncio.timeout(timeout_s):
+            while True:
+                value = check()
+                if value := await value if inspect.isawaitable(value) else value:
+                    return value
+                await asyncio.sleep(0.02)
+
+    return wait
