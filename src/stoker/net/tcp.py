@@ -14,7 +14,7 @@ from collections import Counter
 
 import msgspec
 
-from stoker.config import TlsConfig
+from stoker.config import TlsConfig, split_address
 from stoker.errors import ConfigError
 from stoker.limits import FRAME_BYTES_MAX
 from stoker.net.frames import PING, Outbox
@@ -42,13 +42,6 @@ WRITES_PER_TURN = 8
 WARN_EVERY_S = 10.0
 
 log = logging.getLogger(__name__)
-
-
-def split_address(address: str) -> tuple[str, int]:
-    host, _, port = address.rpartition(":")
-    if not host or not port.isdecimal() or int(port) > 65535:
-        raise ConfigError(f"the address {address!r} is not host:port")
-    return host.strip("[]"), int(port)
 
 
 class _Peer:
@@ -252,7 +245,7 @@ class TcpEndpoint:
             while peer.needs_link(began_at := loop.time()):
                 try:
                     await self._connect(peer.address)
-                except (ssl.SSLError, ConfigError, UnicodeError) as error:
+                except (ssl.SSLError, ValueError) as error:
                     self._warn("net_dials_refused", f"cannot connect to {peer.address}: {error}")
                 except OSError:
                     self.counters["net_dials_failed"] += 1

@@ -1,0 +1,1 @@
+"""Where tools run: killable workers, and the lease under which they serve stateful sessions."""

@@ -1,0 +1,47 @@
+"""Who pays when a worker dies: the culprit fails, and its neighbours run again for free."""
+
+import signal
+from collections.abc import Collection
+
+from stoker.protocol.outcomes import Result, Retry, failed
+from stoker.sandbox.jobs import Job
+
+STRIKES_TO_ISOLATE = 2
+SUSPECTS_MAX = 100_000
+"""The oldest are forgotten first."""
+
+
+class Suspects:
+    """Steps that were in a worker when it died of no known cause. They end up running alone."""
+
+    def __init__(self) -> None:
+        self._strikes: dict[str, int] = {}
+
+    def must_run_alone(self, job: Job) -> bool:
+        return self._strikes.get(job.run.key, 0) >= STRIKES_TO_ISOLATE
+
+    def strike(self, job: Job, strikes: int = 1) -> None:
+        self._strikes[job.run.key] = self._strikes.pop(job.run.key, 0) + strikes
+        if len(self._strikes) > SUSPECTS_MAX:
+            self._strikes = dict(list(self._strikes.items())[-SUSPECTS_MAX // 2 :])
+
+    def culprit(self, jobs: Collection[Job], on_loop: Job | None, exit_code: int) -> Job | None:
+        """SIGKILL comes from outside, from an operator or for memory, so once proves nothing."""
+        alone = next(iter(jobs)) if len(jobs) == 1 else None
+        if exit_code != -signal.SIGKILL:
+            found = on_loop or alone
+        else:
+            found = alone if alone and alone.run.key in self._strikes else None
+        if found is None:
+            for job in jobs:
+                self.strike(job, STRIKES_TO_ISOLATE if job is on_loop else 1)
+        return found
+
+
+def crashed(job: Job, exit_code: int) -> Result:
+    how = signal.strsignal(-exit_code) if exit_code < 0 else f"exit code {exit_code}"
+    return failed("Crashed", f"{job.invoke.name} ended its worker ({how})", Retry.COUNTED)
+
+
+def worker_lost() -> Result:
+    return failed("WorkerLost", "the worker died, through no fault of this call", Retry.FREE)

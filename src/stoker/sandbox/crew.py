@@ -1,0 +1,103 @@
+"""A set of like workers: a few that are shared, and a warm pool of those that serve one call."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable
+
+from stoker.sandbox.jobs import Job
+from stoker.sandbox.process import Worker
+
+SPARES = 2
+"""Kept warm if the app has routines that need a worker of their own."""
+STARTING_MAX = 4
+SPARE_IDLE_S = 60.0
+
+
+class Crew:
+    """Stateful work has a crew of its own, because a lapsed lease kills all of it."""
+
+    def __init__(self, spawn: Callable[[], Worker | None], solo_max: int) -> None:
+        self._spawn = spawn
+        self._solo_max = solo_max
+        self._shared: deque[Worker] = deque()
+        self._spare: list[Worker] = []
+        self._starting = 0
+        self.workers: dict[Worker, None] = {}
+        self.shared_wanted = 0
+        self.spares_wanted = 0
+        self.waiting_shared: dict[int, Job] = {}
+        self.waiting_solo: dict[int, Job] = {}
+
+    @property
+    def ready(self) -> bool:
+        return bool(self._shared) or not self.shared_wanted
+
+    def take_shared(self) -> Worker | None:
+        """One worker gets all of a loop turn's jobs, which makes them one write."""
+        if not self._shared:
+            return None
+        if not self._shared[0].pipe.outbox.size:
+            self._shared.rotate()
+        return self._shared[0]
+
+    def take_solo(self) -> Worker | None:
+        if not self._spare:
+            return None
+        worker = self._spare.pop()
+        worker.solo = True
+        return worker
+
+    def joined(self, worker: Worker) -> None:
+        self._starting -= 1
+        worker.ready = True
+        self.put_back(worker)
+
+    def put_back(self, worker: Worker) -> None:
+        worker.solo = False
+        if worker.killed:
+            return
+        if len(self._shared) < self.shared_wanted:
+            self._shared.append(worker)
+        else:
+            worker.idle_since = asyncio.get_running_loop().time()
+            self._spare.append(worker)
+
+    def dismiss(self, worker: Worker) -> None:
+        """Kill it, and give it no more work."""
+        worker.kill()
+        if worker in self._shared:
+            self._shared.remove(worker)
+        if worker in self._spare:
+            self._spare.remove(worker)
+
+    def left(self, worker: Worker) -> None:
+        self.dismiss(worker)
+        del self.workers[worker]
+        self._starting -= not worker.ready
+
+    def replenish(self) -> None:
+        while self._spare and len(self._shared) < self.shared_wanted:
+            self._shared.append(self._spare.pop())
+        lacking = self.shared_wanted - len(self._shared)
+        lacking += self.spares_wanted + len(self.waiting_solo) - len(self._spare)
+        while self._starting < min(lacking, STARTING_MAX):
+            if len(self.workers) >= self.shared_wanted + self._solo_max + SPARES:
+                return self._evict()
+            worker = self._spawn()
+            if worker is None:
+                return
+            self.workers[worker] = None
+            self._starting += 1
+
+    def _evict(self) -> None:
+        """Make room by dropping the objects that have been idle longest. They can be restored."""
+        leaving = self._starting + sum(worker.killed for worker in self.workers)
+        idle = [w for w in self.workers if w.solo and not w.jobs and not w.killed]
+        idle.sort(key=lambda worker: worker.idle_since)
+        for worker in idle[: max(0, len(self.waiting_solo) - leaving)]:
+            self.dismiss(worker)
+
+    def trim(self, now: float) -> None:
+        for worker in self._spare[: max(0, len(self._spare) - self.spares_wanted)]:
+            if now - worker.idle_since > SPARE_IDLE_S:
+                self.dismiss(worker)

@@ -1,0 +1,58 @@
+"""Runs tools as tasks of the node's own loop: for the simulator and for tests in virtual time."""
+
+import asyncio
+from functools import partial
+from typing import Any
+
+from stoker.protocol.outcomes import Result, failed
+from stoker.sandbox.execution import execute
+from stoker.sandbox.jobs import Job, RunnerEvents
+from stoker.workflow.app import App
+
+
+class InlineRunner:
+    """Cancellation stands in for killing, and the keeper's own lease timer for the fuse."""
+
+    def __init__(self, app: App) -> None:
+        self._app = app
+        self._objects: dict[str, Any] = {}
+        self._tasks: dict[int, asyncio.Task[Result]] = {}
+        self.versions = tuple(app.versions())
+        self.ready = False
+
+    async def run(self, events: RunnerEvents) -> None:
+        self._events, self.ready = events, True
+        try:
+            await asyncio.Event().wait()
+        finally:
+            self.ready = False
+            for task in self._tasks.values():
+                task.cancel()
+
+    def begin(self, job: Job) -> None:
+        task = asyncio.create_task(execute(self._app, self._objects, job.run, job.prepare))
+        self._tasks[job.number] = task
+        task.add_done_callback(partial(self._done, job))
+        self._events.started(job)
+
+    def _done(self, job: Job, task: asyncio.Task[Result]) -> None:
+        del self._tasks[job.number]
+        if self.ready:
+            unstarted = task.cancelled()
+            self._events.ended(job, failed("Cancelled", "") if unstarted else task.result())
+
+    def stop(self, job: Job) -> None:
+        self._tasks[job.number].cancel()
+
+    def forget(self, object_id: str) -> None:
+        self._objects.pop(object_id, None)
+        asyncio.get_running_loop().call_soon(self._events.gone, object_id)
+
+    def lapse(self) -> None:
+        """Stopping the jobs and forgetting the objects was all that there was to do."""
+
+    def clock(self) -> float:
+        return asyncio.get_running_loop().time()
+
+    def allow(self, until: float) -> None:
+        """There is no fuse."""

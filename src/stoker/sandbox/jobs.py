@@ -1,0 +1,79 @@
+"""What the keeper, which decides, and a runner, which executes, say to each other."""
+
+from dataclasses import dataclass
+from enum import Enum, IntEnum
+from typing import Protocol
+
+from stoker.protocol.outcomes import Result
+from stoker.protocol.steps import Invoke, Run
+
+
+class Refusal(Enum):
+    NEEDS_STATE = 1
+    UNBOUND = 2
+
+
+class Prepare(IntEnum):
+    """How a stateful object is made ready for a call."""
+
+    REUSE = 0
+    CONSTRUCT = 1
+    RESTORE = 2
+
+
+@dataclass(slots=True, eq=False)
+class Job:
+    """One start of a step."""
+
+    number: int
+    run: Run
+    invoke: Invoke
+    prepare: Prepare = Prepare.REUSE
+    running: bool = False
+    due: int = 0
+    """The tick at which it times out, if it can."""
+    verdict: Result | Refusal | None = None
+    """What the controller will hear. Once set, it stands, whatever the tool goes on to return."""
+
+
+class Runner(Protocol):
+    """Executes jobs. It answers later, never from inside these methods."""
+
+    def begin(self, job: Job) -> None:
+        """Answered by one `Keeper.ended`, once nothing of the job runs."""
+
+    def stop(self, job: Job) -> None:
+        """Make a job that has begun end soon, by force if need be."""
+
+    def forget(self, object_id: str) -> None:
+        """Drop an idle object and end its processes. Answered by `Keeper.gone`."""
+
+    def lapse(self) -> None:
+        """The lease is over. Every stateful job has been told to stop."""
+
+
+class RunnerEvents(Protocol):
+    def started(self, job: Job) -> None:
+        """The tool's code is about to run, so its timeout starts."""
+
+    def ended(self, job: Job, result: Result) -> None: ...
+    def gone(self, object_id: str) -> None: ...
+    def fuse_blew(self) -> None:
+        """All stateful work has been killed from outside."""
+
+
+class LeasedRunner(Runner, Protocol):
+    """A runner that can hold its stateful work to a deadline while the node itself is paused."""
+
+    @property
+    def versions(self) -> tuple[str, ...]: ...
+    @property
+    def ready(self) -> bool: ...
+
+    async def run(self, events: RunnerEvents) -> None: ...
+
+    def clock(self) -> float:
+        """The fuse's own clock. A loop's may be cached, and stops while the machine sleeps."""
+
+    def allow(self, until: float) -> None:
+        """Stateful work may live until then, on `clock`."""

@@ -1,0 +1,368 @@
+"""Which jobs may run on a node's sandboxes, under its lease and its bindings. No I/O, no clock.
+
+Why a session has one holder at most. A binding is believed only if it was read, and has been
+served ever since, under an unbroken lease. Each renewal reads the revocations, which outlast a
+lease. So a revoked holder either sees its revocation or lapses, and in both cases its work is
+dead before the lease that it held at the revocation ends, which is what the host waits for.
+"""
+
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from math import inf
+from typing import NamedTuple
+
+from stoker.limits import LEASE_S
+from stoker.protocol.bindings import Binding
+from stoker.protocol.outcomes import Result, Retry, Status, failed
+from stoker.protocol.steps import Discard, Invoke, Release, Run, Target
+from stoker.sandbox.jobs import Job, Prepare, Refusal, Runner
+
+
+@dataclass(slots=True, eq=False)
+class _Object:
+    order: float = -1
+    """Of the latest call. Infinite once discarded, so that no late call brings it back."""
+    version: str = ""
+    """Of the copy in memory. Empty from the start of a call until it succeeds."""
+    job: Job | None = None
+    next: Job | None = None
+    present: bool = False
+    """The runner may hold something of it."""
+    doomed: bool = False
+    forgetting: bool = False
+    touched: bool = True
+
+
+@dataclass(slots=True, eq=False)
+class _Session:
+    id: str
+    shard: int
+    binding: Binding | None = None
+    """As read under the present lease."""
+    dead_to: int = -1
+    """This fence and all below it are never served again."""
+    objects: dict[str, _Object] = field(default_factory=dict)
+    owed: dict[int, str] = field(default_factory=dict)
+    """Dead fences to announce, with their instances, once no doomed object is left."""
+    unread: int = 0
+    """Reads of its binding that are wanted or under way."""
+    touched: bool = True
+
+
+class Freed(NamedTuple):
+    instance: str
+    session: str
+    shard: int
+    fence: int
+
+
+class BindingRead(NamedTuple):
+    """Only jobs that arrived before a read was sent may be refused on its evidence."""
+
+    session: str
+    shard: int
+    term: int
+    jobs: list[Job]
+
+
+class Keeper:
+    """The shell takes from `notices` and `take_reads` after each event."""
+
+    def __init__(self, incarnation: str, runner: Runner) -> None:
+        self._incarnation = incarnation
+        self._runner = runner
+        self._started = 0
+        self._jobs: dict[tuple[str, str], Job] = {}
+        self._sessions: dict[str, _Session] = {}
+        self._session_of: dict[str, _Session] = {}
+        self._wanted: dict[str, list[Job]] = {}
+        self._dying_by: dict[str, float] = {}
+        self._term = 0
+        self.lease_until = -inf
+        self.notices: deque[Job | Freed] = deque()
+
+    def start(self, run: Run, now: float) -> Job:
+        invoke = run.work
+        assert isinstance(invoke, Invoke)
+        self._started += 1
+        job = Job(self._started, run, invoke)
+        if replaced := self._jobs.get((run.instance, run.key)):
+            self.abort(replaced.run)
+        self._jobs[run.instance, run.key] = job
+        if invoke.target is None:
+            job.running = True
+            self._runner.begin(job)
+            return job
+        self.check_lease(now)
+        session = self._session(run.session, run.shard)
+        if _serves(session, job):
+            self._admit(session, job)
+        elif invoke.target.fence <= session.dead_to:
+            self.settle(job, Refusal.UNBOUND)
+        else:
+            self._want_read(session).append(job)
+        return job
+
+    def abort(self, run: Run) -> Job | None:
+        if job := self._jobs.pop((run.instance, run.key), None):
+            self.settle(job, failed("Cancelled", "the step was aborted"))
+        return job
+
+    def settle(self, job: Job, verdict: Result | Refusal) -> None:
+        """End a job early. It is reported only when nothing of it runs."""
+        if job.verdict is None:
+            job.verdict = verdict
+            if job.running:
+                self._runner.stop(job)
+            else:
+                self.notices.append(job)
+
+    def claim(self, job: Job) -> bool:
+        """Whether a job from `notices` is still to be reported."""
+        key = (job.run.instance, job.run.key)
+        if self._jobs.get(key) is not job:
+            return False
+        del self._jobs[key]
+        return True
+
+    def ended(self, job: Job, result: Result) -> None:
+        job.running = False
+        if job.verdict is None:
+            job.verdict = result
+        self.notices.append(job)
+        if target := job.invoke.target:
+            session = self._sessions[job.run.session]
+            held = session.objects[target.object]
+            held.job = None
+            if job.verdict is result and result.status is Status.OK:
+                held.version = result.state_version = f"{self._incarnation}.{job.number}"
+            self._advance(session, target.object, held)
+
+    def gone(self, object_id: str) -> None:
+        """The runner holds nothing of this object any more, whether or not it was asked."""
+        if session := self._session_of.get(object_id):
+            held = session.objects[object_id]
+            held.present, held.forgetting, held.version = held.job is not None, False, ""
+            self._advance(session, object_id, held)
+
+    def discard(self, message: Discard) -> None:
+        if session := self._sessions.get(message.session):
+            session.touched = True
+            for object_id in message.objects:
+                held = self._object(session, object_id)
+                held.order = inf
+                self._doom(session, object_id, held, _superseded())
+
+    def release(self, message: Release) -> None:
+        session = self._session(message.session, message.shard)
+        self._kill_fence(session, message.fence, message.instance)
+
+    def renewed(self, sent_at: float, now: float, revocations: Iterable[Binding]) -> bool:
+        """Take the answer to a read of the revocations, and say whether it came in time."""
+        self.check_lease(now)
+        for revoked in revocations:
+            session = self._sessions.get(revoked.session)
+            if session is None:
+                continue
+            if revoked.fence > session.dead_to:
+                self._kill_fence(session, revoked.fence, revoked.instance)
+            if self.lease_until > now and _dying(session):
+                self._dying_by.setdefault(session.id, self.lease_until)
+        if now < sent_at + LEASE_S:
+            self.lease_until = sent_at + LEASE_S
+        return now < self.lease_until
+
+    @property
+    def work_until(self) -> float:
+        """When all stateful work must be dead. Revoked work holds it back until it has died."""
+        return min(self.lease_until, min(self._dying_by.values(), default=inf))
+
+    def check_lease(self, now: float) -> bool:
+        """Lapse if it is time to, and say whether it was."""
+        over = -inf < (self.work_until if self._dying_by else self.lease_until) <= now
+        if over:
+            self.lapse()
+        return over
+
+    def lapse(self) -> None:
+        if self.lease_until == -inf:
+            return
+        self.lease_until = -inf
+        self._term += 1
+        self._dying_by.clear()
+        for session in self._sessions.values():
+            session.binding = None
+            for object_id, held in session.objects.items():
+                lost = failed("LeaseLost", "the sandbox could not renew its lease", Retry.FREE)
+                self._doom(session, object_id, held, lost)
+        self._runner.lapse()
+
+    @property
+    def wants_reads(self) -> bool:
+        return bool(self._wanted) and self.lease_until > -inf
+
+    def take_reads(self) -> list[BindingRead]:
+        """Each must be answered, by `read` or `read_failed`, before more are taken."""
+        if not self.wants_reads:
+            return []
+        wanted, self._wanted = self._wanted, {}
+        return [
+            BindingRead(session, self._sessions[session].shard, self._term, jobs)
+            for session, jobs in wanted.items()
+        ]
+
+    def read_failed(self, read: BindingRead) -> None:
+        session = self._sessions[read.session]
+        session.unread -= 1
+        self._want_read(session)[:0] = [job for job in read.jobs if job.verdict is None]
+
+    def read(self, read: BindingRead, binding: Binding | None, now: float) -> None:
+        self.check_lease(now)
+        if read.term != self._term:
+            return self.read_failed(read)
+        session = self._sessions[read.session]
+        session.unread -= 1
+        if binding and binding.incarnation != self._incarnation:
+            binding = None
+        if session.binding and session.binding != binding:
+            self._kill_fence(session, session.binding.fence, session.binding.instance)
+        if binding and binding.fence > session.dead_to:
+            session.binding = binding
+        for job in read.jobs:
+            if job.verdict is None and _serves(session, job):
+                self._admit(session, job)
+            else:
+                self.settle(job, Refusal.UNBOUND)
+        ledger_shows_dead_fence = binding is not None and session.binding is None
+        if not (session.touched or session.unread or session.objects or ledger_shows_dead_fence):
+            del self._sessions[session.id]
+
+    def sweep(self) -> None:
+        """Forget what has been idle since the last sweep, or ask the ledger whether we may."""
+        for session in list(self._sessions.values()):
+            for object_id, held in list(session.objects.items()):
+                if not (held.touched or held.present):
+                    del session.objects[object_id], self._session_of[object_id]
+                held.touched = False
+            if session.touched or session.unread:
+                session.touched = False
+            elif session.objects or session.dead_to >= 0:
+                self._want_read(session)
+            else:
+                del self._sessions[session.id]
+
+    def sizes(self) -> dict[str, int]:
+        jobs, sessions, objects = len(self._jobs), len(self._sessions), len(self._session_of)
+        return {"jobs": jobs, "sessions": sessions, "objects": objects}
+
+    def check_invariants(self) -> None:
+        assert len(self._session_of) == sum(len(s.objects) for s in self._sessions.values())
+        for session in self._sessions.values():
+            assert not session.binding or session.binding.fence > session.dead_to
+            assert not session.binding or self.lease_until > -inf
+            assert not session.owed or _dying(session)
+            for held in session.objects.values():
+                assert not held.job or (held.job.running and held.present and not held.version)
+                assert not held.job or held.job.verdict or _serves(session, held.job)
+                assert not held.next or held.job or held.forgetting
+
+    def _session(self, session_id: str, shard: int) -> _Session:
+        session = self._sessions.get(session_id)
+        if session is None:
+            session = self._sessions[session_id] = _Session(session_id, shard)
+        session.touched = True
+        return session
+
+    def _object(self, session: _Session, object_id: str) -> _Object:
+        held = session.objects.get(object_id)
+        if held is None:
+            held = session.objects[object_id] = _Object()
+            self._session_of[object_id] = session
+        held.touched = True
+        return held
+
+    def _want_read(self, session: _Session) -> list[Job]:
+        if session.id not in self._wanted:
+            session.unread += 1
+        return self._wanted.setdefault(session.id, [])
+
+    def _admit(self, session: _Session, job: Job) -> None:
+        target = _target(job)
+        held = self._object(session, target.object)
+        if target.order < held.order:
+            return self.settle(job, _superseded())
+        for earlier in (held.job, held.next):
+            if earlier:
+                self.settle(earlier, _superseded())
+        held.order, held.next = target.order, job
+        self._advance(session, target.object, held)
+
+    def _kill_fence(self, session: _Session, fence: int, instance: str) -> None:
+        session.dead_to = max(session.dead_to, fence)
+        session.touched = True
+        if session.binding and session.binding.fence <= fence:
+            session.binding = None
+            for object_id, held in session.objects.items():
+                self._doom(session, object_id, held, Refusal.UNBOUND)
+        session.owed[fence] = instance
+        self._announce_if_quiet(session)
+
+    def _doom(
+        self, session: _Session, object_id: str, held: _Object, verdict: Result | Refusal
+    ) -> None:
+        for job in (held.job, held.next):
+            if job:
+                self.settle(job, verdict)
+        held.next, held.version, held.doomed = None, "", held.present
+        self._advance(session, object_id, held)
+
+    def _advance(self, session: _Session, object_id: str, held: _Object) -> None:
+        """One thing at a time happens to an object: a call, or its being forgotten."""
+        if held.job or held.forgetting:
+            return
+        if held.doomed:
+            if held.present:
+                held.forgetting = True
+                return self._runner.forget(object_id)
+            held.doomed = False
+            self._announce_if_quiet(session)
+        job, held.next = held.next, None
+        if job is None or job.verdict is not None:
+            return
+        target = _target(job)
+        if not target.state_version:
+            job.prepare = Prepare.CONSTRUCT
+        elif target.state_version != held.version:
+            if target.state is None:
+                return self.settle(job, Refusal.NEEDS_STATE)
+            job.prepare = Prepare.RESTORE
+        held.job, held.version, held.present, job.running = job, "", True, True
+        self._runner.begin(job)
+
+    def _announce_if_quiet(self, session: _Session) -> None:
+        if (session.owed or session.id in self._dying_by) and not _dying(session):
+            self._dying_by.pop(session.id, None)
+            for fence, instance in session.owed.items():
+                self.notices.append(Freed(instance, session.id, session.shard, fence))
+            session.owed.clear()
+
+
+def _target(job: Job) -> Target:
+    assert job.invoke.target is not None
+    return job.invoke.target
+
+
+def _serves(session: _Session, job: Job) -> bool:
+    binding = session.binding
+    if binding is None:
+        return False
+    return binding.fence == _target(job).fence and binding.instance == job.run.instance
+
+
+def _dying(session: _Session) -> bool:
+    return any(held.doomed for held in session.objects.values())
+
+
+def _superseded() -> Result:
+    return failed("Superseded", "the object has moved on since this call", Retry.FREE)

@@ -1,0 +1,236 @@
+"""A node's sandboxes: the shell that connects the keeper to the ledger, the clock and a runner."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from math import ceil
+
+from stoker.context import NodeContext
+from stoker.control.executors import Sandboxes, SandboxListener
+from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Range, ledger_of
+from stoker.limits import LEASE_S
+from stoker.protocol import stored
+from stoker.protocol.bindings import Binding, binding_key, revocations_prefix
+from stoker.protocol.outcomes import Result, Retry, failed
+from stoker.protocol.steps import Discard, Release, Run
+from stoker.sandbox.inline import InlineRunner
+from stoker.sandbox.jobs import Job, LeasedRunner, Refusal
+from stoker.sandbox.keeper import BindingRead, Freed, Keeper
+from stoker.sandbox.pool import WorkerPool
+from stoker.workflow.app import App
+
+RENEW_S = 0.4
+RETRY_S = 0.02
+"""The least time between two tries of a read, for ledgers that refuse at once."""
+SWEEP_S = 30.0
+TIMEOUT_TICK_S = 0.02
+PAUSED_S = 1.0
+"""A timeout that is noticed this late is blamed on the node and not on the tool."""
+
+log = logging.getLogger(__name__)
+
+
+def open_sandboxes(ctx: NodeContext) -> Sandboxes:
+    """Tools run in worker processes. This process never imports the app."""
+    return SandboxNode(ctx, WorkerPool(ctx))
+
+
+def inline_sandboxes(ctx: NodeContext, app: App) -> Sandboxes:
+    """Tools run as tasks, with no isolation, on `loop.time()` alone."""
+    return SandboxNode(ctx, InlineRunner(app))
+
+
+class SandboxNode:
+    def __init__(self, ctx: NodeContext, runner: LeasedRunner) -> None:
+        self._ctx = ctx
+        self._runner = runner
+        self.keeper = Keeper(ctx.incarnation, runner)
+        self._listener: SandboxListener | None = None
+        self._now: Callable[[], float] = float
+        self._reads_wanted = asyncio.Event()
+        self._flushing = False
+        self._fuse_until: float | None = None
+        """A renewal that the fuse has not had yet. It waits until revoked work is dead."""
+        self._due: dict[int, tuple[asyncio.TimerHandle, dict[int, Job]]] = {}
+        self._lease_timer: asyncio.TimerHandle | None = None
+
+    @property
+    def versions(self) -> tuple[str, ...]:
+        return self._runner.versions
+
+    @property
+    def serving(self) -> bool:
+        return self._runner.ready and self._now() < self.keeper.lease_until
+
+    async def run(self, listener: SandboxListener) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._listener, self._now = listener, self._loop.time
+        duties = (self._runner.run(self), self._renew(), self._read_bindings(), self._sweep())
+        tasks = [asyncio.create_task(duty) for duty in duties]
+        try:
+            await asyncio.gather(*tasks)
+        finally:
+            self._listener = None
+            for timer in (self._lease_timer, *(timer for timer, _ in self._due.values())):
+                if timer:
+                    timer.cancel()
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
+
+    def start(self, run: Run) -> None:
+        if not self.keeper.start(run, self._now()).running or self.keeper.notices:
+            self._flush_soon()
+
+    def abort(self, run: Run) -> None:
+        if self.keeper.abort(run):
+            self._flush_soon()
+
+    def discard(self, message: Discard) -> None:
+        self.keeper.discard(message)
+        self._flush_soon()
+
+    def release(self, message: Release) -> None:
+        self.keeper.release(message)
+        self._flush_soon()
+
+    # What the runner reports.
+
+    def started(self, job: Job) -> None:
+        if job.run.timeout_s is not None:
+            job.due = ceil((self._now() + job.run.timeout_s) / TIMEOUT_TICK_S)
+            if job.due not in self._due:
+                timer = self._loop.call_at(job.due * TIMEOUT_TICK_S, self._time_out, job.due)
+                self._due[job.due] = (timer, {})
+            self._due[job.due][1][job.number] = job
+
+    def ended(self, job: Job, result: Result) -> None:
+        if job.due in self._due:
+            timer, jobs = self._due[job.due]
+            jobs.pop(job.number, None)
+            if not jobs:
+                timer.cancel()
+                del self._due[job.due]
+        self.keeper.ended(job, result)
+        self._flush_soon()
+
+    def gone(self, object_id: str) -> None:
+        self.keeper.gone(object_id)
+        self._flush_soon()
+
+    def fuse_blew(self) -> None:
+        self._ctx.counters["sandbox_fuses_blown"] += 1
+        self.keeper.lapse()
+        self._flush_soon()
+
+    def _time_out(self, due: int) -> None:
+        paused = self._now() - due * TIMEOUT_TICK_S > PAUSED_S
+        for job in self._due.pop(due)[1].values():
+            message = f"{job.invoke.name} ran for more than {job.run.timeout_s:g} s"
+            retry = Retry.FREE if paused else Retry.COUNTED
+            self._ctx.counters["sandbox_timeouts"] += 1
+            self.keeper.settle(job, failed("Timeout", message, retry))
+
+    def _flush_soon(self) -> None:
+        if not self._flushing:
+            self._flushing = True
+            asyncio.get_running_loop().call_soon(self._flush)
+
+    def _flush(self) -> None:
+        self._flushing = False
+        keeper, listener = self.keeper, self._listener
+        if listener is None:
+            return
+        if self._fuse_until is not None and keeper.work_until == keeper.lease_until:
+            self._runner.allow(self._fuse_until)
+            self._fuse_until = None
+        if keeper.wants_reads:
+            self._reads_wanted.set()
+        for _ in range(len(keeper.notices)):
+            notice = keeper.notices.popleft()
+            if isinstance(notice, Freed):
+                listener.released(*notice)
+            elif not keeper.claim(notice):
+                continue
+            elif isinstance(notice.verdict, Result):
+                listener.finished(notice.run, notice.verdict)
+            elif notice.verdict is Refusal.NEEDS_STATE:
+                self._ctx.counters["sandbox_needs_state"] += 1
+                listener.needs_state(notice.run)
+            else:
+                self._ctx.counters["sandbox_unbound"] += 1
+                listener.unbound(notice.run)
+
+    async def _renew(self) -> None:
+        prefix = [Range.prefix(revocations_prefix(self._ctx.incarnation))]
+        while True:
+            fuse_until, sent_at = self._runner.clock() + LEASE_S, self._now()
+            self._check_lease()
+            if sent_at >= self.keeper.lease_until:
+                # Nothing stateful runs, and no lease to come ends sooner: keep workers warm.
+                self._fuse_until = None
+                self._runner.allow(fuse_until)
+            found = await _read_all([(ledger, prefix) for ledger in self._ctx.ledgers])
+            if found is not None:
+                revoked = [stored.decode(item[1], Binding) for (items,) in found for item in items]
+                self._ctx.counters["sandbox_revocations_read"] += len(revoked)
+                self._check_lease()
+                if self.keeper.renewed(sent_at, self._now(), revoked):
+                    self._fuse_until = fuse_until
+                    self._watch_lease()
+            await asyncio.sleep(sent_at + (RETRY_S if found is None else RENEW_S) - self._now())
+
+    def _watch_lease(self) -> None:
+        if self._lease_timer:
+            self._lease_timer.cancel()
+        until = self.keeper.work_until
+        self._lease_timer = self._loop.call_at(until, self._check_lease, until)
+        self._flush_soon()
+
+    def _check_lease(self, at: float | None = None) -> None:
+        if self.keeper.check_lease(self._now() if at is None else at):
+            self._ctx.counters["sandbox_lease_lapses"] += 1
+            log.warning("the lease has lapsed: stateful work is stopped until it is renewed")
+            self._flush_soon()
+
+    async def _read_bindings(self) -> None:
+        """One batch at a time, so that an older answer never follows a newer one."""
+        while True:
+            await self._reads_wanted.wait()
+            self._reads_wanted.clear()
+            batches: dict[Ledger, list[BindingRead]] = {}
+            for read in self.keeper.take_reads():
+                batches.setdefault(ledger_of(self._ctx.ledgers, read.shard), []).append(read)
+            reads = [read for batch in batches.values() for read in batch]
+            found = await _read_all(
+                [
+                    (ledger, [Range.key(binding_key(read.session)) for read in batch])
+                    for ledger, batch in batches.items()
+                ]
+            )
+            if found is None:
+                for read in reads:
+                    self.keeper.read_failed(read)
+                await asyncio.sleep(RETRY_S)
+            else:
+                self._check_lease()
+                for read, items in zip(reads, (i for each in found for i in each), strict=True):
+                    binding = stored.decode(items[0][1], Binding) if items else None
+                    self.keeper.read(read, binding, self._now())
+            self._flush_soon()
+
+    async def _sweep(self) -> None:
+        while True:
+            await asyncio.sleep(SWEEP_S)
+            self.keeper.sweep()
+            self._flush_soon()
+
+
+async def _read_all(reads: list[tuple[Ledger, list[Range]]]) -> list[list[Items]] | None:
+    """None unless every ledger answered."""
+    try:
+        if len(reads) == 1:
+            return [await reads[0][0].read(reads[0][1])]
+        return await asyncio.gather(*(ledger.read(ranges) for ledger, ranges in reads))
+    except LedgerUnavailable:
+        return None

@@ -1,0 +1,143 @@
+"""A worker's process: loads the app, then runs the calls that its node sends."""
+
+import asyncio
+import faulthandler
+import gc
+import mmap
+import os
+import signal
+import socket
+import sys
+from contextvars import copy_context
+from typing import Any, NoReturn
+
+from stoker.errors import ConfigError
+from stoker.protocol.outcomes import failed
+from stoker.protocol.steps import Invoke
+from stoker.sandbox import scopes
+from stoker.sandbox.execution import execute
+from stoker.sandbox.pipe import Begin, Broken, Catalog, Ended, Gone, Pipe, Stop, ToWorker
+from stoker.sandbox.scopes import Child, Scope, Watched
+from stoker.workflow.app import App
+from stoker.workflow.loading import load_app
+
+_GC_THRESHOLDS = (20_000, 20, 50)
+
+
+class _Worker:
+    def __init__(self, app: App, node: socket.socket, slot: memoryview) -> None:
+        self._app, self._slot = app, slot
+        self._loop = asyncio.get_running_loop()
+        self._objects: dict[str, Any] = {}
+        self._scopes: dict[int, Scope] = {}
+        self._leftovers: dict[str, list[Scope]] = {}
+        """By object: finished calls that left a task or a process running, such as a server."""
+        self._unowned: list[Child] = []
+        self._chores: set[asyncio.Task[None]] = set()
+        self.pipe: Pipe[ToWorker] = Pipe(node, ToWorker, self._receive, _die)
+        scopes.install(slot, self._unowned)
+
+    def _receive(self, message: ToWorker) -> None:
+        if isinstance(message, Begin):
+            scope = self._scopes[message.number] = Scope(message.number)
+            context = copy_context()
+            context.run(scopes.CURRENT.set, scope)
+            call: Watched[None] = Watched(self._call(message, scope), self._slot, message.number)
+            scope.task = asyncio.Task(call, loop=self._loop, context=context)
+        elif isinstance(message, Stop):
+            if stopped := self._scopes.get(message.number):
+                stopped.stopping = True
+                if stopped.task and stopped.cancellable:
+                    stopped.task.cancel()
+        else:
+            chore = asyncio.create_task(self._forget(message.object))
+            self._chores.add(chore)
+            chore.add_done_callback(self._chores.discard)
+
+    async def _call(self, begin: Begin, scope: Scope) -> None:
+        work = begin.run.work
+        assert isinstance(work, Invoke)
+        owner = work.target.object if work.target else None
+        if owner and begin.prepare:
+            await self._end_leftovers(owner)
+        if scope.stopping:
+            result = failed("Cancelled", "the call was stopped before it began")
+        else:
+            scope.cancellable = True
+            result = await execute(self._app, self._objects, begin.run, begin.prepare)
+            scope.cancellable = False
+        if scope.stopping:
+            await scope.end()
+        elif scope.work or scope.children or scope.forked:
+            self._keep(owner, scope)
+        scope.task = None
+        del self._scopes[begin.number]
+        self.pipe.send(Ended(begin.number, result))
+
+    def _keep(self, owner: str | None, scope: Scope) -> None:
+        if owner is None:
+            self._unowned += scope.children
+            return scopes.prune(self._unowned)
+        kept = [*self._leftovers.get(owner, ()), scope]
+        for each in kept:
+            scopes.prune(each.children)
+        self._leftovers[owner] = [each for each in kept if each.work or each.children]
+
+    async def _end_leftovers(self, object_id: str) -> None:
+        for scope in self._leftovers.pop(object_id, ()):
+            await scope.end()
+
+    async def _forget(self, object_id: str) -> None:
+        await self._end_leftovers(object_id)
+        self._objects.pop(object_id, None)
+        self.pipe.send(Gone(object_id))
+
+
+def _die() -> NoReturn:
+    """The node is gone. Where there are no kernel tethers, this is what ends the group."""
+    os.killpg(0, signal.SIGKILL)
+    os._exit(1)
+
+
+def _catalog(app: App) -> Catalog:
+    return Catalog(
+        {
+            version: {name: (r.cls is not None, r.isolated) for name, r in code.routines.items()}
+            for version, code in app.versions().items()
+        }
+    )
+
+
+async def _serve(app: App | ConfigError, node: socket.socket, slot: memoryview) -> None:
+    worker = _Worker(App("unloadable") if isinstance(app, ConfigError) else app, node, slot)
+    await worker.pipe.open()
+    worker.pipe.send(Broken(str(app)) if isinstance(app, ConfigError) else _catalog(app))
+    await asyncio.Event().wait()
+
+
+def main() -> None:
+    spec, node_fd, slot_fd = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
+    # The node decides when its workers stop. A handler, unlike SIG_IGN, is not inherited.
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+    faulthandler.enable()
+    node = socket.socket(fileno=node_fd)
+    node.set_inheritable(False)
+    slot = memoryview(mmap.mmap(slot_fd, 8)).cast("Q")
+    os.close(slot_fd)
+    app: App | ConfigError
+    try:
+        app = load_app(spec)
+    except ConfigError as error:
+        app = error
+    gc.freeze()
+    gc.set_threshold(*_GC_THRESHOLDS)
+    try:
+        # The standard loop starts processes through `subprocess`, where they can be tethered.
+        asyncio.SelectorEventLoop().run_until_complete(_serve(app, node, slot))
+    finally:
+        os._exit(1)
+
+
+if __name__ == "__main__":
+    main()
