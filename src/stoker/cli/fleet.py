@@ -57,7 +57,7 @@ def _echo_figures(overview: Overview) -> None:
         "app": f"{overview.app}, version {overview.version}; agents: {', '.join(overview.agents)}",
         "policy": f"{overview.policy}; global controller: {overview.global_controller or 'none'}",
         "sessions": ", ".join(sessions) or "none",
-        "work": f"{overview.pending_futures:,} pending futures, {overview.steps_per_s:,.0f} steps/s",
+        "work": f"{overview.steps_per_s:,.0f} steps/s, {overview.pending_futures:,} pending",
         "door": f"{door.admitted_per_s:,.1f} admitted/s, {door.refused_per_s:,.1f} refused/s"
         + door_limit,
         "gate": f"{gate.running:,} agents running, {gate.held:,} held{gate_limit}",

@@ -48,7 +48,7 @@ def echo_timeline(timeline: Timeline, every: bool) -> None:
 
 
 def _row(future: Future, length_s: float) -> list[str]:
-    notes = [future.outcome] if future.outcome != "ok" else []
+    notes: list[str] = [future.outcome] if future.outcome != "ok" else []
     if future.moves:
         notes.append(counted(future.moves, "move"))
     if future.attempts > 1:

@@ -1,0 +1,107 @@
+// Chooses the view from the address, keeps it fresh, and asks for a token when one is needed.
+
+import { h, patch, tip } from "./dom.js";
+import { overviewView } from "./overview.js";
+import { sessionView } from "./session.js";
+import { sessionsView } from "./sessions.js";
+
+const REFRESH_MS = 2000;
+const TIMEOUT_MS = 8000;
+
+const main = document.querySelector("main");
+const link = document.getElementById("link");
+const signIn = document.getElementById("sign-in");
+let view, timer, loaded;
+
+async function get(path) {
+  const token = sessionStorage.getItem("token");
+  const response = await fetch(`v1/${path}`, {
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+    cache: "no-store",
+  });
+  const body = await response.json();
+  if (!response.ok) throw Object.assign(new Error(body.error.message), { code: body.error.code });
+  return body;
+}
+
+function draw() {
+  if (loaded) patch(main, h("main", view.render(main.clientWidth)));
+}
+
+function showLink(tone, text) {
+  link.className = tone;
+  link.textContent = text;
+  main.classList.toggle("stale", tone !== "live" && loaded);
+}
+
+function fail(error) {
+  if (error.code === "unauthorized") {
+    const tried = sessionStorage.getItem("token");
+    document.getElementById("refusal").textContent = tried
+      ? "That token is not known to this cluster."
+      : "It is kept in this tab only.";
+    signIn.hidden = false;
+    loaded = false;
+    main.replaceChildren();
+    showLink("", "");
+  } else if (error.code === "forbidden" && view.fallback) {
+    location.replace(view.fallback);
+  } else {
+    const cause = error.code && typeof error.code === "string" ? error.message : "No answer";
+    showLink("down", loaded ? `Out of date: ${cause}` : "");
+    if (!loaded) main.replaceChildren(h("p.empty", cause));
+  }
+}
+
+async function refresh() {
+  const mine = view;
+  clearTimeout(timer);
+  try {
+    if (!document.hidden || !loaded) await mine.load(get);
+    if (mine !== view) return;
+    signIn.hidden = loaded = true;
+    showLink("live", "Live");
+    draw();
+  } catch (error) {
+    if (mine !== view) return;
+    fail(error);
+  }
+  clearTimeout(timer);
+  if (signIn.hidden) timer = setTimeout(refresh, REFRESH_MS);
+}
+
+function route() {
+  const [path, query] = location.hash.slice(2).split("?");
+  const [name, id] = path.split("/");
+  const options = new URLSearchParams(query);
+  if (name === "session" && id) view = sessionView(id, draw);
+  else view = name === "sessions" ? sessionsView(options) : overviewView(options);
+  document.getElementById("to-overview").setAttribute("aria-current", !name);
+  document.getElementById("to-sessions").setAttribute("aria-current", Boolean(name));
+  loaded = false;
+  tip(null, null);
+  refresh();
+}
+
+function onSubmit(form, act) {
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    act(form.querySelector("input").value.trim());
+    form.reset();
+  });
+}
+
+onSubmit(document.getElementById("find"), (id) => {
+  location.hash = `#/session/${encodeURIComponent(id)}`;
+});
+onSubmit(signIn, (token) => {
+  sessionStorage.setItem("token", token);
+  refresh();
+});
+for (const type of ["pointermove", "pointerleave", "pointerdown", "pointerup", "click"]) {
+  main.addEventListener(type, (event) => loaded && view.on?.(event));
+}
+addEventListener("hashchange", route);
+addEventListener("resize", draw);
+route();

@@ -1,0 +1,119 @@
+// One session: why its turn took as long as it did.
+
+import { h, tip } from "./dom.js";
+import { badge, card, count, duration, facts, percent, table } from "./parts.js";
+import { PARTS, Timeline } from "./timeline.js";
+
+const LONGEST = 8;
+const RESULT_CHARS_MAX = 4000;
+const CARD_MARGINS_PX = 84;
+
+/** `id` is as it stands in the address, still encoded. */
+export function sessionView(id, redraw) {
+  const timeline = new Timeline(redraw);
+  let status, turn;
+  return {
+    async load(get) {
+      ({ status, turn } = await get(`sessions/${id}/timeline`));
+      timeline.show(turn);
+    },
+    render: (width) => [
+      title(status),
+      status.error && failure(status),
+      h("section.card", h("p.why", turn.why), turn.futures.length > 0 && breakdown(turn.critical)),
+      turn.futures.length > 0 && [
+        card("Timeline", timeline.controls(), timeline.render(width - CARD_MARGINS_PX), legend()),
+        card("Longest steps on the critical path", "", longest(turn.futures)),
+      ],
+      status.state === "done" && status.result !== null && card("Result", "", result(status.result)),
+    ],
+    on(event) {
+      const future = timeline.on(event);
+      tip(event, future && futureTip(future));
+    },
+  };
+}
+
+const title = (status) =>
+  h(
+    "div.title",
+    h("h1", status.id),
+    badge(status.state),
+    h("span.dim", `${status.agent} · version ${status.version} · tenant ${status.tenant} · `,
+      `turn ${count(status.turns)} · opened ${new Date(status.created_at * 1000).toLocaleString()}`),
+  );
+
+const failure = ({ id, state, error }) =>
+  h(
+    "div.warning",
+    h("b", `${error.kind}: `),
+    error.message,
+    error.traceback && h("pre", error.traceback),
+    state === "parked" && h("p", "Once its code is put right: ", h("code", `stoker resume ${id}`)),
+  );
+
+function result(value) {
+  const text = typeof value === "string" ? value : JSON.stringify(value, null, 2);
+  return h("pre", text.slice(0, RESULT_CHARS_MAX), text.length > RESULT_CHARS_MAX && "…");
+}
+
+const present = (split) => PARTS.filter(([key]) => split[key] > 0);
+
+const bar = (split) =>
+  h("div.split", present(split).map(([key]) => h(`i.${key}`, { style: `flex:${1e3 * split[key]}` })));
+
+function breakdown(split) {
+  const total = PARTS.reduce((sum, [key]) => sum + split[key], 0);
+  const parts = present(split).map(([key, name]) =>
+    h("span", h(`i.swatch.${key}`), `${name} `, h("b", duration(split[key])),
+      ` ${percent(split[key] / total)}`),
+  );
+  return [bar(split), h("div.legend", h("span", "Critical path:"), parts)];
+}
+
+const legend = () =>
+  h(
+    "div.legend",
+    PARTS.map(([key, name]) => h("span", h(`i.swatch.${key}`), name)),
+    h("span", h("i.swatch.on-path"), "critical path"),
+    h("span", "◆ moved"),
+    h("span", h("span.retry-mark", "▼"), " retried or failed"),
+  );
+
+function notes({ outcome, moves, attempts, gated_s, prompt_tokens, cached_tokens }) {
+  const cached = cached_tokens === null ? "" : `, ${percent(cached_tokens / prompt_tokens)} cached`;
+  return [
+    outcome !== "ok" && outcome,
+    gated_s > 0.001 && `${duration(gated_s)} at the gate`,
+    moves > 0 && `moved ${moves}×`,
+    attempts > 1 && `${attempts} attempts`,
+    prompt_tokens > 0 && `${count(prompt_tokens)} tokens${cached}`,
+  ].filter(Boolean).join(" · ");
+}
+
+function longest(futures) {
+  const length = (future) => future.end_s - future.start_s;
+  const steps = futures.filter((future) => future.critical && future.kind !== "agent");
+  const rows = steps.sort((a, b) => length(b) - length(a)).slice(0, LONGEST).map((future) => [
+    h("span.id", future.id),
+    [h("span.dim", `${future.kind} `), future.name],
+    future.instance,
+    duration(length(future)),
+    duration(future.split.waiting_s),
+    bar(future.split),
+    h("span.dim", notes(future)),
+  ]);
+  return table(["Future", "Call", "Instance", ">Time", ">Waiting", "Split", ""], rows, "None yet.");
+}
+
+const futureTip = (future) => [
+  h("b", `${future.kind} ${future.name}`),
+  facts([
+    ["future", future.id + (future.critical ? ", on the critical path" : "")],
+    future.after.length > 0 && ["after", future.after.slice(0, 6).join(", ")],
+    future.instance && ["instance", future.instance],
+    ["time", duration(future.end_s - future.start_s)],
+    ...present(future.split).map(([key, name]) => [name, duration(future.split[key])]),
+  ]),
+  h("span.dim", notes(future)),
+];
