@@ -8,56 +8,52 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import Context, ContextVar
 from typing import Any, ParamSpec, TypeVar
 
-from stoker.sandbox.tether import Tether, kill_tree
+from stoker.sandbox.children import Child, kill_all, prune, spawn
 
 THREADS_MAX = 256
+_POLL_S = 0.005
 P = ParamSpec("P")
 T = TypeVar("T")
-
-Child = tuple["subprocess.Popen[Any]", Tether]
 
 
 class Scope:
     """All that one call has started."""
 
-    __slots__ = ("cancellable", "children", "forked", "number", "stopping", "task", "work")
+    spawned = False
+    forked = False
+    """It made a process that only the worker's death will end."""
+    stopping = False
+    cancellable = False
+    """True while the tool's own code runs, and not the worker's clean-up around it."""
+    keeps_children = False
+    """False once nothing will end this scope, so that late children belong to the worker."""
 
     def __init__(self, number: int) -> None:
         self.number = number
         self.task: asyncio.Task[None] | None = None
         self.work: dict[asyncio.Future[Any] | Future[Any], None] = {}
         self.children: list[Child] = []
-        self.forked = False
-        """It made a process that only the worker's death will end."""
-        self.stopping = False
-        self.cancellable = False
-        """True while the tool's own code runs, and not the worker's clean-up around it."""
 
     def track(self, work: asyncio.Future[Any] | Future[Any]) -> None:
         self.work[work] = None
         work.add_done_callback(self.work.pop)
 
-    async def end(self) -> None:
-        """Returns only when nothing is left. If it takes long, the node kills the worker."""
-        while self.work or self.children or self.forked:
-            for work in list(self.work):
+
+async def end(scopes: list[Scope]) -> None:
+    """Returns only when nothing is left. If that takes long, the node kills the worker."""
+    while left := [scope for scope in scopes if scope.work or scope.spawned or scope.forked]:
+        spawners = {}
+        for scope in left:
+            for work in list(scope.work):
                 work.cancel()
-            await kill_children(self.children)
-            await asyncio.sleep(0.005)
+            if scope.spawned:
+                scope.spawned, spawners[scope.number] = False, scope.children
+        if spawners:
+            await kill_all(spawners)
+        await asyncio.sleep(_POLL_S)
 
 
 CURRENT: ContextVar[Scope | None] = ContextVar("stoker.scope", default=None)
-
-
-async def kill_children(children: list[Child]) -> None:
-    while children:
-        process, tether = children.pop()
-        if process.returncode is None:
-            await asyncio.get_running_loop().run_in_executor(_KILLER, kill_tree, process.pid)
-        tether.cut()
-
-
-_KILLER = ThreadPoolExecutor(4, "stoker-killer")
 
 
 class Watched(Coroutine[Any, Any, T]):
@@ -114,21 +110,15 @@ def install(slot: memoryview, unowned: list[Child]) -> None:
         scope.track(task)
         return task
 
-    spawn = subprocess.Popen.__init__
-
     def spawn_tethered(process: "subprocess.Popen[Any]", *args: Any, **options: Any) -> None:
-        if not (options.get("start_new_session") or options.get("preexec_fn")):
-            options.setdefault("process_group", 0)
-        scope = CURRENT.get()
-        forked = scope is not None and scope.forked
-        spawn(process, *args, **options)
-        leads = os.getpgid(process.pid) == process.pid
-        if scope:
-            scope.forked = forked or not leads
-        if leads:
-            children = scope.children if scope and scope.task else unowned
+        scope = CURRENT.get() or Scope(0)
+        forked = scope.forked
+        child = spawn(process, scope.number, args, options)
+        scope.spawned, scope.forked = True, forked or child is None
+        if child:
+            children = scope.children if scope.keeps_children else unowned
             prune(children)
-            children.append((process, Tether(process.pid)))
+            children.append(child)
 
     def note_fork() -> None:
         if scope := CURRENT.get():
@@ -139,11 +129,3 @@ def install(slot: memoryview, unowned: list[Child]) -> None:
     loop.set_default_executor(_ScopedThreads(THREADS_MAX))
     subprocess.Popen.__init__ = spawn_tethered  # type: ignore[method-assign, assignment]
     os.register_at_fork(before=note_fork)
-
-
-def prune(children: list[Child]) -> None:
-    """Let go of the groups that have ended."""
-    for child in list(children):
-        if child[1].slack and child in children:
-            children.remove(child)
-            child[1].cut()

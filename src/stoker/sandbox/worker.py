@@ -14,10 +14,11 @@ from typing import Any, NoReturn
 from stoker.errors import ConfigError
 from stoker.protocol.outcomes import failed
 from stoker.protocol.steps import Invoke
-from stoker.sandbox import scopes
+from stoker.sandbox import children, scopes
+from stoker.sandbox.children import Child
 from stoker.sandbox.execution import execute
 from stoker.sandbox.pipe import Begin, Broken, Catalog, Ended, Gone, Pipe, Stop, ToWorker
-from stoker.sandbox.scopes import Child, Scope, Watched
+from stoker.sandbox.scopes import Scope, Watched
 from stoker.workflow.app import App
 from stoker.workflow.loading import load_app
 
@@ -40,6 +41,7 @@ class _Worker:
     def _receive(self, message: ToWorker) -> None:
         if isinstance(message, Begin):
             scope = self._scopes[message.number] = Scope(message.number)
+            scope.keeps_children = True
             context = copy_context()
             context.run(scopes.CURRENT.set, scope)
             call: Watched[None] = Watched(self._call(message, scope), self._slot, message.number)
@@ -67,8 +69,8 @@ class _Worker:
             result = await execute(self._app, self._objects, begin.run, begin.prepare)
             scope.cancellable = False
         if scope.stopping:
-            await scope.end()
-        elif scope.work or scope.children or scope.forked:
+            await scopes.end([scope])
+        elif scope.work or scope.spawned:
             self._keep(owner, scope)
         scope.task = None
         del self._scopes[begin.number]
@@ -76,16 +78,14 @@ class _Worker:
 
     def _keep(self, owner: str | None, scope: Scope) -> None:
         if owner is None:
+            scope.keeps_children = False
             self._unowned += scope.children
-            return scopes.prune(self._unowned)
-        kept = [*self._leftovers.get(owner, ()), scope]
-        for each in kept:
-            scopes.prune(each.children)
-        self._leftovers[owner] = [each for each in kept if each.work or each.children]
+            return children.prune(self._unowned)
+        children.prune(scope.children)
+        self._leftovers.setdefault(owner, []).append(scope)
 
     async def _end_leftovers(self, object_id: str) -> None:
-        for scope in self._leftovers.pop(object_id, ()):
-            await scope.end()
+        await scopes.end(self._leftovers.pop(object_id, []))
 
     async def _forget(self, object_id: str) -> None:
         await self._end_leftovers(object_id)
@@ -112,7 +112,7 @@ async def _serve(app: App | ConfigError, node: socket.socket, slot: memoryview) 
     worker = _Worker(App("unloadable") if isinstance(app, ConfigError) else app, node, slot)
     await worker.pipe.open()
     worker.pipe.send(Broken(str(app)) if isinstance(app, ConfigError) else _catalog(app))
-    await asyncio.Event().wait()
+    await children.adopt_orphans()
 
 
 def main() -> None:

@@ -1,0 +1,129 @@
+"""A node's sandboxes, with the test playing both the controller and the host."""
+
+import asyncio
+import itertools
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from stoker.config import ClusterConfig, InstanceConfig, NodeConfig
+from stoker.context import NodeContext
+from stoker.ledger.interface import LedgerUnavailable, Put, Range
+from stoker.ledger.memory import MemoryLedger
+from stoker.protocol import stored
+from stoker.protocol.bindings import Binding, binding_key, revocation_key
+from stoker.protocol.outcomes import Failure, Status
+from stoker.protocol.signals import Hint
+from stoker.protocol.steps import Invoke, Run, Target
+from stoker.sandbox.node import open_sandboxes
+
+APP = str(Path(__file__).with_name("tools_app.py"))
+ME, BOX = "me", "box"
+_keys = itertools.count()
+
+
+class CuttableLedger(MemoryLedger):
+    cut = False
+
+    async def read(self, ranges):
+        if self.cut:
+            raise LedgerUnavailable("cut off")
+        return await super().read(ranges)
+
+
+def step(name, args=None, *, target=None, timeout_s=None, key=None, session="s", instance=BOX):
+    invoke = Invoke(name, msgspec.json.encode(args or {}), "1", target)
+    return Run(instance, key or f"k{next(_keys)}", 0, 1, 1, session, invoke, timeout_s, Hint())
+
+
+def on(order, after=None, *, fence=1, send_state=False, object_id="o"):
+    """The target of call number `order`, on the state that the result `after` left."""
+    version = after.state_version if after else ""
+    return Target(object_id, fence, order, b"{}", version, after.state if send_state else None)
+
+
+def value(result):
+    assert result.status is Status.OK, result.value
+    return msgspec.json.decode(result.value)
+
+
+def failure(result):
+    assert result.status is Status.FAILED, result.value
+    return msgspec.json.decode(result.value, type=Failure)
+
+
+def alive(pid):
+    try:
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+async def until(condition, timeout_s=60):
+    async with asyncio.timeout(timeout_s):
+        while not (found := condition()):  # noqa: ASYNC110
+            await asyncio.sleep(0.005)
+    return found
+
+
+async def pids_in(path, count=1):
+    path = Path(path)
+    await until(lambda: path.exists() and path.read_text().count("\n") >= count)
+    return [int(line) for line in path.read_text().split()]
+
+
+class Rig:
+    def __init__(self, make, app, slots):
+        self.ledger = CuttableLedger()
+        instances = [InstanceConfig(name=BOX, slots=slots)]
+        node = NodeConfig(name="n", role="instances", address="", instances=instances, workers=1)
+        self.ctx = NodeContext(ClusterConfig(app=app), node, ME, None, [self.ledger], None)
+        self.boxes = make(self.ctx)
+        self.freed = []
+        self._answers = {}
+
+    def start(self, run):
+        answer = self._answers[run.key] = asyncio.get_running_loop().create_future()
+        self.boxes.start(run)
+        return answer
+
+    def call(self, *args, **options):
+        return self.start(step(*args, **options))
+
+    def abort(self, run):
+        del self._answers[run.key]
+        self.boxes.abort(run)
+
+    def finished(self, run, result):
+        self._answers.pop(run.key).set_result(result)
+
+    def needs_state(self, run):
+        self.finished(run, "needs state")
+
+    def unbound(self, run):
+        self.finished(run, "unbound")
+
+    def released(self, instance, session, shard, fence):
+        self.freed.append((session, fence))
+
+    def bind(self, fence=1, session="s", incarnation=ME):
+        binding = Binding(session, BOX, incarnation, fence)
+        self.ledger.apply([], [Put(binding_key(session), stored.encode(binding))], [])
+        return binding
+
+    def revoke(self, binding):
+        revocation = Put(revocation_key(binding), stored.encode(binding))
+        self.ledger.apply([], [Range.key(binding_key(binding.session)), revocation], [])
+
+
+@asynccontextmanager
+async def sandboxes(make=open_sandboxes, app=APP, slots=8):
+    rig = Rig(make, app, slots)
+    async with asyncio.TaskGroup() as tasks:
+        running = tasks.create_task(rig.boxes.run(rig))
+        await until(lambda: rig.boxes.serving)
+        yield rig
+        rig.boxes.keeper.check_invariants()
+        running.cancel()

@@ -1,0 +1,137 @@
+"""Bindings, leases and objects, on real workers and on the simulator's runner alike."""
+
+import asyncio
+
+import pytest
+
+from stoker.limits import LEASE_WAIT_S
+from stoker.protocol.outcomes import Retry
+from stoker.protocol.steps import Discard, Release
+from stoker.sandbox.node import inline_sandboxes, open_sandboxes
+from tests.sandbox.rig import BOX, alive, failure, on, pids_in, sandboxes, step, until, value
+from tests.sandbox.tools_app import app
+
+
+def inline(ctx):
+    return inline_sandboxes(ctx, app)
+
+
+everywhere = pytest.mark.parametrize(
+    ("make", "add"),
+    [(open_sandboxes, "Counter.add"), (open_sandboxes, "SyncCounter.add"), (inline, "Counter.add")],
+)
+
+
+@everywhere
+async def test_state_is_reused_only_by_the_version_that_made_it(make, add):
+    async with sandboxes(make) as rig:
+        rig.bind()
+        first = await rig.call(add, target=on(1))
+        uncommitted = await rig.call(add, target=on(2, first))
+        assert (value(first), value(uncommitted)) == (1, 2)
+        assert await rig.call(add, target=on(2, first)) == "needs state"
+        again = await rig.call(add, target=on(2, first, send_state=True))
+        assert value(again) == 2
+        assert again.state_version != uncommitted.state_version
+        late = await rig.call(add, target=on(1))
+        assert failure(late).kind == "Superseded"
+        assert value(await rig.call(add, target=on(3, again))) == 3
+
+
+@everywhere
+async def test_only_the_binding_in_the_ledger_is_served(make, add):
+    async with sandboxes(make) as rig:
+        assert await rig.call(add, target=on(1)) == "unbound"
+        rig.bind(incarnation="my predecessor")
+        assert await rig.call(add, target=on(1)) == "unbound"
+        rig.bind(fence=2)
+        assert await rig.call(add, target=on(1, fence=1)) == "unbound"
+        assert await rig.call(add, target=on(1, fence=2), instance="other") == "unbound"
+        assert value(await rig.call(add, target=on(1, fence=2))) == 1
+
+
+@everywhere
+async def test_a_released_fence_stays_dead_while_the_ledger_still_shows_it(make, add):
+    async with sandboxes(make) as rig:
+        rig.bind()
+        first = await rig.call(add, target=on(1))
+        rig.boxes.release(Release(BOX, "s", 0, 1, 1))
+        await until(lambda: rig.freed == [("s", 1)])
+        assert await rig.call(add, target=on(2, first, send_state=True)) == "unbound"
+        rig.bind(fence=2)
+        assert value(await rig.call(add, target=on(2, first, fence=2, send_state=True))) == 2
+
+
+async def test_a_cancelled_call_leaves_no_trace_and_never_overlaps_the_next(tmp_path):
+    path = str(tmp_path / "effects")
+    async with sandboxes() as rig:
+        rig.bind()
+        first = await rig.call("Counter.add", target=on(1))
+        run = step("Counter.scribble", {"path": path}, target=on(2, first))
+        rig.start(run)
+        pids = await pids_in(path + ".pids", 2)
+        rig.abort(run)
+        assert value(await rig.call("Counter.add", target=on(3, first, send_state=True))) == 2
+        assert sum(map(alive, pids)) == 1, "only the worker itself is left"
+
+
+async def test_the_holder_that_reaches_the_ledger_but_not_its_host_stops_in_time(tmp_path):
+    path = str(tmp_path / "effects")
+    async with sandboxes() as rig:
+        binding, other = rig.bind(), rig.bind(session="other")
+        kept = await rig.call("Counter.add", target=on(1, object_id="p"), session=other.session)
+        answer = rig.call("Counter.scribble", {"path": path}, target=on(1))
+        await pids_in(path + ".pids", 2)
+        rig.revoke(binding)
+        async with asyncio.timeout(LEASE_WAIT_S):
+            assert await answer == "unbound"
+        await until(lambda: rig.freed == [("s", 1)])
+        size = (tmp_path / "effects").stat().st_size
+        target = on(2, kept, object_id="p")
+        assert value(await rig.call("Counter.add", target=target, session="other")) == 2
+        assert (tmp_path / "effects").stat().st_size == size
+
+
+async def test_a_lapse_kills_stateful_work_only_and_bindings_are_read_again(tmp_path):
+    stateful, stateless, go = (str(tmp_path / name) for name in ("a", "b", "go"))
+    async with sandboxes() as rig:
+        rig.bind()
+        first = await rig.call("SyncCounter.add", target=on(1))
+        holder = rig.call("SyncCounter.spin", {"started": stateful}, target=on(2, first))
+        bystander = rig.call("wait_for", {"path": go, "started": stateless})
+        (pid,), _ = await pids_in(stateful), await pids_in(stateless)
+        rig.ledger.cut = True
+        assert (await holder).retry is Retry.FREE
+        assert not alive(pid)
+        assert not rig.boxes.serving
+        rig.bind(fence=2)
+        stale = rig.call("SyncCounter.add", target=on(2, first, send_state=True))
+        rig.ledger.cut = False
+        assert await stale == "unbound"
+        target = on(2, first, fence=2, send_state=True)
+        assert value(await rig.call("SyncCounter.add", target=target)) == 2
+        (tmp_path / "go").touch()
+        assert value(await bystander)
+
+
+async def test_a_server_lives_as_long_as_its_object(tmp_path):
+    started = str(tmp_path / "server")
+    async with sandboxes() as rig:
+        rig.bind()
+        first = await rig.call("Counter.serve", {"started": started}, target=on(1))
+        (server,) = await pids_in(started)
+        value(await rig.call("Counter.add", target=on(2, first)))
+        assert alive(server)
+        rig.boxes.discard(Discard(BOX, "s", ["o"]))
+        await until(lambda: not alive(server))
+        assert failure(await rig.call("Counter.add", target=on(3))).kind == "Superseded"
+
+
+async def test_idle_objects_give_up_their_workers_when_there_are_too_many():
+    async with sandboxes(slots=1) as rig:
+        rig.bind()
+        firsts = [await rig.call("SyncCounter.add", target=on(1, object_id=n)) for n in "abcdef"]
+        oldest = on(2, firsts[0], object_id="a")
+        assert await rig.call("SyncCounter.add", target=oldest) == "needs state"
+        oldest = on(2, firsts[0], object_id="a", send_state=True)
+        assert value(await rig.call("SyncCounter.add", target=oldest)) == 2

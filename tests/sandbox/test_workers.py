@@ -1,0 +1,136 @@
+"""Stateless tools in real worker processes."""
+
+import asyncio
+import os
+import signal
+
+import pytest
+
+from stoker.errors import ConfigError
+from stoker.limits import MIB, VALUE_BYTES_MAX
+from stoker.protocol.outcomes import Retry, Status
+from stoker.sandbox.node import open_sandboxes
+from tests.sandbox.rig import Rig, alive, failure, pids_in, sandboxes, step, until, value
+from tests.sandbox.tools_app import TREE_SIZE
+
+
+@pytest.fixture
+def started(tmp_path):
+    return str(tmp_path / "started")
+
+
+async def test_async_tools_share_a_worker_and_sync_ones_do_not():
+    async with sandboxes() as rig:
+        assert rig.boxes.versions == ("1",)
+        shared = {value(r) for r in await asyncio.gather(*(rig.call("pid") for _ in range(500)))}
+        own = value(await rig.call("sync_pid"))
+        assert len(shared) == 1
+        assert len({*shared, own, os.getpid()}) == 3
+        assert value(await rig.call("sync_pid")) == own
+        assert value(await rig.call("key", key="the-key")) == "the-key"
+    assert not any(map(alive, [*shared, own]))
+
+
+async def test_large_values_pass_and_oversized_results_fail_at_once():
+    async with sandboxes() as rig:
+        text = "y" * (15 * MIB)
+        large, small = rig.call("echo", {"text": text}), rig.call("echo", {"text": "z"})
+        assert (value(await large), value(await small)) == (text, "z")
+        result = await rig.call("oversized")
+        assert result.retry is Retry.NEVER
+        assert f"{VALUE_BYTES_MAX:,}" in failure(result).message
+
+
+async def test_a_tool_that_holds_a_core_stalls_nothing_else(started):
+    async with sandboxes() as rig:
+        spinning = step("spin", {"started": started})
+        rig.start(spinning)
+        (pid,) = await pids_in(started)
+        lease = rig.boxes.keeper.lease_until
+        assert value(await rig.call("echo", {"text": "hi"})) == "hi"
+        await until(lambda: rig.boxes.keeper.lease_until > lease)
+        rig.abort(spinning)
+        await until(lambda: not alive(pid))
+
+
+@pytest.mark.parametrize("tool", ["async_tree", "sync_tree"])
+async def test_cancelling_kills_the_whole_process_tree(tool, started):
+    async with sandboxes() as rig:
+        worker = value(await rig.call("pid"))
+        run = step(tool, {"started": started})
+        rig.start(run)
+        pids = await pids_in(started, TREE_SIZE)
+        rig.abort(run)
+        await until(lambda: not any(map(alive, pids)), 20)
+        assert value(await rig.call("pid")) == worker
+
+
+async def test_cancelling_spares_the_processes_of_a_neighbour(started):
+    async with sandboxes() as rig:
+        doomed, spared = (step("async_tree", {"started": started + n}) for n in "ab")
+        rig.start(doomed), rig.start(spared)
+        dead, living = [await pids_in(started + n, TREE_SIZE) for n in "ab"]
+        rig.abort(doomed)
+        await until(lambda: not any(map(alive, dead)), 20)
+        assert all(map(alive, living))
+    await until(lambda: not any(map(alive, living)), 20)
+
+
+@pytest.mark.parametrize("tool", ["spin", "block", "stubborn", "threaded", "forks"])
+async def test_a_timeout_is_reported_only_once_the_tool_is_dead(tool, started):
+    async with sandboxes() as rig:
+        result = await rig.call(tool, {"started": started}, timeout_s=1)
+        assert failure(result).kind == "Timeout"
+        assert result.retry is Retry.COUNTED
+        (pid,) = await pids_in(started)
+        await until(lambda: not alive(pid), 1)
+        assert value(await rig.call("echo", {"text": "next"})) == "next"
+
+
+@pytest.mark.parametrize("how", ["exit", "segfault"])
+async def test_a_crash_fails_the_culprit_and_frees_its_neighbours(how, started):
+    async with sandboxes() as rig:
+        waits = {"path": started + ".never", "started": started}
+        neighbours = [rig.call("wait_for", waits) for _ in range(3)]
+        await pids_in(started, 3)
+        result = await rig.call("crash", {"how": how})
+        assert (failure(result).kind, result.retry) == ("Crashed", Retry.COUNTED)
+        assert [(await each).retry for each in neighbours] == [Retry.FREE] * 3
+        assert value(await rig.call("echo", {"text": "next"})) == "next"
+
+
+async def test_a_crash_with_no_known_cause_is_traced_by_running_suspects_alone(tmp_path, started):
+    async def until_settled(run):
+        while (result := await rig.start(run)).retry is Retry.FREE:
+            pass
+        return result
+
+    async with sandboxes() as rig:
+        waits = {"path": str(tmp_path / "go"), "started": started}
+        innocent = asyncio.create_task(until_settled(step("wait_for", waits)))
+        await pids_in(started)
+        culprit = await until_settled(step("crash", {"how": "thread"}))
+        (tmp_path / "go").touch()
+        assert (failure(culprit).kind, culprit.retry) == ("Crashed", Retry.COUNTED)
+        assert (await innocent).status is Status.OK
+
+
+async def test_a_worker_killed_from_outside_costs_its_call_no_retry(started):
+    async with sandboxes() as rig:
+        answer = rig.call("spin", {"started": started})
+        os.kill((await pids_in(started))[0], signal.SIGKILL)
+        assert (await answer).retry is Retry.FREE
+
+
+async def test_sys_exit_is_an_ordinary_failure():
+    async with sandboxes() as rig:
+        worker = value(await rig.call("pid"))
+        assert failure(await rig.call("crash", {"how": "sys.exit"})).kind == "SystemExit"
+        assert value(await rig.call("pid")) == worker
+
+
+async def test_an_app_that_cannot_load_stops_the_node_and_says_why(tmp_path):
+    (tmp_path / "bad.py").write_text("raise ValueError('no such setting')")
+    rig = Rig(open_sandboxes, str(tmp_path / "bad.py"), 1)
+    with pytest.raises(ConfigError, match="no such setting"):
+        await rig.boxes.run(rig)
