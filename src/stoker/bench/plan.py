@@ -25,6 +25,10 @@ class Plan:
         self._turns = counter(load.turns or 1.0, 1)
         self._think = sampler(load.think_s or 0.0)
 
+    def kinds(self) -> list[str]:
+        names = (kind.name for kind in self.scenario.kinds)
+        return [TRACE_KIND] if self._trace else list(dict.fromkeys(names))
+
     def tools(self) -> list[tuple[str, bool]]:
         """Each tool's name, and whether it is stateful."""
         if self._trace:

@@ -155,6 +155,12 @@ class Fault(_Table, kw_only=True):
     def until_s(self) -> float:
         return inf if self.for_s is None else self.at_s + self.for_s
 
+    @property
+    def ledger_candidates(self) -> int:
+        """How many members a ledger target chooses from."""
+        fewer = {"ledger-leader": 1, "ledger-follower": LEDGER_MEMBERS - 1}
+        return fewer.get(self.target or "", LEDGER_MEMBERS)
+
     def victims(self, candidates: int) -> int:
         """How many of `candidates` it hits."""
         count = Decimal(str(self.count))
@@ -192,10 +198,9 @@ class Scenario(_Table, kw_only=True):
         if self.load.trace is None and not any(kind.share for kind in self.kinds):
             raise ValueError("give `kinds`, one with a `share` above 0, or else `load.trace`")
         losses = [fault for fault in self.faults if fault.loses_disk]
-        members = {"ledger-leader": 1, "ledger-follower": LEDGER_MEMBERS - 1}
         for fault in losses:
             lost = sum(
-                other.victims(members.get(other.target or "", LEDGER_MEMBERS))
+                other.victims(other.ledger_candidates)
                 for other in losses
                 if other.at_s <= fault.at_s <= other.until_s
             )

@@ -1,0 +1,1 @@
+"""From a run's records to its violations and figures. Sessions are analysed apart, in parallel."""

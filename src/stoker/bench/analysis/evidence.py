@@ -1,0 +1,82 @@
+"""The records of some of a run's sessions, as arrays sorted by step and then by time."""
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from stoker.bench.records import DELIVERIES, ENDS, SESSION_SHIFT, STARTS, VISITS, Layout, Seen
+
+Array = NDArray[Any]
+
+_WRITTEN = 1e-200
+"""A row's time is below this until its last byte is written."""
+
+
+def row_type(layout: Layout) -> np.dtype[Any]:
+    return np.dtype([(name, f"<{code}") for name, code in layout.fields.items()])
+
+
+@dataclass(slots=True)
+class Evidence:
+    deliveries: Array
+    starts: Array
+    ends: Array
+    visits: Array
+
+    def __post_init__(self) -> None:
+        for name in self.__slots__:
+            rows = getattr(self, name)
+            setattr(self, name, rows[np.lexsort((rows["at"], rows["step"]))])
+
+    def seen(self, event: Seen) -> Array:
+        rows: Array = self.visits[self.visits["event"] == event]
+        return rows
+
+    def resolved_at(self, steps: Array) -> Array:
+        """When each was first delivered. Infinity: never."""
+        return first_of(self.deliveries, "at", steps, np.inf)
+
+    @property
+    def finishes(self) -> Array:
+        rows: Array = self.ends[self.ends["finished"] == 1]
+        return rows
+
+
+def read_evidence(folder: Path, part: int = 0, parts: int = 1) -> Evidence:
+    """Of the sessions whose number leaves the remainder `part`, from the files under `folder`."""
+
+    def read(layout: Layout) -> Array:
+        found = [np.empty(0, row_type(layout))]
+        for path in sorted(folder.rglob(f"*{layout.suffix}")):
+            rows = np.fromfile(path, row_type(layout))
+            mine = (rows["step"] >> SESSION_SHIFT) % parts == part
+            found.append(rows[mine & (rows["at"] > _WRITTEN)])
+        return np.concatenate(found)
+
+    return Evidence(read(DELIVERIES), read(STARTS), read(ENDS), read(VISITS))
+
+
+def first_of(rows: Array, field: str, steps: Array, default: float) -> Array:
+    """For each of `steps`, that field of its first row."""
+    if not len(rows):
+        return np.full(len(steps), default)
+    index = np.minimum(np.searchsorted(rows["step"], steps), len(rows) - 1)
+    return np.where(rows["step"][index] == steps, rows[field][index], default)
+
+
+def count_of(rows: Array, steps: Array) -> Array:
+    counts: Array = np.searchsorted(rows["step"], steps, "right") - np.searchsorted(
+        rows["step"], steps
+    )
+    return counts
+
+
+def repeats(rows: Array, *fields: str) -> Array:
+    """The rows that agree in all these fields with one that was recorded earlier."""
+    ordered = rows[np.lexsort([rows[field] for field in ("at", *reversed(fields))])]
+    same = np.logical_and.reduce([ordered[field][1:] == ordered[field][:-1] for field in fields])
+    later: Array = ordered[1:][same]
+    return later

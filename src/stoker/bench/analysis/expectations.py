@@ -1,0 +1,90 @@
+"""What the plan says of the turns that were asked: answers, floors, steps and dependencies."""
+
+from array import array
+from dataclasses import dataclass
+from itertools import groupby
+
+import numpy as np
+
+from stoker.bench.analysis.evidence import Array
+from stoker.bench.plan import Plan
+from stoker.bench.records import SESSION_SHIFT, WHOLE, digest, step_id
+from stoker.bench.reference import Reference
+from stoker.bench.scenario import MODEL
+from stoker.bench.work import Turn
+
+TURN = np.dtype(
+    [("step", "i8"), ("kind", "i4"), ("tenant", "i4"), ("floor_s", "f8"), ("expected", "i8")]
+)
+
+
+@dataclass(slots=True)
+class Expectations:
+    """`turns` and `steps` are sorted. Durations are scenario seconds."""
+
+    turns: Array
+    steps: Array
+    turn_of: Array
+    """Each step's row in `turns`."""
+    name: Array
+    """Each step's index in `step_names`."""
+    warm_s: Array
+    known_tokens: Array
+    consumers: Array
+    dependencies: Array
+    """Each of `consumers` may start only once the one at its index here is resolved."""
+
+
+def step_names(plan: Plan) -> list[str]:
+    return list(dict.fromkeys([MODEL, *(name for name, _ in plan.tools())]))
+
+
+def expect(plan: Plan, asked: Array) -> Expectations:
+    """`asked` has each turn's opening call, sorted. A session's turns are asked in order."""
+    names = {name: index for index, name in enumerate(step_names(plan))}
+    kinds = {name: index for index, name in enumerate(plan.kinds())}
+    turns: list[tuple[int, int, int, float, int]] = []
+    steps, sizes, name, known, edges = (array("q") for _ in range(5))
+    warm_s = array("d")
+    for number, ids in groupby(asked.tolist(), lambda step: step >> SESSION_SHIFT):
+        session, planned = plan.session(number)
+        reference = Reference(session, plan.scenario.models.bytes_per_token)
+        for opening, turn in zip(ids, planned, strict=False):
+            answer = digest(reference.answer(turn))
+            turns.append((opening, kinds[session.kind], session.tenant, turn.floor_s, answer))
+            sizes.append(sum(len(agent.steps) for agent in turn.agents))
+            edges.extend(_edges(turn))
+            for index, agent in enumerate(turn.agents):
+                first = step_id(number, turn.index, index)
+                steps.extend(range(first, first + len(agent.steps)))
+                name.extend([names[step.name] for step in agent.steps])
+                known.extend([step.known_tokens for step in agent.steps])
+                warm_s.extend([step.warm_s for step in agent.steps])
+    every, across = np.array(steps, "i8"), np.array(edges, "i8")
+    following = every[every & WHOLE > 0]
+    return Expectations(
+        np.array(turns, TURN),
+        every,
+        np.repeat(np.arange(len(turns)), np.array(sizes, "i8")),
+        np.array(name, "i2"),
+        np.array(warm_s),
+        np.array(known, "i8"),
+        np.concatenate([following, across[::2]]),
+        np.concatenate([following - 1, across[1::2]]),
+    )
+
+
+def _edges(turn: Turn) -> list[int]:
+    """Consumers and dependencies, alternately, but for those of a step on the one before it."""
+
+    def at(agent: int, position: int) -> int:
+        return step_id(turn.session, turn.index, agent, position)
+
+    edges = [at(0, 0), at(0, WHOLE)]
+    for index, agent in enumerate(turn.agents[1:], 1):
+        edges += at(index, 0), at(0, agent.after_step)
+        if agent.depends_on is not None:
+            edges += at(index, 0), at(agent.depends_on, WHOLE)
+        if agent.after_step + 1 < len(turn.agents[0].steps):
+            edges += at(0, agent.after_step + 1), at(index, WHOLE)
+    return edges

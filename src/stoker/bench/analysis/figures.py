@@ -1,0 +1,168 @@
+"""The keys of `report.json`. A figure of nothing, such as a percentile of no steps, is null."""
+
+from typing import Any
+
+import numpy as np
+
+from stoker.bench.analysis.evidence import Array
+from stoker.bench.analysis.expectations import step_names
+from stoker.bench.analysis.findings import Findings
+from stoker.bench.plan import Plan
+from stoker.bench.runs import Course, Struck
+from stoker.bench.usage import HARNESS_ROLES
+
+Figures = dict[str, Any]
+
+SHORT_S = 2.0
+_TINY_S = 1e-9
+_SLICES = 12
+_AFTER_FAULT_S = 15.0
+_PERCENTILES = {"p50": 50, "p99": 99, "p999": 99.9, "max": 100}
+
+
+def rounded(value: float) -> float:
+    return float(f"{value:.6g}")
+
+
+def spread(values: Array, *names: str) -> Figures:
+    if not len(values):
+        return dict.fromkeys(names)
+    found = np.percentile(values, [_PERCENTILES[name] for name in names])
+    return {name: rounded(value) for name, value in zip(names, found, strict=True)}
+
+
+def within(rows: Array, field: str, begins_s: float, ends_s: float) -> Array:
+    chosen: Array = rows[(rows[field] >= begins_s) & (rows[field] < ends_s)]
+    return chosen
+
+
+def figures(course: Course, findings: Findings) -> Figures:
+    scenario, turns = course.job.scenario, findings.turns
+    run, plan = scenario.run, Plan(scenario)
+    window = run.warmup_s, run.window_end_s
+    issued, resolved = (within(findings.steps, at, *window) for at in ("issued_s", "resolved_s"))
+    finished = turns[np.isfinite(turns["done_s"])]
+    by_kind = {kind: _slowdown(turns[turns["kind"] == n]) for n, kind in enumerate(plan.kinds())}
+    by_step = {name: _short(issued[issued["name"] == n]) for n, name in enumerate(step_names(plan))}
+    cost = _cost(course)
+    edges = np.linspace(*window, _SLICES + 1)
+    return {
+        "turns": {
+            "asked": len(turns),
+            "finished": len(finished),
+            "unfinished": len(turns) - len(finished),
+            "wrong": int((finished["answer"] != finished["expected"]).sum()),
+            "refusals": int(turns["refusals"].sum()),
+        },
+        "turn_s": spread(turns["time_s"], "p50", "p99", "max"),
+        "floor_s": spread(turns["floor_s"], "p50", "p99"),
+        "slowdown": _slowdown(turns) | {"by_kind": by_kind},
+        "first_step_s": spread(turns["first_step_s"], "p50", "p99"),
+        "short_steps": _short(issued) | {"by_step": by_step},
+        **_throughput(turns, resolved, *window),
+        "live_sessions": course.live_sessions,
+        "admitted_sessions": course.admitted_sessions,
+        "pending_futures": int(findings.pending.max()),
+        "steps_per_cpu_s": rounded(len(resolved) / cost["cpu_s"]) if cost.get("cpu_s") else None,
+        "overhead_ms": _overhead(issued, course),
+        "longest_stall_s": rounded(turns["stall_s"].max(initial=0)),
+        "violations": {name: len(steps) for name, steps in findings.violations.items()},
+        "repeated_runs": findings.repeated_runs,
+        "cost": cost,
+        "faults": [_during(struck, course, findings) for struck in course.struck],
+        "over_time": [_slice(course, findings, *edges[n : n + 2]) for n in range(_SLICES)],
+    }
+
+
+def _slowdown(turns: Array) -> Figures:
+    return spread(turns["time_s"] / np.maximum(turns["floor_s"], _TINY_S), *_PERCENTILES)
+
+
+def _short(steps: Array) -> Figures:
+    short = steps[(steps["warm_s"] > 0) & (steps["warm_s"] <= SHORT_S)]
+    return {
+        "count": len(short),
+        **spread(short["time_s"] / np.maximum(short["service_s"], _TINY_S), "p50", "p99"),
+        "p99_warm": spread(short["time_s"] / short["warm_s"], "p99")["p99"],
+    }
+
+
+def _overhead(steps: Array, course: Course) -> Figures:
+    """`p99_with_waits` does not take the runtime's word for how long steps were queued."""
+    served, to_ms = steps[~np.isnan(steps["overhead_s"])], 1000 / course.job.speed
+    with_waits = spread((served["time_s"] - served["service_s"]) * to_ms, "p99")["p99"]
+    return spread(served["overhead_s"] * to_ms, "p50", "p99", "max") | {
+        "p99_with_waits": with_waits
+    }
+
+
+def _throughput(turns: Array, resolved: Array, begins_s: float, ends_s: float) -> Figures:
+    known, cached = (resolved[name].sum(dtype="f8") for name in ("known_tokens", "cached_tokens"))
+    done, length_s = len(within(turns, "done_s", begins_s, ends_s)), ends_s - begins_s
+    return {
+        "turns_per_hour": rounded(done * 3600 / length_s),
+        "steps_per_s": rounded(len(resolved) / length_s),
+        "cache_hit_rate": rounded(cached / known) if known else None,
+    }
+
+
+def _cost(course: Course, *between_s: float) -> Figures:
+    """CPU and memory in the window, or between two scenario times."""
+    if not course.samples:
+        return {}
+    begins, ends = map(course.wall_at, between_s) if between_s else course.window
+    times = np.array([sample.at for sample in course.samples])
+    first, last = np.searchsorted(times, [begins, ends]).tolist()
+    near = course.samples[max(0, first - 1) : last + 1]
+    roles = {}
+    for role in sorted(course.samples[-1].cpu_s):
+        totals = [sample.cpu_s.get(role, 0.0) for sample in course.samples]
+        cpu_s = float(np.diff(np.interp([begins, ends], times, totals))[0])
+        memory_mb = max(sample.memory_mb.get(role, 0.0) for sample in near)
+        roles[role] = {"cores": rounded(cpu_s / (ends - begins)), "memory_mb": round(memory_mb)}
+    own = [used for role, used in roles.items() if role not in HARNESS_ROLES]
+    cores = sum(used["cores"] for used in own)
+    return {
+        "cpu_s": rounded(cores * (ends - begins)),
+        "cores": rounded(cores),
+        "memory_mb": sum(used["memory_mb"] for used in own),
+        "by_role": roles,
+    }
+
+
+def _slice(course: Course, findings: Findings, begins_s: float, ends_s: float) -> Figures:
+    issued = within(findings.steps, "issued_s", begins_s, ends_s)
+    resolved = within(findings.steps, "resolved_s", begins_s, ends_s)
+    cost = _cost(course, begins_s, ends_s)
+    return {
+        "at_s": rounded(begins_s),
+        "slowdown_p99": _slowdown(within(findings.turns, "asked_s", begins_s, ends_s))["p99"],
+        "short_steps_p99_warm": _short(issued)["p99_warm"],
+        "overhead_ms_p99": _overhead(issued, course)["p99"],
+        **_throughput(findings.turns, resolved, begins_s, ends_s),
+        "cores": cost.get("cores"),
+        "memory_mb": cost.get("memory_mb"),
+    }
+
+
+def _during(struck: Struck, course: Course, findings: Findings) -> Figures:
+    """The measured turns and steps that were outstanding during a fault, or just after it."""
+    begins_s, undone_s = (
+        (at - course.epoch_at) * course.job.speed for at in (struck.began_at, struck.ended_at)
+    )
+    ends_s, turns, steps = undone_s + _AFTER_FAULT_S, findings.turns, findings.steps
+    steps = steps[(steps["issued_s"] < ends_s) & (steps["resolved_s"] >= begins_s)]
+    stalled = (turns["stalled_at_s"] >= begins_s) & (
+        turns["stalled_at_s"] - turns["stall_s"] < ends_s
+    )
+    return {
+        "do": struck.fault.do,
+        "target": struck.fault.target,
+        "victims": struck.victims,
+        "at_s": rounded(begins_s),
+        "for_s": rounded(undone_s - begins_s),
+        "slowdown": _slowdown(turns[(turns["asked_s"] < ends_s) & (turns["done_s"] >= begins_s)]),
+        "short_steps": _short(steps),
+        "overhead_ms": _overhead(steps, course),
+        "longest_stall_s": rounded(turns["stall_s"][stalled].max(initial=0)),
+    }

@@ -1,0 +1,79 @@
+"""All that the report needs of a run's sessions, gathered a part at a time."""
+
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from math import ceil
+from multiprocessing import get_context
+from pathlib import Path
+
+import numpy as np
+
+from stoker.bench.analysis.checkers import CHECKERS, repeated_runs
+from stoker.bench.analysis.evidence import Array, Evidence, read_evidence
+from stoker.bench.analysis.expectations import expect
+from stoker.bench.analysis.timings import Clock, step_times, turn_times
+from stoker.bench.plan import Plan
+from stoker.bench.records import AGENT_SHIFT, TURN_SHIFT, WHOLE, Seen
+from stoker.bench.runs import Course
+
+_PART_BYTES = 64 << 20
+_MOMENTS = 1000
+
+
+@dataclass(slots=True)
+class Findings:
+    turns: Array
+    """Those that were outstanding in the window."""
+    steps: Array
+    """Likewise."""
+    pending: Array
+    """The number of pending futures, at evenly spaced moments of the window."""
+    violations: dict[str, Array]
+    repeated_runs: int
+    standin_lags_s: Array
+
+
+def find(course: Course, records: Path, cores: int) -> Findings:
+    size = sum(path.stat().st_blocks * 512 for path in records.rglob("*"))
+    parts = ceil(size / _PART_BYTES)
+    if parts <= 1:
+        return examine(course, read_evidence(records))
+    parts = min(parts, 3 * cores) | 1  # Seats come in round numbers; an odd stride mixes them.
+    with ProcessPoolExecutor(min(parts, cores), get_context("spawn")) as pool:
+        found = list(pool.map(partial(_examine_part, course, records, parts), range(parts)))
+    return Findings(
+        np.sort(np.concatenate([part.turns for part in found]), order="step"),
+        np.concatenate([part.steps for part in found]),
+        np.sum([part.pending for part in found], axis=0),
+        {name: np.concatenate([part.violations[name] for part in found]) for name in CHECKERS},
+        sum(part.repeated_runs for part in found),
+        np.concatenate([part.standin_lags_s for part in found]),
+    )
+
+
+def _examine_part(course: Course, records: Path, parts: int, part: int) -> Findings:
+    return examine(course, read_evidence(records, part, parts))
+
+
+def examine(course: Course, evidence: Evidence) -> Findings:
+    run, clock = course.job.scenario.run, Clock(course)
+    expected = expect(Plan(course.job.scenario), np.unique(evidence.seen(Seen.ASKED)["step"]))
+    turns, steps = turn_times(evidence, expected, clock), step_times(evidence, expected, clock)
+
+    firsts = (expected.steps & WHOLE == 0) & (expected.steps % (1 << TURN_SHIFT) >> AGENT_SHIFT > 0)
+    returned_s = clock.at_s(evidence.resolved_at(expected.steps[firsts] | WHOLE))
+    issued_s = np.concatenate([steps["issued_s"], steps["issued_s"][firsts]])
+    resolved_s = np.concatenate([steps["resolved_s"], returned_s])
+    moments = np.linspace(run.warmup_s, run.window_end_s, _MOMENTS)
+    issued, resolved = (np.searchsorted(np.sort(at), moments) for at in (issued_s, resolved_s))
+
+    models = evidence.finishes[evidence.finishes["prompt_tokens"] > 0]
+    return Findings(
+        turns[(turns["asked_s"] < run.window_end_s) & (turns["done_s"] >= run.warmup_s)],
+        steps[(steps["issued_s"] < run.window_end_s) & (steps["resolved_s"] >= run.warmup_s)],
+        issued - resolved,
+        {name: checker(evidence, expected) for name, checker in CHECKERS.items()},
+        repeated_runs(evidence),
+        models["lag_s"],
+    )

@@ -1,0 +1,80 @@
+"""Writes `report.json` and `turns.jsonl`, and judges whether the run was valid."""
+
+from math import isfinite
+from pathlib import Path
+
+import msgspec
+
+from stoker.bench.analysis.figures import Figures, figures, rounded, spread
+from stoker.bench.analysis.findings import Findings
+from stoker.bench.plan import Plan
+from stoker.bench.records import place_of
+from stoker.bench.runs import Course
+
+LAG_MAX_S = 0.5
+"""In scenario seconds, at the 99th percentile."""
+
+_EXAMPLES = 5
+
+
+def write_report(course: Course, findings: Findings, out: Path) -> Figures:
+    job = course.job
+    lags_s = {
+        "load generator": course.generator_lag_s,
+        "stand-ins": spread(findings.standin_lags_s, "p99")["p99"] or 0.0,
+    }
+    invalid = course.invalid + [
+        f"the {who} fell behind the clock, by {lag_s * job.speed:.2f} scenario seconds at p99"
+        for who, lag_s in lags_s.items()
+        if lag_s * job.speed > LAG_MAX_S
+    ]
+    report = {
+        "name": job.scenario.name,
+        "mode": "sim" if job.sim else "real",
+        "policy": job.peer or job.policy,
+        "peer": job.peer,
+        "scale": job.scale,
+        "speed": job.speed,
+        "seed": job.scenario.seed,
+        "cap": job.cap,
+        "valid": not invalid,
+        "invalid": invalid,
+        **figures(course, findings),
+        "violation_examples": {
+            name: [place_of(step)._asdict() for step in steps[:_EXAMPLES].tolist()]
+            for name, steps in findings.violations.items()
+            if len(steps)
+        },
+        "errors": course.errors,
+        "lag_ms": {who: rounded(lag_s * 1000) for who, lag_s in lags_s.items()},
+        **course.extras,
+    }
+    (out / "report.json").write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
+    (out / "turns.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(_lines(course, findings)))
+    return report
+
+
+def passed(report: Figures) -> bool:
+    return bool(report["valid"]) and not any(report["violations"].values())
+
+
+def _lines(course: Course, findings: Findings) -> list[Figures]:
+    kinds, fields = Plan(course.job.scenario).kinds(), findings.turns.dtype.names or ()
+    lines = []
+    for turn in (dict(zip(fields, row, strict=True)) for row in findings.turns.tolist()):
+        place, done = place_of(turn["step"]), isfinite(turn["done_s"])
+        lines.append(
+            {
+                "session": place.session,
+                "turn": place.turn,
+                "kind": kinds[turn["kind"]],
+                "tenant": turn["tenant"],
+                "asked_s": turn["asked_s"],
+                "done_s": turn["done_s"] if done else None,
+                "floor_s": turn["floor_s"],
+                "refusals": turn["refusals"],
+                "answer": f"{turn['answer']:016x}" if done else None,
+                "expected": f"{turn['expected']:016x}",
+            }
+        )
+    return lines

@@ -1,0 +1,173 @@
+"""Each turn's and each step's times, as the benchmark's contract defines them.
+
+Every time that comes out of here is in scenario seconds, from the start of the run.
+"""
+
+import numpy as np
+
+from stoker.bench.analysis.evidence import Array, Evidence, count_of, first_of
+from stoker.bench.analysis.expectations import Expectations
+from stoker.bench.records import TURN_SHIFT, WHOLE, Seen
+from stoker.bench.runs import Course
+from stoker.bench.scenario import LEDGER_MEMBERS
+
+TURN_TIMES = np.dtype(
+    [
+        *((name, "i8") for name in ("step", "kind", "tenant", "answer", "expected", "refusals")),
+        *((name, "f8") for name in ("asked_s", "done_s", "time_s", "floor_s", "first_step_s")),
+        *((name, "f8") for name in ("stall_s", "stalled_at_s")),
+    ]
+)
+"""`done_s` is infinite for an unfinished turn."""
+
+STEP_TIMES = np.dtype(
+    [
+        ("name", "i2"),
+        *((name, "f4") for name in ("issued_s", "resolved_s", "time_s", "service_s", "warm_s")),
+        *((name, "f4") for name in ("overhead_s", "known_tokens", "cached_tokens")),
+    ]
+)
+"""An unfinished step has an infinite `resolved_s`, its warm time for service, and no overhead."""
+
+
+class Clock:
+    """Turns wall times into scenario seconds. What had not happened counts at the run's end."""
+
+    def __init__(self, course: Course) -> None:
+        self.course = course
+        self.speed = course.job.speed
+        self.end_s = float(self.at_s(np.array(course.ended_at)))
+        edges, live_s = [-1e9], [-1e9]
+        for begins_s, ends_s in self.at_s(np.array(_outages(course)).reshape(-1, 2)):
+            live_s += [live_s[-1] + begins_s - edges[-1]] * 2
+            edges += [begins_s, ends_s]
+        self._edges, self._live_s = [*edges, 1e9], [*live_s, live_s[-1] + 1e9 - edges[-1]]
+
+    def at_s(self, wall: Array) -> Array:
+        late = np.where(wall > self.course.ended_at, np.inf, wall)
+        return (late - self.course.epoch_at) * self.speed
+
+    def live_s(self, at_s: Array) -> Array:
+        """A clock that stands still while the ledger has no majority, and at the run's end."""
+        reached: Array = np.minimum(at_s, self.end_s)
+        return np.interp(reached, self._edges, self._live_s) if len(self._edges) > 2 else reached
+
+
+def _outages(course: Course) -> list[tuple[float, float]]:
+    """When faults held a majority of some ledger cluster out of action."""
+    faults = [struck for struck in course.struck if struck.began_at < course.ended_at]
+    edges = sorted({min(at, course.ended_at) for f in faults for at in (f.began_at, f.ended_at)})
+    found = []
+    for begins, ends in zip(edges, edges[1:], strict=False):  # noqa: RUF007
+        hit = {name for f in faults if f.began_at <= begins < f.ended_at for name in f.victims}
+        clusters = [name.rpartition("-")[0] for name in hit if name.startswith("ledger-")]
+        if any(clusters.count(cluster) > LEDGER_MEMBERS // 2 for cluster in clusters):
+            found.append((begins, ends))
+    return found
+
+
+def step_times(evidence: Evidence, expected: Expectations, clock: Clock) -> Array:
+    """A row for each planned step. One that was never issued has an infinite `issued_s`."""
+    steps, speed = expected.steps, clock.speed
+    issued_at = np.full(len(steps), -np.inf)
+    consumers = np.searchsorted(steps, expected.consumers)
+    np.maximum.at(issued_at, consumers, evidence.resolved_at(expected.dependencies))
+    issued_s, resolved_s = clock.at_s(issued_at), clock.at_s(evidence.resolved_at(steps))
+    won = _winners(evidence)
+    served = np.isfinite(resolved_s) & (count_of(won, steps) > 0)
+    time_s = np.maximum(0, clock.live_s(resolved_s) - clock.live_s(issued_s))
+    service_s = np.where(served, first_of(won, "service_s", steps, 0) * speed, expected.warm_s)
+    waits = (first_of(rows, "waited_s", steps, 0) for rows in (won, evidence.deliveries))
+    overhead_s = np.maximum(0, time_s - service_s - sum(waits) * speed)
+    rows = np.empty(len(steps), STEP_TIMES)
+    rows["name"], rows["warm_s"] = expected.name, expected.warm_s
+    rows["issued_s"], rows["resolved_s"] = issued_s, resolved_s
+    rows["time_s"], rows["service_s"] = time_s, service_s
+    rows["overhead_s"] = np.where(served, overhead_s, np.nan)
+    rows["known_tokens"] = np.where(served, expected.known_tokens, 0)
+    rows["cached_tokens"] = np.minimum(
+        first_of(won, "cached_tokens", steps, 0), rows["known_tokens"]
+    )
+    return rows
+
+
+def _winners(evidence: Evidence) -> Array:
+    """For each step, the last attempt to finish before the step was resolved."""
+    finishes = evidence.finishes
+    in_time = finishes[finishes["at"] <= evidence.resolved_at(finishes["step"]) + 1e-4]
+    last: Array = in_time[np.diff(in_time["step"], append=-1) != 0]
+    return last
+
+
+def turn_times(evidence: Evidence, expected: Expectations, clock: Clock) -> Array:
+    """A row for each turn that was asked."""
+    turns, answers = expected.turns, evidence.seen(Seen.ANSWERED)
+    steps = turns["step"]
+    rows = np.empty(len(turns), TURN_TIMES)
+    for name in turns.dtype.names or ():
+        rows[name] = turns[name]
+    rows["asked_s"] = asked_s = clock.at_s(first_of(evidence.seen(Seen.ASKED), "at", steps, np.inf))
+    rows["done_s"] = done_s = clock.at_s(first_of(answers, "at", steps, np.inf))
+    rows["time_s"] = np.minimum(done_s, clock.end_s) - asked_s
+    rows["answer"] = first_of(answers, "value", steps, 0)
+    rows["refusals"] = count_of(evidence.seen(Seen.REFUSED), steps)
+    started_s = clock.at_s(first_of(evidence.starts, "at", steps, np.inf))
+    rows["first_step_s"] = np.minimum(np.minimum(started_s, done_s), clock.end_s) - asked_s
+    rows["stall_s"], rows["stalled_at_s"] = _stalls(evidence, expected, clock, done_s)
+    return rows
+
+
+def _stalls(
+    evidence: Evidence, expected: Expectations, clock: Clock, done_s: Array
+) -> tuple[Array, Array]:
+    """Each turn's longest time with no step in service, from its acceptance to its last value,
+    and when that time ended."""
+    turns = expected.turns["step"]
+    count = len(turns)
+    accepted_s = clock.at_s(evidence.resolved_at(turns | WHOLE))
+    final_s = np.full(count, -np.inf)
+    np.maximum.at(final_s, expected.turn_of, clock.at_s(evidence.resolved_at(expected.steps)))
+    final_s = np.minimum(np.minimum(final_s, done_s), clock.end_s)
+    accepted_s = np.minimum(accepted_s, final_s)
+
+    steps, begins_s, ends_s = _service(evidence, expected, clock)
+    of_turn = np.searchsorted(turns, steps >> TURN_SHIFT << TURN_SHIFT)
+    turn = np.concatenate([np.arange(count), np.arange(count), np.minimum(of_turn, count - 1)])
+    begins_s, ends_s = (
+        np.clip(np.concatenate([accepted_s, final_s, times]), accepted_s[turn], final_s[turn])
+        for times in (begins_s, ends_s)
+    )
+    order = np.lexsort((begins_s, turn))
+    turn, begins_s, ends_s = turn[order], begins_s[order], ends_s[order]
+    # Lifting each turn above the one before lets one running maximum serve them all.
+    lift = turn * (clock.end_s + 1e3)
+    covered_s = np.maximum.accumulate(clock.live_s(ends_s) + lift) - lift
+    gaps = np.where(turn[1:] == turn[:-1], clock.live_s(begins_s[1:]) - covered_s[:-1], 0)
+    stall_s, stalled_at_s = np.zeros(count), np.zeros(count)
+    np.maximum.at(stall_s, turn[1:], gaps)
+    longest = gaps == stall_s[turn[1:]]
+    stalled_at_s[turn[1:][longest]] = begins_s[1:][longest]
+    return stall_s, stalled_at_s
+
+
+def _service(
+    evidence: Evidence, expected: Expectations, clock: Clock
+) -> tuple[Array, Array, Array]:
+    """Every attempt's step, start and end. One with no recorded end was still running, or was
+    killed: it counts for its warm time, or until the next fault that could have killed it."""
+    starts, ends = evidence.starts, evidence.ends
+    ended = ends["step"] ^ ends["started_at"].view("i8")
+    open_ = starts[~np.isin(starts["step"] ^ starts["at"].view("i8"), ended)]
+    index = np.minimum(np.searchsorted(expected.steps, open_["step"]), len(expected.steps) - 1)
+    kills = [
+        struck.began_at
+        for struck in clock.course.struck
+        if struck.fault.do != "drop-cache" and struck.fault.target in ("model", "sandbox", None)
+    ]
+    killed_at = np.array([*sorted(kills), np.inf])[np.searchsorted(sorted(kills), open_["at"])]
+    open_until = np.minimum(open_["at"] + expected.warm_s[index] / clock.speed, killed_at)
+    return (
+        np.concatenate([ends["step"], open_["step"]]),
+        clock.at_s(np.concatenate([ends["started_at"], open_["at"]])),
+        clock.at_s(np.concatenate([ends["started_at"] + ends["service_s"], open_until])),
+    )

@@ -1,0 +1,159 @@
+"""A load generator as its own process, and the harness's handle on one.
+
+The harness writes two lines to it: its `Charge`, then the wall time of second 0. It answers with
+a `Bulletin` a line, from the moment that it is ready, and stops when its input closes.
+"""
+
+import asyncio
+import contextlib
+import gc
+import sys
+from collections.abc import AsyncIterator
+from pathlib import Path
+from statistics import quantiles
+from subprocess import PIPE
+from typing import Self
+
+import msgspec
+import uvloop
+from msgspec import Struct
+
+from stoker.bench.kit import Kit, Setup
+from stoker.bench.load import Crowd, Progress, Service, Users
+from stoker.bench.plan import Plan
+from stoker.bench.runs import Job
+from stoker.bench.service import StokerService
+from stoker.client import AsyncClient
+from stoker.cluster.local import Launch
+from stoker.errors import Unavailable
+
+_TICK_S = 0.1
+_LINE_BYTES_MAX = 1 << 26
+
+
+class Charge(Struct):
+    job: Job
+    setup: Setup
+    crowd: Crowd
+    urls: list[str]
+    """Of the hosts, or of a peer's router."""
+    prefix: str = "s"
+
+
+class Bulletin(Struct):
+    progress: Progress
+    lag_s: float = 0.0
+    """In the last bulletin: the 99th percentile of how late the generator's loop ran."""
+
+
+class Generator:
+    def __init__(self, process: asyncio.subprocess.Process, log: Path) -> None:
+        self.process = process
+        self.bulletin = Bulletin(Progress())
+        self._log = log
+        self._ready = asyncio.Event()
+        self._reader = asyncio.create_task(self._read())
+
+    @classmethod
+    async def start(cls, charge: Charge, launch: Launch, log: Path) -> Self:
+        with log.open("ab") as errors:
+            process = await asyncio.create_subprocess_exec(
+                *launch.prefix,
+                *(sys.executable, "-m", __name__),
+                stdin=PIPE,
+                stdout=PIPE,
+                stderr=errors,
+                process_group=0,
+            )
+        generator = cls(process, log)
+        generator.tell(charge)
+        return generator
+
+    def tell(self, value: Charge | float) -> None:
+        assert self.process.stdin is not None
+        self.process.stdin.write(msgspec.json.encode(value) + b"\n")
+
+    async def ready(self) -> None:
+        await self._ready.wait()
+        self.progress()
+
+    def progress(self) -> Progress:
+        if self._reader.done():
+            raise Unavailable(f"a load generator died:\n{self._log.read_text()[-2000:]}")
+        return self.bulletin.progress
+
+    async def finish(self) -> None:
+        assert self.process.stdin is not None
+        self.process.stdin.close()
+        await self._reader
+
+    async def kill(self) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            self.process.kill()
+        await self.process.wait()
+
+    async def _read(self) -> None:
+        assert self.process.stdout is not None
+        try:
+            async for line in self.process.stdout:
+                self.bulletin = msgspec.json.decode(line, type=Bulletin)
+                self._ready.set()
+        finally:
+            self._ready.set()
+
+
+@contextlib.asynccontextmanager
+async def _service(charge: Charge, kit: Kit) -> AsyncIterator[Service]:
+    if charge.job.peer:
+        from stoker.bench.peers import peer_service
+
+        async with peer_service(charge.job.peer, charge.urls[0], charge.job.scenario, kit) as peer:
+            yield peer
+    else:
+        async with AsyncClient(charge.urls, timeout_s=None) as client:
+            yield StokerService(client, kit, charge.prefix)
+
+
+def _post(bulletin: Bulletin) -> None:
+    sys.stdout.buffer.write(msgspec.json.encode(bulletin) + b"\n")
+    sys.stdout.buffer.flush()
+
+
+async def _keep_posting(users: Users, lags: list[float]) -> None:
+    loop = asyncio.get_running_loop()
+    while True:
+        due = loop.time() + _TICK_S
+        await asyncio.sleep(_TICK_S)
+        # A long freeze stands for all the ticks that it swallowed.
+        late_s = max(0.0, loop.time() - due)
+        lags += [late_s - n * _TICK_S for n in range(int(late_s / _TICK_S) + 1)]
+        _post(Bulletin(users.progress()))
+
+
+async def _serve() -> None:
+    lines = asyncio.StreamReader(_LINE_BYTES_MAX)
+    await asyncio.get_running_loop().connect_read_pipe(
+        lambda: asyncio.StreamReaderProtocol(lines), sys.stdin
+    )
+    charge = msgspec.json.decode(await lines.readline(), type=Charge)
+    kit, lags = Kit(charge.setup), [0.0, 0.0]
+    async with _service(charge, kit) as service:
+        users = Users(Plan(charge.job.scenario), kit, service, charge.crowd)
+        await users.prepare()
+        gc.freeze()
+        gc.set_threshold(50_000, 20, 100)
+        _post(Bulletin(users.progress()))
+        epoch_at = float(await lines.readline())
+        async with asyncio.TaskGroup() as group:
+            tasks = [
+                group.create_task(c) for c in (users.play(epoch_at), _keep_posting(users, lags))
+            ]
+            await lines.read()
+            for task in tasks:
+                task.cancel()
+        await users.audit()
+        _post(Bulletin(users.progress(), quantiles(lags, n=100, method="inclusive")[-1]))
+
+
+if __name__ == "__main__":
+    uvloop.run(_serve())

@@ -1,0 +1,96 @@
+"""One benchmark run from start to finish."""
+
+import os
+import resource
+import shutil
+import tempfile
+import time
+from pathlib import Path
+
+import uvloop
+
+from stoker.bench.analysis.figures import Figures
+from stoker.bench.analysis.findings import find
+from stoker.bench.analysis.report import passed, write_report
+from stoker.bench.conductor import Say
+from stoker.bench.layout import lay_out
+from stoker.bench.plan import Plan
+from stoker.bench.runs import Course, Job
+from stoker.errors import ConfigError
+from stoker.policy.registry import load_policy
+
+
+def usable_cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def run_job(job: Job, out: Path, say: Say, keep: bool = False) -> Figures:
+    """Writes the report and the logs to `out`. The cluster's data and the records are removed,
+    but for `keep`, and the records of a run that failed."""
+    _check(job)
+    plan = Plan(job.scenario)
+    try:
+        out.mkdir(parents=True, exist_ok=True)
+        folder = Path(tempfile.mkdtemp(prefix="run-", dir=out)).resolve()
+    except OSError as error:
+        raise ConfigError(f"cannot write to {out}: {error}") from None
+    for stale in ("report.json", "turns.jsonl"):
+        (out / stale).unlink(missing_ok=True)
+    (folder / "logs").mkdir()
+    kept = {"logs"}
+    try:
+        began = time.monotonic()
+        course = _play(job, plan, folder, say)
+        course.extras["wall_s"] = round(time.monotonic() - began, 1)
+        say("checking every answer and promise")
+        report = write_report(course, find(course, folder / "records", usable_cores()), out)
+        if not passed(report):
+            kept.add("records")
+        return report
+    finally:
+        if not keep:
+            _tidy(folder, kept)
+
+
+def _check(job: Job) -> None:
+    if not job.peer:
+        load_policy(job.policy)
+        return
+    from stoker.bench.peers import NAMES
+
+    if job.peer not in NAMES:
+        raise ConfigError(f"there is no peer {job.peer!r}; there are {', '.join(NAMES)}")
+    if job.sim or any(fault.do != "drop-cache" for fault in job.scenario.faults):
+        raise ConfigError("a peer is a real router: it runs without --sim, and without faults")
+
+
+def _play(job: Job, plan: Plan, folder: Path, say: Say) -> Course:
+    layout = lay_out(job, plan, usable_cores())
+    models, sandboxes = job.scenario.models, job.scenario.sandboxes
+    say(
+        f"{job.scenario.name}: {job.scenario.load.sessions:,} sessions, {models.instances} model "
+        f"servers, {sandboxes.instances} sandboxes, {job.peer or f'{layout.hosts} hosts'}"
+    )
+    if job.sim:
+        from stoker import sim
+        from stoker.bench.simulated import simulate
+
+        course = sim.run(simulate(job, plan, layout, folder / "records", say))
+    else:
+        from stoker.bench.real import Rig
+
+        _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+        course = uvloop.run(Rig(job, plan, layout, folder, say).run())
+    course.extras["processes"] = layout.counts(job)
+    return course
+
+
+def _tidy(folder: Path, kept: set[str]) -> None:
+    for path in folder.iterdir():
+        if path.is_file():
+            path.unlink()
+        elif path.name not in kept or not any(path.iterdir()):
+            shutil.rmtree(path)
+    if not any(folder.iterdir()):
+        folder.rmdir()

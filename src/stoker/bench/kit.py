@@ -1,0 +1,85 @@
+"""What the workload's code and the stand-ins know of a run, in whichever process they are."""
+
+import os
+import time
+from collections.abc import Callable
+from random import SystemRandom
+
+from msgspec import Struct
+
+from stoker.bench.records import Recorder, Seen
+from stoker.standins.spec import Record
+
+MODEL_POOL = "coder"
+ROOT_AGENT = "assistant"
+
+
+class Setup(Struct):
+    tools: list[tuple[str, bool]]
+    """Each tool's name, and whether it is stateful."""
+    bytes_per_token: int
+    speed: float
+    restore_s: float
+    slow_sandboxes: dict[str, float]
+    records: str
+
+
+def model_name(index: int) -> str:
+    return f"model-{index}"
+
+
+def sandbox_name(index: int) -> str:
+    return f"sandbox-{index}"
+
+
+def instance_index(name: str) -> int:
+    return int(name.rpartition("-")[2])
+
+
+class Kit:
+    """`life` names the present start of the machine that a tool runs on."""
+
+    def __init__(
+        self,
+        setup: Setup,
+        wall: Callable[[], float] = time.time,
+        life: Callable[[], object] = os.getppid,
+    ) -> None:
+        self.setup = setup
+        self.wall = wall
+        self.life = life
+        self.recorder = Recorder(setup.records)
+        self._stamp = SystemRandom().getrandbits(30) << 32
+
+    def stamp(self) -> int:
+        """A number that no other call gives, in this process or another."""
+        self._stamp += 1
+        return self._stamp
+
+    def record_delivery(self, step: int, value: int, incarnation: int, waited_s: float) -> None:
+        self.recorder.deliveries.add(step, value, incarnation, waited_s, self.wall())
+
+    def record_visit(self, event: Seen, step: int, value: int = 0) -> None:
+        self.recorder.visits.add(step, value, event, self.wall())
+
+    def record_model(self, record: Record) -> None:
+        """For stand-in model servers. Requests that only warm a cache have no tag."""
+        if not record.tag:
+            return
+        step, instance = int(record.tag, 16), instance_index(record.instance)
+        if record.event == "started":
+            self.recorder.starts.add(step, instance, 0, record.started_at)
+            return
+        self.recorder.ends.add(
+            step,
+            instance,
+            0,
+            record.event == "finished",
+            record.prompt_tokens,
+            record.cached_tokens,
+            record.started_at - record.arrived_at,
+            record.at - record.started_at,
+            record.lag_s,
+            record.started_at,
+            record.at,
+        )

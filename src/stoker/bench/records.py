@@ -1,0 +1,131 @@
+"""What clients, workflow code and stand-ins write down, for the checkers and the figures.
+
+Rows go into memory-mapped files, so a row costs no system call and survives SIGKILL. Each ends
+with its wall time, which is written last: a row without one was never finished.
+"""
+
+import mmap
+import struct
+import tempfile
+from enum import IntEnum
+from pathlib import Path
+from typing import NamedTuple
+
+from xxhash import xxh3_64_intdigest
+
+FORMAT = 1
+
+SESSION_SHIFT, TURN_SHIFT, AGENT_SHIFT = 40, 28, 16
+TURNS_MAX, AGENTS_MAX = 1 << SESSION_SHIFT - TURN_SHIFT, 1 << TURN_SHIFT - AGENT_SHIFT
+WHOLE = (1 << AGENT_SHIFT) - 1
+"""In place of a step's position: an agent's result, or for the planner the user's request."""
+
+_CHUNK_ROWS = 1 << 16
+
+
+def step_id(session: int, turn: int, agent: int = 0, position: int = 0) -> int:
+    return session << SESSION_SHIFT | turn << TURN_SHIFT | agent << AGENT_SHIFT | position
+
+
+class Place(NamedTuple):
+    session: int
+    turn: int
+    agent: int
+    position: int
+
+
+def place_of(step: int) -> Place:
+    turn, agent = (step >> TURN_SHIFT) % TURNS_MAX, (step >> AGENT_SHIFT) % AGENTS_MAX
+    return Place(step >> SESSION_SHIFT, turn, agent, step & WHOLE)
+
+
+def digest(value: str, stamp: int = 0) -> int:
+    return xxh3_64_intdigest(value.encode(), stamp) >> 1
+
+
+class Layout(NamedTuple):
+    """A kind of row: its fields, each with its `struct` code."""
+
+    name: str
+    fields: dict[str, str]
+
+    @property
+    def suffix(self) -> str:
+        return f".{self.name}{FORMAT}"
+
+
+DELIVERIES = Layout(
+    "deliveries", {"step": "q", "value": "q", "incarnation": "q", "waited_s": "f", "at": "d"}
+)
+"""An agent was given a value. `waited_s`: the step's time at the gate and in local queues."""
+
+STARTS = Layout("starts", {"step": "q", "instance": "i", "holder": "i", "at": "d"})
+"""A step's body began. `holder` is 0 for a stateless step, and else its fence plus 1."""
+
+ENDS = Layout(
+    "ends",
+    {
+        "step": "q",
+        "instance": "i",
+        "holder": "i",
+        "finished": "i",
+        "prompt_tokens": "i",
+        "cached_tokens": "i",
+        "waited_s": "f",
+        "service_s": "f",
+        "lag_s": "f",
+        "started_at": "d",
+        "at": "d",
+    },
+)
+"""A step's body finished, or was aborted. `waited_s`: its time in the model server's queue."""
+
+VISITS = Layout("visits", {"step": "q", "value": "q", "event": "i", "at": "d"})
+"""What a client saw. `step` names a turn's opening call."""
+
+
+class Seen(IntEnum):
+    ASKED = 1
+    REFUSED = 2
+    ANSWERED = 3
+    REFUSED_ADMITTED = 4
+    REPEATED = 5
+    """An answer came that had come before."""
+    LOST = 6
+    """A session or an answer that had been confirmed is gone."""
+    REREAD = 7
+    """An earlier answer was read again."""
+
+
+class Table:
+    """One process's rows of one kind. A file is begun whenever a row needs one."""
+
+    def __init__(self, folder: Path, layout: Layout) -> None:
+        row = struct.Struct("<" + "".join(layout.fields.values()))
+        self._folder, self._suffix = folder, layout.suffix
+        self._pack, self._row_bytes = row.pack_into, row.size
+        self._chunk_bytes = row.size * _CHUNK_ROWS
+        self._offset = self._chunk_bytes
+        self._chunk: mmap.mmap
+
+    def add(self, *row: float) -> None:
+        if self._offset == self._chunk_bytes:
+            self._open_chunk()
+        self._pack(self._chunk, self._offset, *row)
+        self._offset += self._row_bytes
+
+    def _open_chunk(self) -> None:
+        self._folder.mkdir(parents=True, exist_ok=True)
+        with tempfile.NamedTemporaryFile(suffix=self._suffix, dir=self._folder, delete=False) as f:
+            f.truncate(self._chunk_bytes)
+            self._chunk, self._offset = mmap.mmap(f.fileno(), self._chunk_bytes), 0
+
+
+class Recorder:
+    """Not for use from two threads."""
+
+    def __init__(self, folder: str | Path) -> None:
+        self.deliveries = Table(Path(folder), DELIVERIES)
+        self.starts = Table(Path(folder), STARTS)
+        self.ends = Table(Path(folder), ENDS)
+        self.visits = Table(Path(folder), VISITS)

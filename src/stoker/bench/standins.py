@@ -1,0 +1,113 @@
+"""Stand-in model servers that keep the benchmark's records, as processes: `python -m` this FILE."""
+
+import asyncio
+import gc
+import sys
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+from typing import Self
+
+import aiohttp
+import msgspec
+import uvloop
+from msgspec import Struct
+
+from stoker.bench.kit import Kit, Setup, model_name
+from stoker.bench.layout import standins_name
+from stoker.cluster.layout import free_port
+from stoker.cluster.local import Launch
+from stoker.cluster.processes import Child
+from stoker.errors import Unavailable
+from stoker.standins.server import Fleet, Served, serving
+from stoker.standins.spec import ModelSpec
+
+
+class Posting(Struct):
+    """One process's file."""
+
+    fleet: Fleet
+    setup: Setup
+
+
+class Standins:
+    """`async with` starts them, waits until they answer, and stops them at the end."""
+
+    def __init__(
+        self,
+        groups: Sequence[Sequence[int]],
+        specs: Sequence[ModelSpec],
+        setup: Setup,
+        folder: Path,
+        ip_of: Callable[[str], str],
+        launch: Callable[[str], Launch],
+    ) -> None:
+        self.urls = [""] * len(specs)
+        self.children: dict[str, Child] = {}
+        self._folder = folder
+        self._launch = launch
+        self._names = [standins_name(n) for n in range(len(groups))]
+        for name, group in zip(self._names, groups, strict=True):
+            servers = [Served(model_name(n), free_port(), specs[n]) for n in group]
+            for n, served in zip(group, servers, strict=True):
+                self.urls[n] = f"http://{ip_of(name)}:{served.port}"
+            posting = Posting(Fleet(servers=servers, host=ip_of(name)), setup)
+            (folder / f"{name}.json").write_bytes(msgspec.json.encode(posting))
+
+    async def __aenter__(self) -> Self:
+        try:
+            for name in self._names:
+                self.start(name)
+            await self._wait_ready()
+        except BaseException:
+            await self.__aexit__()
+            raise
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        for name in list(self.children):
+            self.kill(name)
+
+    def start(self, name: str) -> None:
+        command = [sys.executable, "-m", __name__, str(self._folder / f"{name}.json")]
+        launch, log = self._launch(name), self._folder / "logs" / f"{name}.log"
+        self.children[name] = Child(command, log, launch.env, launch.prefix)
+
+    def kill(self, name: str) -> None:
+        if child := self.children.pop(name, None):
+            child.kill()
+
+    def signal(self, name: str, number: int) -> None:
+        self.children[name].signal(number)
+
+    def check(self) -> None:
+        for name, child in self.children.items():
+            if child.exit_code is not None:
+                raise Unavailable(f"{name} exited with {child.exit_code}:\n{child.log_tail()}")
+
+    async def drop_caches(self, models: Iterable[int]) -> None:
+        """A server that another fault has taken down has nothing to drop."""
+        async with aiohttp.ClientSession() as http:
+            posts = (http.post(f"{self.urls[n]}/reset_prefix_cache") for n in models)
+            await asyncio.gather(*posts, return_exceptions=True)
+
+    async def _wait_ready(self) -> None:
+        waiting = list(self.urls)
+        async with aiohttp.ClientSession(raise_for_status=True) as http:
+            while waiting:
+                try:
+                    async with http.get(f"{waiting[-1]}/health"):
+                        waiting.pop()
+                except aiohttp.ClientError:
+                    self.check()
+                    await asyncio.sleep(0.05)
+
+
+async def _serve(posting: Posting) -> None:
+    async with serving(posting.fleet, Kit(posting.setup).record_model):
+        gc.freeze()
+        gc.set_threshold(50_000, 20, 1000)
+        await asyncio.Event().wait()
+
+
+if __name__ == "__main__":
+    uvloop.run(_serve(msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=Posting)))

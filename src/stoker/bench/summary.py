@@ -1,0 +1,54 @@
+"""A report, for people."""
+
+from collections.abc import Mapping
+from typing import Any
+
+
+def _number(value: float | None) -> str:
+    if value is None:
+        return "-"
+    return f"{value:,.0f}" if abs(value) >= 100 else f"{value:.3g}"
+
+
+def _row(figures: Mapping[str, Any], *keys: str) -> str:
+    return "  ".join(f"{key} {_number(figures[key])}" for key in keys)
+
+
+def summarise(report: Mapping[str, Any]) -> str:
+    short, cost = report["short_steps"], report["cost"]
+    rows = {
+        "turns": _row(report["turns"], "finished", "unfinished", "wrong", "refusals"),
+        "slowdown": _row(report["slowdown"], "p50", "p99", "p999", "max"),
+        "turn time, s": _row(report["turn_s"], "p50", "p99", "max"),
+        "short steps": _row(short, "count", "p99", "p99_warm"),
+        **{
+            f"  {name}": _row(of, "count", "p99", "p99_warm")
+            for name, of in short["by_step"].items()
+        },
+        "throughput": _row(report, "turns_per_hour", "steps_per_s", "cache_hit_rate"),
+        "size": _row(report, "live_sessions", "pending_futures"),
+        "overhead, ms": _row(report["overhead_ms"], "p50", "p99", "max"),
+        "progress": _row(report, "longest_stall_s", "repeated_runs"),
+    }
+    if cost:
+        rows["cost"] = f"{_row(report, 'steps_per_cpu_s')}  {_row(cost, 'cores', 'memory_mb')}"
+        cores = {role: used["cores"] for role, used in cost["by_role"].items()}
+        rows["  cores"] = _row(cores, *cores)
+    for fault in report["faults"]:
+        rows[f"{fault['at_s']:.0f} s: {fault['do']} {fault['target'] or ''}"] = (
+            f"short steps {_row(fault['short_steps'], 'p99')}  "
+            f"overhead_ms {_row(fault['overhead_ms'], 'max')}  {_row(fault, 'longest_stall_s')}"
+        )
+    broken = [name for name, count in report["violations"].items() if count]
+    rows["violations"] = _row(report["violations"], *broken) or "none"
+    width = max(map(len, rows))
+    mode = "simulated" if report["mode"] == "sim" else "real processes"
+    return "\n".join(
+        [
+            f"{report['name']}, {report['policy']}, {mode}: {_row(report, 'scale', 'speed')}"
+            f"  seed {report['seed']}",
+            *(f"  {label:<{width}}  {row}" for label, row in rows.items()),
+            *(f"error: {error}" for error in report["errors"]),
+            *(f"INVALID RUN: {reason}" for reason in report["invalid"]),
+        ]
+    )
