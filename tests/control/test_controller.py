@@ -181,12 +181,13 @@ def test_chats_are_bounded_by_bytes():
 def test_warming_keeps_the_chats_salt_and_tools_and_asks_for_one_token(rig):
     message = b'{"role":"user","content":"0123456789"}'
     options = b'{"tools":[1],"max_completion_tokens":9}'
+    rig.run("a", "step", prompt([], message, options=options, cache_salt="ab"))
     rig.schedulers["a"].pending_orders = [
         Rank("chat", 1.0),
         Warm("chat", Transcript([message]), last_message_chars=4),
         Warm("unknown", Transcript([message])),
     ]
-    sent = prompt([], message, options=options, cache_salt="ab")
+    sent = prompt([], message, cache_salt="ab")
     rig.deliver((HOST, "a", Advise("a", "chat", Advice(), sent)))
     retain, warm, unknown = rig.others
     assert retain == Retain("a", [Rank("chat", 1.0)]) and isinstance(warm, StartWarm)

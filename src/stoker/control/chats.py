@@ -22,6 +22,7 @@ _REPLY_OPTIONS = ("max_completion_tokens", "min_tokens", "n", "response_format")
 class _Chat:
     transcript: Transcript
     options: bytes = b"{}"
+    """Those of its last step. Engines put `tools` into the prefix that they cache."""
     cache_salt: str = ""
     charged_bytes: int = 0
     lent: bool = False
@@ -59,8 +60,9 @@ class Chats:
             transcript.append(message)
         if chat is None:
             chat = self._chats[prompt.chat] = _Chat(transcript)
-        chat.transcript, chat.lent = transcript, lend
-        chat.options, chat.cache_salt = prompt.options, prompt.cache_salt
+        chat.transcript, chat.lent, chat.cache_salt = transcript, lend, prompt.cache_salt
+        if lend:
+            chat.options = prompt.options
         self._charge(prompt.chat, chat)
         return transcript
 

@@ -194,7 +194,7 @@ class Controller:
             self._counters["moves_unanswered"] += 1
             self._return(step, now)
         if self.draining or not self.serving:
-            for step in [step for step in self._steps() if step.phase is QUEUED and step.movable]:
+            for step in [step for step in self.steps() if step.phase is QUEUED and step.movable]:
                 self._return(step, now)
         self._advance(now)
         return self._scheduler.load(now) if self.serving else None
@@ -202,7 +202,7 @@ class Controller:
     def retire(self, now: float) -> None:
         """Give up all unfinished steps, before a new controller takes this one's place."""
         self.serving = False
-        for step in [step for step in self._steps() if step.phase is not FINISHED]:
+        for step in [step for step in self.steps() if step.phase is not FINISHED]:
             self._return(step, now)
 
     # The books
@@ -280,7 +280,7 @@ class Controller:
         step = self._shards[run.shard].get(run.key)
         return step if step is not None and step.run is run and step.phase is RUNNING else None
 
-    def _steps(self) -> Iterator[Held]:
+    def steps(self) -> Iterator[Held]:
         return (step for steps in self._shards.values() for step in steps.values())
 
     def _tell(self, run: Run, message: Done | Need | Returned | Moved | Tokens) -> None:
@@ -326,7 +326,7 @@ class Controller:
                 self._outbox.append(StartWarm(self.name, order, self._chats.warming_prompt(order)))
 
     def check_invariants(self) -> None:
-        steps = list(self._steps())
+        steps = list(self.steps())
         assert all(self._shards[step.run.shard][step.key] is step for step in steps)
         assert all(step.attempt >= step.run.attempt for step in steps)
         assert set(self._finished) == {step for step in steps if step.phase is FINISHED}

@@ -145,6 +145,9 @@ class Switchboard:
             wanted = [loads[name] for name in names if name in loads]
             self.outbox.append(Send(address, Report(self._node, self._incarnation, wanted)))
 
+    def held(self) -> int:
+        return sum(1 for controller in self.controllers.values() for _ in controller.steps())
+
     def check_invariants(self) -> None:
         for controller in self.controllers.values():
             controller.check_invariants()

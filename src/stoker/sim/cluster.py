@@ -20,7 +20,7 @@ from stoker.errors import ConfigError, Unavailable
 from stoker.host.node import Host
 from stoker.policy.interface import Policy
 from stoker.policy.registry import load_policy
-from stoker.protocol.requests import HostStats, Reply, Request
+from stoker.protocol.requests import HostStats, Reply, Request, Timeline
 from stoker.sandbox.node import inline_sandboxes
 from stoker.sim.ledger import LedgerClient, SimLedger
 from stoker.sim.loop import Process, SimulationError, abandon, running_loop
@@ -256,6 +256,9 @@ class RemoteSessions:
 
     def stats(self) -> HostStats:
         return self._find()[1].stats()
+
+    def observe_turns(self, observer: Callable[[Callable[[], Timeline]], None]) -> None:
+        self._find()[1].observe_turns(observer)
 
     async def ask(self, request: Request) -> Reply:
         network = self._cluster.network

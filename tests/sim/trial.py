@@ -1,0 +1,257 @@
+"""One seeded run: clients use the app while faults rain, then all heals and must finish."""
+
+import asyncio
+from collections import Counter
+from contextlib import ExitStack, asynccontextmanager
+from dataclasses import dataclass
+from random import Random
+from unittest.mock import patch
+
+from stoker import sim
+from stoker.client.errors import SessionEnded, SessionFailed
+from stoker.config import InstanceConfig, LedgerConfig, NodeConfig
+from stoker.control.node import InstanceNode
+from stoker.errors import Conflict, Refused
+from stoker.policy.registry import load_policy
+from stoker.sim.ledger import LEDGER
+from tests.sim.app import SPEC, Sampler, make_app
+from tests.sim.evidence import Evidence
+from tests.sim.fickle import FICKLE
+
+SESSIONS = 6
+STORM_S = 40.0
+FINISH_WITHIN_S = 400.0
+"""Counted from the healing of the last fault."""
+STALL_MAX_S = 25.0
+"""After healing, how long the cluster may go without resolving anything. A call takes up to 10."""
+
+# Small values make rare work common: folding, eviction, and records cut into pieces.
+KNOBS = {
+    "stoker.host.steward.FOLD_EVERY_S": 2.0,
+    "stoker.host.steward.EVICT_AFTER_S": 1.0,
+    "stoker.host.steward.CHUNKS_MAX": 2,
+    "stoker.host.log.PIECE_BYTES": 150,
+    "stoker.sandbox.node.SWEEP_S": 2.0,
+}
+
+
+@dataclass
+class Verdict:
+    violations: dict[str, str]
+    counters: Counter
+    evidence: Evidence
+    faults: list[str]
+
+
+def instances(n):
+    return [
+        InstanceConfig(name=f"model-{n}", pool="model", slots=SPEC.slots),
+        InstanceConfig(name=f"sandbox-{n}", slots=4),
+    ]
+
+
+class Trial:
+    def __init__(self, seed, policy=None, hosts=None):
+        self.rng = rng = Random(seed)
+        self.now = asyncio.get_running_loop().time
+        self.evidence = Evidence(self.now)
+        self.engines, self.faults = {}, []
+        config = sim.layout(
+            "trial",
+            [instances(n) for n in range(3)],
+            hosts=hosts or rng.randint(2, 3),
+            globals_=2,
+            shards=4,
+            ledgers=[LedgerConfig(members=[])] * rng.choice((1, 1, 2)),
+        )
+        policy = policy or rng.choice((FICKLE, FICKLE, load_policy("aware")))
+        weather = sim.Weather(latency_s=rng.choice((0.0002, 0.005)), copying=True)
+        app = make_app(self.evidence)
+        self.cluster = sim.SimCluster(config, app, self._engine, seed, policy, weather)
+
+    def _engine(self, config):
+        self.engines[config.name] = Sampler(config, self.evidence)
+        return self.engines[config.name]
+
+    # Clients
+
+    async def converse(self, name, rng):
+        client = self.cluster.client(name, timeout_s=None)
+        transcript = self.evidence.transcripts[name]
+        await asyncio.sleep(rng.uniform(0, STORM_S / 3))
+        session = await client.open("assistant", id=name, stream=rng.random() < 0.3)
+        requests = [f"request-{n}" for n in range(rng.randint(1, 4))]
+        try:
+            for request in [*requests, "bye"]:
+                await session.send(request, id=request)
+                transcript.acknowledged.append(request)
+                if rng.random() < 0.2:
+                    await session.send(request, id=request)
+                if rng.random() < 0.06:
+                    await asyncio.sleep(rng.uniform(0, 3))
+                    await rng.choice((session.cancel, session.close))()
+                    break
+                while rng.random() < 0.8 and not self._answered(transcript, request):
+                    transcript.events.append((await session.next_event()).value)
+                await asyncio.sleep(rng.choice((0, 0, 1, 8)))
+        except Refused:
+            self.evidence.refusals.append(name)
+        except Conflict:
+            self.evidence.expect("wrong_ending", name, request, "bye")
+        transcript.ending = await self._read_to_end(session, transcript.events)
+        await client.close()
+
+    @staticmethod
+    def _answered(transcript, request):
+        return any(event.get("request") == request for event in transcript.events)
+
+    async def _read_to_end(self, session, events):
+        try:
+            while True:
+                events.append((await session.next_event()).value)
+        except (SessionEnded, SessionFailed):
+            status = await session.status()
+        if status.state in ("failed", "parked"):
+            self.evidence.expect(status.state, session.id, status.error, None)
+        return status.state, bytes(status.result or b"")
+
+    async def reread(self):
+        """Kill every node at once, and see that all that was confirmed is still there."""
+        nodes = list(self.cluster.running)
+        await self.cluster.fault("kill", "host", nodes, 0.1)
+        client = self.cluster.client("auditor", timeout_s=None)
+        for name, transcript in self.evidence.transcripts.items():
+            events = []
+            transcript.reread = events, await self._read_to_end(client.session(name), events)
+
+    # Faults
+
+    async def storm(self):
+        rng, weather = self.rng, self.cluster.weather
+        kinds = [getattr(self, name) for name in dir(self) if name.startswith("fault_")]
+        kinds = rng.sample(kinds, rng.randint(2, len(kinds))) + [self.fault_node] * 3
+        for knob in ("loss", "duplication", "reordering", "ledger_timeouts"):
+            setattr(weather, knob, rng.choice((0, 0, 0.01, 0.1)))
+        gap_s, until_s = rng.choice((0.7, 2, 5)), self.now() + STORM_S
+        async with asyncio.TaskGroup() as faults:
+            while self.now() < until_s:
+                await asyncio.sleep(rng.expovariate(1 / gap_s))
+                for_s = rng.choice((0.05, 0.5, 1.5, 4, 8)) * rng.uniform(0.7, 1.4)
+                faults.create_task(rng.choice(kinds)(for_s))
+            weather.loss = weather.duplication = weather.reordering = weather.ledger_timeouts = 0
+
+    def note(self, *what):
+        self.faults.append(f"{self.now():8.3f} {' '.join(map(str, what))}")
+
+    def nodes(self, count):
+        return self.rng.sample([node.name for node in self.cluster.config.nodes], count)
+
+    async def harm(self, do, target, victims, for_s, count=1):
+        self.note(do, target, victims, count, f"for {for_s:.2f}")
+        await self.cluster.fault(do, target, victims, for_s, count)
+
+    async def fault_node(self, for_s):
+        do = self.rng.choice(("kill", "kill", "pause", "pause", "isolate", "mute"))
+        await self.harm(do, "node", self.nodes(1), for_s)
+
+    async def fault_many(self, for_s):
+        count = self.rng.randint(2, len(self.cluster.config.nodes))
+        await self.harm(self.rng.choice(("kill", "pause")), "node", self.nodes(count), for_s)
+
+    async def fault_split(self, for_s):
+        await self.harm("split", "", [*self.nodes(self.rng.randint(1, 4)), "s0", "s1"], for_s)
+
+    async def fault_ledger(self, for_s):
+        target = self.rng.choice(("ledger-leader", "ledger"))
+        await self.harm("kill", target, [], for_s, count=self.rng.randint(1, 3))
+
+    async def fault_one_way(self, for_s):
+        sides = [self.nodes(self.rng.randint(1, 3)), self.rng.choice(([LEDGER], self.nodes(3)))]
+        self.rng.shuffle(sides)
+        self.note("cut", *sides, f"for {for_s:.2f}")
+        with self.cluster.network.cut(*sides):
+            await asyncio.sleep(for_s)
+
+    async def fault_engine(self, for_s):
+        name = self.rng.choice(list(self.engines))
+        self.note("engine down", name, f"for {for_s:.2f}")
+        engine = self.engines[name]
+        engine.drop_cache()
+        engine.outages += 1
+        await asyncio.sleep(for_s)
+        engine.outages -= 1
+
+    async def fault_drain(self, for_s):
+        name = self.rng.choice((*self.nodes(2), "model-0", "sandbox-0"))
+        self.note("drain", name, f"for {for_s:.2f}")
+        operator = self.cluster.client("operator", timeout_s=None)
+        await operator.drain(name)
+        await asyncio.sleep(for_s)
+        await operator.drain(name, undo=True)
+
+    async def fault_join(self, for_s):
+        nodes = self.cluster.config.nodes
+        if len(nodes) < 10:
+            role, n = self.rng.choice(("host", "instances")), len(nodes)
+            carried = instances(n) if role == "instances" else []
+            name = f"{role}-{n}"
+            self.note("join", name)
+            nodes.append(NodeConfig(name=name, role=role, address=name, instances=carried))
+            self.cluster.start(name)
+
+    # The run
+
+    @asynccontextmanager
+    async def talking(self):
+        """Clients talk during the block. After it, they must all finish."""
+        async with self.cluster:
+            rngs = {f"s{n}": Random(self.rng.random()) for n in range(SESSIONS)}
+            clients = {asyncio.create_task(self.converse(*each)): each[0] for each in rngs.items()}
+            yield
+            if await self._finish(clients):
+                await self._expect_nothing_held()
+                async with asyncio.timeout(60):
+                    await self.reread()
+
+    async def _finish(self, clients):
+        healed_s, pending = self.now(), clients
+        while pending:
+            resolved = len(self.evidence.resolved_at)
+            done, pending = await asyncio.wait(pending, timeout=STALL_MAX_S)
+            for client in done:
+                client.result()
+            stalled = not done and resolved == len(self.evidence.resolved_at)
+            if pending and (stalled or self.now() > healed_s + FINISH_WITHIN_S):
+                stuck = sorted(clients[client] for client in pending)
+                self.evidence.expect("no_progress", f"at {self.now():.1f}", stuck, [])
+                return False
+        return True
+
+    async def _expect_nothing_held(self):
+        """Not a promise, and the one check that looks inside: no step may leak."""
+        await asyncio.sleep(3)
+        for name, up in self.cluster.running.items():
+            if isinstance(up.node, InstanceNode):
+                up.node.board.check_invariants()
+                self.evidence.expect("leak", name, up.node.board.held(), 0)
+        for name, host in self.cluster.hosts.items():
+            self.evidence.expect("leak", name, host.stats().pending_futures, 0)
+
+    def verdict(self):
+        evidence = self.evidence
+        return Verdict(evidence.violations(), self.cluster.counters(), evidence, self.faults)
+
+
+def run_trial(seed, script=Trial.storm, **options):
+    async def main():
+        trial = Trial(seed, **options)
+        async with trial.talking():
+            await script(trial)
+        return trial.verdict()
+
+    knobs = Random(f"knobs {seed}")
+    with ExitStack() as turned:
+        for name, value in KNOBS.items():
+            if knobs.random() < 0.6:
+                turned.enter_context(patch(name, value))
+        return sim.run(main())
