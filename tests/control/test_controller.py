@@ -78,6 +78,13 @@ def test_only_a_higher_attempt_replaces_a_failure(rig):
     assert len(rig.starts) == 2
 
 
+def test_a_failure_is_repeated_but_does_not_claim_the_step(rig):
+    rig.run("a", "step")
+    rig.finish("a", "step", failed("LeaseLost", "", Retry.FREE))
+    rig.tick(1.0)
+    assert rig.holding("a") == [] and len(rig.told(Done)) == 2
+
+
 def test_a_call_under_a_new_fence_runs_afresh(rig):
     rig.run("a", "call", tool(fence=1))
     old = rig.start_of("a", "call").run

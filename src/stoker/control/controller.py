@@ -83,12 +83,19 @@ class Controller:
         self._advance(now)
 
     def on_sync(self, shards: Iterable[int], now: float) -> dict[int, list[str]]:
-        """Repeat the results that the owner may lack, and list what is held."""
+        """Repeat the results that the owner may lack, and list what is held.
+
+        A failure is not listed. If the `Run` that was to replace it is lost, the host ignores it as
+        stale, and must find the step unclaimed or it would wait for ever.
+        """
         held = {shard: list(steps) for shard in shards if (steps := self._shards.get(shard))}
+        failures: set[str] = set()
         for step in self._finished:
             shard = step.run.shard
             if shard not in held:
                 continue
+            if step.result.status is not Status.OK:
+                failures.add(step.key)
             if step.told_epoch != self._owners.epochs[shard]:
                 step.repeats = 0
             elif now - step.since_s >= REPEAT_AFTER_S[step.repeats]:
@@ -97,6 +104,8 @@ class Controller:
                 continue
             self._counters["results_repeated"] += 1
             self._send_result(step, now)
+        if failures:
+            return {shard: [k for k in keys if k not in failures] for shard, keys in held.items()}
         return held
 
     def on_directive(self, directive: Directive, now: float) -> None:
