@@ -63,7 +63,7 @@ class Generator:
                 stdin=PIPE,
                 stdout=PIPE,
                 stderr=errors,
-                process_group=0,
+                start_new_session=True,
             )
         generator = cls(process, log)
         generator.tell(charge)
