@@ -6,7 +6,7 @@ from stoker.errors import ConfigError
 from stoker.policy.interface import Policy
 
 BUILT_IN = {
-    "aware": "stoker.policy.baselines:STICKY",
+    "aware": "stoker.policy.aware.policy:AWARE",
     "blind": "stoker.policy.baselines:BLIND",
     "sticky": "stoker.policy.baselines:STICKY",
 }

@@ -1,4 +1,7 @@
-"""What the parts of a policy tell each other. The runtime carries these without reading them."""
+"""What the parts of a policy tell each other. The runtime carries these without reading them.
+
+Durations are in the workload's seconds: real ones times the cluster's `speed`.
+"""
 
 from msgspec import Struct
 
@@ -20,7 +23,9 @@ class Hint(Struct, array_like=True, gc=False):
     """Host to local controller, with each step."""
 
     expected_s: float = 0.0
+    """A tool's typical run time. 0: unknown."""
     priority: float = 0.0
+    """Lowest goes first. Under `aware`, the seconds that the step can wait at no harm."""
 
 
 class Advice(Struct, array_like=True, gc=False):
@@ -28,6 +33,8 @@ class Advice(Struct, array_like=True, gc=False):
 
     release: bool = False
     """The chat is over here. The controller also forgets its transcript."""
+    ranks: tuple[tuple[float, float], ...] = ()
+    """(Seconds from now, hits expected per second held from then on). The first is at 0."""
 
 
 class Load(Struct, array_like=True, gc=False):
@@ -40,6 +47,13 @@ class Load(Struct, array_like=True, gc=False):
     prefill_busy: float = 0.0
     hit_rate_predicted: float = 0.0
     hit_rate_observed: float = 0.0
+    pace: float = 0.0
+    """Time for a unit of work, to compare within a pool. 0: not known yet."""
+    contexts: float = 0.0
+    """Chats that are expected back soon. `cache_fill` is the share of the cache that they need."""
+    backlog_s: float = 0.0
+    """Prefill that is under way or waiting."""
+    prefill_s_per_byte: float = 0.0
 
 
 class Summary(Struct):
@@ -48,6 +62,10 @@ class Summary(Struct):
     host: str
     running_agents: int = 0
     gated_agents: int = 0
+    working_turns: int = 0
+    waiting_sessions: int = 0
+    """Refused at the door, and expected back."""
+    admissions_per_s: float | None = None
 
 
 class Directive(Struct):
@@ -55,4 +73,8 @@ class Directive(Struct):
 
     running_agents_max: float | None = None
     admissions_per_s: float | None = None
+    running_agents: int = 0
+    working_turns: int = 0
+    pressure: float = 0.0
+    """The busiest pool's load over what it can bear."""
     extra: dict[str, float] = {}

@@ -1,0 +1,74 @@
+"""Admits new sessions at a given rate, oldest ticket first.
+
+The door keeps no list of sessions, only the ages of the tickets that it expects back. So that a
+flood from one tenant cannot starve the others, each waiting tenant is sure of half an equal share.
+"""
+
+from __future__ import annotations
+
+from bisect import bisect_left, insort
+from dataclasses import dataclass
+from heapq import heappop, heappush
+
+LINE_MAX = 100_000
+RETRY_MIN_S, RETRY_MAX_S = 1.0, 60.0
+BURST_S = 4.0
+"""Unused admissions keep this long, to wait for those who are called."""
+SURE_SHARE = 0.5
+
+
+@dataclass(slots=True)
+class _Tenant:
+    served_s: float
+    waiting: int = 0
+
+
+class Door:
+    def __init__(self) -> None:
+        self.rate: float | None = None
+        """Admissions a second. None: open."""
+        self._credit = 0.0
+        self._credited_s = 0.0
+        self._line: list[float] = []
+        self._due: list[tuple[float, float, str]] = []
+        self._tenants: dict[str, _Tenant] = {}
+
+    @property
+    def waiting(self) -> int:
+        return len(self._line)
+
+    def admit(self, name: str, waited_s: float, now: float) -> float:
+        """0, or the seconds after which to try again."""
+        if self.rate is None:
+            return 0.0
+        tenant = self._tenants.get(name) or _Tenant(now - waited_s)
+        self.advance(now)
+        rate = max(self.rate, 1e-3)
+        ahead = bisect_left(self._line, now - waited_s)
+        by_ticket_s = (ahead + 1 - self._credit) / rate - BURST_S
+        by_share_s = tenant.served_s + (len(self._tenants) + 1) / rate / SURE_SHARE - now
+        wait_s = min(by_ticket_s, by_share_s)
+        if wait_s <= 0 and self._credit >= 1:
+            self._credit -= 1
+            tenant.served_s = now
+            return 0.0
+        # Coming back early costs a request. Coming back late leaves the fleet idle.
+        retry_s = max(RETRY_MIN_S, min(0.6 * wait_s, RETRY_MAX_S))
+        if len(self._line) < LINE_MAX:
+            tenant.waiting += 1
+            self._tenants[name] = tenant
+            insort(self._line, now - waited_s)
+            heappush(self._due, (now + retry_s, now - waited_s, name))
+        return retry_s
+
+    def advance(self, now: float) -> None:
+        """Earn credit, and forget the tickets that are due: they come back, or have given up."""
+        rate = self.rate or 0.0
+        self._credit = min(self._credit + rate * (now - self._credited_s), 2 + rate * BURST_S)
+        self._credited_s = now
+        while self._due and self._due[0][0] <= now:
+            _, ticket, name = heappop(self._due)
+            del self._line[bisect_left(self._line, ticket)]
+            self._tenants[name].waiting -= 1
+            if not self._tenants[name].waiting:
+                del self._tenants[name]

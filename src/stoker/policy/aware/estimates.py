@@ -1,0 +1,77 @@
+"""Small running estimates."""
+
+from __future__ import annotations
+
+from math import exp, log2
+
+BINS = 40
+EDGES = [0.0, *(2 ** (n / 2 - 5) for n in range(BINS))]
+"""From 1/32 to about 23,000, each 1.41 times the last."""
+MEMORY = 4096
+
+
+class Mean:
+    """The plain mean at first, and then an exponential one over about `span` samples."""
+
+    __slots__ = ("count", "span", "value")
+
+    def __init__(self, span: int, prior: float = 0.0) -> None:
+        self.span = span
+        self.value = prior
+        self.count = 0
+
+    def add(self, sample: float) -> None:
+        if self.count < self.span:
+            self.count += 1
+        self.value += (sample - self.value) / self.count
+
+
+class Rate:
+    """An amount a second, over about the last `span_s`."""
+
+    __slots__ = ("_pending", "_read_s", "span_s", "value")
+
+    def __init__(self, span_s: float) -> None:
+        self.span_s = span_s
+        self.value = 0.0
+        self._pending = 0.0
+        self._read_s: float | None = None
+
+    def add(self, amount: float) -> None:
+        self._pending += amount
+
+    def update(self, now: float) -> float:
+        if self._read_s is not None:
+            self.value *= exp((self._read_s - now) / self.span_s)
+        self.value += self._pending / self.span_s
+        self._pending, self._read_s = 0.0, now
+        return max(self.value, 0.0)
+
+
+class Histogram:
+    """Counts on a logarithmic scale. Old samples fade."""
+
+    __slots__ = ("counts", "total")
+
+    def __init__(self) -> None:
+        self.counts = [0.0] * BINS
+        self.total = 0.0
+
+    def add(self, value: float) -> bool:
+        """True when all counts were halved."""
+        index = int(2 * log2(value) + 11) if value > EDGES[1] else 0
+        self.counts[min(index, BINS - 1)] += 1
+        self.total += 1
+        if self.total < MEMORY:
+            return False
+        self.counts = [count / 2 for count in self.counts]
+        self.total /= 2
+        return True
+
+    def quantile(self, share: float) -> float:
+        wanted = share * self.total
+        for index, count in enumerate(self.counts):
+            if count > wanted:
+                return EDGES[index] + (EDGES[index + 1] - EDGES[index]) * wanted / count
+            wanted -= count
+        return 0.0

@@ -1,0 +1,122 @@
+"""A sandbox's queue: short steps first, with a few slots kept for them, and long ones by slack."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from math import exp, log, sqrt
+
+from stoker.policy.aware.estimates import Mean, Rate
+from stoker.policy.aware.tuning import SHORT_S, Tuning
+from stoker.policy.base import BaseScheduler
+from stoker.policy.interface import Job, Setting
+from stoker.policy.queues import KeyedHeap
+from stoker.protocol.outcomes import Result, Status
+from stoker.protocol.signals import Instance, Load
+
+PACE_SAMPLES = 400
+PACE_MIN_S = 0.1
+"""Shorter runs say more about the runtime than about the sandbox."""
+
+
+class SandboxScheduler(BaseScheduler):
+    def __init__(self, instance: Instance, setting: Setting) -> None:
+        super().__init__(instance, setting)
+        self._speed = setting.speed
+        self._tuning = Tuning.read(setting.options)
+        self._long: KeyedHeap[Job] = KeyedHeap()
+        self._fresh: KeyedHeap[Job] = KeyedHeap()
+        self._long_running = 0
+        self._long_slots = instance.slots
+        self._short_slots = Rate(30.0)
+        self._log_pace = Mean(PACE_SAMPLES)
+        self._log_pace_squared = Mean(PACE_SAMPLES)
+        self._unplaced: list[Job] = []
+
+    def enqueue(self, job: Job, now: float) -> None:
+        if self._is_long(job):
+            deadline_s = job.arrived_s * self._speed + job.hint.priority
+            self._long.put(job, deadline_s)
+            if self._long_running >= self._long_slots or self.running >= self.instance.slots:
+                self._fresh.put(job, deadline_s)
+            return
+        self.queue.put(job, job.arrived_s)
+        if self.running >= self.instance.slots and job.movable and not (job.moves or job.notes):
+            job.notes = True
+            self._unplaced.append(job)
+
+    def remove(self, job: Job, now: float) -> None:
+        for queue in (self.queue, self._long, self._fresh):
+            queue.discard(job)
+
+    def next_job(self, now: float) -> Job | None:
+        if self.running >= self.instance.slots:
+            return None
+        if self.queue:
+            job = self.queue.pop()
+        elif self._long and self._long_running < self._long_slots:
+            job = self._next_long(now)
+            self._long_running += 1
+        else:
+            return None
+        self.running += 1
+        return job
+
+    def finished(self, job: Job, result: Result | None, now: float) -> None:
+        self.running -= 1
+        self._long_running -= self._is_long(job)
+        if result is None or result.status is not Status.OK:
+            return
+        service_s = (result.timing.service_s - result.timing.recompute_s) * self._speed
+        if not self._is_long(job):
+            self._short_slots.add(min(service_s, 2 * SHORT_S))
+        if job.hint.expected_s > PACE_MIN_S and service_s > 0:
+            logged = log(service_s / job.hint.expected_s)
+            self._log_pace.add(logged)
+            self._log_pace_squared.add(logged * logged)
+
+    def load(self, now: float) -> Load:
+        slots, short = self.instance.slots, self._short_slots.update(now * self._speed)
+        self._long_slots = slots - min(
+            round(short + self._tuning.reserve_z * sqrt(short)), slots // 4
+        )
+        queued = len(self.queue) + len(self._long)
+        return Load(self.instance.name, self.running, queued, pace=self._pace())
+
+    def offers(self, peers: Mapping[str, Load], now: float) -> Sequence[tuple[Job, str]]:
+        if not self._unplaced:
+            return ()
+        jobs, self._unplaced = self._unplaced, []
+        idle = [load for load in peers.values() if load.running < self.running]
+        if not idle or not self._tuning.migration:
+            return ()
+        idle.sort(key=lambda load: load.running)
+        jobs = [job for job in jobs if self.queue.discard(job)]
+        return [(job, idle[n % len(idle)].instance) for n, job in enumerate(jobs)]
+
+    def accepts(self, job: Job, now: float) -> bool:
+        return self.running + len(self.queue) < self.instance.slots
+
+    def _is_long(self, job: Job) -> bool:
+        return job.hint.expected_s > SHORT_S and self._tuning.priority > 0
+
+    def _next_long(self, now: float) -> Job:
+        """Any run may turn out short, so one that has only just come gets a head start: it is
+        better to keep a few waiting for long than all for a while."""
+        deadline_s, job = self._long.peek()
+        while self._fresh:
+            fresh_deadline_s, fresh = self._fresh.peek()
+            if (now - fresh.arrived_s) * self._speed <= SHORT_S:
+                if fresh_deadline_s - self._tuning.fresh_s < deadline_s:
+                    job = fresh
+                break
+            self._fresh.pop()
+        self.remove(job, now)
+        return job
+
+    def _pace(self) -> float:
+        """Run times over what the hosts expected, drawn towards 1 by two standard errors."""
+        count, mean = self._log_pace.count, self._log_pace.value
+        if count < 8:
+            return 0.0
+        error = sqrt(max(self._log_pace_squared.value - mean * mean, 0.0) / count)
+        return exp(max(mean - 2 * error, min(mean + 2 * error, 0.0)))
