@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from stoker.bench.records import Recorder, Seen
 from stoker.standins.spec import Record
+from stoker.standins.text import text
 
 MODEL_POOL = "coder"
 ROOT_AGENT = "assistant"
@@ -50,6 +51,7 @@ class Kit:
         self.life = life
         self.recorder = Recorder(setup.records)
         self._stamp = SystemRandom().getrandbits(30) << 32
+        text(0, 1)  # Builds the corpus now, so that no step waits for it.
 
     def stamp(self) -> int:
         """A number that no other call gives, in this process or another."""
