@@ -115,7 +115,8 @@ class FrontDesk:
 
     async def _set_draining(self, request: rq.Drain) -> None:
         directory, name = self._directory, request.name
+        await directory.refresh()
         if name not in directory.members and name not in self._rt.fleet.servers:
             raise NotFound(f"there is no node or instance named {name!r}")
-        if (name in directory.draining) == request.undo:
+        if request.undo or name not in directory.draining:
             await directory.set_draining(name, not request.undo)

@@ -28,7 +28,6 @@ from stoker.protocol.messages import Message
 from stoker.protocol.signals import Summary
 from stoker.workflow.calls import Program
 
-DIRECTORY_S = 0.5
 LEDGER_HEALTH_S = 5.0
 TICK_MAX_S = 0.1
 _SECRET = b"door/secret"
@@ -40,7 +39,7 @@ class Host:
     def __init__(self, ctx: NodeContext, program: Program) -> None:
         self._ctx = ctx
         self._program = program
-        self._directory = Directory(ctx.ledgers[0], ctx.incarnation)
+        self._directory = Directory(ctx.ledgers[0], ctx.incarnation, self._on_directory)
         self._forwarder = Forwarder(ctx.endpoint, first_id=ctx.rng.getrandbits(48))
         self._group = asyncio.TaskGroup()
         self._running = False
@@ -79,11 +78,11 @@ class Host:
             async with self._group:
                 self._running = True
                 await self._ctx.endpoint.listen(self._receive)
-                await self._enrol()
+                await self._prepare()
                 for committer in self._holdings.committers:
                     self._spawn(committer.run())
                 self._spawn(self._holdings.keep_in_sync())
-                self._spawn(self._follow_directory())
+                self._spawn(self._directory.keep(self._member))
                 self._spawn(self._watch_ledger_space())
                 self._spawn(self._ownership.run())
                 try:
@@ -180,33 +179,25 @@ class Host:
 
     # The directory
 
-    async def _enrol(self) -> None:
-        ctx = self._ctx
-        member = Member(
-            ctx.node.name, "host", ctx.endpoint.address, ctx.incarnation,
-            versions=tuple(self._rt.programs),
-        )  # fmt: skip
+    def _member(self) -> Member:
+        ctx, versions = self._ctx, tuple(self._rt.programs)
+        return Member(ctx.node.name, "host", ctx.endpoint.address, ctx.incarnation, (), versions)
+
+    async def _prepare(self) -> None:
+        """Learn the membership, and the key that signs tickets, before taking any shard."""
         secret = Put(_SECRET, stored.encode(secrets.token_bytes(32)))
         while True:
             with suppress(LedgerUnavailable):
-                reply = await ctx.ledgers[0].txn(
-                    [Guard(_SECRET, None)], [secret], [Range.key(_SECRET)]
-                )
+                ledger = self._ctx.ledgers[0]
+                reply = await ledger.txn([Guard(_SECRET, None)], [secret], [Range.key(_SECRET)])
                 self._door.secret = stored.decode(reply.reads[0][0][1], bytes)
-                await self._directory.enrol(member)
-                await self._refresh_directory()
+                await self._directory.refresh()
                 return
             await asyncio.sleep(BEAT_S)
 
-    async def _follow_directory(self) -> None:
-        while True:
-            await asyncio.sleep(DIRECTORY_S)
-            with suppress(LedgerUnavailable):
-                await self._refresh_directory()
-
-    async def _refresh_directory(self) -> None:
-        directory, rt = self._directory, self._rt
-        if await directory.refresh():
+    def _on_directory(self) -> None:
+        if self._running:
+            directory, rt = self._directory, self._rt
             rt.fleet.on_directory(directory.members, directory.draining, rt.now())
             rt.review_bindings()
 

@@ -1,11 +1,17 @@
 """Who is in the cluster. Nodes enrol here; whether they are alive is learnt from their traffic."""
 
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
 from msgspec import Struct
 
 from stoker.config import Role
-from stoker.ledger.interface import Ledger, Put, Range
+from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range, Write
 from stoker.protocol import stored
 from stoker.protocol.signals import Instance
+
+POLL_S = 0.5
 
 _VERSION = b"directory/version"
 _MEMBERS = b"directory/member/"
@@ -25,35 +31,59 @@ class Member(Struct, frozen=True):
 class Directory:
     """A node's copy of the membership. Polling it costs one small read while nothing changes."""
 
-    def __init__(self, ledger: Ledger, incarnation: str) -> None:
+    def __init__(
+        self, ledger: Ledger, incarnation: str, on_change: Callable[[], None] = lambda: None
+    ) -> None:
         self._ledger = ledger
         self._incarnation = incarnation
+        self._on_change = on_change
         self._changes = 0
-        self._version: object = None
+        self._version: bytes | None = None
         self.members: dict[str, Member] = {}
         self.draining: frozenset[str] = frozenset()
         """Names of nodes and of instances."""
 
+    async def keep(self, describe: Callable[[], Member]) -> None:
+        """Stay enrolled and up to date until cancelled. The entry is compared on each poll, since
+        an earlier incarnation's write of it may land late."""
+        while True:
+            with suppress(LedgerUnavailable):
+                await self.refresh()
+                member = describe()
+                if self.members.get(member.name) != member:
+                    await self.enrol(member)
+                    await self.refresh()
+            await asyncio.sleep(POLL_S)
+
     async def enrol(self, member: Member) -> None:
-        await self._change(Put(_MEMBERS + member.name.encode(), stored.encode(member)))
+        await self._change([], Put(_MEMBERS + member.name.encode(), stored.encode(member)))
 
     async def set_draining(self, name: str, draining: bool) -> None:
+        """Guarded, so that a request that timed out cannot land after its own undoing."""
         key = _DRAINING + name.encode()
-        await self._change(Put(key, stored.encode(name)) if draining else Range.key(key))
+        write = Put(key, stored.encode(name)) if draining else Range.key(key)
+        while not await self._change([Guard(_VERSION, self._version)], write):
+            await self.refresh()
+        await self.refresh()
 
-    async def _change(self, write: Put | Range) -> None:
+    async def _change(self, guards: list[Guard], write: Write) -> bool:
         self._changes += 1
         version = stored.encode((self._incarnation, self._changes))
-        await self._ledger.txn([], [write, Put(_VERSION, version)])
+        return (await self._ledger.txn(guards, [write, Put(_VERSION, version)])).ok
 
     async def refresh(self) -> bool:
         """Catch up, and say whether anything changed. Raises `LedgerUnavailable`."""
-        (version,) = await self._ledger.read([Range.key(_VERSION)])
+        known = self._version
+        (found,) = await self._ledger.read([Range.key(_VERSION)])
+        version = found[0][1] if found else None
         if version == self._version:
             return False
         members, drains = await self._ledger.read([Range.prefix(_MEMBERS), Range.prefix(_DRAINING)])
+        if self._version != known:  # another refresh overtook this one, and may be the older
+            return await self.refresh()
         decoded = (stored.decode(value, Member) for _, value in members)
         self.members = {member.name: member for member in decoded}
         self.draining = frozenset(stored.decode(value, str) for _, value in drains)
         self._version = version
+        self._on_change()
         return True
