@@ -64,7 +64,7 @@ def _from_plain(kind: Any, plain: Any) -> Any:
         return kind.model_validate_json(msgspec.json.encode(plain))
     if isinstance(kind, type) and issubclass(kind, Owned):
         return kind._from_plain(plain)
-    if isinstance(kind, type) and isinstance(plain, kind):
+    if kind is object:
         return plain
     raise TypeError(f"JSON cannot be read as {kind!r}")
 
@@ -203,4 +203,4 @@ def _mentions_model(kind: Any) -> bool:
 
 @lru_cache(maxsize=4096)
 def codec_for(kind: Any) -> Codec:
-    return Codec(kind)
+    return Codec(Any if kind is object else kind)

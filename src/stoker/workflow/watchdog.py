@@ -15,7 +15,7 @@ import time
 import traceback
 from itertools import takewhile
 from types import FrameType
-from typing import Any, NoReturn, Protocol
+from typing import Any, Protocol
 
 import psutil
 
@@ -53,8 +53,10 @@ def _place(stack: list[FrameType]) -> str:
     return f"{path}, line {line}"
 
 
-def _raise_blocked(frame: FrameType, event: str, argument: Any) -> NoReturn:
-    raise Blocked
+def _raise_blocked(frame: FrameType, event: str, argument: Any) -> Any:
+    if event == "line":
+        raise Blocked
+    return _raise_blocked
 
 
 class Watchdog:
@@ -108,7 +110,7 @@ class Watchdog:
             # A trace function can raise inside the `except` clause that swallowed the last one.
             for caller in frames:
                 caller.f_trace = _raise_blocked
-            sys.settrace(lambda *_: None)
+            sys.settrace(lambda *_: sys.settrace(None))
         raise Blocked
 
 

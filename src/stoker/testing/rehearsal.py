@@ -1,0 +1,142 @@
+"""One session of an app, played in a test."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Callable, Mapping
+from typing import Any, Literal, Self
+
+import msgspec
+
+from stoker.errors import Conflict
+from stoker.protocol.outcomes import Failure, Result, Status, Timing
+from stoker.testing.clock import SkippingLoop
+from stoker.testing.scripts import ModelRequest, Script, ScriptedModels
+from stoker.testing.stage import EPOCH, Player, Stage
+from stoker.workflow.app import App
+from stoker.workflow.calls import Kind, Start
+from stoker.workflow.failures import CallFailed
+from stoker.workflow.handles import Agent
+from stoker.workflow.values import to_json
+
+
+class Rehearsal:
+    """Opens a session, and runs it until it ends or waits for a message. Use it in a plain `def`.
+
+    `models` has a script for each pool. `tools` replaces tools, or methods named `Class.method`;
+    the others really run. With `crash`, each agent is thrown away after every step and replayed,
+    and one that is not deterministic fails the test.
+    """
+
+    def __init__(
+        self,
+        app: App,
+        agent: Agent[Any] | str,
+        args: Mapping[str, Any] | None = None,
+        *,
+        models: Mapping[str, Script] | None = None,
+        tools: Mapping[str, Callable[..., Any]] | None = None,
+        crash: bool = True,
+        tenant: str = "default",
+    ) -> None:
+        name = agent if isinstance(agent, str) else agent.signature.name
+        data = to_json(dict(args or {}), "the arguments")
+        app.check_args(name, data)
+        self._signature = app.agents[name].signature
+        self._runner = asyncio.Runner(loop_factory=SkippingLoop)
+        self._models = ScriptedModels(models or {})
+        self._inbox: list[bytes] = []
+        self._stage = Stage(self._runner.get_loop(), app, self._models, tools or {}, crash)
+        start = Start("rehearsal", "rehearsal", tenant, "0", name, data, EPOCH)
+        self._root = Player(self._stage, start, lambda _: None)
+        self._stage.soon(self._root.begin)
+        try:
+            self._runner.run(self._settle())
+        except BaseException:
+            self.close()
+            raise
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._root.close()
+        self._runner.close()
+
+    @property
+    def state(self) -> Literal["waiting", "done", "failed", "cancelled"]:
+        if (ended := self._root.ended) is None:
+            return "waiting"
+        if ended.status is Status.OK:
+            return "done"
+        return "failed" if ended.status is Status.FAILED else "cancelled"
+
+    @property
+    def result(self) -> Any:
+        """What the agent returned. Raises `CallFailed` if it failed."""
+        ended, signature = self._root.ended, self._signature
+        if ended is None or ended.status is Status.CANCELLED:
+            raise Conflict(f"the session is {self.state}, so it has no result")
+        if ended.status is Status.FAILED:
+            failure = msgspec.json.decode(ended.value, type=Failure)
+            error = CallFailed(signature.name, failure.kind, failure.message, failure.traceback)
+            error.add_note(failure.traceback)
+            raise error
+        return signature.result.decode(ended.value, signature.result_what)
+
+    @property
+    def events(self) -> list[Any]:
+        """What has been emitted, as plain JSON values."""
+        return self._stage.events
+
+    @property
+    def calls(self) -> list[str]:
+        """The tools, methods, model pools and agents that were called, in the order started."""
+        return self._stage.calls
+
+    @property
+    def requests(self) -> list[ModelRequest]:
+        """What the models were asked."""
+        return self._models.requests
+
+    @property
+    def elapsed_s(self) -> float:
+        """Virtual time since the session opened."""
+        return self._stage.wall() - EPOCH
+
+    def send(self, value: Any) -> None:
+        """Send a message, and run until the session waits again."""
+        if self._root.ended is not None:
+            raise Conflict(f"the session is {self.state}, so it takes no messages")
+        self._inbox.append(to_json(value, "the message"))
+        self._runner.run(self._settle())
+
+    def advance(self, seconds: float) -> None:
+        """Let time pass while the session waits for a message, so that its timers can ring."""
+        self._runner.run(asyncio.sleep(seconds))
+        self._runner.run(self._settle())
+
+    def cancel(self) -> None:
+        """Cancel the session, and let it clean up."""
+        self._stage.soon(self._root.stop)
+        self._runner.run(self._settle())
+
+    async def _settle(self) -> None:
+        stage, root = self._stage, self._root
+        await asyncio.sleep(0)
+        while stage.error is None:
+            waits = [call for call in root.out.values() if call.kind is not Kind.SLEEP]
+            receive = next((call for call in waits if call.kind is Kind.RECEIVE), None)
+            if not stage.queued and receive is not None and self._inbox:
+                message = self._inbox.pop(0)
+                stage.app.check_message(root.run, receive.index, message)
+                root.commit(receive.index, Result(Status.OK, message, Timing()))
+            elif not stage.queued and (waits == [receive] or not root.out):
+                return
+            else:
+                stage.changed.clear()
+                await stage.changed.wait()
+        raise stage.error

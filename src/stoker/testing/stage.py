@@ -1,0 +1,239 @@
+"""A host for one session, in memory, that can lose each agent after every entry and replay it."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Callable, Mapping
+from dataclasses import replace
+from typing import Any
+
+import msgspec
+
+from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Result, Retry, Status, Timing, failed
+from stoker.testing.scripts import ModelRequest, ScriptedModels
+from stoker.workflow.app import App
+from stoker.workflow.calls import Call, Ended, Kind, Parked, Start
+from stoker.workflow.futures import describe_call
+from stoker.workflow.run import Run
+from stoker.workflow.tooling import Step, result_of, running
+
+EPOCH = 1_800_000_000.0
+"""The wall time at which every rehearsal starts."""
+ENTRIES_MAX = 100_000
+
+_CANCELLED = Result(Status.CANCELLED, b"null", Timing())
+
+
+class Player:
+    """One agent, with its journal and the calls that are out."""
+
+    def __init__(self, stage: Stage, start: Start, on_end: Callable[[Ended], None]) -> None:
+        self._stage, self._start, self._on_end = stage, start, on_end
+        self.out: dict[int, Call] = {}
+        self.children: dict[int, Player] = {}
+        self.tasks: dict[int, asyncio.Task[None]] = {}
+        self._journal: list[Entry] = []
+        self.run = stage.app.begin(start)
+        self.ended: Ended | None = None
+
+    def begin(self) -> None:
+        self.run.start(replaying=False)
+        self._act()
+
+    def commit(self, index: int, result: Result) -> None:
+        if self.ended is not None or not (index == CANCEL_INDEX or index in self.out):
+            return
+        self._stage.count_entry()
+        mark = 0 if index == CANCEL_INDEX else self.out.pop(index).fingerprint
+        self.children.pop(index, None)
+        self.tasks.pop(index, None)
+        entry = Entry(
+            self._start.agent, index, mark, result.status, result.value, self._stage.wall(),
+            result.timing, result.state, result.state_version, result.finish_reason,
+        )  # fmt: skip
+        self._journal.append(entry)
+        self.run.feed(entry, replaying=False)
+        self._act()
+
+    def stop(self) -> None:
+        self.commit(CANCEL_INDEX, _CANCELLED)
+
+    def _act(self) -> None:
+        fresh, cancels = [call.index for call in self.run.calls], list(self.run.cancels)
+        self.out.update((call.index, call) for call in self.run.calls)
+        if self._stage.crash:
+            self._replay()
+        self.run.calls.clear()
+        self.run.cancels.clear()
+        for index in fresh:
+            self._dispatch(self.out[index])
+        for index in cancels:
+            if index in self.children:
+                self._stage.soon(self.children[index].stop)
+            elif self.out[index].kind is not Kind.EMIT:
+                if index in self.tasks:
+                    self.tasks[index].cancel()
+                self._stage.soon(self.commit, index, _CANCELLED)
+        if (ended := self.run.ended) is not None:
+            self._finish(ended)
+
+    def _replay(self) -> None:
+        before, self.run = self.run, self._stage.app.begin(self._start)
+        before.close()
+        self.run.start(replaying=True)
+        for entry in self._journal:
+            self.run.feed(entry, replaying=True)
+        answered = {entry.index for entry in self._journal}
+        out = {call.index: call for call in self.run.calls if call.index not in answered}
+        first, again = _doings(self.out, before), _doings(out, self.run)
+        if first != again:
+            raise Parked(
+                f"the agent {self._start.name} is not deterministic. At first it went on to "
+                f"{[text for text, _ in first]}, but on replay to {[text for text, _ in again]}"
+            )
+        self.out = out
+
+    def _dispatch(self, call: Call) -> None:
+        stage, key = self._stage, f"{self._start.agent}.{call.index}"
+        if call.kind is Kind.AGENT:
+            start = self._start._replace(
+                agent=key, name=call.name, args=call.args, at=call.at, first_index=0
+            )
+
+            def on_end(ended: Ended) -> None:
+                stage.soon(self.commit, call.index, Result(ended.status, ended.value, Timing()))
+
+            self.children[call.index] = Player(stage, start, on_end)
+            stage.soon(self.children[call.index].begin)
+        elif call.kind is Kind.EMIT:
+            stage.events.append(msgspec.json.decode(call.args))
+            stage.soon(self.commit, call.index, Result(Status.OK, b"null", Timing()))
+        elif call.kind is not Kind.RECEIVE:
+            self.tasks[call.index] = stage.spawn(self._perform(call, key))
+        if call.kind in (Kind.AGENT, Kind.MODEL, Kind.TOOL, Kind.METHOD):
+            stage.calls.append(call.name)
+
+    async def _perform(self, call: Call, key: str) -> None:
+        self.commit(call.index, await self._stage.perform(call, key))
+
+    def _finish(self, ended: Ended) -> None:
+        if ended.status is not Status.RESTARTED:
+            self.ended = ended
+            self._on_end(ended)
+            return
+        self._stage.count_entry()
+        self._start = self._start._replace(
+            args=ended.value, at=self._stage.wall(), first_index=ended.next_index
+        )
+        self._journal, self.run = [], self._stage.app.begin(self._start)
+        self._stage.soon(self.begin)
+
+    def close(self) -> None:
+        self.run.close()
+        self.out.clear()
+        for child in self.children.values():
+            child.close()
+
+
+def _doings(out: dict[int, Call], run: Run) -> list[tuple[str, object]]:
+    doings: list[tuple[str, object]] = [
+        (f"{describe_call(call.kind, call.name)} {_excerpt(call)}", (index, call.fingerprint))
+        for index, call in out.items()
+    ]
+    if (ended := run.ended) is not None:
+        # A failure's traceback may hold addresses, and nothing is decided by it.
+        value = b"" if ended.status is Status.FAILED else ended.value
+        doings.append((f"end {ended.status.name} {value[:80].decode(errors='ignore')}", value))
+    return doings
+
+
+def _excerpt(call: Call) -> str:
+    data = call.args if call.chat is None else call.chat.transcript.messages[-1]
+    return data[:80].decode(errors="ignore")
+
+
+class Stage:
+    """What the agents of a session share: the clock, the models, the tools and the records."""
+
+    def __init__(
+        self,
+        loop: asyncio.AbstractEventLoop,
+        app: App,
+        models: ScriptedModels,
+        tools: Mapping[str, Callable[..., Any]],
+        crash: bool,
+    ) -> None:
+        self.app, self.crash = app, crash
+        self.events: list[Any] = []
+        self.calls: list[str] = []
+        self.changed = asyncio.Event()
+        self.error: BaseException | None = None
+        self.queued = 0
+        self._loop, self._models, self._entries = loop, models, 0
+        if unknown := sorted(tools.keys() - app.routines.keys()):
+            raise KeyError(f"{app.name} has no tool or method named {unknown[0]!r}")
+        self._routines = app.routines | {
+            name: replace(app.routines[name], function=fake) for name, fake in tools.items()
+        }
+
+    def wall(self) -> float:
+        return EPOCH + self._loop.time()
+
+    def count_entry(self) -> None:
+        self._entries += 1
+        if self._entries > ENTRIES_MAX:
+            raise AssertionError(f"the session took {ENTRIES_MAX:,} steps and still goes on")
+
+    def soon(self, action: Callable[..., None], *args: Any) -> None:
+        async def act() -> None:
+            self.queued -= 1
+            action(*args)
+
+        self.queued += 1
+        self.spawn(act())
+
+    def spawn(self, coroutine: Any) -> asyncio.Task[None]:
+        task = self._loop.create_task(coroutine)
+        task.add_done_callback(self._task_ended)
+        return task
+
+    def _task_ended(self, task: asyncio.Task[None]) -> None:
+        if not task.cancelled():
+            error = task.exception()
+            self.error = self.error or error
+        self.changed.set()
+
+    async def perform(self, call: Call, key: str) -> Result:
+        if call.kind is Kind.SLEEP:
+            await asyncio.sleep(call.at - self.wall())
+            return Result(Status.OK, b"null", Timing())
+        for attempt in range(1, call.retries + 2):
+            began = self._loop.time()
+            try:
+                async with asyncio.timeout(call.timeout_s):
+                    result = await self._attempt(call, key, attempt)
+            except TimeoutError:
+                result = failed("Timeout", f"it took over {call.timeout_s} s", Retry.COUNTED)
+            result.timing = Timing("rehearsal", 0.0, self._loop.time() - began, attempts=attempt)
+            if result.retry is Retry.NEVER:
+                break
+        return result
+
+    async def _attempt(self, call: Call, key: str, attempt: int) -> Result:
+        if call.chat is not None:
+            messages = [msgspec.json.decode(message) for message in call.chat.transcript.messages]
+            request = ModelRequest(call.name, messages, msgspec.json.decode(call.args))
+            return await self._models.answer(request)
+        routine, target = self._routines[call.name], call.object
+        name = None if target is None else f"{key.rpartition('.')[0]}#{target.number}"
+        try:
+            with running(Step(key, "rehearsal", "rehearsal", attempt, name)):
+                if target is None:
+                    return Result(Status.OK, await routine.call(call.args), Timing())
+                # Restored before each call, as it would be after the loss of its sandbox.
+                instance = await routine.open(target.init_args, target.state)
+                value = await routine.call(call.args, instance)
+                state = await routine.snapshot(instance)
+                return Result(Status.OK, value, Timing(), state=state, state_version=key)
+        except Exception as error:
+            return result_of(error)

@@ -1,0 +1,88 @@
+"""Drives one agent by hand, entry by entry, as a host would."""
+
+import msgspec
+
+import stoker
+from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Failure, Status
+from stoker.workflow.calls import Start
+
+app = stoker.App("test")
+model = app.model("m")
+
+
+@app.tool
+async def echo(value: object = None) -> object:
+    return value
+
+
+@app.tool
+async def other(value: object = None) -> object:
+    return value
+
+
+@app.stateful
+class Box:
+    def __init__(self, label: str = "") -> None:
+        self.label = label
+
+    async def put(self, value: object = None) -> object:
+        return value
+
+
+class Driver:
+    def __init__(self, function, args=b"{}", path="0", first_index=0, replaying=False):
+        self.app = stoker.App("test")
+        self.app.routines, self.app.pools = app.routines, app.pools
+        self.app.agent(name="main")(function)
+        self.run = self.app.begin(Start("s", "s~1", "t", path, "main", args, 100.0, first_index))
+        self.out, self.cancels, self.journal, self.handed = {}, [], [], []
+        self.now = 100.0
+        self.run.start(replaying)
+        self._drain()
+
+    def _drain(self):
+        for call in self.run.calls:
+            self.out[call.index] = call
+            self.handed.append((call.index, call.kind, call.fingerprint, call.at, call.after))
+        self.cancels += self.run.cancels
+        self.run.calls.clear()
+        self.run.cancels.clear()
+
+    def feed(self, entry, replaying=False):
+        self.out.pop(entry.index, None)
+        self.journal.append(entry)
+        self.run.feed(entry, replaying)
+        self._drain()
+
+    def answer(self, index, value=None, status=Status.OK, **fields):
+        data = msgspec.json.encode(value)
+        self.feed(Entry("0", index, self.out[index].fingerprint, status, data, self.now, **fields))
+
+    def say(self, index, text, **fields):
+        self.answer(index, {"role": "assistant", "content": text}, **fields)
+
+    def fail(self, index, kind="Boom"):
+        self.answer(index, Failure(kind, "it broke"), Status.FAILED)
+
+    def confirm_cancels(self):
+        while waiting := [index for index in self.cancels if index in self.out]:
+            self.answer(waiting[0], status=Status.CANCELLED)
+
+    def stop(self):
+        self.feed(Entry("0", CANCEL_INDEX, 0, Status.CANCELLED, b"null", self.now))
+
+    def args(self, index):
+        return msgspec.json.decode(self.out[index].args)
+
+    def prompt(self, index):
+        return [msgspec.json.decode(m)["content"] for m in self.out[index].chat.transcript.messages]
+
+    @property
+    def result(self):
+        assert self.run.ended.status is Status.OK, self.run.ended
+        return msgspec.json.decode(self.run.ended.value)
+
+    @property
+    def failure(self):
+        assert self.run.ended.status is Status.FAILED, self.run.ended
+        return msgspec.json.decode(self.run.ended.value, type=Failure)
