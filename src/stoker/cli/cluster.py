@@ -1,17 +1,20 @@
 """Commands that start a cluster or look after one."""
 
+import asyncio
 from collections.abc import Callable
+from functools import wraps
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import click
 
 from stoker.config import DEFAULT_PORT, InstanceConfig
 
-if TYPE_CHECKING:
-    from stoker.cluster.onebox import Wishes
+_Command = Callable[..., None]
 
-_config_argument = click.argument("config", type=click.Path(dir_okay=False, path_type=Path))
+_FILE = click.Path(dir_okay=False, path_type=Path)
+_FOLDER = click.Path(file_okay=False, path_type=Path)
+_config_argument = click.argument("config", type=_FILE)
 
 
 def _pools(_: object, __: object, values: tuple[str, ...]) -> dict[str, list[str]]:
@@ -24,48 +27,66 @@ def _pools(_: object, __: object, values: tuple[str, ...]) -> dict[str, list[str
     return pools
 
 
-def _one_machine_options(command: Callable[..., None]) -> Callable[..., None]:
-    def option(name: str, default: object, text: str, **more: Any) -> Any:
-        return click.option(name, default=default, show_default=bool(default), help=text, **more)
+def _option(name: str, default: object, text: str, **more: Any) -> Callable[[_Command], _Command]:
+    return click.option(name, default=default, show_default=bool(default), help=text, **more)
 
-    folder = click.Path(file_okay=False, path_type=Path)
-    for decorator in reversed([
+
+def _model_options(command: _Command) -> _Command:
+    """Passes the command `models`, a list of instances."""
+
+    @_option(
+        "--model",
+        (),
+        "The servers of a pool.",
+        metavar="POOL=URL[,URL]",
+        multiple=True,
+        callback=_pools,
+    )
+    @_option("--engine", "openai", "openai, vllm, sglang or llamacpp.")
+    @_option("--model-name", "", "What the servers call the model, if not the pool's name.")
+    @_option("--api-key-env", "", "The variable that holds the servers' API key.")
+    @_option("--slots", 32, "Requests that a server takes at once.", type=click.IntRange(1))
+    @wraps(command)
+    def run(
+        model: dict[str, list[str]],
+        engine: str,
+        model_name: str,
+        api_key_env: str,
+        slots: int,
+        **rest: Any,
+    ) -> None:
+        from stoker.cluster import starter
+
+        models = [
+            InstanceConfig(
+                name=starter.model_name(pool, index),
+                pool=pool,
+                url=url,
+                engine=engine,
+                model=model_name,
+                api_key_env=api_key_env,
+                slots=slots,
+            )
+            for pool, urls in model.items()
+            for index, url in enumerate(urls)
+        ]
+        command(models=models, **rest)
+
+    return run
+
+
+def _one_machine_options(command: _Command) -> _Command:
+    for decorator in (
+        _option("--restore", None, "Fill a new data folder from this backup.", type=_FILE),
+        _option("--policy", "aware", "aware, sticky, blind, or MODULE:NAME."),
+        _option("--sandboxes", 2, "How many sandboxes run tools.", type=click.IntRange(1, 64)),
+        _model_options,
+        _option("--port", DEFAULT_PORT, "For clients; 0 picks one.", type=click.IntRange(0, 65535)),
+        _option("--data", "stoker-data", "Sessions are kept here.", type=_FOLDER),
         click.argument("app"),
-        option("--data", "stoker-data", "Sessions are kept here.", type=folder),
-        option("--port", DEFAULT_PORT, "For clients; 0 picks one.", type=click.IntRange(0, 65535)),
-        option(
-            "--model",
-            (),
-            "The servers of a pool. With none, stand-ins make replies up.",
-            metavar="POOL=URL[,URL]",
-            multiple=True,
-            callback=_pools,
-        ),
-        option("--engine", "openai", "openai, vllm, sglang or llamacpp."),
-        option("--model-name", "", "What the servers call the model, if not the pool's name."),
-        option("--api-key-env", "", "The variable that holds the servers' API key."),
-        option("--slots", 32, "Requests that a server takes at once.", type=click.IntRange(1)),
-        option("--sandboxes", 2, "How many sandboxes run tools.", type=click.IntRange(1, 64)),
-        option("--policy", "aware", "aware, sticky, blind, or MODULE:NAME."),
-    ]):  # fmt: skip
+    ):
         command = decorator(command)
     return command
-
-
-def _wishes(
-    model: dict[str, list[str]],
-    engine: str,
-    model_name: str,
-    api_key_env: str,
-    slots: int,
-    **rest: Any,
-) -> "Wishes":
-    from stoker.cluster.onebox import Wishes
-
-    template = InstanceConfig(
-        name="", engine=engine, model=model_name, api_key_env=api_key_env, slots=slots
-    )
-    return Wishes(models=model, template=template, **rest)
 
 
 @click.command()
@@ -81,11 +102,12 @@ def up(hosts: int, **options: Any) -> None:
     """Run APP on a replicated cluster on this machine.
 
     APP is FILE.py or MODULE, with :NAME if it holds several apps. Each node is its own process.
-    Run again on the same data folder, it carries on every session.
+    Run again on the same data folder, it carries on every session. With no --model, stand-in
+    model servers make replies up.
     """
     from stoker.cluster import onebox, runtime
 
-    runtime.run(onebox.up(_wishes(**options), hosts, click.echo))
+    runtime.run(onebox.up(onebox.Wishes(**options), hosts, click.echo))
 
 
 @click.command()
@@ -93,13 +115,15 @@ def up(hosts: int, **options: Any) -> None:
 def dev(**options: Any) -> None:
     """Run APP in one process, on one SQLite replica.
 
-    APP is FILE.py or MODULE, with :NAME if it holds several apps.
+    APP is FILE.py or MODULE, with :NAME if it holds several apps. With no --model, stand-in
+    model servers make replies up.
     """
     from stoker.cluster import onebox, runtime
     from stoker.observe import logs
 
+    runtime.fix_hash_seed()
     logs.configure("dev")
-    runtime.run(onebox.dev(_wishes(**options), click.echo))
+    runtime.run(onebox.dev(onebox.Wishes(**options), click.echo))
 
 
 @click.command()
@@ -107,9 +131,138 @@ def dev(**options: Any) -> None:
 @click.argument("name")
 def node(config: Path, name: str) -> None:
     """Run the node or ledger member NAME of a cluster."""
+    from stoker.cluster import runtime
+
+    runtime.fix_hash_seed()
     from stoker.cluster.launch import run_named
 
     run_named(config, name)
 
 
-COMMANDS: list[click.Command] = [dev, up, node]
+@click.command()
+@click.argument("app")
+@click.argument("machines", nargs=-1, required=True)
+@_model_options
+@_option("--out", "cluster.toml", "The file to write.", type=_FILE)
+def init(app: str, machines: tuple[str, ...], models: list[InstanceConfig], out: Path) -> None:
+    """Write a configuration that spreads APP over three or more MACHINES.
+
+    Name each by its IP address or host name. Certificates and an operator's token are made too.
+    """
+    from stoker.cluster import admin
+
+    click.echo(admin.initialise(out, app, machines, models))
+
+
+@click.command()
+@_config_argument
+def check(config: Path) -> None:
+    """Check a configuration, and list what runs on each machine."""
+    from stoker.cluster import admin
+    from stoker.cluster.configfile import read_config
+
+    click.echo(admin.describe(read_config(config)))
+
+
+@click.command()
+@_config_argument
+def certs(config: Path) -> None:
+    """Make or renew the certificates for mutual TLS.
+
+    They cover every address in CONFIG, and go where its [tls] table says; one is added if it has
+    none. The authority is kept, so machines can take the new files one at a time.
+    """
+    from stoker.cluster import admin
+
+    click.echo(admin.certify(config))
+
+
+@click.command()
+@_config_argument
+@click.argument("tenant")
+@click.option("--operator", is_flag=True, help="It may see every tenant, and drain nodes.")
+def token(config: Path, tenant: str, operator: bool) -> None:
+    """Add TENANT to CONFIG, and print its bearer token.
+
+    Only the token's hash is kept. Hosts read it when they next start.
+    """
+    from stoker.cluster import admin
+
+    click.echo(admin.add_tenant(config, tenant, operator))
+
+
+@click.command()
+@_config_argument
+@click.argument("file", type=_FILE)
+def backup(config: Path, file: Path) -> None:
+    """Save a running cluster's ledger to FILE."""
+    from stoker.cluster import admin
+    from stoker.cluster.configfile import parse_config
+
+    click.echo(asyncio.run(admin.take_backup(parse_config(config), file)))
+
+
+@click.command()
+@_config_argument
+@click.argument("file", type=_FILE)
+def restore(config: Path, file: Path) -> None:
+    """Fill a new ledger from the backup in FILE.
+
+    Start the ledger's members on empty folders first, and the other nodes only afterwards. What
+    happened after the backup is forgotten, and its steps run again.
+    """
+    from stoker.cluster import admin
+    from stoker.cluster.configfile import parse_config
+
+    click.echo(asyncio.run(admin.restore_backup(parse_config(config), file)))
+
+
+@click.group()
+def ledger() -> None:
+    """Look after the ledger's members."""
+
+
+@ledger.command()
+@_config_argument
+def members(config: Path) -> None:
+    """Show each member's state, and why it waits. This works with no majority."""
+    from stoker.cluster import members
+    from stoker.cluster.configfile import read_config
+
+    click.echo(asyncio.run(members.describe(read_config(config))))
+
+
+@ledger.command()
+@_config_argument
+@click.argument("name")
+def replace(config: Path, name: str) -> None:
+    """Give NAME the seat of the member that is no longer in CONFIG.
+
+    Edit the file first. A member that keeps its address needs no command: start it on an empty
+    disk. Either way it catches up before it votes.
+    """
+    from stoker.cluster import members
+    from stoker.cluster.configfile import read_config
+
+    click.echo(asyncio.run(members.replace(read_config(config), name)))
+
+
+@ledger.command()
+@_config_argument
+@click.argument("name")
+@click.option("--alone", is_flag=True, help="Make it the only member. The others rejoin it.")
+@click.confirmation_option(prompt="Confirmed writes may be lost. Go on?")
+def force_start(config: Path, name: str, alone: bool) -> None:
+    """Start NAME once, although it cannot be shown to be safe.
+
+    Run it on NAME's machine, and only if members are lost for good. If a majority of the disks
+    survives, run it for each of them that waits. If not, run it with --alone for the one with the
+    highest log in `stoker ledger members`, with the other members stopped.
+    """
+    from stoker.cluster import members
+    from stoker.cluster.configfile import read_config
+
+    click.echo(members.force_start(read_config(config), name, alone))
+
+
+COMMANDS: list[click.Command] = [dev, up, node, init, check, certs, token, backup, restore, ledger]

@@ -1,8 +1,10 @@
 """Reads and writes the cluster's TOML file."""
 
+import contextlib
 import difflib
 import re
 import tomllib
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -28,16 +30,27 @@ _TABLES: dict[str, type[msgspec.Struct]] = {
 
 def read_config(path: Path) -> ClusterConfig:
     """Read and validate a file. Paths in it are relative to its folder."""
-    try:
-        config = parse_config(path)
+    config = parse_config(path)
+    with _naming(path):
         validate(config)
-    except ConfigError as error:
-        raise ConfigError(f"{path}: {error}") from None
     return config
 
 
 def parse_config(path: Path) -> ClusterConfig:
     """As `read_config`, but the file need only have the right keys and types."""
+    with _naming(path):
+        return _parse(path)
+
+
+@contextlib.contextmanager
+def _naming(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except ConfigError as error:
+        raise ConfigError(f"{path}: {error}") from None
+
+
+def _parse(path: Path) -> ClusterConfig:
     try:
         if path.stat().st_size > _FILE_BYTES_MAX:
             raise ConfigError(f"the file is over the limit of {_FILE_BYTES_MAX >> 20} MiB")

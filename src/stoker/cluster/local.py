@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from stoker.cluster.configfile import write_config
 from stoker.cluster.processes import Child
+from stoker.cluster.runtime import HASH_SEED
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError, Unavailable
 from stoker.ledger.binary import find_etcd
@@ -84,7 +85,7 @@ class LocalCluster:
                 self.children[name] = Child(
                     [sys.executable, "-m", "stoker", "node", str(self.config_path), name],
                     self.data / "logs" / f"{name}.log",
-                    {**self._env, **launch.env},
+                    {**HASH_SEED, **self._env, **launch.env},
                     launch.prefix,
                 )
 

@@ -7,6 +7,7 @@ import secrets
 from collections.abc import Callable
 
 from stoker.api.server import serve
+from stoker.cluster.admin import open_ledgers
 from stoker.cluster.runtime import collect_garbage
 from stoker.cluster.shape import check_shape
 from stoker.config import SANDBOX_POOL, ClusterConfig, NodeConfig
@@ -16,7 +17,6 @@ from stoker.control.overseer import GlobalNode
 from stoker.engines import open_engine
 from stoker.host.node import Host
 from stoker.ledger.etcd import EtcdLedger
-from stoker.ledger.interface import Ledger
 from stoker.net.tcp import TcpEndpoint
 from stoker.policy.registry import load_policy
 from stoker.sandbox.node import open_sandboxes
@@ -25,27 +25,21 @@ from stoker.workflow.loading import load_app
 log = logging.getLogger(__name__)
 
 
-async def run_alone(config: ClusterConfig, node: NodeConfig) -> None:
-    """Be this process's only node, on the replicated ledger."""
-    async with contextlib.AsyncExitStack() as stack:
-        ledgers = [EtcdLedger(ledger, config.tls) for ledger in config.ledgers]
-        for ledger in ledgers:
-            stack.push_async_callback(ledger.close)
-        async with asyncio.TaskGroup() as tasks:
-            for ledger in ledgers:
-                tasks.create_task(ledger.fail_if_rewound())
-            await run_nodes(config, [node], [*ledgers])
-
-
 async def run_nodes(
     config: ClusterConfig,
     nodes: list[NodeConfig],
-    ledgers: list[Ledger],
     on_ready: Callable[[], None] = lambda: None,
 ) -> None:
     """Run until cancelled. If any part fails they all stop, and the process should exit."""
-    await check_shape(ledgers, config.shards)
-    async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
+    async with (
+        open_ledgers(config) as ledgers,
+        contextlib.AsyncExitStack() as stack,
+        asyncio.TaskGroup() as tasks,
+    ):
+        for ledger in ledgers:
+            if isinstance(ledger, EtcdLedger):
+                tasks.create_task(ledger.fail_if_rewound())
+        await check_shape(ledgers, config.shards)
         hosts = []
         for node in nodes:
             endpoint = TcpEndpoint(node.address, config.tls)

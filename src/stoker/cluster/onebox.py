@@ -4,33 +4,31 @@ import asyncio
 import contextlib
 import fcntl
 import os
-import re
 import socket
-from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
+from stoker.cluster.admin import restore_backup
 from stoker.cluster.configfile import absolute_app, write_config
 from stoker.cluster.layout import LOOPBACK, plan
 from stoker.cluster.local import LocalCluster
 from stoker.cluster.node import run_nodes
+from stoker.cluster.starter import SANDBOX_SLOTS, model_name
 from stoker.cluster.validation import check_nodes
 from stoker.config import ClusterConfig, InstanceConfig, LedgerConfig
 from stoker.engines import open_engine
 from stoker.errors import ConfigError
 from stoker.ledger.binary import find_etcd
-from stoker.ledger.sqlite import SqliteLedger
 from stoker.policy.registry import load_policy
 from stoker.standins.server import Fleet, Served, serving
 from stoker.workflow.loading import load_app
 
 Say = Callable[[str], None]
 
-SQLITE_FILE = "ledger.sqlite"
 _STANDINS_A_POOL = 2
-_SANDBOX_SLOTS = 32
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -41,11 +39,9 @@ class Wishes:
     data: Path
     port: int
     policy: str
-    models: Mapping[str, Sequence[str]]
-    """URLs by pool."""
-    template: InstanceConfig
-    """What every model server has in common."""
+    models: list[InstanceConfig]
     sandboxes: int
+    restore: Path | None
 
 
 async def up(wishes: Wishes, hosts: int, say: Say) -> None:
@@ -58,10 +54,18 @@ async def up(wishes: Wishes, hosts: int, say: Say) -> None:
             config.ledgers = _remembered(wishes.data / "ledger-addresses.json", config.ledgers)
             cluster = LocalCluster(config)
             say(f"Starting {len(cluster.members)} ledger replicas and {len(cluster.nodes)} nodes.")
-            async with cluster:
-                say(f"Logs are in {cluster.data / 'logs'}.")
+            say(f"Logs are in {cluster.data / 'logs'}.")
+            try:
+                if wishes.restore:
+                    cluster.start(*cluster.members)
+                    await cluster.wait_ready()
+                    say(await restore_backup(config, wishes.restore))
+                cluster.start()
+                await cluster.wait_ready()
                 say(f"Ready at {cluster.urls[0]}. Press Ctrl-C to stop.")
                 await _restart_the_dead(cluster, say)
+            finally:
+                await cluster.stop()
 
 
 async def _restart_the_dead(cluster: LocalCluster, say: Say) -> None:
@@ -82,17 +86,14 @@ async def dev(wishes: Wishes, say: Say) -> None:
             for node in config.nodes[1:]:
                 node.http = ""
             write_config(config, wishes.data / "cluster.toml")
-            path = wishes.data / SQLITE_FILE
-            say(f"The ledger has one replica, in {path}. `stoker up` runs three.")
-            ledger = SqliteLedger(path)
+            say(f"The ledger has one replica, in {wishes.data}. `stoker up` runs three.")
+            if wishes.restore:
+                say(await restore_backup(config, wishes.restore))
 
             def announce() -> None:
                 say(f"Ready at http://{config.nodes[0].http}. Press Ctrl-C to stop.")
 
-            try:
-                await run_nodes(config, config.nodes, [ledger], announce)
-            finally:
-                await ledger.close()
+            await run_nodes(config, config.nodes, announce)
 
 
 def _configure(
@@ -123,16 +124,17 @@ async def _instances(
     """The model servers and the sandboxes. Stand-ins serve for the length of the block."""
     pools = load_app(wishes.app).pools
     sandboxes = [
-        InstanceConfig(name=f"sandbox-{n}", slots=_SANDBOX_SLOTS) for n in range(wishes.sandboxes)
+        InstanceConfig(name=f"sandbox-{n}", slots=SANDBOX_SLOTS) for n in range(wishes.sandboxes)
     ]
     if wishes.models or not pools:
-        yield await _real_models(wishes, pools), sandboxes
+        await _check_models(wishes.models, pools)
+        yield wishes.models, sandboxes
         return
     say(
         f"No --model was given, so {', '.join(pools)} will be served by STAND-INS, "
         f"whose replies are made up. For real ones, add --model {pools[0]}=URL."
     )
-    named = {_name(pool, n): pool for pool in pools for n in range(_STANDINS_A_POOL)}
+    named = {model_name(pool, n): pool for pool in pools for n in range(_STANDINS_A_POOL)}
     async with serving(Fleet([Served(name) for name in named])) as urls:
         models = [
             InstanceConfig(name=name, pool=pool, url=urls[name], engine="standin", slots=64)
@@ -141,26 +143,15 @@ async def _instances(
         yield models, sandboxes
 
 
-async def _real_models(wishes: Wishes, pools: list[str]) -> list[InstanceConfig]:
-    for pool in wishes.models:
-        if pool not in pools:
-            known = ", ".join(pools) or "none"
-            raise ConfigError(f"--model names the pool {pool!r}, but the app's pools are: {known}")
-    for pool in pools:
-        if pool not in wishes.models:
-            raise ConfigError(f"the app's pool {pool!r} has no server: add --model {pool}=URL")
-    models = [
-        msgspec.structs.replace(wishes.template, name=_name(pool, n), pool=pool, url=url)
-        for pool, urls in wishes.models.items()
-        for n, url in enumerate(urls)
-    ]
+async def _check_models(models: Sequence[InstanceConfig], pools: list[str]) -> None:
     for model in models:
+        if model.pool not in pools:
+            known = ", ".join(pools) or "none"
+            raise ConfigError(f"--model names {model.pool!r}, but the app's pools are: {known}")
         await open_engine(model).close()
-    return models
-
-
-def _name(pool: str, index: int) -> str:
-    return f"model-{re.sub(r'[^A-Za-z0-9_.-]', '_', pool)[:48]}-{index}"
+    for pool in pools:
+        if not any(model.pool == pool for model in models):
+            raise ConfigError(f"the app's pool {pool!r} has no server: add --model {pool}=URL")
 
 
 def _remembered(path: Path, fresh: list[LedgerConfig]) -> list[LedgerConfig]:

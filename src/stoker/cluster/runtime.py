@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import logging
+import os
 import resource
 import signal
 import sys
@@ -16,6 +17,7 @@ from stoker.errors import ConfigError, StokerError
 
 log = logging.getLogger(__name__)
 
+HASH_SEED = {"PYTHONHASHSEED": "0"}
 _YOUNG_PERIOD_S = 0.2
 _YOUNG_OBJECTS_MAX = 20_000
 _NEVER = 1 << 30
@@ -35,6 +37,13 @@ def run(main: Coroutine[Any, Any, None]) -> None:
         if isinstance(cause, OSError) and "bind" in str(cause):
             raise ConfigError(f"cannot listen: {cause.strerror}") from None
         raise
+
+
+def fix_hash_seed() -> None:
+    """Start this process again if need be, so that an agent which iterates over a set of strings
+    replays alike on every host."""
+    if "PYTHONHASHSEED" not in os.environ:
+        os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], {**os.environ, **HASH_SEED})
 
 
 def raise_file_limit() -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 
 from stoker.config import LedgerConfig, TlsConfig
 from stoker.ledger.channel import Channel, EtcdError
@@ -60,37 +60,49 @@ class EtcdLedger:
 
     async def read(self, ranges: Sequence[Range]) -> list[Items]:
         found: list[Items] = [[] for _ in ranges]
-        unread = deque(zip(ranges, found, strict=True))
+        async for index, items in self.pages(ranges):
+            found[index] += items
+        return found
+
+    async def pages(
+        self, ranges: Sequence[Range], revision: int = 0, attempts: int = _READ_ATTEMPTS
+    ) -> AsyncIterator[tuple[int, Items]]:
+        """Pieces of the ranges, each with its range's index. Revision 0 is always the newest.
+
+        etcd limits a page by keys, not bytes, so the limit follows the sizes seen so far.
+        """
+        unread = deque(enumerate(ranges))
         page_keys, failures = _PAGE_KEYS_FIRST, 0
         while unread:
             batch = [unread.popleft() for _ in range(min(len(unread), TXN_OPS_MAX, page_keys))]
             try:
-                answers = await self._page([span for span, _ in batch], page_keys // len(batch))
+                pages = await self._page([r for _, r in batch], page_keys // len(batch), revision)
             except EtcdError as error:
                 failures += 1
-                if failures == _READ_ATTEMPTS:
+                if failures == attempts:
                     raise
                 if error.timed_out:  # The values may be huge.
                     page_keys = max(1, page_keys // 16)
                 unread.extendleft(batch)
                 continue
             keys = size = failures = 0
-            for (span, items), answer in zip(batch, answers, strict=True):
-                page = [(kv.key, kv.value) for kv in answer.kvs]
-                items += page
-                keys += len(page)
-                size += sum(len(value) for _, value in page)
-                if answer.more:
-                    unread.append((Range(page[-1][0] + b"\0", span.end), items))
+            for (index, span), page in zip(batch, pages, strict=True):
+                items = [(kv.key, kv.value) for kv in page.kvs]
+                keys += len(items)
+                size += sum(len(value) for _, value in items)
+                if page.more:
+                    unread.append((index, Range(items[-1][0] + b"\0", span.end)))
+                if items:
+                    yield index, items
             fitting = _PAGE_BYTES * (keys + 1) // (size + 1)
             page_keys = max(1, min(fitting, 4 * page_keys, _PAGE_KEYS_MAX))
-        return found
 
-    async def _page(self, spans: list[Range], limit: int) -> list[pb.RangeResponse]:
+    async def _page(self, spans: list[Range], limit: int, revision: int) -> list[pb.RangeResponse]:
         request = pb.TxnRequest()
         for span in spans:
             target = request.success.add().range
-            target.key, target.range_end, target.limit = span.start, _end(span), limit
+            target.key, target.range_end = span.start, _end(span)
+            target.limit, target.revision = limit, revision
         wide = any(_end(span) for span in spans)
         reply = await self._send(request, _PAGE_BYTES // 4 if wide else 0)
         return [answer.range for answer in reply.responses]

@@ -39,6 +39,8 @@ class Report(Struct, frozen=True):
     running: bool = False
     unfit: bool = False
     """It cannot help to form a majority: it is a learner, or its etcd fails to start."""
+    waiting: str = ""
+    """Why it has not started, for an operator."""
 
     @property
     def used(self) -> bool:

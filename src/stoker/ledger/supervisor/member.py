@@ -1,15 +1,22 @@
 """One member's folder, and the command line of its etcd."""
 
+import logging
 import os
 import platform
 import shutil
 import socket
+import time
 from collections.abc import Mapping
 from pathlib import Path
 
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig, split_address
 from stoker.errors import ConfigError
 from stoker.ledger.binary import find_etcd
+from stoker.ledger.supervisor.admission import Start
+
+log = logging.getLogger(__name__)
+
+OVERRIDE_S = 600
 
 _TUNING = (
     "--heartbeat-interval=50",
@@ -22,7 +29,6 @@ _TUNING = (
     # The JSON gateway would let any web page write to a ledger on loopback.
     "--enable-grpc-gateway=false",
     "--logger=zap",
-    "--log-level=warn",
 )
 
 
@@ -43,8 +49,23 @@ class Folder:
         self.data = path / "etcd"
         self.learner_mark = path / "learner"
         """There from before the member gives up its seat until it is promoted."""
-        self.override = path / "force-start"
-        """Left by an operator, and used once."""
+        self._override = path / "force-start"
+
+    def leave_override(self, start: Start) -> None:
+        draft = self._override.with_suffix(".draft")
+        draft.write_text(start.name)
+        draft.replace(self._override)
+
+    def take_override(self) -> Start | None:
+        """An operator's word counts once, and not for a later outage than the one they saw."""
+        if not self._override.exists():
+            return None
+        start, age_s = (
+            Start[self._override.read_text()],
+            time.time() - self._override.stat().st_mtime,
+        )
+        self._override.unlink()
+        return start if age_s < OVERRIDE_S else None
 
     def mark_learner(self) -> None:
         self.learner_mark.touch()
@@ -82,6 +103,7 @@ def etcd_command(
         f"--initial-cluster={','.join(f'{name}={peer}' for name, peer in peers.items())}",
         f"--initial-cluster-state={'existing' if joining else 'new'}",
         f"--quota-backend-bytes={hard_quota_bytes(ledger)}",
+        f"--log-level={'info' if log.isEnabledFor(logging.DEBUG) else 'error'}",
         *_TUNING,
     ]
     for side in ("", "peer-") if tls else ():

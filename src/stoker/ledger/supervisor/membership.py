@@ -8,13 +8,11 @@ from stoker.errors import ConfigError
 from stoker.ledger.channel import Channel, EtcdError
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable, Put, Range
+from stoker.ledger.snapshot import OWN_PREFIX
 from stoker.ledger.supervisor.admission import Barrier, Seat
 from stoker.ledger.supervisor.member import url
 from stoker.ledger.wire import etcd_pb2 as pb
 from stoker.protocol import stored
-
-OWN_PREFIX = b"ledger/"
-"""Keys about the etcd cluster itself. Backups leave them out."""
 
 _TIMEOUT_S = 5.0
 
@@ -29,6 +27,9 @@ class Membership:
         self._peer_url = url(member.peer, tls)
         self._peer_urls = {url(each.peer, tls) for each in config.members}
         self._record_key = OWN_PREFIX + b"position/" + member.name.encode()
+
+    async def aclose(self) -> None:
+        await self.ledger.close()
 
     async def record(self, index: int) -> None:
         await self.ledger.txn([], [Put(self._record_key, stored.encode(index))])

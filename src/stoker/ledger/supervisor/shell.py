@@ -47,32 +47,27 @@ class Supervisor:
         self._log_known = False
         self._running = False
         self._served = False
+        self._waiting = ""
         self._distrusted_until = 0.0
 
     async def run(self) -> None:
         """Keep the member in the cluster until cancelled."""
         find_etcd()
         self._folder.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        membership = Membership(self._ledger, self._member, self._tls)
-        try:
-            async with (
-                reports.serving(self._member, self._tls, self._report),
-                asyncio.TaskGroup() as tasks,
-            ):
-                tasks.create_task(membership.ledger.fail_if_rewound())
-                while True:
-                    self._log = await asyncio.to_thread(read_log, self._folder.data)
-                    self._log_known = True
-                    check_ports(self._member)
+        async with reports.serving(self._member, self._tls, self._report):
+            while True:
+                self._log = await asyncio.to_thread(read_log, self._folder.data)
+                self._log_known = True
+                check_ports(self._member)
+                membership = Membership(self._ledger, self._member, self._tls)
+                async with contextlib.aclosing(membership):
                     await self._run_etcd(await self._admitted(membership), membership)
-        finally:
-            await membership.ledger.close()
 
     def _report(self) -> Report | None:
         if not self._log_known:
             return None
         unfit = self._folder.learner_mark.exists() or self._distrusted or self._short_of_space
-        return Report(self._log, self._running, unfit)
+        return Report(self._log, self._running, unfit, self._waiting)
 
     @property
     def _distrusted(self) -> bool:
@@ -93,6 +88,7 @@ class Supervisor:
                     return await self._prepare(verdict, membership)
             except LedgerUnavailable as error:
                 verdict = Wait(str(error))
+            self._waiting = verdict.reason
             if clock() - complained_at >= _COMPLAINT_GAP_S:
                 log.warning("not starting yet: %s", verdict.reason)
                 complained_at = clock()
@@ -101,8 +97,7 @@ class Supervisor:
     async def _decide(self, membership: Membership) -> Start | Wait:
         if self._short_of_space:
             return Wait(f"{self._folder.path} has under {FREE_BYTES_MIN >> 20} MiB free")
-        if self._folder.override.exists() and self._log:
-            start = Start[self._folder.override.read_text()]
+        if self._log and (start := self._folder.take_override()):
             log.warning("starting on an operator's word: confirmed writes may be lost")
             return start
         with contextlib.suppress(LedgerUnavailable):
@@ -113,7 +108,6 @@ class Supervisor:
 
     async def _prepare(self, start: Start, membership: Membership) -> list[str]:
         peers = None
-        self._folder.override.unlink(missing_ok=True)
         if start is Start.REJOIN:
             self._folder.mark_learner()
             peers = await membership.reseat()
@@ -127,7 +121,7 @@ class Supervisor:
         return [*command, "--force-new-cluster"] if start is Start.ALONE else command
 
     async def _run_etcd(self, command: list[str], membership: Membership) -> None:
-        self._running, self._served = True, False
+        self._running, self._served, self._waiting = True, False, ""
         etcd = await asyncio.create_subprocess_exec(*leashed(command), env=etcd_environment())
         try:
             async with asyncio.TaskGroup() as tasks:

@@ -5,14 +5,12 @@ import logging
 from stoker.config import LedgerConfig
 from stoker.ledger.channel import Channel
 from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.snapshot import HOLD_KEY
 from stoker.ledger.supervisor.member import hard_quota_bytes
-from stoker.ledger.supervisor.membership import OWN_PREFIX
 from stoker.ledger.wire import etcd_pb2 as pb
 
 log = logging.getLogger(__name__)
 
-HOLD_KEY = OWN_PREFIX + b"hold"
-"""A backup reads one old revision, and rewrites this key to keep it from being compacted."""
 _HOLD_S = 30.0
 _COMPACTION_GAP_S = 5.0
 _TIMEOUT_S = 5.0

@@ -1,0 +1,111 @@
+"""What an operator does to a configuration and its data. Most return the text to show."""
+
+import contextlib
+import os
+from collections.abc import AsyncIterator, Sequence
+from datetime import UTC, datetime
+from pathlib import Path
+
+import msgspec
+
+from stoker.cluster import backup, credentials
+from stoker.cluster.configfile import absolute_app, parse_config, write_config
+from stoker.cluster.starter import spread
+from stoker.cluster.validation import listeners, validate
+from stoker.config import ClusterConfig, InstanceConfig, TenantConfig
+from stoker.errors import ConfigError
+from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.interface import Ledger
+from stoker.ledger.sqlite import SqliteLedger
+
+_TLS = credentials.tls_files(Path("tls"))
+
+
+@contextlib.asynccontextmanager
+async def open_ledgers(config: ClusterConfig) -> AsyncIterator[list[Ledger]]:
+    """A configuration with no ledgers is one of `stoker dev`."""
+    ledgers: list[Ledger] = [EtcdLedger(ledger, config.tls) for ledger in config.ledgers]
+    ledgers = ledgers or [SqliteLedger(Path(config.data) / "ledger.sqlite")]
+    try:
+        yield ledgers
+    finally:
+        for ledger in ledgers:
+            await ledger.close()
+
+
+async def take_backup(config: ClusterConfig, path: Path) -> str:
+    async with open_ledgers(config) as ledgers:
+        return f"Saved {await backup.back_up(ledgers, config.shards, path):,} keys to {path}."
+
+
+async def restore_backup(config: ClusterConfig, path: Path) -> str:
+    async with open_ledgers(config) as ledgers:
+        header = await backup.restore(ledgers, config.shards, path)
+    taken = datetime.fromtimestamp(header.taken_at, UTC)
+    return f"Restored the ledger as it was at {taken:%Y-%m-%d %H:%M:%S} UTC."
+
+
+def initialise(
+    path: Path, app: str, machines: Sequence[str], models: Sequence[InstanceConfig]
+) -> str:
+    if path.exists():
+        raise ConfigError(f"{path} exists already: move it away, or pass another --out")
+    if absolute_app(app, Path.cwd()) != app:
+        app = os.path.relpath(app, path.parent)
+    config = spread(app, machines, models)
+    token, digest = credentials.new_token()
+    config.data, config.tls = "data", _TLS
+    config.tenants["operator"] = TenantConfig(token_sha256=digest, operator=True)
+    validate(config)
+    write_config(config, path)
+    return (
+        f"Wrote {path}.\n{certify(path)}\n\n"
+        f"On each machine, run `stoker node {path.name} NAME` for each of its names:\n"
+        f"{describe(config)}\n\n"
+        f"The operator's token is shown only now:\n  export STOKER_TOKEN={token}"
+    )
+
+
+def describe(config: ClusterConfig) -> str:
+    machines: dict[str, list[str]] = {}
+    for listener in listeners(config):
+        if listener.key in ("address", "peer"):
+            machines.setdefault(listener.host, []).append(listener.owner)
+    return "\n".join(f"  {host}: {' '.join(names)}" for host, names in machines.items())
+
+
+def certify(path: Path) -> str:
+    config = parse_config(path)
+    hosts = [listener.host for listener in listeners(config)]
+    tls = config.tls or credentials.tls_files(path.parent / "tls")
+    credentials.issue_certificates(tls, hosts)
+    if config.tls is None:
+        _append(path, {"tls": _TLS})
+    return (
+        f"The certificate is good for {credentials.CERTIFICATE_DAYS} days. Copy {path.name} and "
+        f"these to every machine:\n  {tls.ca}\n  {tls.cert}\n  {tls.key}\n"
+        f"Clients need only the first. Keep {credentials.authority_key_path(tls)} elsewhere: "
+        "it makes new certificates."
+    )
+
+
+def add_tenant(path: Path, name: str, operator: bool) -> str:
+    """Returns the token."""
+    if name in parse_config(path).tenants:
+        raise ConfigError(
+            f"{path} has the tenant {name!r}. For a new token, delete its table first"
+        )
+    token, digest = credentials.new_token()
+    _append(path, {"tenants": {name: TenantConfig(token_sha256=digest, operator=operator)}})
+    return token
+
+
+def _append(path: Path, tables: dict[str, object]) -> None:
+    """Keeps the file's comments and layout."""
+    before = path.read_bytes()
+    path.write_bytes(before + b"\n" + msgspec.toml.encode(tables))
+    try:
+        parse_config(path)
+    except ConfigError:
+        path.write_bytes(before)
+        raise ConfigError(f"cannot add to {path}: write its inline tables as [tables]") from None

@@ -1,0 +1,177 @@
+"""Backups of the ledger's keys and values. They restore to any version of etcd, or to SQLite.
+
+A file is one checksummed Zstandard stream of length-prefixed records: a header, pages and an end.
+"""
+
+import contextlib
+import os
+import secrets
+import time
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import zstandard
+from msgspec import Struct
+from msgspec.structs import replace
+
+from stoker.cluster.shape import SHAPE_KEY, Shape
+from stoker.errors import ConfigError
+from stoker.ledger.interface import (
+    TXN_BYTES_MAX,
+    TXN_OPS_MAX,
+    Guard,
+    Items,
+    Ledger,
+    Put,
+    Range,
+    Write,
+)
+from stoker.ledger.retry import patiently
+from stoker.ledger.snapshot import DATA, snapshot
+from stoker.protocol import stored
+
+_MAGIC = b"stoker-backup\n"
+
+
+class Header(Struct, tag=True):
+    shards: int
+    ledgers: int
+    taken_at: float
+
+
+class Page(Struct, tag=True):
+    position: int
+    items: Items
+
+
+class End(Struct, tag=True):
+    pass
+
+
+_RECORD: Any = Header | Page | End
+
+
+async def back_up(ledgers: Sequence[Ledger], shards: int, path: Path) -> int:
+    """Save each ledger as it was at one moment, while it runs. Returns the number of keys."""
+    keys = 0
+    with _writing(path) as write:
+        write(Header(shards, len(ledgers), time.time()))
+        for position, ledger in enumerate(ledgers):
+            if (stamp := await _read_stamp(ledger)) is None:
+                raise ConfigError("no node has used this ledger, so there is nothing to back up")
+            stored.decode(stamp, Shape).require(Shape(shards, len(ledgers), position))
+            async for items in snapshot(ledger):
+                write(page := Page(position, [item for item in items if item[0] != SHAPE_KEY]))
+                keys += len(page.items)
+        write(End())
+    return keys
+
+
+async def restore(ledgers: Sequence[Ledger], shards: int, path: Path) -> Header:
+    """Fill ledgers that no node has used. Nodes refuse them until it has finished."""
+    (header,) = (record for record in _reading(path) if isinstance(record, Header))
+    if (header.shards, header.ledgers) != (shards, len(ledgers)):
+        raise ConfigError(
+            f"the backup has {header.shards} shards on {header.ledgers} ledger(s), and the "
+            f"configuration has {shards} on {len(ledgers)}"
+        )
+    shapes = [Shape(shards, len(ledgers), position) for position in range(len(ledgers))]
+    stamps = [await _read_stamp(ledger) for ledger in ledgers]
+    # Nodes check the first ledger first, and it is finished last: its mark speaks for them all.
+    unfinished = stamps[0] is not None and stored.decode(stamps[0], Shape).restoring
+    if any(stamps) and not unfinished:
+        raise ConfigError(
+            "the ledger is in use, and a restore never overwrites. Stop every node and member, "
+            "move the members' data away, start the members alone, and restore again"
+        )
+    marks = [stored.encode(replace(shape, restoring=secrets.token_hex(8))) for shape in shapes]
+    for ledger, stamp, mark in zip(ledgers, stamps, marks, strict=True):
+        await _write(ledger, stamp, [Put(SHAPE_KEY, mark)], mark)
+        await _write(ledger, mark, _all_data_but(SHAPE_KEY), mark)
+    for record in _reading(path):
+        if isinstance(record, Page):
+            mark = marks[record.position]
+            for batch in _batches(record.items):
+                await _write(ledgers[record.position], mark, batch, mark)
+    for ledger, mark, shape in reversed(list(zip(ledgers, marks, shapes, strict=True))):
+        await _write(ledger, mark, [Put(SHAPE_KEY, stored.encode(shape))], stored.encode(shape))
+    return header
+
+
+async def _read_stamp(ledger: Ledger) -> bytes | None:
+    (found,) = await patiently(partial(ledger.read, [Range.key(SHAPE_KEY)]))
+    return dict(found).get(SHAPE_KEY)
+
+
+async def _write(ledger: Ledger, before: bytes | None, writes: list[Write], after: bytes) -> None:
+    """The guard makes a repeat that lands after the restore harmless."""
+    guard, check = Guard(SHAPE_KEY, before), Range.key(SHAPE_KEY)
+    done = await patiently(partial(ledger.txn, [guard], writes, [check]))
+    if done.reads != [[(SHAPE_KEY, after)]]:
+        raise ConfigError("a node or another restore is using this ledger: stop it, and try again")
+
+
+def _all_data_but(key: bytes) -> list[Write]:
+    below = [Range(start, min(end, key)) for start, end in DATA]
+    above = [Range(max(start, key + b"\0"), end) for start, end in DATA]
+    return [span for span in below + above if span.start < span.end]
+
+
+def _batches(items: Items) -> Iterator[list[Write]]:
+    batch: list[Write] = []
+    size = 0
+    for key, value in items:
+        size += len(key) + len(value)
+        if size > TXN_BYTES_MAX or len(batch) == TXN_OPS_MAX - 1:
+            yield batch
+            batch, size = [], len(key) + len(value)
+        batch.append(Put(key, value))
+    if batch:
+        yield batch
+
+
+@contextlib.contextmanager
+def _writing(path: Path) -> Iterator[Callable[[Struct], None]]:
+    """The file appears only once it is whole and on disk. Only its owner can read it."""
+    draft = path.with_name(path.name + ".partial")
+
+    def write(record: Struct) -> None:
+        data = stored.encode(record)
+        stream.write(len(data).to_bytes(8))
+        stream.write(data)
+
+    try:
+        with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+            file.write(_MAGIC)
+            compressor = zstandard.ZstdCompressor(write_checksum=True)
+            with compressor.stream_writer(file, closefd=False) as stream:
+                yield write
+            file.flush()
+            os.fsync(file.fileno())
+        draft.replace(path)
+    except OSError as error:
+        raise ConfigError(f"cannot write {path}: {error.strerror}") from None
+    finally:
+        with contextlib.suppress(OSError):
+            draft.unlink()
+
+
+def _reading(path: Path) -> Iterator[Struct]:
+    """Raises `ConfigError`, at the latest after the last record, unless the file is whole."""
+    record = None
+    try:
+        with path.open("rb") as file:
+            if file.read(len(_MAGIC)) != _MAGIC:
+                raise ConfigError(f"{path} is not a Stoker backup")
+            stream = zstandard.ZstdDecompressor().stream_reader(file)
+            while length := int.from_bytes(stream.read(8)):
+                yield (record := stored.decode(stream.read(length), _RECORD))
+    except OSError as error:
+        raise ConfigError(f"cannot read {path}: {error.strerror}") from None
+    except (zstandard.ZstdError, msgspec.DecodeError, IndexError, MemoryError, OverflowError):
+        record = None
+    if not isinstance(record, End):
+        raise ConfigError(f"{path} is damaged or cut short")

@@ -1,0 +1,59 @@
+"""What an operator does to the ledger's members. Each function returns the text to show."""
+
+from contextlib import aclosing
+from pathlib import Path
+
+from stoker.config import ClusterConfig, LedgerConfig, LedgerMember
+from stoker.errors import ConfigError
+from stoker.ledger.retry import patiently
+from stoker.ledger.supervisor import reports
+from stoker.ledger.supervisor.admission import Report, Start
+from stoker.ledger.supervisor.member import OVERRIDE_S, Folder
+from stoker.ledger.supervisor.membership import Membership
+from stoker.ledger.supervisor.wal import read_log
+
+
+def find_member(config: ClusterConfig, name: str) -> tuple[LedgerConfig, LedgerMember]:
+    members = {each.name: (ledger, each) for ledger in config.ledgers for each in ledger.members}
+    if name not in members:
+        nodes = ", ".join(node.name for node in config.nodes[:20])
+        raise ConfigError(
+            f"{name!r} is not one of the ledger's members ({', '.join(members)}). "
+            f"The other nodes are {nodes}"
+        )
+    return members[name]
+
+
+async def describe(config: ClusterConfig) -> str:
+    lines = []
+    for ledger in config.ledgers:
+        gathered = await reports.gather(ledger, config.tls)
+        lines += [f"{name}: {_state(report)}" for name, report in gathered.items()]
+    return "\n".join(lines)
+
+
+def _state(report: Report | None) -> str:
+    if report is None:
+        return "its supervisor does not answer"
+    log = f"log at term {report.log.term}, index {report.log.index}" if report.log else "no log"
+    if report.running:
+        return f"{log}; {'catching up' if report.unfit else 'running'}"
+    return f"{log}; waiting: {report.waiting or 'it has just started'}"
+
+
+async def replace(config: ClusterConfig, name: str) -> str:
+    async with aclosing(Membership(*find_member(config, name), config.tls)) as membership:
+        evicted = await patiently(membership.evict_strangers)
+    done = f"Removed the member at {evicted[0]}." if evicted else "There is no member to remove."
+    return f"{done} Once {name} is started, it catches up and then votes."
+
+
+def force_start(config: ClusterConfig, name: str, alone: bool) -> str:
+    find_member(config, name)
+    folder = Folder(Path(config.data) / name)
+    if read_log(folder.data) is None:
+        raise ConfigError(f"{folder.data} holds no log. Run this on the machine that has {name}")
+    folder.leave_override(Start.ALONE if alone else Start.RESUME)
+    return (
+        f"If {name} is waiting, it starts now; if not, start it within {OVERRIDE_S // 60} minutes."
+    )
