@@ -1,0 +1,135 @@
+"""Does each fault of a scenario to real processes, and undoes it."""
+
+import asyncio
+import signal
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from random import Random
+from typing import Protocol, Self
+
+from stoker.bench.faults.disks import Disks
+from stoker.bench.faults.network import Network
+from stoker.bench.faults.privacy import CUTS
+from stoker.bench.faults.victims import find_victims
+from stoker.bench.layout import Strike
+from stoker.bench.scenario import Fault
+from stoker.cluster.layout import LOOPBACK
+from stoker.cluster.local import Launch, LocalCluster
+
+
+class Processes(Protocol):
+    def start(self, name: str, /) -> None: ...
+    def kill(self, name: str, /) -> None: ...
+    def signal(self, name: str, number: int, /) -> None: ...
+
+
+class Injector:
+    """Faults may overlap: a process comes back when the last fault that holds it is undone."""
+
+    def __init__(
+        self, strikes: Sequence[Strike], names: Sequence[str], seed: int, folder: Path
+    ) -> None:
+        self._actions = {strike.fault.do for strike in strikes}
+        self._names = names
+        self._seed = seed
+        self._network = Network(names) if self._actions & set(CUTS) else None
+        self._disks = Disks(folder)
+        self._stack = ExitStack()
+        self._dead: Counter[str] = Counter()
+        self._paused: Counter[str] = Counter()
+
+    async def __aenter__(self) -> Self:
+        with ExitStack() as stack:
+            if self._network:
+                stack.callback(self._network.close)
+                self._network.open()
+            for name in self._names:
+                if "fill-disk" in self._actions and name.startswith("ledger-"):
+                    stack.enter_context(self._disks.fillable(name))
+            self._stack = stack.pop_all()
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        self._stack.close()
+
+    def ip_of(self, name: str) -> str:
+        return self._network.addresses[name] if self._network else LOOPBACK
+
+    def launch(self, name: str) -> Launch:
+        return Launch(self._network.prefix(name)) if self._network else Launch()
+
+    async def begin(self, cluster: LocalCluster) -> None:
+        """Copy each member's disk as a crash at this moment would leave it."""
+        if "rollback" in self._actions:
+            for name in cluster.members:
+                with self._pausing(name, cluster):
+                    await asyncio.to_thread(self._disks.copy, name)
+            await cluster.wait_ready()
+
+    async def strike(
+        self, strike: Strike, cluster: LocalCluster, standins: Processes, for_s: float | None
+    ) -> list[str]:
+        """Returns the victims once it is undone. With no `for_s`, only cancelling ends it."""
+        fault = strike.fault
+        rng = Random(repr((self._seed, fault.at_s, fault.do, fault.target)))
+        victims = await find_victims(strike, cluster, rng)
+        owners = {name: standins if name.startswith("standins-") else cluster for name in victims}
+        with ExitStack() as undo:
+            if fault.do in CUTS:
+                assert self._network is not None
+                undo.enter_context(self._network.dropping(self._cut_pairs(fault, victims)))
+            elif fault.do == "pause":
+                for name, owner in owners.items():
+                    undo.enter_context(self._pausing(name, owner))
+            else:
+                for name, owner in owners.items():
+                    undo.enter_context(self._keeping_down(name, owner))
+                    await self._harm(fault, name, owner, undo)
+            await (asyncio.Event().wait() if for_s is None else asyncio.sleep(for_s))
+        return victims
+
+    async def _harm(self, fault: Fault, name: str, owner: Processes, undo: ExitStack) -> None:
+        if fault.do == "fill-disk":
+            undo.enter_context(self._disks.full(name))
+            return
+        owner.kill(name)
+        if fault.loses_disk:
+            lose: Callable[[str], None]
+            lose = self._disks.wipe if fault.do == "wipe" else self._disks.roll_back
+            await asyncio.to_thread(lose, name)
+
+    def _cut_pairs(self, fault: Fault, victims: list[str]) -> list[tuple[str, str]]:
+        """A model server stays in reach of its own controller, as on one machine."""
+        together = victims if fault.target in (None, "model") else []
+        outward = [
+            (victim, name) for victim in victims for name in self._names if name not in together
+        ]
+        return outward if fault.do == "mute" else outward + [(b, a) for a, b in outward]
+
+    @contextmanager
+    def _pausing(self, name: str, owner: Processes) -> Iterator[None]:
+        self._paused[name] += 1
+        self._signal(name, owner, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self._paused[name] -= 1
+            if not self._paused[name]:
+                self._signal(name, owner, signal.SIGCONT)
+
+    @contextmanager
+    def _keeping_down(self, name: str, owner: Processes) -> Iterator[None]:
+        """Nothing is started again if the run has ended meanwhile."""
+        self._dead[name] += 1
+        yield
+        self._dead[name] -= 1
+        if not self._dead[name]:
+            owner.start(name)
+            if self._paused[name]:
+                self._signal(name, owner, signal.SIGSTOP)
+
+    def _signal(self, name: str, owner: Processes, number: int) -> None:
+        with suppress(KeyError):  # Another fault has killed it.
+            owner.signal(name, number)
