@@ -1,0 +1,129 @@
+"""The frame decoder, on streams that are split anywhere and on streams that are not frames."""
+
+import contextlib
+import struct
+
+import msgspec
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from stoker.limits import FRAME_BYTES_MAX
+from stoker.net.frames import (
+    BATCH,
+    BODY_BYTES_MAX,
+    PIECE,
+    PIECE_BYTES,
+    BadFrame,
+    FrameDecoder,
+    Outbox,
+)
+from stoker.net.link import Hello, read_hello
+from stoker.protocol.messages import Message
+from stoker.protocol.outcomes import failed
+from stoker.protocol.requests import Ask, Open, Told
+from stoker.protocol.signals import Directive, Hint
+from stoker.protocol.steps import Done, Holding, Invoke, Publish, Run, Target
+
+DECODER = msgspec.msgpack.Decoder(list[Message])
+SAMPLES = [
+    Run("i", "k", 1, 2, 3, "s", Invoke("t", b"{}", "1", Target("o", 1, 2, b"", "v")), 1.5, Hint()),
+    Done("i", "k", 1, 2, failed("Kind", "naïve")),
+    Holding(1, {"i": {3: ["k"]}}),
+    Publish(1, 2, Directive()),
+    Ask(1, Open("s", None, "agent", b"{}")),
+]
+sizes = st.integers(0, 300) | st.sampled_from([PIECE_BYTES + n for n in (-20, -8, 0, 1, 300_000)])
+unhurried = settings(deadline=None)
+
+
+def frame(kind, body):
+    return struct.pack("!IB", len(body), kind) + body
+
+
+def stream_of(messages):
+    outbox = Outbox()
+    for message in messages:
+        outbox.add(msgspec.msgpack.encode(message))
+    return b"".join(iter(outbox.take, b""))
+
+
+def decode(*chunks):
+    decoder = FrameDecoder(DECODER)
+    return [message for chunk in chunks for batch in decoder.feed(chunk) for message in batch]
+
+
+@unhurried
+@given(st.lists(sizes, max_size=8), st.lists(st.floats(0, 1), max_size=6))
+def test_every_message_arrives_once_however_the_stream_is_split(lengths, cuts):
+    sent = [Told(n, bytes([n]) * length) for n, length in enumerate(lengths)]
+    data = stream_of(sent)
+    edges = [0, *sorted(int(cut * len(data)) for cut in cuts), len(data)]
+    got = decode(*(data[a:b] for a, b in zip(edges, edges[1:], strict=False)))  # noqa: RUF007
+    assert sorted(got, key=lambda message: message.id) == sent
+    for large in (False, True):
+        order = [m.id for m in got if (len(msgspec.msgpack.encode(m)) > PIECE_BYTES) == large]
+        assert order == sorted(order)
+
+
+def test_a_small_message_passes_a_large_one_that_is_under_way():
+    outbox = Outbox()
+    outbox.add(msgspec.msgpack.encode(Told(1, bytes(20 * PIECE_BYTES))))
+    first = outbox.take()
+    outbox.add(msgspec.msgpack.encode(Told(2, b"")))
+    assert decode(first, outbox.take()) == [Told(2, b"")]
+
+
+def test_a_large_message_starts_again_on_a_new_connection():
+    outbox, message = Outbox(), Told(1, bytes(3 * PIECE_BYTES))
+    outbox.add(msgspec.msgpack.encode(message))
+    outbox.take()
+    outbox.rewind()
+    assert decode(*iter(outbox.take, b"")) == [message]
+    assert outbox.size == 0
+
+
+@settings(deadline=None, max_examples=2000)
+@given(st.lists(st.tuples(st.integers(0), st.integers(0, 255)), min_size=1, max_size=4))
+def test_a_damaged_stream_gives_messages_or_a_bad_frame_and_nothing_else(damage):
+    data = bytearray(stream_of(SAMPLES))
+    for place, byte in damage:
+        data[place % len(data)] = byte
+    with contextlib.suppress(BadFrame):
+        assert all(isinstance(message, Message) for message in decode(bytes(data)))
+
+
+@settings(deadline=None, max_examples=500)
+@given(st.integers(0, 4), st.binary(max_size=64))
+def test_a_frame_of_noise_gives_a_bad_frame_at_worst(kind, body):
+    with contextlib.suppress(BadFrame):
+        assert all(isinstance(message, Message) for message in decode(frame(kind, body)))
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        struct.pack("!IB", BODY_BYTES_MAX + 1, BATCH),
+        frame(BATCH, b"\xdd\xff\xff\xff\xff"),
+        frame(BATCH, b"\x91\x92\xa4Poke" + b"\x91" * 200_000 + b"\x00"),
+        frame(BATCH, b"\x91\x91\xa7Unknown"),
+    ],
+    ids=["long body", "huge count", "deep nesting", "unknown message"],
+)
+def test_known_kinds_of_bad_frame_are_refused(data):
+    with pytest.raises(BadFrame):
+        decode(data)
+
+
+def test_pieces_cannot_pile_up_past_the_limit():
+    piece = frame(PIECE, bytes(BODY_BYTES_MAX))
+    with pytest.raises(BadFrame, match=str(FRAME_BYTES_MAX)):
+        decode(*[piece] * (FRAME_BYTES_MAX // BODY_BYTES_MAX + 1))
+
+
+@unhurried
+@given(st.text(max_size=60), st.integers(0, 2**64 - 1), st.binary(max_size=9))
+def test_a_greeting_is_read_only_once_it_is_whole(address, rank, rest):
+    data = Hello(address, rank).encode()
+    assert all(read_hello(data[:length]) is None for length in range(len(data)))
+    assert read_hello(data + rest) == (Hello(address, rank), rest)

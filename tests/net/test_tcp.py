@@ -1,0 +1,173 @@
+"""Endpoints on real loopback sockets."""
+
+import asyncio
+from contextlib import AsyncExitStack, suppress
+
+import psutil
+import pytest
+
+from stoker.cluster.credentials import issue_certificates, tls_files
+from stoker.cluster.layout import free_port
+from stoker.config import TlsConfig, split_address
+from stoker.errors import ConfigError
+from stoker.limits import MIB
+from stoker.net import tcp
+from stoker.net.frames import PING
+from stoker.net.link import Hello, read_hello
+from stoker.net.tcp import TcpEndpoint
+from stoker.protocol.requests import Told
+from tests.net.test_frames import stream_of
+
+
+def new_address():
+    return f"127.0.0.1:{free_port()}"
+
+
+@pytest.fixture
+async def node():
+    async def start(address=None, tls=None):
+        endpoint = TcpEndpoint(address or new_address(), tls)
+        endpoint.got = []
+        await endpoint.listen(lambda sender, message: endpoint.got.append((sender, message.id)))
+        stack.push_async_callback(endpoint.close)
+        return endpoint
+
+    async with AsyncExitStack() as stack:
+        yield start
+
+
+def certificates(folder):
+    issue_certificates(tls := tls_files(folder), [])
+    return tls
+
+
+async def answer_to(endpoint, data):
+    """All that the endpoint says before it closes the connection."""
+    reader, writer = await asyncio.open_connection(*split_address(endpoint.address))
+    writer.write(data)
+    said = b""
+    with suppress(ConnectionError):
+        while chunk := await reader.read(4096):
+            said += chunk
+    writer.close()
+    return said
+
+
+def connections_to(*endpoints):
+    ports = {split_address(each.address)[1] for each in endpoints}
+    mine = psutil.Process().net_connections()
+    return sum(c.status == "ESTABLISHED" and c.laddr.port in ports for c in mine)
+
+
+@pytest.mark.parametrize("secure", [False, True])
+async def test_messages_arrive_in_order_and_replies_share_the_connection(
+    node, until, tmp_path, secure
+):
+    tls = certificates(tmp_path) if secure else None
+    a, b = await node(tls=tls), await node(tls=tls)
+    for number in range(20_000):
+        a.send(b.address, Told(number, bytes(100)))
+    await until(lambda: len(b.got) == 20_000)
+    assert b.got == [(a.address, number) for number in range(20_000)]
+    b.send(a.address, Told(7, bytes(40 * MIB)))
+    b.send(a.address, Told(8, b""))
+    a.send(a.address, Told(9, b""))
+    await until(lambda: len(a.got) == 3)
+    assert a.got == [(a.address, 9), (b.address, 8), (b.address, 7)]
+    await until(lambda: connections_to(a, b) == 1)
+
+
+async def test_two_that_dial_at_once_lose_nothing_and_keep_one_connection(node, until):
+    a, b = await node(), await node()
+    a.send(b.address, Told(1, b""))
+    b.send(a.address, Told(2, b""))
+    await until(lambda: a.got and b.got and connections_to(a, b) == 1)
+    assert (a.got, b.got) == ([(b.address, 2)], [(a.address, 1)])
+
+
+async def test_a_peer_that_restarts_is_found_again(node, until):
+    a, b = await node(), await node()
+    a.send(b.address, Told(1, b""))
+    await until(lambda: b.got)
+    await b.close()
+    await until(lambda: a.counters["net_dials_failed"])
+    reborn = await node(b.address)
+    await until(lambda: a.send(b.address, Told(2, b"")) or reborn.got)
+
+
+async def test_a_connection_that_falls_silent_is_replaced_without_waiting_for_tcp(node, until):
+    """The peer's address greets, then swallows everything for good, as a cut connection does."""
+    swallowed = asyncio.Event()
+
+    async def black_hole(reader, writer):
+        writer.write(Hello(address, 0).encode())
+        swallowed.set()
+        with suppress(ConnectionError):
+            await reader.read()
+        writer.close()
+
+    a, address = await node(), new_address()
+    server = await asyncio.start_server(black_hole, *split_address(address))
+    a.send(address, Told(1, b""))
+    await swallowed.wait()
+    server.close()
+    b = await node(address)
+    await until(lambda: a.send(address, Told(2, b"")) or b.got, tcp.FORGET_S / 2)
+
+
+async def test_a_full_outbox_drops_large_messages_and_still_takes_heartbeats(
+    node, until, monkeypatch
+):
+    monkeypatch.setattr(tcp, "OUTBOX_BYTES_MAX", 4 * MIB)
+    a, b = await node(), await node()
+    for number in range(10):
+        a.send(b.address, Told(number, bytes(MIB - 100)))
+    a.send(b.address, Told(99, bytes(1000)))
+    await until(lambda: len(b.got) == 5)
+    assert [number for _, number in b.got] == [99, 0, 1, 2, 3]
+    assert a.counters["net_overflows"] == 6
+
+
+async def test_a_bad_frame_closes_only_its_own_connection(node, until):
+    a, b = await node(), await node()
+    a.send(b.address, Told(1, b""))
+    await until(lambda: b.got)
+    await answer_to(b, Hello("stranger:1", 0).encode() + PING + b"\xff" * 9)
+    assert b.counters["net_bad_frames"] == 1
+    a.send(b.address, Told(2, b""))
+    await until(lambda: len(b.got) == 2)
+
+
+async def test_an_http_request_cannot_carry_messages_in_its_body(node):
+    b = await node()
+    body = Hello("page:1", 0).encode() + stream_of([Told(1, b"")])
+    assert await answer_to(b, b"POST / HTTP/1.1\r\nHost: localhost\r\n\r\n" + body) == b""
+    assert not b.got
+
+
+async def test_another_protocol_version_is_told_ours_and_refused(node, caplog):
+    b = await node()
+    said = await answer_to(b, Hello("new:1", 0, version=99).encode() + stream_of([Told(1, b"")]))
+    assert read_hello(said)[0] == Hello(b.address, 0)
+    assert "protocol 99" in caplog.text
+    assert not b.got
+
+
+async def test_tls_shuts_out_other_authorities_and_plain_text(node, until, tmp_path):
+    ours, theirs = certificates(tmp_path / "ours"), certificates(tmp_path / "theirs")
+    b = await node(tls=ours)
+    trusting_but_unknown = TlsConfig(ca=ours.ca, cert=theirs.cert, key=theirs.key)
+    for tls in (theirs, trusting_but_unknown, None):
+        stranger = await node(tls=tls)
+        stranger.send(b.address, Told(1, b""))
+        await until(lambda s=stranger: s.counters["net_undelivered"])
+    assert not b.got
+    assert not b.counters["net_connections"]
+
+
+async def test_an_address_in_use_and_missing_files_are_named(node, tmp_path):
+    a = await node()
+    with pytest.raises(ConfigError, match=a.address):
+        await node(a.address)
+    with pytest.raises(ConfigError, match=r"ca\.crt"):
+        TcpEndpoint(a.address, tls_files(tmp_path))

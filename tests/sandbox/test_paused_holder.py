@@ -1,0 +1,57 @@
+"""What a node's tools do when the node itself is paused or killed."""
+
+import asyncio
+import signal
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+import pytest
+
+from stoker.limits import LEASE_WAIT_S
+from tests.sandbox.rig import alive, pids_in, until
+from tests.sandbox.tools_app import TREE_SIZE
+
+pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs the kernel's tethers")
+
+
+@pytest.fixture
+async def holder(tmp_path):
+    path = str(tmp_path / "effects")
+    command = [sys.executable, "-m", "tests.sandbox.holder", path]
+    node = psutil.Popen(command, cwd=Path(__file__).parents[2], stdout=subprocess.PIPE, text=True)
+    try:
+        node.stateful = await pids_in(path + ".pids", 2)
+        node.stateless = await pids_in(path + ".stateless", TREE_SIZE)
+        node.family = node.children(recursive=True)
+        yield node
+    finally:
+        send([node, *getattr(node, "family", ())], signal.SIGKILL)
+        node.communicate()
+
+
+def send(processes, number):
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+@pytest.mark.parametrize("paused", ["the controller", "every process"])
+async def test_a_paused_holder_is_dead_before_the_host_stops_waiting(holder, paused, tmp_path):
+    frozen = [holder, *holder.family] if paused == "every process" else [holder]
+    send(frozen, signal.SIGSTOP)
+    await until(lambda: not any(map(alive, holder.stateful)), LEASE_WAIT_S)
+    effects = (tmp_path / "effects").read_text()
+    send(frozen, signal.SIGCONT)
+    assert await asyncio.to_thread(holder.stdout.readline) == "FREE\n"
+    assert await asyncio.to_thread(holder.stdout.readline) == "unbound\n"
+    assert (tmp_path / "effects").read_text() == effects
+    assert all(map(alive, holder.stateless))
+
+
+async def test_workers_and_their_process_groups_die_with_the_node(holder):
+    in_own_session = holder.stateless[1], holder.stateless[3]
+    holder.kill()
+    await until(lambda: all(not alive(p.pid) or p.pid in in_own_session for p in holder.family))
