@@ -6,7 +6,6 @@ python -m tests.sim.campaign --first 417 --count 1
 
 import logging
 import sys
-import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
@@ -17,15 +16,7 @@ from tests.sim.trial import run_trial
 
 def outcome(seed):
 
-    try:
-        verdict = run_trial(seed)
-    except Exception as error:
-        while isinstance(error, ExceptionGroup):
-            error = error.exceptions[0]
-        frame = traceback.extract_tb(error.__traceback__)[-1]
-        return {
-            f"crash in {frame.name}": f"{error!r} at {frame.filename}:{frame.lineno}"
-        }, Counter()
+    verdict = run_trial(seed)
     verdict.counters["faults"] = len(verdict.faults)
     verdict.counters["futures_checked"] = len(verdict.evidence.resolved_at)
     return verdict.violations, verdict.counters
@@ -39,7 +30,7 @@ def main(first, count, jobs):
     logging.disable(logging.WARNING)
     if count == 1:
         verdict = run_trial(first)
-        print(*verdict.faults, *verdict.violations.items(), sep="\n")
+        print(*verdict.faults, *map(": ".join, verdict.violations.items()), sep="\n")
         sys.exit(bool(verdict.violations))
     failures, counters, seeds = Counter(), Counter(), range(first, first + count)
     with ProcessPoolExecutor(jobs) as pool:
@@ -47,7 +38,7 @@ def main(first, count, jobs):
             counters += counted
             failures.update(violations.keys())
             for kind, example in violations.items():
-                print(f"seed {seed}: {kind}: {example[:400]}", flush=True)
+                print(f"seed {seed}: {kind}: {example[-400:]}", flush=True)
     print(f"reached: {dict(sorted(counters.items()))}")
     print(f"{count} seeds; failures: {dict(failures)}")
     sys.exit(bool(failures))

@@ -1,6 +1,7 @@
 """One seeded run: clients use the app while faults rain, then all heals and must finish."""
 
 import asyncio
+import traceback
 from collections import Counter
 from contextlib import ExitStack, asynccontextmanager
 from dataclasses import dataclass
@@ -237,21 +238,29 @@ class Trial:
         for name, host in self.cluster.hosts.items():
             self.evidence.expect("leak", name, host.stats().pending_futures, 0)
 
-    def verdict(self):
-        evidence = self.evidence
-        return Verdict(evidence.violations(), self.cluster.counters(), evidence, self.faults)
-
 
 def run_trial(seed, script=Trial.storm, **options):
+    """A crash, of a node or a client, is reported beside what the checkers found up to then."""
+    trials, crashes = [], {}
+
     async def main():
-        trial = Trial(seed, **options)
-        async with trial.talking():
-            await script(trial)
-        return trial.verdict()
+        trials.append(Trial(seed, **options))
+        async with trials[0].talking():
+            await script(trials[0])
 
     knobs = Random(f"knobs {seed}")
     with ExitStack() as turned:
         for name, value in KNOBS.items():
             if knobs.random() < 0.6:
                 turned.enter_context(patch(name, value))
-        return sim.run(main())
+        try:
+            sim.run(main())
+        except Exception as error:
+            crashes["crash"] = "".join(traceback.format_exception(_first_cause(error)))
+    (trial,) = trials
+    violations = trial.evidence.violations() | crashes
+    return Verdict(violations, trial.cluster.counters(), trial.evidence, trial.faults)
+
+
+def _first_cause(error):
+    return _first_cause(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error

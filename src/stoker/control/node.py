@@ -9,9 +9,8 @@ from stoker.context import NodeContext
 from stoker.control.driver import EngineDriver
 from stoker.control.effects import Abort, Retain, Send, Start, StartWarm, WakeAt
 from stoker.control.executors import Engine, Sandboxes
-from stoker.control.roll import Roll
 from stoker.control.switchboard import Switchboard
-from stoker.ledger.directory import Member
+from stoker.ledger.directory import Directory, Member
 from stoker.protocol.messages import Message
 from stoker.protocol.outcomes import Result
 from stoker.protocol.signals import Instance
@@ -35,7 +34,7 @@ class InstanceNode:
         self._sandbox_names = [i.name for i in ctx.node.instances if i.pool == SANDBOX_POOL]
         self._drivers: dict[str, EngineDriver] = {}
         self._alarms: dict[str, asyncio.TimerHandle] = {}
-        self._roll = Roll(ctx, self._on_membership)
+        self._directory = Directory(ctx.ledgers[0], ctx.incarnation, self._on_membership)
         self._report_due = False
         self._stopped = False
         self.board = Switchboard(
@@ -74,7 +73,7 @@ class InstanceNode:
         if self._sandboxes is not None:
             tasks.create_task(self._sandboxes.run(self))
         await self._ctx.endpoint.listen(self._receive)
-        tasks.create_task(self._roll.keep(self._member))
+        tasks.create_task(self._directory.keep(self._member))
 
     def _member(self) -> Member:
         ctx = self._ctx
@@ -84,7 +83,7 @@ class InstanceNode:
         return Member(ctx.node.name, "instances", address, ctx.incarnation, instances, versions)
 
     def _on_membership(self) -> None:
-        directory = self._roll.directory
+        directory = self._directory
         self.board.on_membership(directory.members.values(), directory.draining)
 
     def _on_health(self) -> None:

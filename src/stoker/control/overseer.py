@@ -6,8 +6,7 @@ from collections.abc import Collection, Iterable
 
 from stoker.context import NodeContext
 from stoker.control.election import BEAT_S, TERM_KEY, Candidate, Term, supersedes
-from stoker.control.roll import Roll
-from stoker.ledger.directory import Member
+from stoker.ledger.directory import Directory, Member
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
 from stoker.policy.interface import Planner
@@ -69,7 +68,7 @@ class GlobalNode:
         self._ctx = ctx
         self._overview = Overview()
         self._candidate = Candidate(ctx.node.name, ctx.incarnation)
-        self._roll = Roll(ctx, self._on_membership)
+        self._directory = Directory(ctx.ledgers[0], ctx.incarnation, self._on_membership)
 
     @property
     def acting(self) -> bool:
@@ -84,7 +83,7 @@ class GlobalNode:
         )
         member = Member(ctx.node.name, "global", ctx.endpoint.address, ctx.incarnation)
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._roll.keep(lambda: member))
+            tasks.create_task(self._directory.keep(lambda: member))
             tasks.create_task(self._stand())
             while True:
                 await asyncio.sleep(ctx.tick_s)
@@ -92,7 +91,7 @@ class GlobalNode:
                     await self._act()
 
     def _on_membership(self) -> None:
-        directory = self._roll.directory
+        directory = self._directory
         self._overview.on_membership(directory.members.values(), directory.draining)
 
     async def _act(self) -> None:
@@ -106,7 +105,7 @@ class GlobalNode:
             deposed = overview.published and overview.published.election > current.election
             if not deposed and overview.summaries(self._now()):
                 publish = overview.plan(planner, current.election, self._now())
-                for member in self._roll.directory.members.values():
+                for member in self._directory.members.values():
                     if member.name != ctx.node.name:
                         ctx.endpoint.send(member.address, publish)
             await asyncio.sleep(ctx.tick_s)

@@ -1,0 +1,105 @@
+"""The checkers can fail: each test breaks one safeguard, and a checker must notice."""
+
+import asyncio
+from contextlib import suppress
+
+import pytest
+
+from stoker.host.committer import Committer
+from stoker.host.session import Session
+from stoker.ledger.interface import LedgerUnavailable
+from stoker.protocol.transcript import Transcript
+from stoker.sandbox.keeper import Keeper
+from stoker.sim.ledger import LedgerClient
+from stoker.workflow.book import Book
+from tests.sim.trial import run_trial
+
+SEEDS_MAX = 150
+
+
+def break_the_fence(patch):
+    """A deposed host's commits land."""
+    txn = LedgerClient.txn
+
+    def unguarded(self, guards, writes, reads=()):
+        return txn(self, guards if len(writes) == 1 else [], writes, reads)
+
+    patch.setattr(LedgerClient, "txn", unguarded)
+
+
+def acknowledge_before_the_commit(patch):
+    async def commit(self, batch):
+        for log, _ in batch:
+            log.committed()
+        while True:
+            with suppress(LedgerUnavailable):
+                writes = [write for _, part in batch for write in part.writes]
+                return (await self._ledger.txn([part.guard for _, part in batch], writes)).ok
+            await asyncio.sleep(0.02)
+
+    patch.setattr(Committer, "_commit", commit)
+
+
+def start_before_a_dependency(patch):
+    """A call goes at once, with a guess for each argument that is not there yet."""
+
+    def link(self, work):
+        for needed in work.holes:
+            if not hasattr(needed, "_data"):
+                needed._data = b'"guess"'
+
+    patch.setattr(Book, "_link", link)
+
+
+def reuse_a_wrong_cache_block(patch):
+    """A block is named by its place alone."""
+    patch.setattr("stoker.standins.generation.xxh3_64_intdigest", lambda _, last=0: last + 1)
+
+
+def trust_a_remembered_chat(patch):
+    patch.setattr(Transcript, "starts_with", lambda self, count, _: count <= len(self))
+
+
+def skip_the_lease_wait(patch):
+    patch.setattr("stoker.host.binder.LEASE_WAIT_S", 0.0)
+
+
+def keep_a_cancelled_calls_state(patch):
+    """An object's copy in memory passes for the committed one."""
+    advance = Keeper._advance
+
+    def trusting(self, session, object_id, held):
+        if held.next and held.present and not held.job:
+            held.version = held.next.invoke.target.state_version
+        advance(self, session, object_id, held)
+
+    patch.setattr(Keeper, "_advance", trusting)
+
+
+def forget_message_ids(patch):
+    post = Session.post
+    serial = iter(range(1 << 30))
+    patch.setattr(Session, "post", lambda self, _, value: post(self, f"m{next(serial)}", value))
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize(
+    ("mutate", "kind"),
+    [
+        (break_the_fence, "two_values"),
+        (acknowledge_before_the_commit, "two_values"),
+        (acknowledge_before_the_commit, "lost_value"),
+        (forget_message_ids, "double_delivery"),
+        (start_before_a_dependency, "early_start"),
+        (skip_the_lease_wait, "two_holders"),
+        (keep_a_cancelled_calls_state, "wrong_state"),
+        (reuse_a_wrong_cache_block, "wrong_answer"),
+        (trust_a_remembered_chat, "wrong_answer"),
+    ],
+)
+def test_a_checker_catches(mutate, kind, monkeypatch, record_property):
+    mutate(monkeypatch)
+    caught = (seed for seed in range(SEEDS_MAX) if kind in run_trial(seed).violations)
+    seed = next(caught, None)
+    record_property("seeds_needed", seed)
+    assert seed is not None
