@@ -23,7 +23,9 @@ lint: .venv/.stoker-dev  ## The linter, the formatter, the type checker and the 
 	$(BIN)/lint-imports
 
 test-real: .venv/.stoker-dev etcd  ## A workflow and unchanged clients on llama.cpp
-	$(BIN)/pytest tests/real $(ARGS)
+	@$(BIN)/pip install -q --disable-pip-version-check -e '.[real]'
+	$(BIN)/python scripts/real_engine.py .tools
+	STOKER_REAL=.tools $(BIN)/pytest tests/real $(ARGS)
 
 etcd:
 	@scripts/get-etcd.sh
