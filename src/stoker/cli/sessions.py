@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import codecs
 import time
 from typing import TYPE_CHECKING, Any, BinaryIO, get_args
 
@@ -28,7 +29,7 @@ def _parse_json(what: str, text: bytes) -> Any:
 
 
 def _read_file(file: BinaryIO) -> Any:
-    return _parse_json(file.name, file.read().removeprefix(b"\xef\xbb\xbf"))
+    return _parse_json("--file", file.read().removeprefix(codecs.BOM_UTF8))
 
 
 def _parse_arguments(pairs: tuple[str, ...], file: BinaryIO | None) -> dict[str, Any]:

@@ -76,7 +76,7 @@ class Account(Struct):
 
 def account_for(timeline: Timeline) -> Account:
     finished = timeline.status.state != "working"
-    spans = [span for span in timeline.spans if _matters(span)]
+    spans = [span for span in timeline.spans if _matters(span, finished)]
     began = min((span.ready_at for span in spans), default=timeline.now)
     last_heard = max((span.committed_at or span.ready_at for span in spans), default=began)
     now = last_heard if finished else max(timeline.now, last_heard)
@@ -89,9 +89,11 @@ def account_for(timeline: Timeline) -> Account:
     return account
 
 
-def _matters(span: Span) -> bool:
-    """Waiting for the user is not part of a turn."""
-    return span.kind != "receive" and not (span.kind == "sleep" and span.status is Status.CANCELLED)
+def _matters(span: Span, finished: bool) -> bool:
+    """Waiting for the user is not part of a turn, nor is a timer that outlasts it."""
+    if span.kind == "sleep":
+        return span.status is Status.OK or (span.status is None and not finished)
+    return span.kind != "receive"
 
 
 def _without_idle_timers(futures: list[Future]) -> list[Future]:

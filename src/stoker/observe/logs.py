@@ -1,12 +1,11 @@
 """Structured logs on stderr: one JSON object a line, or plain text on a terminal."""
 
+import json
 import logging
 import os
 import re
 import sys
 from datetime import UTC, datetime
-
-import msgspec
 
 from stoker.errors import ConfigError
 
@@ -35,11 +34,15 @@ class _Formatter(logging.Formatter):
             words = [f"{at.astimezone():%H:%M:%S} {level:7} {self._node_name}:"]
             words += [record.getMessage(), *(f"{key}={value}" for key, value in fields.items())]
             return redact(f"{' '.join(words)}\n{trace}".rstrip())
-        line = {"at": at, "level": level, "node": self._node_name, "logger": record.name}
-        line |= {"message": record.getMessage(), **fields}
+        line = {
+            "at": at.isoformat(timespec="milliseconds"),
+            "level": level,
+            "node": self._node_name,
+        }
+        line |= {"logger": record.name, "message": record.getMessage(), **fields}
         if trace:
             line["traceback"] = trace
-        return redact(msgspec.json.encode(line, enc_hook=repr).decode())
+        return redact(json.dumps(line, default=str, skipkeys=True))
 
 
 def configure(node_name: str) -> None:

@@ -1,0 +1,70 @@
+"""The app that the tests of the API, the client, the CLI and the page talk to."""
+
+import asyncio
+from dataclasses import dataclass
+from typing import Any
+
+import stoker
+
+app = stoker.App("counter")
+writer = app.model("writer")
+
+
+@dataclass
+class Point:
+    x: int
+    y: int
+
+
+@app.tool
+async def nap(seconds: float) -> float:
+    await asyncio.sleep(seconds)
+    return seconds
+
+
+@app.agent
+async def same(value: Any = None) -> Any:
+    return value
+
+
+@app.agent
+async def mirror(point: Point) -> Point:
+    stoker.emit(point)
+    return Point(point.y, point.x)
+
+
+@app.agent
+async def echo() -> int:
+    """Emits each message until one is "bye", and returns how many there were."""
+    count = 0
+    while (message := await stoker.receive(Any)) != "bye":
+        stoker.emit(message)
+        count += 1
+    return count
+
+
+@app.agent
+async def count(to: int) -> None:
+    for number in range(1, to + 1):
+        stoker.emit(number)
+
+
+@app.agent
+async def fail(message: str) -> None:
+    stoker.emit("about to fail")
+    raise ValueError(message)
+
+
+@app.agent
+async def talk(prompt: str) -> str:
+    return await writer.chat().ask(prompt)
+
+
+@app.agent
+async def worker(naps: list[float]) -> float:
+    return sum([await nap(seconds) for seconds in naps])
+
+
+@app.agent
+async def team(naps: list[list[float]]) -> float:
+    return sum(await asyncio.gather(*map(worker, naps)))

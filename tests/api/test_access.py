@@ -1,0 +1,128 @@
+"""Tokens, tenants, other origins and HTTPS."""
+
+import dataclasses
+import ssl
+
+import aiohttp
+import pytest
+from msgspec.structs import replace
+
+from stoker.api.routes import ROUTES
+from stoker.api.server import serve
+from stoker.client import AsyncClient
+from stoker.cluster.credentials import issue_certificates, tls_files
+from stoker.errors import ConfigError, Conflict, Forbidden, Unauthorized
+from tests.api.rig import TENANTS, TOKENS
+
+
+def bearer(name):
+    return {"Authorization": f"Bearer {TOKENS[name]}"}
+
+
+def path_of(route):
+    return route.path.format(id="s", message_id="m", name="box-0")
+
+
+@pytest.fixture
+async def url(rig):
+    return await rig.front(tenants=TENANTS)
+
+
+@pytest.mark.parametrize("header", [None, "Bearer", "Bearer wrong-secret", "Basic wrong-secret"])
+async def test_nothing_of_the_cluster_is_told_without_a_token(url, header):
+    calls = [(route.method, path_of(route)) for route in ROUTES]
+    calls += [("GET", "/metrics"), ("GET", "/metrics/cluster"), ("GET", "/v1/models")]
+    async with aiohttp.ClientSession(url, headers=header and {"Authorization": header}) as http:
+        for method, path in calls:
+            response = await http.request(method, path)
+            assert (response.status, response.headers["WWW-Authenticate"]) == (401, "Bearer")
+            assert "wrong-secret" not in await response.text()
+        for path in ("/health", "/ready", "/", "/openapi.json"):
+            assert (await http.get(path)).status == 200
+
+
+async def test_a_tenant_can_neither_see_nor_touch_anothers_session(url):
+    async with (
+        AsyncClient(url, token=TOKENS["ann"]) as ann,
+        AsyncClient(url, token=TOKENS["bob"]) as bob,
+        aiohttp.ClientSession(url, headers=bearer("bob")) as http,
+    ):
+        session = await ann.open("echo", id="s")
+        for route in ROUTES:
+            if "{id}" in route.path and route.handler.__name__ != "open_session":
+                assert (await http.request(route.method, path_of(route), json=1)).status == 404
+        with pytest.raises(Conflict):
+            await bob.open("echo", id="s")
+        with pytest.raises(Forbidden):
+            await bob.session("s", tenant="ann").status()
+        with pytest.raises(Forbidden):
+            await bob.list(tenant="ann")
+        assert await bob.list() == []
+        await session.send("bye")
+        assert await session.result() == 0
+
+
+async def test_the_fleet_is_for_operators(url):
+    calls = [(route.method, path_of(route)) for route in ROUTES if "sessions" not in route.path]
+    async with aiohttp.ClientSession(url) as http:
+        for method, path in [*calls, ("GET", "/metrics"), ("GET", "/metrics/cluster")]:
+            assert (await http.request(method, path, headers=bearer("ann"))).status == 403
+            assert (await http.request(method, path, headers=bearer("ops"))).status == 200
+
+
+async def test_an_operator_sees_every_tenant_and_may_act_for_one(url):
+    async with AsyncClient(url, token=TOKENS["ops"]) as ops:
+        await ops.open("echo", id="a", tenant="ann")
+        await ops.open("echo", id="o")
+        assert [status.tenant for status in await ops.list()] == ["ann", "ops"]
+    async with AsyncClient(url, token=TOKENS["ann"]) as ann:
+        assert [status.id for status in await ann.list()] == ["a"]
+    async with AsyncClient(url, token="wrong") as nobody:
+        with pytest.raises(Unauthorized):
+            await nobody.list()
+
+
+@pytest.mark.parametrize(
+    "headers",
+    [
+        {"Origin": "https://elsewhere.example"},
+        {"Origin": "http://127.0.0.1:1"},
+        {"Origin": "null"},
+        {"Host": "rebound.example"},
+        {"Host": "127.0.0.1.rebound.example", "Origin": "http://127.0.0.1.rebound.example"},
+        {"Sec-Fetch-Site": "cross-site"},
+        {"Sec-Fetch-Site": "same-site"},
+    ],
+    ids=str,
+)
+async def test_another_origin_cannot_drive_a_local_cluster(rig, http, headers):
+    await http.put("/v1/sessions/s", json={"agent": "echo"})
+    for method, path in [("POST", "/v1/sessions/s/close"), ("GET", "/v1/sessions")]:
+        response = await http.request(method, path, headers=headers)
+        assert response.status == 403
+        assert "Access-Control-Allow-Origin" not in response.headers
+    status = await http.get("/v1/sessions/s", headers={"Origin": rig.url})
+    assert (await status.json())["state"] in ("working", "waiting")
+
+
+async def test_a_form_cannot_pass_for_json(http):
+    response = await http.put("/v1/sessions/s", data='{"agent": "echo"}')
+    assert response.status == 400
+    assert "Content-Type" in await response.text()
+
+
+async def test_beyond_loopback_nothing_is_served_without_tokens(rig):
+    node = replace(rig.ctx.node, http="0.0.0.0:7420")
+    with pytest.raises(ConfigError, match="token"):
+        await serve(dataclasses.replace(rig.ctx, node=node), rig.host)
+
+
+async def test_https_needs_the_ca_and_no_client_certificate(rig, tmp_path):
+    issue_certificates(tls := tls_files(tmp_path), [])
+    url = await rig.front(tls=tls, tenants=TENANTS)
+    trusting = ssl.create_default_context(cafile=tls.ca)
+    async with AsyncClient(url, token=TOKENS["ann"], ssl=trusting) as client:
+        assert await (await client.open("same", {"value": 1})).result() == 1
+    async with AsyncClient(url, token=TOKENS["ann"]) as client:
+        with pytest.raises(ConfigError, match="not trusted"):
+            await client.list()

@@ -1,0 +1,114 @@
+"""The commands that talk to a running cluster."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+from click.testing import CliRunner
+from msgspec.structs import replace
+
+from stoker.cli.main import main
+from stoker.cluster.configfile import write_config
+from stoker.cluster.layout import free_port
+from tests.api.rig import TENANTS, TOKENS, running_aside
+
+
+@pytest.fixture(scope="module")
+def rig():
+    with running_aside() as rig:
+        yield rig
+
+
+@pytest.fixture
+def stoker(rig):
+    def run(*args, code=0, input=None, **env):
+        env = {"STOKER_URL": rig.url, "STOKER_TOKEN": None, **env}
+        result = CliRunner().invoke(main, args, input, env, catch_exceptions=False)
+        assert result.exit_code == code, result.output
+        return result.stderr if code else result.stdout
+
+    return run
+
+
+def test_a_conversation(stoker):
+    id = stoker("start", "echo").strip()
+    stoker("send", id, "42")
+    stoker("send", id, "--value", '{"n": 42}')
+    stoker("send", id, "--file", "-", input=b"\xef\xbb\xbf[1,\r\n 2]\r\n")
+    stoker("send", id, "bye")
+    assert stoker("follow", id) == '42\n{"n":42}\n[1,2]\n3\n'
+    *events, last = map(json.loads, stoker("follow", id, "--after", "1", "--json").splitlines())
+    assert [event["seq"] for event in events] == [2, 3]
+    assert last["result"] == json.loads(stoker("result", id)) == 3
+
+
+def test_arguments_are_text_or_json(stoker):
+    assert stoker("start", "same", "value=a:=b", "-f") == "a:=b\n"
+    assert stoker("start", "same", "value:=[1]", "-f") == "[1]\n"
+    assert stoker("start", "same", "--file", "-", "-f", input='{"value": true}') == "true\n"
+
+
+def test_a_users_text_cannot_steer_the_terminal(stoker):
+    assert stoker("start", "same", "value=\x1b]0;x\x07", "-f") == "\\u001b]0;x\\u0007\n"
+    assert "\x1b" not in stoker("start", "fail", "message=\x1b[2J", "--id", "esc", "-f", code=1)
+    assert "ValueError: \\u001b[2J" in stoker("show", "esc")
+
+
+def test_tokens_stay_off_stdout(stoker):
+    printed = stoker("start", "talk", "prompt=hi", "--id", "talk", "-f", "--tokens")
+    assert printed == stoker("result", "talk")
+
+
+def test_show_says_why(stoker):
+    stoker("start", "team", "naps:=[[0],[0.3]]", "--id", "team", "-f")
+    text = stoker("show", "team")
+    assert json.loads(stoker("show", "team", "--json"))["turn"]["why"] in text
+    assert "0.1.0*" in text
+    assert "0.0.0" not in text
+    assert "0.0.0" in stoker("show", "team", "--all")
+
+
+def test_listing_and_steering(stoker):
+    for id in ("t-1", "t-2"):
+        stoker("start", "echo", "--id", id, "--tenant", "t")
+    assert stoker("close", "t-1") == "session t-1 is closed\n"
+    listed = json.loads(stoker("list", "--tenant", "t", "--state", "closed", "--json"))
+    assert [status["id"] for status in listed] == ["t-1"]
+    assert len(stoker("list", "--tenant", "t", "--slowest").splitlines()) == 3
+    stoker("resume", "t-2")
+    stoker("cancel", "t-2")
+    assert "is cancelled" in stoker("result", "t-2", code=1)
+
+
+def test_status_and_drain(stoker):
+    assert stoker("drain", "box-1") == "box-1 is drained\n"
+    (line,) = [each for each in stoker("status", "--instances").splitlines() if "box-1" in each]
+    assert "draining" in line
+    stoker("drain", "box-1", "--undo")
+    assert json.loads(stoker("status", "--json"))["app"] == "counter"
+
+
+def test_errors_say_what_to_do(stoker, rig):
+    assert "NAME=TEXT" in stoker("start", "same", "oops", code=2)
+    assert "`value` is not valid JSON" in stoker("start", "same", "value:={", code=1)
+    assert "mirror" in stoker("start", "miror", code=1)
+    assert "no session 'ghost'" in stoker("show", "ghost", code=1)
+    assert "once" in stoker("send", "s", code=2)
+    nobody = f"127.0.0.1:{free_port()}"
+    assert "stoker dev" in stoker("status", "--timeout", "0", code=1, STOKER_URL=nobody)
+    guarded = rig.call(rig.front(tenants=TENANTS))
+    assert "STOKER_TOKEN" in stoker("list", code=1, STOKER_URL=guarded)
+    stoker("list", STOKER_URL=guarded, STOKER_TOKEN=TOKENS["ann"])
+
+
+def test_the_cluster_is_found_from_the_data_folder(stoker, rig, tmp_path, monkeypatch):
+    host = replace(rig.ctx.node, http=rig.url.removeprefix("http://"))
+    write_config(replace(rig.ctx.cluster, nodes=[host]), tmp_path / "stoker-data/cluster.toml")
+    monkeypatch.chdir(tmp_path)
+    assert "counter" in stoker("status", STOKER_URL=None)
+
+
+def test_help_loads_no_heavy_library():
+    script = "import sys, stoker.cli.main; print(*{'aiohttp', 'grpc', 'numpy'} & set(sys.modules))"
+    assert subprocess.check_output([sys.executable, "-c", script], text=True).strip() == ""

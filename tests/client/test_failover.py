@@ -1,0 +1,172 @@
+"""Hosts that refuse, lose replies, drop streams or fall silent cost time, never an answer."""
+
+import asyncio
+import itertools
+
+import pytest
+
+from stoker.client import AsyncClient
+from stoker.client.failover import Failover
+from stoker.cluster.layout import free_port
+from stoker.errors import Refused, Unavailable
+from stoker.protocol import requests
+from stoker.sim.loop import run as run_virtual
+from tests.api.rig import Meddling, Proxy, running, wait_for
+
+
+class First:
+    """In place of a client's generator: always the first of the usable hosts."""
+
+    choice = staticmethod(lambda hosts: hosts[0])
+    uniform = staticmethod(min)
+    numbers = itertools.count()
+
+    def randbytes(self, size):
+        return next(self.numbers).to_bytes(size)
+
+
+@pytest.fixture
+async def rig():
+    async with running() as rig:
+        yield rig
+
+
+async def test_a_dead_host_is_passed_over(rig):
+    async with AsyncClient([f"127.0.0.1:{free_port()}", rig.url], rng=First()) as client:
+        assert await (await client.open("same", {"value": 4})).result() == 4
+
+
+async def test_with_no_host_it_gives_up_and_names_the_cause():
+    address = f"127.0.0.1:{free_port()}"
+    async with AsyncClient(address, timeout_s=0.1) as client:
+        with pytest.raises(Unavailable, match=f"{address}: Cannot connect"):
+            await client.open("same")
+
+
+async def test_a_lost_reply_is_not_a_second_turn(rig):
+    async def lose_reply(request, ask):
+        await ask(request)
+        raise Unavailable("the reply was lost")
+
+    lossy = Meddling(rig.host, lose_reply)
+    async with AsyncClient([await rig.front(lossy), rig.url], rng=First()) as client:
+        session = await client.open("echo")
+        await session.send("once")
+        await session.send("bye")
+        assert await session.result() == 1
+        assert len(await client.list()) == 1
+    assert {requests.Open, requests.Send} <= set(map(type, lossy.seen))
+
+
+@pytest.mark.parametrize("fault", ["silence", "reset", "unavailable"])
+async def test_a_stream_resumes_with_no_gap_or_repeat(rig, fault):
+    broken = False
+
+    async def meddle(request, ask):
+        reply = await ask(request)
+        if broken:
+            raise Unavailable("cut off from the ledger")
+        return reply
+
+    proxy, first = Proxy(), Meddling(rig.host, meddle)
+    second = Meddling(rig.host, lambda request, ask: ask(request))
+    urls = [await proxy.start(rig, await rig.front(first)), await rig.front(second)]
+    async with AsyncClient(urls, rng=First()) as reader, AsyncClient(rig.host) as writer:
+        session = await writer.open("echo")
+        await session.send(1)
+        events = reader.session(session.id).events()
+        assert (await anext(events)).value == 1
+        assert not second.seen
+        if fault == "silence":
+            proxy.flowing.clear()
+        elif fault == "reset":
+            proxy.reset_connections()
+        else:
+            broken = True
+        for message in (2, 3, "bye"):
+            await session.send(message)
+        assert [(event.seq, event.value) async for event in events] == [(2, 2), (3, 3)]
+    assert second.seen[0].after == 1
+
+
+async def test_a_long_poll_leaves_a_paused_host_and_returns_when_it_wakes(rig):
+    proxy, first = Proxy(), Meddling(rig.host, lambda request, ask: ask(request))
+    urls = [await proxy.start(rig, await rig.front(first)), rig.url]
+    async with AsyncClient(urls, rng=First()) as client:
+        session = await client.open("echo")
+        waiting = asyncio.create_task(session.result())
+        await wait_for(lambda: len(first.seen) == 2)
+        proxy.flowing.clear()
+        await session.send("bye")
+        assert await waiting == 0
+        proxy.flowing.set()
+        while requests.ReadTimeline not in map(type, first.seen):
+            await session.timeline()
+
+
+async def test_the_door_is_waited_at_with_the_ticket(rig):
+    async def door(request, ask):
+        if len(request.ticket) < 3:
+            raise Refused("full", 0.02, request.ticket + "t")
+        return await ask(request)
+
+    async with AsyncClient(await rig.front(Meddling(rig.host, door))) as client:
+        with pytest.raises(Refused) as refusal:
+            await client.open("same", id="s", wait=False)
+        assert (refusal.value.retry_after_s, refusal.value.ticket) == (0.02, "t")
+        session = await client.open("same", id="s", ticket=refusal.value.ticket)
+    assert session.refusals == 2
+
+
+class ScriptedLink:
+    name = "scripted"
+
+    def __init__(self, pauses_at_s=float("inf")):
+        self.pauses_at_s, self.probes, self.began = pauses_at_s, 0, now()
+
+    async def probe(self):
+        self.probes += 1
+        if now() - self.began >= self.pauses_at_s:
+            await asyncio.Future()
+        return True
+
+    async def close(self):
+        pass
+
+
+def now():
+    return asyncio.get_running_loop().time()
+
+
+@pytest.mark.parametrize("pauses_at_s", [0.0, 3.0, 3.1, 3.3, 3.49])
+def test_silence_is_noticed_within_two_seconds(pauses_at_s):
+    async def main():
+        paused, healthy = ScriptedLink(pauses_at_s), ScriptedLink()
+        failover = Failover([paused, healthy], None, First())
+
+        async def poll(link):
+            return now() - paused.began if link is healthy else await asyncio.Future()
+
+        moved_at = await asyncio.gather(*(failover.call(poll, 30) for _ in range(500)))
+        await failover.close()
+        return moved_at, paused.probes
+
+    moved_at, probes = run_virtual(main())
+    assert pauses_at_s < min(moved_at) <= max(moved_at) <= pauses_at_s + 2
+    assert probes < 10
+
+
+def test_a_long_wait_on_a_live_host_is_left_alone():
+    async def main():
+        tries = []
+        failover = Failover([ScriptedLink(), ScriptedLink()], None, First())
+
+        async def poll(link):
+            tries.append(link)
+            await asyncio.sleep(29)
+
+        await failover.call(poll, 30)
+        await failover.close()
+        return len(tries)
+
+    assert run_virtual(main()) == 1

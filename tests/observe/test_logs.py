@@ -1,0 +1,44 @@
+import json
+import os
+import subprocess
+import sys
+
+SCRIPT = """
+import logging
+from stoker.observe.logs import configure
+configure("host-3")
+log = logging.getLogger("stoker.part")
+log.debug("not shown")
+log.info("moved %d\\nshards", 2, extra={"to": {"host-1"}, "odd": object, "name_": "\\ud800"})
+try:
+    raise ValueError("bad header 'Bearer stk_abcdefgh123' for http://me:hunter2@engine")
+except ValueError:
+    log.exception("failed")
+"""
+
+
+def logged(**env):
+    command = [sys.executable, "-c", SCRIPT]
+    return subprocess.run(command, env=os.environ | env, capture_output=True, text=True).stderr
+
+
+def test_each_record_is_one_line_of_json():
+    moved, failed = map(json.loads, logged().splitlines())
+    assert (moved["node"], moved["level"], moved["message"]) == (
+        "host-3",
+        "info",
+        "moved 2\nshards",
+    )
+    assert "host-1" in moved["to"]
+    assert "ValueError" in failed["traceback"]
+
+
+def test_credentials_are_blanked_in_both_formats():
+    for text in (logged(), logged(STOKER_LOG_FORMAT="text")):
+        assert "Bearer [redacted]" in text
+        assert "abcdefgh123" not in text
+        assert "hunter2" not in text
+
+
+def test_a_wrong_level_is_named():
+    assert "STOKER_LOG_LEVEL is 'LOUD'" in logged(STOKER_LOG_LEVEL="loud")

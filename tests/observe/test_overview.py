@@ -1,0 +1,54 @@
+from stoker.observe.overview import WINDOW_S, Window, summarise
+from stoker.protocol.signals import Load
+from tests.observe.figures import healthy, ledger
+
+
+def overview(*samples, health=None):
+    window = Window()
+    for second, stats in enumerate(samples):
+        window.add(stats, second)
+    return summarise(samples[-1], [health or ledger()], window)
+
+
+def test_a_healthy_cluster_has_no_warning():
+    seen = overview(healthy(steps=5), healthy(steps=25))
+    assert seen.warnings == []
+    assert (seen.steps_per_s, seen.pools[0].running, seen.pools[0].slots) == (20, 8, 16)
+
+
+def test_a_restarted_host_does_not_make_a_rate_negative():
+    assert overview(healthy(steps=1000), healthy(steps=1010), healthy(steps=4)).steps_per_s == 7
+
+
+def test_old_trouble_leaves_the_window():
+    start, late = healthy(), healthy(short_steps=1000, short_steps_late=50)
+    (warning,) = overview(start, late).warnings
+    assert warning.startswith("5.0% of short steps")
+    assert overview(start, *[late] * int(WINDOW_S + 1)).warnings == []
+
+
+def test_predicted_and_observed_hits_that_part_are_a_warning():
+    stats = healthy()
+    for instance in stats.instances[:2]:
+        instance.load = Load("", hit_rate_predicted=0.9, hit_rate_observed=0.0)
+    (warning,) = overview(stats).warnings
+    assert "coder: the policy predicts 90% cache hits and the engines report 0%" in warning
+
+
+def test_the_ledgers_troubles_are_told_apart():
+    def warnings(**state):
+        return " ".join(overview(healthy(), health=ledger(**state)).warnings)
+
+    assert "l-2" in warnings(up=2)
+    assert "majority" not in warnings(up=2)
+    assert "majority" in warnings(up=1)
+    assert "70% of its quota" in warnings(used_bytes=70)
+
+
+def test_what_is_missing_is_named():
+    stats = healthy()
+    stats.hosts[0].shards, stats.global_controller, stats.instances[3].state = 3, None, "lost"
+    shards, controller, lost = overview(stats).warnings
+    assert "1 of 4 shards" in shards
+    assert "global controller" in controller
+    assert "s-1" in lost
