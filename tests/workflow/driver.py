@@ -1,5 +1,7 @@
 """Drives one agent by hand, entry by entry, as a host would."""
 
+import weakref
+
 import msgspec
 
 import stoker
@@ -37,6 +39,7 @@ class Driver:
         self.run = self.app.begin(Start("s", "s~1", "t", path, "main", args, 100.0, first_index))
         self.out, self.cancels, self.journal, self.handed = {}, [], [], []
         self.now = 100.0
+        weakref.finalize(self, self.run.close)
         self.run.start(replaying)
         self._drain()
 

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import contextvars
 import gc
 import itertools
@@ -189,6 +190,22 @@ def test_a_paused_process_is_not_taken_for_a_blocking_agent():
     time.sleep(1.5)  # The length of the pause under test.
     child.send_signal(signal.SIGCONT)
     assert child.communicate()[0] == b"499999500000\n"
+
+
+def test_closing_a_run_leaves_none_of_its_code_to_run_later():
+    ended = []
+
+    async def main():
+        try:
+            while True:
+                with contextlib.suppress(asyncio.CancelledError):
+                    await echo()
+        finally:
+            ended.append(stoker.info().replaying)
+
+    d = Driver(main)
+    d.run.close()
+    assert ended == [True] and not d.run.calls
 
 
 async def busy():

@@ -10,6 +10,7 @@ import inspect
 import logging
 import sys
 from collections.abc import AsyncGenerator, Callable, Collection
+from contextlib import suppress
 from contextvars import Context, copy_context
 from heapq import heapify, heappop, heappush
 from types import CodeType, FrameType
@@ -174,6 +175,13 @@ class AgentLoop(asyncio.AbstractEventLoop):
         for generator in unfinished:
             self.create_task(_await(generator.aclose()))
         return bool(unfinished)
+
+    def close_tasks(self) -> None:
+        """End by force the tasks that cancellation did not."""
+        while self.tasks:
+            coroutine: Any = self.tasks.popitem()[0].get_coro()
+            with suppress(BaseException):
+                coroutine.close()
 
     def forget(self) -> None:
         self._ready.clear()

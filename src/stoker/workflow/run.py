@@ -25,7 +25,7 @@ from stoker.workflow.signatures import Signature, split_object
 from stoker.workflow.values import fill
 from stoker.workflow.watchdog import BLOCKING_S_MAX, WATCHDOG
 
-_UNWIND_ROUNDS_MAX = 8
+_UNWIND_ROUNDS_MAX = 200
 _DETERMINISM = "An agent must take time, chance and outside data from Stoker or from a tool"
 
 
@@ -124,7 +124,11 @@ class Run(AgentLoop):
 
     def _step(self, entry: Entry | None, replaying: bool) -> None:
         self.replaying = replaying
-        self.enter(self._proceed, entry)
+        try:
+            self.enter(self._proceed, entry)
+        except Exception as error:
+            # An agent can reach into its loop and break it. That must not take its host down.
+            raise Parked(f"the loop of the agent {self.origin.name} broke: {error!r}") from error
         if self.blocked_at is not None:
             raise Parked(
                 f"the agent {self.origin.name} ran for over {BLOCKING_S_MAX} s without waiting, "
@@ -226,7 +230,7 @@ class Run(AgentLoop):
             if self._outcome is None:
                 self._fail(StokerError("the agent waits for something that can never happen"))
             if self._stopping:
-                self.tasks.clear()
+                self.close_tasks()
         elif not self._main.done():
             return False
         if self._stopping == 0:
@@ -277,13 +281,16 @@ class Run(AgentLoop):
         if self.tasks or self._generators:
             self.blocked_at = None
             self.enter(self._unwind, None)
+        if self.tasks:
+            self.enter(lambda _: self.close_tasks(), None)
         del self.book.cancels[kept:]
         self.book.forget()
         self.forget()
         self._main = self._mailbox = None
 
     def _unwind(self, _: None) -> None:
-        """Let `finally` blocks run here, where the calls that they make go nowhere."""
+        """Let `finally` blocks run here, where the calls that they make go nowhere. Left to the
+        garbage collector, they could run in the middle of another agent's step, as that agent."""
         for _round in range(_UNWIND_ROUNDS_MAX):
             if not self.tasks and not self.close_generators():
                 return

@@ -172,7 +172,7 @@ class Codec:
     def decode(self, data: bytes | msgspec.Raw, what: str) -> Any:
         try:
             return self._decode(data)
-        except (ValueError, RecursionError, msgspec.DecodeError) as error:
+        except Exception as error:  # A type's own validators may raise anything.
             raise BadRequest(f"{what} does not fit its type: {error}") from None
 
     def schema(self) -> dict[str, Any]:
