@@ -53,6 +53,8 @@ def run_job(job: Job, out: Path, say: Say, keep: bool = False) -> Figures:
 
 
 def _check(job: Job) -> None:
+    if job.sim and any(fault.do == "fill-disk" for fault in job.scenario.faults):
+        raise ConfigError("`fill-disk` needs real disks: run without --sim")
     if not job.peer:
         load_policy(job.policy)
         return

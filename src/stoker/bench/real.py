@@ -45,7 +45,7 @@ class Rig:
         self._folder = folder
         self._say = say
         self._setup = setup_for(plan, job.speed, str(folder / "records"))
-        self._injector = Injector(layout.strikes, layout.names(job), job.scenario.seed)
+        self._injector = Injector(layout.strikes, layout.names(job), job.scenario.seed, folder)
         self._cluster: LocalCluster | None = None
         self._generators: list[Generator] = []
 

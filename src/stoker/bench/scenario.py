@@ -127,7 +127,9 @@ class Kind(_Table, kw_only=True):
                 raise ValueError(f"`loop` names `{name}`, which is not in `tools`")
 
 
-Action = Literal["kill", "pause", "isolate", "mute", "split", "drop-cache", "wipe", "rollback"]
+Action = Literal[
+    "kill", "pause", "isolate", "mute", "split", "drop-cache", "wipe", "rollback", "fill-disk"
+]
 Target = Literal["model", "sandbox", "host", "global", "ledger-leader", "ledger-follower", "ledger"]
 
 
@@ -144,7 +146,8 @@ class Fault(_Table, kw_only=True):
             raise ValueError("`split` takes no `target`, and every other fault needs one")
         if self.do == "drop-cache" and self.target != "model":
             raise ValueError("`drop-cache` needs the target `model`")
-        if self.loses_disk and not (self.target or "").startswith("ledger"):
+        needs_disk = self.loses_disk or self.do == "fill-disk"
+        if needs_disk and not (self.target or "").startswith("ledger"):
             raise ValueError(f"`{self.do}` needs a ledger target")
 
     @property

@@ -61,6 +61,7 @@ def bench(
     with _bench_extra():
         from stoker.bench.analysis.report import passed
         from stoker.bench.harness import run_job
+    from stoker.bench.faults import enter_own_namespaces
     from stoker.bench.runs import Job
     from stoker.bench.scenario import read_scenario, scaled
     from stoker.bench.summary import summarise
@@ -74,6 +75,8 @@ def bench(
         cap=cap and scaled(cap, scale),
         sim=sim,
     )
+    if not sim:
+        enter_own_namespaces(job.scenario.faults)
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
     report = run_job(job, out, _say, keep)
     click.echo(summarise(report))
