@@ -257,6 +257,8 @@ class Dispatch:
         step = self.current(returned.key, returned.attempt)
         if step is not None and returned.instance == step.instance:
             self._rt.counters["steps_returned"] += 1
+            if step.stateful:  # its binding is dead there, though an earlier owner was told so
+                step.session.binder.release()
             self._bounce(step)
 
     def on_moved(self, moved: Moved) -> None:
