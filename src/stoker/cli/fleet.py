@@ -58,8 +58,8 @@ def _echo_figures(overview: Overview) -> None:
         "policy": f"{overview.policy}; global controller: {overview.global_controller or 'none'}",
         "sessions": ", ".join(sessions) or "none",
         "work": f"{overview.steps_per_s:,.0f} steps/s, {overview.pending_futures:,} pending",
-        "door": f"{door.admitted_per_s:,.1f} admitted/s, {door.refused_per_s:,.1f} refused/s"
-        + door_limit,
+        "door": f"{door.waiting:,} in line, {door.admitted_per_s:,.1f} admitted/s, "
+        f"{door.refused_per_s:,.1f} refused/s{door_limit}",
         "gate": f"{gate.running:,} agents running, {gate.held:,} held{gate_limit}",
         "short steps": f"{short.total_late:,} of {short.total:,} took over 3x their service time",
     }

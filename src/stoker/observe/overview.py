@@ -75,8 +75,9 @@ class LedgerView(Struct):
 
 
 class Door(Struct):
-    """`limit_per_s` is null while the policy sets none."""
+    """`waiting` were refused and are expected back. The limit is null if the policy sets none."""
 
+    waiting: int
     admitted_per_s: float
     refused_per_s: float
     limit_per_s: float | None
@@ -171,6 +172,7 @@ def summarise(stats: ClusterStats, ledgers: Sequence[Health], window: Window) ->
         steps_per_s=window.per_s("steps"),
         turns_per_s=window.per_s("turns"),
         door=Door(
+            sum(host.summary.waiting_sessions for host in stats.hosts),
             window.per_s("admitted"),
             window.per_s("refused"),
             directive.admissions_per_s if directive else None,

@@ -60,9 +60,11 @@ function figures(now) {
     figure("Work", count(now.steps_per_s), "steps/s", (then) => then.steps_per_s,
       `${count(now.pending_futures)} pending futures`),
     figure("Door", rate(door.admitted_per_s), "admitted/s", (then) => then.door.admitted_per_s,
-      door.refused_per_s ? `${rate(door.refused_per_s)} refused/s` : "nobody refused",
+      door.refused_per_s || door.waiting
+        ? `${count(door.waiting)} in line · ${rate(door.refused_per_s)} refused/s`
+        : "nobody waiting",
       door.limit_per_s === null ? "" : `limit ${rate(door.limit_per_s)}/s`,
-      door.refused_per_s ? "warn" : ""),
+      door.refused_per_s || door.waiting ? "warn" : ""),
     figure("Gate", count(gate.running), "agents running", (then) => then.gate.running,
       gate.held ? `${count(gate.held)} held back` : "none held back",
       gate.limit === null ? "" : `limit ${count(gate.limit)}`,
