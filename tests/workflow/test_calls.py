@@ -251,6 +251,19 @@ def test_restart_waits_for_futures_and_works_from_any_task():
     assert d.run.ended == (Status.RESTARTED, b'{"n":3}', 6)
 
 
+def test_a_cancelled_agent_cannot_restart():
+    async def main():
+        try:
+            await echo()
+        finally:
+            stoker.restart()
+
+    d = Driver(main)
+    d.stop()
+    d.confirm_cancels()
+    assert d.run.ended.status is Status.CANCELLED
+
+
 def test_a_message_is_checked_against_the_receive():
     async def main():
         await stoker.receive(int)

@@ -213,6 +213,8 @@ class Run(AgentLoop):
 
     def restart(self, args: bytes, holes: list[Future[Any]]) -> None:
         assert self._main is not None
+        if self._asked_to_stop:  # The next run would be told to stop too, and restart again.
+            self._outcome = self._outcome or (Status.CANCELLED, b"null", ())
         self._outcome = self._outcome or (Status.RESTARTED, args, holes)
         if asyncio.current_task() is not self._main:
             self._main.cancel()
