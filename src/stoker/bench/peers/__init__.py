@@ -1,0 +1,40 @@
+"""Other people's routers in front of the same stand-ins, driven by plain asyncio."""
+
+from collections.abc import AsyncIterator, Sequence
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from pathlib import Path
+
+import aiohttp
+
+from stoker.bench.kit import Kit
+from stoker.bench.load import Service
+from stoker.bench.peers.driver import Driver
+from stoker.bench.peers.peer import Peer
+from stoker.bench.peers.routers import SGLang, VllmProgram, VllmSticky
+from stoker.bench.scenario import Scenario
+
+_PEERS: dict[str, type[Peer]] = {
+    "sglang": SGLang,
+    "vllm-sticky": VllmSticky,
+    "vllm-program": VllmProgram,
+}
+NAMES = tuple(_PEERS)
+
+
+def routing(
+    name: str, scenario: Scenario, speed: float, urls: Sequence[str], folder: Path
+) -> AbstractAsyncContextManager[str]:
+    """Run the peer in front of these model servers, and give its URL."""
+    return _PEERS[name](scenario, speed).routing(urls, folder)
+
+
+@asynccontextmanager
+async def peer_service(name: str, url: str, scenario: Scenario, kit: Kit) -> AsyncIterator[Service]:
+    async with aiohttp.ClientSession(
+        url,
+        connector=aiohttp.TCPConnector(limit=0),
+        timeout=aiohttp.ClientTimeout(),
+        cookie_jar=aiohttp.DummyCookieJar(),
+        headers={"Content-Type": "application/json"},
+    ) as http:
+        yield Driver(_PEERS[name](scenario, kit.setup.speed), http, scenario, kit)

@@ -1,0 +1,208 @@
+"""SGLang's and vLLM's routers, and how to give each its best. `journal/peers.md` has the trials."""
+
+import asyncio
+import json
+import sys
+from abc import abstractmethod
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, suppress
+from importlib.util import find_spec
+from pathlib import Path
+from typing import Any, ClassVar
+
+import aiohttp
+
+from stoker.bench.kit import MODEL_POOL
+from stoker.bench.peers.peer import Caller, Peer
+from stoker.cluster.layout import LOOPBACK, free_port
+from stoker.cluster.processes import Child
+from stoker.errors import ConfigError, Unavailable
+
+_START_S = 120.0
+_FOREVER_S = 86_400
+
+
+class _Router(Peer):
+    package: ClassVar[str]
+
+    @abstractmethod
+    def flags(self) -> dict[str, object]:
+        """None stands for a flag with no value."""
+
+    @asynccontextmanager
+    async def routing(self, urls: Sequence[str], folder: Path) -> AsyncIterator[str]:
+        if find_spec(self.package) is None:
+            raise ConfigError(f'{self.package} is missing. Install "stoker[bench]", on Linux.')
+        port = free_port()
+        flags = {
+            "host": LOOPBACK,
+            "port": port,
+            "prometheus-host": LOOPBACK,
+            "prometheus-port": free_port(),
+            "worker-startup-check-interval": 1,
+            "request-timeout-secs": _FOREVER_S,
+            "disable-circuit-breaker": None,
+            **self.flags(),
+        }
+        command = [sys.executable, "-m", f"{self.package}.launch_router", "--worker-urls", *urls]
+        for flag, value in flags.items():
+            command += [f"--{flag}"] if value is None else [f"--{flag}", str(value)]
+        child, url = Child(command, folder / "logs" / "router.log"), f"http://{LOOPBACK}:{port}"
+        try:
+            await _until_routing(child, url, len(urls))
+            yield url
+            _check(child)
+        finally:
+            child.kill()
+
+
+def _check(child: Child) -> None:
+    if child.exit_code is not None:
+        raise Unavailable(f"the router died:\n{child.log_tail()}")
+
+
+async def _until_routing(child: Child, url: str, servers: int) -> None:
+    """A router that has not yet met all its servers would pile the first agents on a few."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(_START_S), aiohttp.ClientSession() as http:
+            while True:
+                _check(child)
+                with suppress(aiohttp.ClientError):
+                    async with http.get(f"{url}/workers") as response:
+                        workers = (await response.json())["workers"]
+                    if sum(worker["is_healthy"] for worker in workers) == servers:
+                        return
+                await asyncio.sleep(0.1)
+    raise Unavailable(f"the router did not find its {servers} servers:\n{child.log_tail()}")
+
+
+class SGLang(_Router):
+    package = "sglang_router"
+    tuned: ClassVar[dict[str, Any]] = {
+        "policy": "manual",
+        "assignment_mode": "min_load",
+        "balance_abs_threshold": 32,
+        "cache_threshold": 0.7,
+        "sticks": "agent",
+    }
+
+    def flags(self) -> dict[str, object]:
+        models = self.scenario.models
+        return {
+            "log-level": "warn",
+            "policy": self.options["policy"],
+            "assignment-mode": self.options["assignment_mode"],
+            "balance-abs-threshold": self.options["balance_abs_threshold"],
+            "cache-threshold": self.options["cache_threshold"],
+            "max-tree-size": 2 * models.cache_tokens * models.bytes_per_token,
+            "eviction-interval-secs": max(1, round(60 / self.speed)),
+        }
+
+    def headers(self, caller: Caller) -> dict[str, str]:
+        return {"X-SMG-Routing-Key": getattr(caller, self.options["sticks"])}
+
+
+class _VllmRouter(_Router):
+    package = "vllm_router"
+
+    def flags(self) -> dict[str, object]:
+        return {"log-level": "error", "listen-backlog": 4096, "max-concurrent-requests": 1 << 20}
+
+
+class VllmSticky(_VllmRouter):
+    tuned: ClassVar[dict[str, Any]] = {"policy": "sticky_least_loaded", "finishes": True}
+
+    def flags(self) -> dict[str, object]:
+        return super().flags() | {"policy": self.options["policy"]}
+
+    def headers(self, caller: Caller) -> dict[str, str]:
+        return {"X-Session-ID": caller.agent}
+
+    async def finish(self, http: aiohttp.ClientSession, agent: str) -> None:
+        if self.options["finishes"]:
+            with suppress(aiohttp.ClientConnectionError):
+                async with http.post("/finish_session", params={"session_id": agent}) as response:
+                    await response.read()
+                    response.raise_for_status()
+
+
+class VllmProgram(_VllmRouter):
+    """Each agent is a program, told all that the router can use: its role, what it does next,
+    and which call is its last. Durations here are scenario seconds."""
+
+    tuned: ClassVar[dict[str, Any]] = {
+        "capacity_share": 0.95,
+        "binding_strategy": "least_program_count",
+        "global_queue": True,
+        "resume_order": "mru",
+        "cross_rank_headroom_ratio": 1.2,
+        "waiting_threshold": 8,
+        "retention_s": 60.0,
+        "predicts": False,
+        "force_resume_s": 300.0,
+        "max_segment_rounds": 1000,
+        "binding_only": False,
+    }
+
+    def flags(self) -> dict[str, object]:
+        return super().flags() | {
+            "policy": "consistent_hash",
+            "enable-program-scheduling": None,
+            "program-scheduling-config-json": json.dumps(self._scheduling()),
+        }
+
+    def fields(self, caller: Caller) -> dict[str, Any]:
+        context: dict[str, object] = {
+            "program_id": caller.agent,
+            "session_id": caller.session,
+            "step_id": caller.step,
+            "expected_resume": not caller.last,
+            "workflow_profile_id": MODEL_POOL,
+            "agent_role": caller.role,
+            "spawn_reason": caller.after,
+        }
+        if self.options["retention_s"]:
+            # A planner that waits for its agents or its user should not hold a seat.
+            waits = caller.role == "planner" and caller.after in ("model", "wait")
+            held_s = 0.0 if waits else self.options["retention_s"]
+            context["kv_retention_ttl_seconds"] = held_s / self.speed
+        return {"vllm_xargs": {"agentic_context": context}}
+
+    def _scheduling(self) -> dict[str, Any]:
+        options, models, speed = self.options, self.scenario.models, self.speed
+        passed_on = (
+            "binding_strategy",
+            "global_queue",
+            "resume_order",
+            "cross_rank_headroom_ratio",
+            "max_segment_rounds",
+            "binding_only",
+        )
+        return {name: options[name] for name in passed_on} | {
+            "token_capacity_per_dp_rank": int(models.cache_tokens * options["capacity_share"]),
+            "max_active_programs_per_target": 4096,
+            "admission_waiting_request_threshold": options["waiting_threshold"],
+            "decode_buffer_tokens": 512,
+            "metrics_interval_seconds": 1 / speed,
+            "queue_timeout_seconds": _FOREVER_S,
+            "force_resume_timeout_seconds": options["force_resume_s"] / speed,
+            "paused_retention_ttl_seconds": 1800 / speed,
+            "shared_prefix_freshness_warmup_seconds": 100 / speed,
+            "max_acting_ttl_seconds": 600 / speed,
+            "prefill_cost_model": {
+                "intercept_seconds": 0.0,
+                "linear_seconds_per_1k_tokens": 1000 / models.prefill_tokens_per_s / speed,
+                "quadratic_seconds_per_1k_tokens_squared": 0.0,
+                "decode_throughput_alpha": 0.15,
+            },
+            "decode_throughput_model": {
+                "fixed_step_seconds": max(models.decode_ms_per_token, 0.001) / 1000 / speed,
+                "batch_step_seconds_per_request": models.decode_ms_per_running / 1000 / speed,
+                "context_step_seconds_per_token": 0.0,
+            },
+            "prediction_profile": {
+                "mode": "active" if options["predicts"] else "off",
+                "return_time_bucket_bounds_seconds": [s / speed for s in (1, 2, 5, 10, 20, 40, 80)],
+                "return_time_horizon_seconds": 80 / speed,
+            },
+        }
