@@ -1,0 +1,121 @@
+"""One reader of a session's events for all the requests that wait on it at this host."""
+
+import asyncio
+from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import msgspec
+
+from stoker.errors import Conflict, StokerError, Unavailable
+from stoker.gateway.orders import Began, Notice
+from stoker.protocol.requests import Event, Events, ReadEvents, Reply, Request, Sessions
+
+POLL_S = 15.0
+OUTAGE_S = 60.0
+"""A request outlasts a failover, and fails with 503 after this long without the ledger."""
+_RETRY_S = 0.1
+
+decode_notice = msgspec.json.Decoder(Notice).decode
+
+
+class Waiter:
+    """One request's view: its notices and, if it streams, the text so far."""
+
+    def __init__(self, streams: bool) -> None:
+        self.streams = streams
+        self.notices: deque[tuple[Notice, float]] = deque()
+        self.future: str | None = None
+        self.error: StokerError | None = None
+        self.news = asyncio.Event()
+
+
+class Follower:
+    """Sees every event after `cursor`, which must have been read before any order was sent."""
+
+    def __init__(self, sessions: Sessions, session: str, tenant: str, cursor: int) -> None:
+        self.waiters: dict[str, Waiter] = {}
+        self.texts: dict[str, str] = {}
+        """Provisional text, by future."""
+        self._sessions = sessions
+        self._request = ReadEvents(session, tenant, cursor, POLL_S)
+        self._task: asyncio.Task[None] | None = None
+
+    @contextmanager
+    def waiting(self, id: str, streams: bool) -> Iterator[Waiter]:
+        waiter = self.waiters[id] = Waiter(streams)
+        if streams and self._request.tokens_after is None:
+            self._request.tokens_after = 0
+            self._stop()
+        if self._task is None or self._task.done():
+            self._task = asyncio.create_task(self._follow())
+        try:
+            yield waiter
+        finally:
+            del self.waiters[id]
+            self.texts.pop(waiter.future or "", None)
+            if not self.waiters:
+                self._stop()
+
+    def _stop(self) -> None:
+        if self._task:
+            self._task.cancel()
+            self._task = None
+
+    async def _follow(self) -> None:
+        try:
+            while True:
+                self._show(await patiently(self._sessions, self._request))
+        except StokerError as error:
+            for waiter in self.waiters.values():
+                waiter.error = error
+                waiter.news.set()
+
+    def _show(self, page: Reply) -> None:
+        assert isinstance(page, Events)
+        request = self._request
+        if request.tokens_after is not None:
+            request.tokens_after = page.tokens_cursor
+        for piece in page.provisional:
+            before = self.texts.get(piece.future, "") if piece.offset else ""
+            if len(before) == piece.offset:
+                self.texts[piece.future] = before + piece.text
+        for event in page.events:
+            self._hand_over(event)
+            request.after = event.seq
+        if page.provisional:
+            self._wake_streams()
+        status = page.status
+        if status.state not in ("working", "waiting") and request.after >= status.events:
+            raise Conflict(f"the session {status.id!r} is {status.state}")
+
+    def _hand_over(self, event: Event) -> None:
+        notice = decode_notice(event.value)
+        if waiter := self.waiters.get(notice.id):
+            if isinstance(notice, Began):
+                waiter.future = notice.future
+            else:
+                waiter.notices.append((notice, event.at))
+            waiter.news.set()
+
+    def _wake_streams(self) -> None:
+        """Text is kept for known futures, and for all while some stream has yet to learn its."""
+        streams = [waiter for waiter in self.waiters.values() if waiter.streams]
+        if all(waiter.future for waiter in streams):
+            wanted = {waiter.future for waiter in streams}
+            self.texts = {future: text for future, text in self.texts.items() if future in wanted}
+        for waiter in streams:
+            waiter.news.set()
+
+
+async def patiently(sessions: Sessions, request: Request) -> Reply:
+    """Every request is safe to repeat, and an unchanged client may not know to."""
+    loop, give_up_s = asyncio.get_running_loop(), None
+    while True:
+        try:
+            return await sessions.ask(request)
+        except Unavailable:
+            give_up_s = give_up_s or loop.time() + OUTAGE_S
+            if loop.time() >= give_up_s:
+                raise
+        await asyncio.sleep(_RETRY_S)
