@@ -133,8 +133,6 @@ class WorkerPool:
         worker = self._homes.get(object_id)
         if worker is None:
             self._soon(self._events.gone, object_id)
-        elif worker.solo:
-            self._crews[True].dismiss(worker)
         else:
             worker.forgetting.add(object_id)
             worker.pipe.send(Forget(object_id))
@@ -211,7 +209,9 @@ class WorkerPool:
                 self._dispatch(crew)
             self._events.ended(job, message.result)
         elif isinstance(message, Gone):
-            if message.object in worker.forgetting:
+            if worker.solo:
+                crew.dismiss(worker)  # Its finalizers have run. Any thread that it left goes too.
+            elif message.object in worker.forgetting:
                 worker.forgetting.remove(message.object)
                 del worker.objects[message.object], self._homes[message.object]
                 self._events.gone(message.object)
