@@ -139,7 +139,7 @@ PAUSES = {
     "holder paused, then wakes": (harm("pause", "sandbox", "instances-0"), True, 7.0),
     "holder reaches the ledger but no host": (cut(["instances-0"], HOSTS), True, 7.0),
     "holder hears no host": (cut(HOSTS, ["instances-0"]), True, 7.0),
-    "holder cut from the ledger": (cut(["instances-0"], [LEDGER]), True, 10.0),
+    "holder cut from the ledger": (cut(["instances-0"], [LEDGER]), True, 7.0),
     "split": (harm("split", "", "host-0", "instances-0", "global-0"), False, 4.0),
 }
 

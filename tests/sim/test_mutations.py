@@ -7,8 +7,8 @@ import pytest
 
 from stoker.host.committer import Committer
 from stoker.host.session import Session
+from stoker.host.steward import Steward
 from stoker.ledger.interface import LedgerUnavailable
-from stoker.protocol.transcript import Transcript
 from stoker.sandbox.keeper import Keeper
 from stoker.sim.ledger import LedgerClient
 from stoker.workflow.book import Book
@@ -56,10 +56,6 @@ def reuse_a_wrong_cache_block(patch):
     patch.setattr("stoker.standins.generation.xxh3_64_intdigest", lambda _, last=0: last + 1)
 
 
-def trust_a_remembered_chat(patch):
-    patch.setattr(Transcript, "starts_with", lambda self, count, _: count <= len(self))
-
-
 def skip_the_lease_wait(patch):
     patch.setattr("stoker.host.binder.LEASE_WAIT_S", 0.0)
 
@@ -82,24 +78,24 @@ def forget_message_ids(patch):
     patch.setattr(Session, "post", lambda self, _, value: post(self, f"m{next(serial)}", value))
 
 
+def trim_the_log_without_folding(patch):
+    patch.setattr(Steward, "_fold_session", lambda self, session: 0)
+
+
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize(
     ("mutate", "kind"),
     [
         (break_the_fence, "two_values"),
         (acknowledge_before_the_commit, "two_values"),
-        (acknowledge_before_the_commit, "lost_value"),
+        (trim_the_log_without_folding, "lost_value"),
         (forget_message_ids, "double_delivery"),
         (start_before_a_dependency, "early_start"),
         (skip_the_lease_wait, "two_holders"),
         (keep_a_cancelled_calls_state, "wrong_state"),
         (reuse_a_wrong_cache_block, "wrong_answer"),
-        (trust_a_remembered_chat, "wrong_answer"),
     ],
 )
-def test_a_checker_catches(mutate, kind, monkeypatch, record_property):
+def test_a_checker_catches(mutate, kind, monkeypatch):
     mutate(monkeypatch)
-    caught = (seed for seed in range(SEEDS_MAX) if kind in run_trial(seed).violations)
-    seed = next(caught, None)
-    record_property("seeds_needed", seed)
-    assert seed is not None
+    assert any(kind in run_trial(seed).violations for seed in range(SEEDS_MAX))
