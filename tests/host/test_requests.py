@@ -72,7 +72,9 @@ async def test_bad_requests_are_refused_and_harm_nothing(c):
     assert await turn(s, "fine") == "2:fine@1"
 
 
-@pytest.mark.parametrize("args", [b'{"shed":1e999}', b'{"a":' + b"[" * 5000 + b"]" * 5000 + b"}"], ids=["huge", "deep"])
+@pytest.mark.parametrize(
+    "args", [b'{"shed":1e999}', b'{"a":' + b"[" * 5000 + b"]" * 5000 + b"}"], ids=["huge", "deep"]
+)
 @simulated()
 async def test_opening_again_with_unreadable_arguments_is_refused(c, args):
     await c.user.open("talker", {}, id="s", tenant="t")

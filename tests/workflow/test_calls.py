@@ -7,7 +7,7 @@ import stoker
 from stoker import limits
 from stoker.protocol.outcomes import Status, Timing
 from stoker.workflow.calls import Kind
-from tests.workflow.driver import Box, Driver, echo, other
+from tests.workflow.driver import Box, Driver, echo, model, other
 
 
 @dataclass
@@ -286,6 +286,10 @@ async def passes_object():
     await echo([Box()])
 
 
+async def passes_chat_untyped():
+    await echo(model.chat())
+
+
 async def formats_future():
     await echo(f"{echo()}")
 
@@ -324,6 +328,7 @@ async def exits():
         (returns_future, "returned a future"),
         (returns_object, "cannot be passed or returned"),
         (passes_object, "cannot be passed or returned"),
+        (passes_chat_untyped, "annotate it with stoker.Chat"),
         (formats_future, "await it"),
         (reads_attribute, "public methods of Box"),
         (misnames_argument, "no parameter 'valu'"),

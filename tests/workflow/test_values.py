@@ -2,6 +2,7 @@ import datetime
 import enum
 import textwrap
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any
 
 import pydantic
@@ -48,6 +49,11 @@ class Plain:
     value: Any = field(default=None)
 
 
+@dataclass(frozen=True, slots=True)
+class Bag:
+    items: frozenset[str]
+
+
 TOM = Cat(Name="Tom", born=datetime.date(2020, 1, 2), tags={"b", "a"})
 
 
@@ -59,6 +65,8 @@ TOM = Cat(Name="Tom", born=datetime.date(2020, 1, 2), tags={"b", "a"})
         (list[Cat | Dog], [TOM, Dog(barks=True)]),
         (dict[int, tuple[str, float]], {1: ("é", 0.1)}),
         (set[str], {"x", "y"}),
+        (dict[int, set[str]], {2: {"x", "y"}, 1: set()}),
+        (Path, Path("a/b")),
         (int, 1 << 80),
     ],
 )
@@ -92,6 +100,7 @@ def test_a_value_that_would_change_is_refused(kind, value, words):
 def test_sets_are_encoded_alike_in_every_process():
     letters = set("zyxwvutsrq")
     assert b'["q","r","s","t","u"' in codec_for(set[str]).encode(letters, "it")
+    assert b'["q","r","s","t","u"' in codec_for(Bag).encode(Bag(frozenset(letters)), "it")
     assert b'["q","r","s","t","u"' in codec_for(Cat).encode(Cat(Name="", tags=letters), "it")
 
 

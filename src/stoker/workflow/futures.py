@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from xxhash import xxh3_64_intdigest
@@ -116,10 +117,14 @@ class Work:
         return True
 
 
+@lru_cache(maxsize=4096)
+def _label(kind: Kind, name: str) -> int:
+    return (_KINDS[kind] << 16 | xxh3_64_intdigest(name.encode()) & 0xFFFF) << _DETAIL_BITS
+
+
 def fingerprint(kind: Kind, name: str, detail: bytes, seed: int = 0) -> int:
     """The top bits tell the kind and the name, so that a mismatch can say what was there."""
-    label = _KINDS[kind] << 16 | xxh3_64_intdigest(name.encode()) & 0xFFFF
-    return label << _DETAIL_BITS | xxh3_64_intdigest(detail, seed) >> (64 - _DETAIL_BITS)
+    return _label(kind, name) | xxh3_64_intdigest(detail, seed) >> (64 - _DETAIL_BITS)
 
 
 def describe_call(kind: Kind, name: str) -> str:
@@ -130,6 +135,6 @@ def guess_call(mark: int, names: Sequence[str]) -> str:
     """The call that a fingerprint was made from, as far as that can be told."""
     for kind in Kind:
         for name in (kind.value, *names):
-            if fingerprint(kind, name, b"") >> _DETAIL_BITS == mark >> _DETAIL_BITS:
+            if _label(kind, name) >> _DETAIL_BITS == mark >> _DETAIL_BITS:
                 return describe_call(kind, name)
     return "a call that this code does not have"

@@ -82,6 +82,11 @@ class Signature:
     def encode(
         self, args: tuple[Any, ...], kwargs: dict[str, Any], holes: list[Any] | None = None
     ) -> bytes:
+        if not kwargs and len(args) == len(self._positional) == len(self._names):
+            fields = []
+            for (codec, key, what), value in zip(self._parameters.values(), args):  # noqa: B905
+                fields.append(key + codec.encode(value, what, holes))
+            return check_size(b"{%b}" % b",".join(fields), self._args_what)
         given = dict(zip(self._positional, args, strict=False), **kwargs)
         if len(given) != len(args) + len(kwargs):
             raise BadRequest(f"{self.name} got too many arguments, or one of them twice")

@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import copy
 import dataclasses
 import sys
 from collections.abc import Callable
 from functools import lru_cache
+from pathlib import PurePath
 from typing import Any
 
 import msgspec
@@ -17,6 +19,7 @@ HOLE = b"\0"
 """Stands for a value that is not known yet. JSON text never holds this byte."""
 
 _JSON_TYPES = (str, int, float, bool, list, dict)
+_encode_plain = msgspec.json.Encoder().encode
 _UNENCODABLE = (TypeError, ValueError, OverflowError, RecursionError, msgspec.EncodeError)
 
 
@@ -54,6 +57,8 @@ def _to_plain(value: Any) -> Any:
     if _is_model(type(value)):
         plain = value.model_dump(mode="json", by_alias=True, round_trip=True)
         return _sort_sets(plain, value.model_dump(by_alias=True, round_trip=True))
+    if isinstance(value, PurePath):
+        return str(value)
     if isinstance(value, Owned):
         raise TypeError(f"a {type(value).__name__} belongs to its agent; await it or leave it out")
     raise TypeError(f"a {type(value).__name__} is not JSON, a dataclass or a Pydantic model")
@@ -64,6 +69,8 @@ def _from_plain(kind: Any, plain: Any) -> Any:
         return kind.model_validate_json(msgspec.json.encode(plain))
     if isinstance(kind, type) and issubclass(kind, Owned):
         return kind._from_plain(plain)
+    if isinstance(kind, type) and issubclass(kind, PurePath):
+        return kind(plain)
     if kind is object:
         return plain
     raise TypeError(f"JSON cannot be read as {kind!r}")
@@ -75,7 +82,7 @@ def check_size(data: bytes, what: str) -> bytes:
     return data
 
 
-def to_json(value: Any, what: str, holes: list[Any] | None = None, sort: bool = False) -> bytes:
+def to_json(value: Any, what: str, holes: list[Any] | None = None) -> bytes:
     """With `holes`, each future met at any depth is appended to it, and leaves a `HOLE`."""
 
     def hook(item: Any) -> Any:
@@ -85,7 +92,7 @@ def to_json(value: Any, what: str, holes: list[Any] | None = None, sort: bool = 
         return msgspec.Raw(HOLE)
 
     try:
-        data = msgspec.json.encode(value, enc_hook=hook, order="deterministic" if sort else None)
+        data = msgspec.json.encode(value, enc_hook=hook)
     except _UNENCODABLE as error:
         raise BadRequest(f"{what} cannot be encoded: {error}") from None
     return check_size(data, what)
@@ -128,6 +135,23 @@ def _change(sent: Any, back: Any) -> str | None:
     return next(filter(None, (_change(a, b) for a, b in pairs if a != b)), None)
 
 
+def _without_sets(value: Any) -> Any:
+    """A copy with each set as a sorted list, so that every process encodes it alike."""
+    if isinstance(value, set | frozenset):
+        return sorted(map(_without_sets, value), key=lambda item: to_json(item, "a set's item"))
+    if isinstance(value, list | tuple):
+        return list(map(_without_sets, value))
+    if isinstance(value, dict):
+        return {key: _without_sets(item) for key, item in value.items()}
+    if _is_model(type(value)) or (names := _fields(value)) is None:
+        return value
+    is_struct, twin = isinstance(value, msgspec.Struct), copy.copy(value)
+    assign: Any = msgspec.structs.force_setattr if is_struct else object.__setattr__
+    for name in names:
+        assign(twin, name, _without_sets(getattr(value, name)))
+    return twin
+
+
 def _holds_set(info: Any, seen: list[Any]) -> bool:
     if isinstance(info, msgspec.inspect.SetType | msgspec.inspect.FrozenSetType):
         return True
@@ -160,10 +184,13 @@ class Codec:
     def encode(self, value: Any, what: str, holes: list[Any] | None = None) -> bytes:
         """Refuses a value that would not come back the same. One with holes is checked on use."""
         if type(value) is self.kind is str and value.isascii():
-            return check_size(msgspec.json.encode(value), what)
+            return check_size(_encode_plain(value), what)
         known = len(holes or ())
-        data = to_json(value, what, holes, self._sort)
-        if len(holes or ()) == known:
+        data = to_json(_without_sets(value) if self._sort else value, what, holes)
+        if holes and len(holes) > known:
+            if self.kind is Any and any(hole._index < 0 for hole in holes[known:]):
+                raise BadRequest(f"{what} holds a chat, so annotate it with stoker.Chat")
+        else:
             back = self.decode(data, what)
             if back != value and (change := _change(value, back)):
                 raise BadRequest(f"{what} would not survive as JSON: {change}. Annotate its type")
@@ -183,7 +210,7 @@ class Codec:
 
         def hook(kind: Any) -> dict[str, Any]:
             if not _is_model(kind):
-                raise NotImplementedError
+                return {"type": "string"} if issubclass(kind, PurePath) else {"description": "any"}
             schema = dict(kind.model_json_schema())
             nested.update(schema.pop("$defs", {}))
             return schema

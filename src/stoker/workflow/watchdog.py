@@ -6,6 +6,7 @@ step for CPU time and for being asleep, but not for waiting on a busy or paused 
 
 from __future__ import annotations
 
+import asyncio
 import inspect
 import os
 import signal
@@ -94,7 +95,8 @@ class Watchdog:
                 signal.pthread_kill(main, _SIGNAL)
 
     def _interrupt(self, number: int, frame: FrameType | None) -> None:
-        if self.watched is None or self.steps != self._overdue_step:
+        running: object = asyncio._get_running_loop()
+        if self.watched is None or self.watched is not running or self.steps != self._overdue_step:
             return
         stack = [caller for caller, _ in traceback.walk_stack(frame)]
         if any(caller.f_globals.get("__name__") in _EXCUSED for caller in _until(stack, "enter")):
