@@ -22,7 +22,7 @@ from stoker.ledger.supervisor.admission import (
 from stoker.ledger.supervisor.member import Folder, check_ports, etcd_command, etcd_environment
 from stoker.ledger.supervisor.membership import Membership
 from stoker.ledger.supervisor.upkeep import Upkeep
-from stoker.ledger.supervisor.wal import read_log
+from stoker.ledger.supervisor.wal import commit_whole_log, read_log
 
 log = logging.getLogger(__name__)
 
@@ -113,6 +113,8 @@ class Supervisor:
             peers = await membership.reseat()
         elif start is Start.TAKE_SEAT:
             peers = await membership.peers()
+        elif start is Start.ALONE:
+            await asyncio.to_thread(commit_whole_log, self._folder.data)
         if peers:
             self._log = None
             await asyncio.to_thread(self._folder.discard_data)

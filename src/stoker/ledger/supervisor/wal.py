@@ -1,5 +1,6 @@
-"""Reads how far a stopped member's write-ahead log goes."""
+"""A stopped member's write-ahead log, in the format that etcd has kept since 3.0."""
 
+import os
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -14,8 +15,8 @@ _LENGTH_MASK = (1 << 56) - 1
 def read_log(data_dir: Path) -> Log | None:
     """None if there is no log. A torn tail was never confirmed, and is left out."""
     records: list[pb.WalRecord] = []
-    for segment in sorted((data_dir / "member" / "wal").glob("*.wal"), reverse=True):
-        records[:0] = _records(segment.read_bytes())
+    for segment in reversed(_segments(data_dir)):
+        records[:0] = (record for record, _ in _records(segment.read_bytes()))
         if any(record.type == pb.WalRecord.ENTRY for record in records):
             break
     identity, term, index, commit = None, 0, 0, 0
@@ -39,16 +40,55 @@ def read_log(data_dir: Path) -> Log | None:
     return Log(identity.cluster_id, identity.member_id, term, index, min(commit, index))
 
 
-def _records(data: bytes) -> Iterator[pb.WalRecord]:
-    """Each is framed by eight bytes: its length, and in the top byte that of its padding."""
+def commit_whole_log(data_dir: Path) -> None:
+    """Mark every entry as committed, before the member is made to stand alone.
+
+    etcd then drops all that is not so marked. The mark trails the log and is not synced, so that
+    would lose confirmed writes which this disk holds.
+    """
+    log, segment = read_log(data_dir), _segments(data_dir)[-1]
+    assert log is not None
+    records = list(_records(segment.read_bytes()))
+    states = [record.data for record, _ in records if record.type == pb.WalRecord.STATE]
+    state = pb.WalState.FromString(states[-1] if states else b"")
+    state.term, state.commit = max(state.term, log.term), log.index
+    last, end = records[-1]
+    data = state.SerializeToString()
+    record = pb.WalRecord(type=pb.WalRecord.STATE, crc=_crc32c(last.crc, data), data=data)
+    body = record.SerializeToString()
+    padding = -len(body) % 8
+    frame = len(body) | (0x80 | padding if padding else 0) << 56
+    with segment.open("r+b") as file:
+        file.seek(end)
+        file.write(frame.to_bytes(8, "little") + body + bytes(padding))
+        file.truncate()
+        file.flush()
+        os.fsync(file.fileno())
+
+
+def _segments(data_dir: Path) -> list[Path]:
+    return sorted((data_dir / "member" / "wal").glob("*.wal"))
+
+
+def _records(data: bytes) -> Iterator[tuple[pb.WalRecord, int]]:
+    """Each record and where it ends. Eight bytes before it give its length and its padding's."""
     offset = 0
     while frame := int.from_bytes(data[offset : offset + 8], "little"):
         start = offset + 8
         end = start + (frame & _LENGTH_MASK)
-        if end > len(data):
+        offset = end + (frame >> 56 & 7)
+        if offset > len(data):
             return
         try:
-            yield pb.WalRecord.FromString(data[start:end])
+            yield pb.WalRecord.FromString(data[start:end]), offset
         except DecodeError:
             return
-        offset = end + (frame >> 56 & 7)
+
+
+def _crc32c(previous: int, data: bytes) -> int:
+    crc = previous ^ 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+    return crc ^ 0xFFFFFFFF

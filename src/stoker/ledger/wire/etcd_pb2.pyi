@@ -251,7 +251,7 @@ class MemberListResponse(_message.Message):
     def __init__(self, header: _Optional[_Union[Header, _Mapping]] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ...) -> None: ...
 
 class WalRecord(_message.Message):
-    __slots__ = ("type", "data")
+    __slots__ = ("type", "crc", "data")
     class Type(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         UNUSED: _ClassVar[WalRecord.Type]
@@ -267,10 +267,12 @@ class WalRecord(_message.Message):
     CRC: WalRecord.Type
     SNAPSHOT: WalRecord.Type
     TYPE_FIELD_NUMBER: _ClassVar[int]
+    CRC_FIELD_NUMBER: _ClassVar[int]
     DATA_FIELD_NUMBER: _ClassVar[int]
     type: WalRecord.Type
+    crc: int
     data: bytes
-    def __init__(self, type: _Optional[_Union[WalRecord.Type, str]] = ..., data: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, type: _Optional[_Union[WalRecord.Type, str]] = ..., crc: _Optional[int] = ..., data: _Optional[bytes] = ...) -> None: ...
 
 class WalMetadata(_message.Message):
     __slots__ = ("member_id", "cluster_id")
@@ -289,10 +291,14 @@ class WalEntry(_message.Message):
     def __init__(self, term: _Optional[int] = ..., index: _Optional[int] = ...) -> None: ...
 
 class WalState(_message.Message):
-    __slots__ = ("commit",)
+    __slots__ = ("term", "vote", "commit")
+    TERM_FIELD_NUMBER: _ClassVar[int]
+    VOTE_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
+    term: int
+    vote: int
     commit: int
-    def __init__(self, commit: _Optional[int] = ...) -> None: ...
+    def __init__(self, term: _Optional[int] = ..., vote: _Optional[int] = ..., commit: _Optional[int] = ...) -> None: ...
 
 class WalSnapshot(_message.Message):
     __slots__ = ("index", "term")

@@ -1,0 +1,105 @@
+import asyncio
+import shutil
+from functools import partial
+
+import psutil
+import pytest
+
+from stoker.cluster.layout import plan
+from stoker.cluster.local import LocalCluster
+from stoker.config import ClusterConfig
+from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.interface import Put, Range
+from stoker.ledger.retry import patiently
+from stoker.ledger.supervisor import reports
+
+
+class Members(LocalCluster):
+    """A cluster of which only the ledger runs, with a client that remembers what was confirmed."""
+
+    def __init__(self, config):
+        super().__init__(config)
+        self.client = EtcdLedger(config.ledgers[0], config.tls)
+        self.confirmed = {}
+
+    async def bring_up(self, *names):
+        self.start(*names or self.members)
+        await self.wait_ready()
+
+    async def write(self, count, size=10):
+        for _ in range(count):
+            put = Put(b"data/%06d" % len(self.confirmed), b"v" * size)
+            await patiently(partial(self.client.txn, [], [put]), 60)
+            self.confirmed[put.key] = put.value
+
+    async def read(self):
+        """Through a new client, since one that has seen more would refuse an older ledger."""
+        reader = EtcdLedger(self.config.ledgers[0], self.config.tls)
+        try:
+            return dict((await patiently(partial(reader.read, [Range.prefix(b"data/")]), 60))[0])
+        finally:
+            await reader.close()
+
+    def crash(self, *names):
+        processes = [psutil.Process(pid) for pid in self.pids(*names)]
+        for name in names:
+            self.kill(name)
+        for process in processes:
+            while process.is_running() and _is_alive(process):
+                pass
+
+    def save_disk(self, name):
+        """Of a stopped member."""
+        shutil.copytree(self.data / name, self.data / f"{name}.saved")
+
+    def roll_back(self, name):
+        self.wipe(name)
+        (self.data / f"{name}.saved").rename(self.data / name)
+
+    def wipe(self, name):
+        shutil.rmtree(self.data / name)
+
+    async def reports(self):
+        return await reports.gather(self.config.ledgers[0], self.config.tls)
+
+    async def waits(self, name, reason):
+        report = (await self.reports())[name]
+        return report and reason in report.waiting
+
+    async def member_id(self, name):
+        channel = self.client.channels[self.members.index(name)]
+        while not (status := await channel.status()):  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+        return status.header.member_id
+
+
+def _is_alive(process):
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+    except psutil.NoSuchProcess:
+        return False
+
+
+@pytest.fixture
+async def make_members(etcd, tmp_path):
+    made = []
+
+    def make(count=3, change=lambda config: None):
+        base = ClusterConfig(app="unused", data=str(tmp_path / str(len(made))))
+        config = plan(base, members=count)
+        change(config)
+        made.append(Members(config))
+        return made[-1]
+
+    yield make
+    for members in made:
+        await members.client.close()
+        members.crash(*members.children)
+        shutil.rmtree(members.data, ignore_errors=True)
+
+
+@pytest.fixture
+async def trio(make_members):
+    members = make_members()
+    await members.bring_up()
+    return members

@@ -1,0 +1,219 @@
+"""Real etcd members under their supervisors. Every test ends by reading all that was confirmed."""
+
+import asyncio
+import signal
+
+import aiohttp
+import pytest
+
+from stoker.cluster import credentials, members
+from stoker.cluster.layout import free_port
+from stoker.cluster.processes import Child
+from stoker.errors import ConfigError
+from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.interface import LedgerUnavailable, Put, Range
+from stoker.ledger.retry import patiently
+from stoker.ledger.supervisor.member import etcd_command, etcd_environment
+from stoker.ledger.supervisor.wal import read_log
+
+A, B, C = "ledger-0-0", "ledger-0-1", "ledger-0-2"
+
+
+async def assert_whole(trio, returned):
+    """The member that returned is a full one: it forms a majority with just one other."""
+    await trio.wait_ready()
+    trio.crash(next(name for name in trio.members if name != returned))
+    await trio.write(3)
+    assert await trio.read() == trio.confirmed
+
+
+async def test_an_intact_member_keeps_its_seat(trio):
+    await trio.write(20)
+    leader = await trio.ledger_leader()
+    before = await trio.member_id(leader)
+    trio.crash(leader)
+    log = read_log(trio.data / leader / "etcd")
+    assert log.member_id == before and log.index >= log.commit > 20
+    await trio.write(20)
+    await trio.bring_up(leader)
+    assert await trio.member_id(leader) == before
+    await assert_whole(trio, leader)
+
+
+async def test_a_paused_leader_is_left_behind(trio):
+    await trio.write(5)
+    leader = await trio.ledger_leader()
+    trio.signal(leader, signal.SIGSTOP)
+    await trio.write(5)
+    trio.signal(leader, signal.SIGCONT)
+    await assert_whole(trio, leader)
+
+
+@pytest.mark.parametrize("damage", ["wipe", "roll_back", "corrupt"])
+async def test_a_bad_disk_rejoins_as_a_learner(trio, damage):
+    trio.crash(B)
+    trio.save_disk(B)
+    await trio.write(50)
+    await trio.bring_up(B)
+    before = await trio.member_id(B)
+    await trio.write(50)
+    trio.crash(B)
+    if damage == "corrupt":
+        (trio.data / B / "etcd/member/snap/db").write_bytes(b"rubbish" * 10_000)
+    else:
+        getattr(trio, damage)(B)
+    await trio.bring_up(B)
+    assert await trio.member_id(B) != before
+    await assert_whole(trio, B)
+
+
+async def old_disk_meets_lagging_member(trio, damage):
+    """A and B confirm 100 keys that C lacks. All stop, and B forgets them."""
+    trio.crash(B)
+    trio.save_disk(B)
+    await trio.bring_up(B)
+    trio.crash(C)
+    await trio.write(100)
+    trio.crash(A, B)
+    getattr(trio, damage)(B)
+
+
+async def test_bare_etcd_loses_confirmed_writes_to_an_old_disk(trio):
+    """The control: it shows that the next test's fault is a real one."""
+    await old_disk_meets_lagging_member(trio, "roll_back")
+    ledger = trio.config.ledgers[0]
+    for member in ledger.members[1:]:
+        command = etcd_command(ledger, member, trio.data / member.name / "etcd", None)
+        trio.children[member.name] = Child(command, trio.data / "bare.log", etcd_environment())
+    assert await trio.read() == {}
+    with pytest.raises(LedgerUnavailable, match="gone back in time"):
+        await patiently(lambda: trio.client.read([Range.key(b"any")]), 2)
+
+
+@pytest.mark.parametrize("damage", ["roll_back", "wipe"])
+async def test_an_old_disk_and_a_lagging_member_wait_for_the_third(trio, damage, until):
+    await old_disk_meets_lagging_member(trio, damage)
+    trio.start(B, C)
+    for name in (B, C):
+        await until(lambda name=name: trio.waits(name, f"{A} may hold the newest writes"))
+    await trio.bring_up(A)
+    assert len(await trio.read()) == 100
+    await assert_whole(trio, B)
+
+
+@pytest.mark.parametrize("damage", ["roll_back", "wipe"])
+async def test_all_restart_at_once_with_an_old_disk_and_a_lagging_member(trio, damage):
+    await old_disk_meets_lagging_member(trio, damage)
+    await trio.bring_up()
+    await assert_whole(trio, B)
+
+
+async def test_a_lagging_survivor_is_joined_by_the_freshest(trio):
+    await old_disk_meets_lagging_member(trio, "roll_back")
+    members.force_start(trio.config, C, alone=False)  # As if it had been running, but cut off.
+    await trio.bring_up(C, B, A)
+    await assert_whole(trio, B)
+
+
+@pytest.mark.parametrize("count", [3, 5])
+async def test_the_whole_cluster_crashes_under_load_and_restarts_by_itself(
+    make_members, count, until
+):
+    cluster = make_members(count)
+    await cluster.bring_up()
+    writing = asyncio.create_task(cluster.write(1_000_000))
+    for _ in range(2):
+        goal = len(cluster.confirmed) + 50
+        await until(lambda goal=goal: len(cluster.confirmed) > goal)
+        cluster.crash(*cluster.members)
+        await cluster.bring_up()
+    writing.cancel()
+    assert (await cluster.read()).items() >= cluster.confirmed.items()
+
+
+async def test_a_crash_of_all_while_one_is_rejoining(trio):
+    await trio.write(20)
+    trio.crash(B)
+    membership = members.Membership(*members.find_member(trio.config, B), None)
+    members.Folder(trio.data / B).mark_learner()
+    await patiently(membership.reseat)
+    await membership.aclose()
+    trio.crash(A, C)
+    await trio.bring_up()
+    await assert_whole(trio, B)
+
+
+async def test_two_lost_disks_need_an_operator(trio, until):
+    await trio.write(20)
+    survivor = await trio.ledger_leader()
+    trio.crash(*trio.members)
+    for name in set(trio.members) - {survivor}:
+        trio.wipe(name)
+    trio.start(*trio.members)
+    await until(lambda: trio.waits(survivor, "only 1 of 3 members have a usable disk"))
+    assert "force-start" in await members.describe(trio.config)
+    members.force_start(trio.config, survivor, alone=True)
+    await trio.wait_ready()
+    await assert_whole(trio, next(name for name in trio.members if name != survivor))
+
+
+async def test_a_member_moves_to_another_address(trio, until):
+    await trio.write(20)
+    trio.crash(C)
+    trio.wipe(C)
+    moved = trio.config.ledgers[0].members[2]
+    moved.peer = f"127.0.0.1:{free_port()}"
+    trio.start(C)
+    await until(lambda: trio.waits(C, "stoker ledger replace"))
+    with pytest.raises(ConfigError, match="name the new one"):
+        await members.replace(trio.config, A)
+    assert "Removed" in await members.replace(trio.config, C)
+    await assert_whole(trio, C)
+
+
+async def test_a_full_ledger_recovers_by_itself(make_members, until):
+    def shrink(config):
+        config.ledgers[0].quota_bytes = 16 << 20
+
+    trio = make_members(3, shrink)
+    await trio.bring_up()
+    await trio.write(5)
+
+    async def refused():
+        try:
+            await trio.client.txn([], [Put(b"churn", bytes(900_000))])
+        except LedgerUnavailable as error:
+            return "space exceeded" in str(error)
+
+    async def filled():
+        return any(await asyncio.gather(*(refused() for _ in range(30))))
+
+    await until(filled)
+    await trio.write(5)
+    assert await trio.read() == trio.confirmed
+
+
+async def test_members_speak_only_to_holders_of_a_certificate(make_members):
+    trio = make_members(3, credentials.secure)
+    await trio.bring_up()
+    await trio.write(5)
+    stranger = EtcdLedger(trio.config.ledgers[0])
+    assert not any(member.up for member in (await stranger.health()).members)
+    await stranger.close()
+    member = trio.config.ledgers[0].members[0]
+    async with aiohttp.ClientSession() as http:
+        for address in (member.client, member.peer, member.supervisor):
+            with pytest.raises(aiohttp.ClientError):
+                await http.get(f"https://{address}/version", ssl=False)
+    trio.crash(B)
+    trio.wipe(B)
+    trio.start(B)
+    await assert_whole(trio, B)
+
+
+async def test_a_web_page_has_no_way_in(make_members):
+    single = make_members(1)
+    await single.bring_up()
+    url = f"http://{single.config.ledgers[0].members[0].client}/v3/kv/put"
+    async with aiohttp.ClientSession() as http:
+        assert (await http.post(url, data='{"key": "aw==", "value": "dg=="}')).status == 404
