@@ -12,7 +12,7 @@ from stoker import sim
 from stoker.client.errors import SessionEnded, SessionFailed
 from stoker.config import InstanceConfig, LedgerConfig, NodeConfig
 from stoker.control.node import InstanceNode
-from stoker.errors import Conflict, Refused
+from stoker.errors import Conflict, NotFound, Refused
 from stoker.policy.registry import load_policy
 from stoker.sim.ledger import LEDGER
 from tests.sim.app import SPEC, Sampler, make_app
@@ -32,6 +32,7 @@ KNOBS = {
     "stoker.host.steward.EVICT_AFTER_S": 1.0,
     "stoker.host.steward.CHUNKS_MAX": 2,
     "stoker.host.log.PIECE_BYTES": 150,
+    "stoker.host.session.LONG_SLEEP_S": 0.5,
     "stoker.sandbox.node.SWEEP_S": 2.0,
 }
 
@@ -66,7 +67,14 @@ class Trial:
             ledgers=[LedgerConfig(members=[])] * rng.choice((1, 1, 2)),
         )
         policy = policy or rng.choice((FICKLE, FICKLE, load_policy("aware")))
-        weather = sim.Weather(latency_s=rng.choice((0.0002, 0.005)), copying=True)
+        weather = sim.Weather(  # slow weather widens the windows that a fault can fall into
+            latency_s=rng.choice((0.0002, 0.005, 0.02)),
+            commit_s=rng.choice((0.002, 0.03, 0.08)),
+            torn_reads=rng.random() < 0.5,
+            skew_s=rng.choice((0, 0, 3)),
+            copying=True,
+        )
+        self.lasting = ExitStack()
         app = make_app(self.evidence)
         self.cluster = sim.SimCluster(config, app, self._engine, seed, policy, weather)
 
@@ -97,6 +105,9 @@ class Trial:
                 await asyncio.sleep(rng.choice((0, 0, 1, 8)))
         except Refused:
             self.evidence.refusals.append(name)
+        except NotFound:
+            self.evidence.expect("lost_value", name, "no such session", "the one that was opened")
+            raise
         except Conflict:
             self.evidence.expect("wrong_ending", name, request, "bye")
         transcript.ending = await self._read_to_end(session, transcript.events)
@@ -140,6 +151,18 @@ class Trial:
                 for_s = rng.choice((0.05, 0.5, 1.5, 4, 8)) * rng.uniform(0.7, 1.4)
                 faults.create_task(rng.choice(kinds)(for_s))
             weather.loss = weather.duplication = weather.reordering = weather.ledger_timeouts = 0
+        if rng.random() < 0.4:
+            self.leave_broken()
+
+    def leave_broken(self):
+        """A host and a node stay faulty until the sessions have finished without them."""
+        host, node, cut = "host-0", "instances-0", self.cluster.network.cut
+        for victim, others in ((host, ("host-1", node, "instances-1")), (node, ("host-1",))):
+            do = self.rng.choice(("kill", "pause", "isolate", "mute", "cut", "cut", "cut"))
+            sides = self.rng.sample([[victim], [self.rng.choice((LEDGER, *others))]], 2)
+            self.note("to the end:", do, sides if do == "cut" else victim)
+            fault = cut(*sides) if do == "cut" else self.cluster.faulty(do, "node", [victim])
+            self.lasting.enter_context(fault)
 
     def note(self, *what):
         self.faults.append(f"{self.now():8.3f} {' '.join(map(str, what))}")
@@ -183,7 +206,7 @@ class Trial:
         engine.outages -= 1
 
     async def fault_drain(self, for_s):
-        name = self.rng.choice((*self.nodes(2), "model-0", "sandbox-0"))
+        name = self.rng.choice(("host-0", "host-1", "instances-1", "model-0", "sandbox-0"))
         self.note("drain", name, f"for {for_s:.2f}")
         operator = self.cluster.client("operator", timeout_s=None)
         await operator.drain(name)
@@ -209,7 +232,9 @@ class Trial:
             rngs = {f"s{n}": Random(self.rng.random()) for n in range(SESSIONS)}
             clients = {asyncio.create_task(self.converse(*each)): each[0] for each in rngs.items()}
             yield
-            if await self._finish(clients):
+            with self.lasting:
+                finished = await self._finish(clients)
+            if finished:
                 await self._expect_nothing_held()
                 async with asyncio.timeout(60):
                     await self.reread()
@@ -225,12 +250,23 @@ class Trial:
             if pending and (stalled or self.now() > healed_s + FINISH_WITHIN_S):
                 stuck = sorted(clients[client] for client in pending)
                 self.evidence.expect("no_progress", f"at {self.now():.1f}", stuck, [])
+                await self._expect_no_message_lost(stuck)
                 return False
         return True
 
+    async def _expect_no_message_lost(self, names):
+        """A session that waits for a message has had every one that was acknowledged."""
+        client = self.cluster.client("auditor")
+        for name in names:
+            if (await client.session(name).status()).state == "waiting":
+                sent = self.evidence.transcripts[name].acknowledged
+                labels = (f"{name}/message{turn}" for turn in range(len(sent)))
+                lost = [label for label in labels if label not in self.evidence.resolved_at]
+                self.evidence.expect("lost_value", name, lost, [])
+
     async def _expect_nothing_held(self):
         """Not a promise, and the one check that looks inside: no step may leak."""
-        await asyncio.sleep(3)
+        await asyncio.sleep(6)
         for name, up in self.cluster.running.items():
             if isinstance(up.node, InstanceNode):
                 up.node.board.check_invariants()
@@ -245,7 +281,7 @@ def run_trial(seed, script=Trial.storm, **options):
 
     async def main():
         trials.append(Trial(seed, **options))
-        async with trials[0].talking():
+        async with asyncio.timeout(10 * FINISH_WITHIN_S), trials[0].talking():
             await script(trials[0])
 
     knobs = Random(f"knobs {seed}")

@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable, Sequence
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from random import Random
 from typing import Any, Self
@@ -141,6 +141,7 @@ class SimCluster:
         (config,) = (node for node in self.config.nodes if node.name == name)
         incarnation = f"{self._rng.getrandbits(48):012x}"
         process = Process(f"{name}/{incarnation}")
+        skew_s = self.weather.skew_s and self._rng.uniform(-1, 1) * self.weather.skew_s
         ctx = NodeContext(
             self.config,
             config,
@@ -149,7 +150,7 @@ class SimCluster:
             [LedgerClient(ledger, name, process) for ledger in self.ledgers],
             self._policy,
             self._fork(),
-            self.wall,
+            lambda: self.wall() + skew_s,
         )
         self._counters.append(ctx.counters)
         node = process.context.copy().run(self._build, ctx)
@@ -200,16 +201,23 @@ class SimCluster:
         `victims` are nodes, or for `split` clients too. They are found here for the targets
         `global`, `ledger-leader`, `ledger-follower` and `ledger`, the last two by `count`.
         """
+        with self.faulty(do, target, victims, count):
+            await asyncio.sleep(for_s + (CATCH_UP_S if do in ("wipe", "rollback") else 0.0))
+
+    @contextmanager
+    def faulty(
+        self, do: str, target: str, victims: Sequence[str], count: int = 1
+    ) -> Iterator[None]:
+        """As `fault`, for the length of the block."""
         with ExitStack() as undo:
             if do == "split":
                 self._cut(undo, victims, both_ways=True)
                 undo.enter_context(self.ledgers[0].without([self.ledgers[0].leader]))
             elif target.startswith("ledger"):
                 undo.enter_context(self.ledgers[0].without(self._members(target, count)))
-                for_s += CATCH_UP_S if do in ("wipe", "rollback") else 0.0
             else:
                 self._harm(undo, do, victims or self._acting(target))
-            await asyncio.sleep(for_s)
+            yield
 
     def _harm(self, undo: ExitStack, do: str, victims: Sequence[str]) -> None:
         if do in ("isolate", "mute"):

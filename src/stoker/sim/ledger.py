@@ -42,7 +42,7 @@ class SimLedger:
         self.members = members
         self.leader = 0
         self.counters: Counter[str] = Counter()
-        self._network = network
+        self.network = network
         self._rng = rng
         self._loop = running_loop()
         self._context = Context()
@@ -82,7 +82,7 @@ class SimLedger:
 
     def call(self, name: str, operation: Callable[[], T], writes: bool) -> asyncio.Future[T]:
         """Carry out `operation` at one instant, which is before the answer if there is one."""
-        network, rng, loop = self._network, self._rng, self._loop
+        network, rng, loop = self.network, self._rng, self._loop
         weather, answer = network.weather, loop.create_future()
         there_s = network.delay_s() + (weather.commit_s * (1 + rng.random()) if writes else 0.0)
         deadline_s = loop.time() + DEADLINE_S
@@ -101,8 +101,8 @@ class SimLedger:
         self, name: str, operation: Callable[[], T], answer: asyncio.Future[T], deadline_s: float
     ) -> None:
         outcome = operation()
-        if self._network.reaches(LEDGER, name):
-            self._loop.call_later(self._network.delay_s(), _answer, answer, outcome)
+        if self.network.reaches(LEDGER, name):
+            self._loop.call_later(self.network.delay_s(), _answer, answer, outcome)
         else:
             self._loop.call_at(deadline_s, _time_out, answer)
 
@@ -150,6 +150,8 @@ class LedgerClient:
         return await self._call(lambda: self._ledger.store.apply(*request), writes=True)
 
     async def read(self, ranges: Sequence[Range]) -> list[Items]:
+        if len(ranges) > 1 and self._ledger.network.weather.torn_reads:
+            return [*await self.read(ranges[:1]), *await self.read(ranges[1:])]
         return await self._call(lambda: [self._ledger.store.scan(span) for span in ranges])
 
     async def health(self) -> Health:

@@ -34,6 +34,10 @@ class Weather:
     ledger_timeouts: float = 0.0
     """The share of ledger calls that time out. Such a write lands on time, late or never."""
     late_max_s: float = 8.0
+    torn_reads: bool = False
+    """A read of many ranges sees each at another moment, as a paged one may."""
+    skew_s: float = 0.0
+    """How far each process's wall clock may be off. It is drawn when the process starts."""
     copying: bool = False
     """Pass messages through the real codec. It is slower, and shows sharing between nodes."""
 
