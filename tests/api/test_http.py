@@ -107,7 +107,7 @@ async def test_a_body_of_no_stated_length_is_cut_off_at_the_limit(http):
         ("GET", "/v1/sessions/s?wait_s=61", 400, "wait_s"),
         ("GET", "/v1/sessions/s?wait_s=nan", 400, "wait_s"),
         ("GET", "/v1/sessions/s/events?after=-1", 400, "after"),
-        ("GET", "/v1/sessions?limit=1001", 400, "limit"),
+        ("GET", "/v1/sessions?limit=5001", 400, "limit"),
         ("GET", "/v1/sessions?status=done", 400, "status"),
         ("GET", "/v1/sessions/a%20b", 400, "session id"),
         ("GET", "/v1/sessions/s/stream", 404, "no session"),

@@ -65,6 +65,15 @@ def test_the_sentence_names_the_largest_cause(step, cause):
     assert cause in account(span("0.0", 0, 10, **step)).why
 
 
+def test_a_slow_commit_is_not_counted_again_as_the_next_steps_wait():
+    turn = account(
+        span("0.0", 0, 4, service_s=1, commit_s=3),
+        span("0.1", 1, 5, 0, kind="agent"),
+        span("0.1.0", 1, 5, service_s=1),
+    )
+    assert (turn.critical.waiting_s, turn.critical.service_s, turn.critical.commit_s) == (0, 2, 3)
+
+
 def test_an_unfinished_step_is_held_or_under_way():
     assert "30 s held at the gate" in account(span("0.0", 0, None), now=30).why
     turn = account(span("0.0", 0, None, instance="box-1", gated_s=1), now=30)

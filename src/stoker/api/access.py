@@ -7,11 +7,9 @@ from typing import NamedTuple
 from aiohttp import web
 from yarl import URL
 
-from stoker.api.checks import check_name
+from stoker.api.checks import DEFAULT_TENANT, check_name
 from stoker.config import TenantConfig, is_loopback
 from stoker.errors import BadRequest, Forbidden, Unauthorized
-
-DEFAULT_TENANT = "default"
 
 
 class Caller(NamedTuple):

@@ -7,7 +7,10 @@ import msgspec
 from stoker.errors import BadRequest, TooLarge
 from stoker.limits import MIB, NAME_CHARS_MAX, VALUE_BYTES_MAX
 
+DEFAULT_TENANT = "default"
 NESTING_MAX = 64
+PAGE_SESSIONS_MAX = 5000
+WAIT_MAX_S = 60.0
 NAME_PATTERN = rf"[A-Za-z0-9._:@-]{{1,{NAME_CHARS_MAX}}}"
 
 _NAME = re.compile(NAME_PATTERN)

@@ -29,7 +29,10 @@ def describe() -> dict[str, Any]:
         "info": {
             "title": "Stoker",
             "version": version("stoker"),
-            "description": "Any host takes any request, and every request is safe to repeat.",
+            "description": (
+                "Any host takes any request, and every request is safe to repeat. Hosts also"
+                " serve /v1/chat/completions and /v1/models, as OpenAI's API describes them."
+            ),
         },
         "security": [{"token": []}, {}],
         "paths": paths,

@@ -6,11 +6,9 @@ import msgspec
 from aiohttp import web
 from msgspec import Meta, Struct
 
+from stoker.api.checks import PAGE_SESSIONS_MAX, WAIT_MAX_S
 from stoker.errors import BadRequest
 from stoker.protocol.requests import State
-
-WAIT_MAX_S = 60.0
-PAGE_SESSIONS_MAX = 1000
 
 Cursor = Annotated[int, Meta(ge=0, le=2**53, description="The last `seq` already seen.")]
 Wait = Annotated[float, Meta(ge=0, le=WAIT_MAX_S, description="How long to wait for news.")]

@@ -1,5 +1,6 @@
 """The routes that stand on `Sessions`. Each one's table entry also feeds the OpenAPI document."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import aclosing, suppress
 from typing import Any, NamedTuple, TypeVar
@@ -144,7 +145,9 @@ async def resume_session(request: web.Request, query: queries.Scoped) -> web.Str
 @_route("GET /v1/sessions/{id}/timeline", queries.Scoped, bodies.Timeline)
 async def get_timeline(request: web.Request, query: queries.Scoped) -> web.StreamResponse:
     """Get the futures of the current turn, or else the last one, and where its time went."""
-    return await _answer(request, requests.ReadTimeline(*_session(request, query)))
+    timeline = await request.app[SESSIONS].ask(requests.ReadTimeline(*_session(request, query)))
+    # A turn of 10,000 futures takes long enough that the loop must keep running meanwhile.
+    return await reply(request, await asyncio.to_thread(bodies.present, timeline))
 
 
 @_route("GET /v1/sessions", queries.Listing, bodies.SessionPage)

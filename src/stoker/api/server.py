@@ -4,7 +4,7 @@ import asyncio
 import logging
 import os
 import ssl
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 from functools import cache
 from importlib.resources import files
@@ -26,6 +26,8 @@ from stoker.protocol.requests import Sessions
 log = logging.getLogger(__name__)
 
 IDLE_CONNECTION_S = 75.0
+
+Mount = Callable[[web.Application, NodeContext, Sessions], None]
 
 _ACCESS = web.AppKey("access", Access)
 _METRICS = web.AppKey("metrics", metrics.NodeMetrics)
@@ -122,7 +124,7 @@ async def _page(request: web.Request) -> web.Response:
     )
 
 
-def _build(ctx: NodeContext, sessions: Sessions | None) -> web.Application:
+def _build(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount]) -> web.Application:
     app = web.Application(middlewares=[_guard], client_max_size=BODY_BYTES_MAX)
     app[_ACCESS] = Access(ctx.cluster.tenants)
     app[_METRICS] = metrics.NodeMetrics(ctx, sessions)
@@ -139,6 +141,8 @@ def _build(ctx: NodeContext, sessions: Sessions | None) -> web.Application:
     app.router.add_get("/openapi.json", _openapi)
     for path in _PAGE:
         app.router.add_get(path, _page)
+    for mount in mounts:
+        mount(app, ctx, sessions)
     return app
 
 
@@ -171,10 +175,10 @@ async def _tracing(ctx: NodeContext, sessions: Sessions | None) -> AsyncIterator
         await asyncio.to_thread(traces.close)
 
 
-async def serve(ctx: NodeContext, sessions: Sessions | None) -> None:
-    """Serve `ctx.node.http` until cancelled."""
+async def serve(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount] = ()) -> None:
+    """Serve `ctx.node.http` until cancelled. On a host, `mounts` add routes behind its checks."""
     host, port = split_address(ctx.node.http)
-    app = _build(ctx, sessions)
+    app = _build(ctx, sessions, mounts)
     if not is_loopback(host) and not app[_ACCESS].has_tokens:
         raise ConfigError(
             f"{ctx.node.name} would serve {ctx.node.http} to anyone: beyond loopback, give a"

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from stoker.api.bodies import STREAM_ITEMS, Emitted, StreamItem, present_events, present_status
 from stoker.protocol.requests import Events, ReadEvents, Sessions
 
-HEARTBEAT_S = 15.0
+HEARTBEAT_S = 30.0
 """A quiet stream carries a comment this often, which keeps proxies from closing it."""
 
 _NAMES = {kind: name for name, kind in STREAM_ITEMS.items()}

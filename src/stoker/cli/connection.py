@@ -11,12 +11,13 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
+from stoker.config import DEFAULT_PORT
 from stoker.errors import ConfigError, Unauthorized, Unavailable
 
 if TYPE_CHECKING:
     from stoker.client import Client
 
-DEFAULT_URL = "http://127.0.0.1:7420"
+DEFAULT_URL = f"http://127.0.0.1:{DEFAULT_PORT}"
 DEFAULT_CONFIG = Path("stoker-data/cluster.toml")
 
 _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)

@@ -1,4 +1,4 @@
-"""The entry point: gathers the commands, and turns Stoker's errors into one-line messages."""
+"""The entry point: gathers the commands, and turns Stoker's errors into short messages."""
 
 from typing import Any
 
@@ -8,6 +8,12 @@ from stoker.cli import bench, cluster, fleet, sessions
 from stoker.cli.text import printable
 from stoker.errors import StokerError
 
+_SECTIONS = {
+    "Clusters": [*cluster.COMMANDS, *fleet.COMMANDS],
+    "Sessions": sessions.COMMANDS,
+    "Benchmarks": bench.COMMANDS,
+}
+
 
 class _Stoker(click.Group):
     def invoke(self, ctx: click.Context) -> Any:
@@ -16,12 +22,23 @@ class _Stoker(click.Group):
         except StokerError as error:
             raise click.ClickException(printable(str(error))) from error
 
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        width = max(map(len, self.commands))
+        for title, commands in _SECTIONS.items():
+            with formatter.section(title):
+                formatter.write_dl(
+                    [(f"{each.name:{width}}", each.get_short_help_str(200)) for each in commands]
+                )
+
 
 @click.group(
     cls=_Stoker,
-    commands=[*cluster.COMMANDS, *fleet.COMMANDS, *sessions.COMMANDS, *bench.COMMANDS],
+    commands=[command for commands in _SECTIONS.values() for command in commands],
     context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
 )
 @click.version_option(package_name="stoker", prog_name="stoker")
 def main() -> None:
-    """A durable runtime for agent workflows that share model servers and tool sandboxes."""
+    """A durable runtime for agent workflows that share model servers and tool sandboxes.
+
+    To begin, run `stoker dev APP.py`, and beside it `stoker start AGENT NAME=TEXT --follow`.
+    """

@@ -13,8 +13,7 @@ from typing import TYPE_CHECKING, Any, Generic, Literal, Self, TypeVar, cast
 from msgspec import Raw
 
 from stoker.api.bodies import Body, Emitted, EventPage, SessionPage, Status, Timeline
-from stoker.api.checks import check_name, check_value
-from stoker.api.queries import PAGE_SESSIONS_MAX
+from stoker.api.checks import PAGE_SESSIONS_MAX, check_name
 from stoker.client.errors import SessionFailed, why_stopped
 from stoker.client.failover import Failover
 from stoker.client.links import DirectLink, HttpLink, Link
@@ -110,7 +109,7 @@ class AsyncClient:
         `stream` has the first turn's model calls send their tokens to `AsyncSession.stream`.
         """
         session = self.session(self._new_id() if id is None else id, tenant=tenant)
-        encoded = _encode("the arguments", dict(args or {}))
+        encoded = to_json(dict(args or {}), "the arguments")
         while True:
             try:
                 request = requests.Open(session.id, session.tenant, agent, encoded, ticket, stream)
@@ -131,7 +130,7 @@ class AsyncClient:
         limit: int | None = None,
         tenant: str | None = None,
     ) -> Sequence[Status]:
-        """Up to `limit` sessions: all by default, though of the slowest 1,000 at most.
+        """Up to `limit` sessions: all by default, though of the slowest 5,000 at most.
 
         Raises `Unavailable` rather than leave some out.
         """
@@ -192,7 +191,7 @@ class AsyncSession:
     async def send(self, value: object, *, id: str | None = None, stream: bool = False) -> Status:
         """Returns once the message is durable. Give `id` to make your own retries safe too."""
         message_id = self._client._new_id() if id is None else check_name("message id", id)
-        encoded = _encode("the message", value)
+        encoded = to_json(value, "the message")
         request = requests.Send(self.id, self.tenant, message_id, encoded, stream)
         return await self._client._ask(request, Status)
 
@@ -271,10 +270,6 @@ class AsyncSession:
         value = _decode(f"event {emitted.seq}", emitted.value, returns)
         self.cursor = emitted.seq
         return Event(emitted.seq, emitted.at, value)
-
-
-def _encode(what: str, value: object) -> bytes:
-    return check_value(what, to_json(value, what))
 
 
 def _decode(what: str, data: Raw, returns: type[T]) -> T:

@@ -11,8 +11,8 @@ import msgspec
 from yarl import URL
 
 from stoker.api import bodies, streams
-from stoker.api.access import DEFAULT_TENANT
 from stoker.api.bodies import Body, StreamItem
+from stoker.api.checks import DEFAULT_TENANT, check_value
 from stoker.errors import ConfigError, Refused, StokerError, Unavailable, error_for
 from stoker.observe.overview import Overview
 from stoker.observe.watch import Watch
@@ -48,8 +48,11 @@ class DirectLink:
         self._sessions = sessions
 
     async def ask(self, request: Request) -> Body:
-        if isinstance(request, requests.Open) and request.tenant is None:
-            request = msgspec.structs.replace(request, tenant=DEFAULT_TENANT)
+        if isinstance(request, requests.Open):
+            check_value("`args`", request.args)
+            request = msgspec.structs.replace(request, tenant=request.tenant or DEFAULT_TENANT)
+        elif isinstance(request, requests.Send):
+            check_value("the message", request.value)
         return bodies.present(await self._sessions.ask(request))
 
     def follow(self, request: ReadEvents) -> AsyncGenerator[list[StreamItem]]:

@@ -80,7 +80,7 @@ def account_for(timeline: Timeline) -> Account:
     began = min((span.ready_at for span in spans), default=timeline.now)
     last_heard = max((span.committed_at or span.ready_at for span in spans), default=began)
     now = last_heard if finished else max(timeline.now, last_heard)
-    futures = _without_idle_timers([_future(span, began, now) for span in spans])
+    futures = _without_idle_timers(_futures(spans, began, now))
     path = _critical_path(futures)
     for future in path:
         future.critical = True
@@ -107,10 +107,29 @@ def _without_idle_timers(futures: list[Future]) -> list[Future]:
     ]
 
 
-def _future(span: Span, began: float, now: float) -> Future:
+def _futures(spans: list[Span], began: float, now: float) -> list[Future]:
+    """`ready_at` is on the agent's clock, which stops when an outcome is proposed. The call could
+    not start until that outcome had committed, and counting from earlier would count it twice."""
+    made: dict[str, Future] = {}
+    for span in spans:
+        after = [f"{span.agent}.{index}" for index in span.after]
+        start_s = span.ready_at - began
+        if agent := made.get(span.agent):
+            start_s = max(start_s, agent.start_s)
+        for id in after:
+            if (before := made.get(id)) and before.outcome != "pending":
+                start_s = max(start_s, before.end_s)
+        end_s = max((span.committed_at or now) - began, start_s)
+        finished_s = end_s if span.finished_at is None else span.finished_at - began
+        commit_s = end_s - min(max(finished_s, start_s), end_s)
+        split = _split(span, max(end_s - commit_s - start_s, 0.0), commit_s)
+        future = _future(span, after, start_s, end_s, split)
+        made[future.id] = future
+    return list(made.values())
+
+
+def _future(span: Span, after: list[str], start_s: float, end_s: float, split: Split) -> Future:
     timing = span.timing or _NO_TIMING
-    end = max(span.committed_at or now, span.ready_at)
-    split = _split(span, end)
     held = span.kind in STEP_KINDS and span.status is None and not timing.instance
     gated_s = split.waiting_s if held else min(timing.gated_s, split.waiting_s)
     return Future(
@@ -118,9 +137,9 @@ def _future(span: Span, began: float, now: float) -> Future:
         agent=span.agent,
         kind=span.kind,
         name=span.name,
-        after=[f"{span.agent}.{index}" for index in span.after],
-        start_s=span.ready_at - began,
-        end_s=end - began,
+        after=after,
+        start_s=start_s,
+        end_s=end_s,
         outcome=_OUTCOMES[span.status],
         split=split,
         instance=timing.instance,
@@ -133,10 +152,8 @@ def _future(span: Span, began: float, now: float) -> Future:
     )
 
 
-def _split(span: Span, end: float) -> Split:
+def _split(span: Span, before_s: float, commit_s: float) -> Split:
     """The parts come from different clocks, so each is cut to what the others have left."""
-    finished = end if span.finished_at is None else min(max(span.finished_at, span.ready_at), end)
-    before_s, commit_s = finished - span.ready_at, end - finished
     if span.kind == "agent":
         return Split(commit_s=commit_s)
     if span.kind == "sleep":

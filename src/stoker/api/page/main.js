@@ -55,7 +55,7 @@ function fail(error) {
 }
 
 async function refresh() {
-  const mine = view;
+  const [mine, began] = [view, performance.now()];
   clearTimeout(timer);
   try {
     if (!document.hidden || !loaded) await mine.load(get);
@@ -68,7 +68,9 @@ async function refresh() {
     fail(error);
   }
   clearTimeout(timer);
-  if (signIn.hidden) timer = setTimeout(refresh, REFRESH_MS);
+  // What is slow to answer is asked for less often, so that looking never loads a cluster much.
+  const pause = Math.min(Math.max(REFRESH_MS, 10 * (performance.now() - began)), TIMEOUT_MS);
+  if (signIn.hidden) timer = setTimeout(refresh, pause);
 }
 
 function route() {

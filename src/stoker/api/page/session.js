@@ -75,6 +75,7 @@ const legend = () =>
   h(
     "div.legend",
     PARTS.map(([key, name]) => h("span", h(`i.swatch.${key}`), name)),
+    h("span.of-tools", h("i.swatch.service_s"), "a tool's service"),
     h("span", h("i.swatch.on-path"), "critical path"),
     h("span", "◆ moved"),
     h("span", h("span.retry-mark", "▼"), " retried or failed"),

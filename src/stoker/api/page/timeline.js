@@ -110,9 +110,9 @@ export class Timeline {
       h("g", this.lanes.map((lane) => this.label(lane))),
       path("agent", agents, (agent) => this.box(agent)),
       path("link", futures.filter((future) => !future.critical), (future) => this.links(future)),
-      h("g.off-path", this.bars(steps.filter((step) => !step.critical))),
+      h("g.off-path", this.byKind(steps.filter((step) => !step.critical))),
       path("link.on-path", futures.filter((future) => future.critical), (f) => this.links(f, true)),
-      h("g", this.bars(critical)),
+      h("g", this.byKind(critical)),
       path("on-path", critical, (s) => `M${this.x(s.start_s)},${s.y + s.height + 1}H${this.x(s.end_s)}`),
       path("move", steps.filter((step) => step.moves), mark("m0,-4l4,4l-4,4l-4,-4z")),
       path("retry", steps.filter((s) => s.attempts > 1 || s.outcome === "failed"), mark("m0,-5h9l-4.5,8z")),
@@ -141,6 +141,11 @@ export class Timeline {
     const tone = !agent || agent.critical ? "strong" : "";
     return h(`text.${tone}`, { x: 12 * Math.min(depth, 6), y: top + 17 }, shown);
   }
+
+  byKind = (steps) => [
+    h("g", this.bars(steps.filter((step) => step.kind === "model"))),
+    h("g.of-tools", this.bars(steps.filter((step) => step.kind !== "model"))),
+  ];
 
   bars(steps) {
     const shapes = new Map(PARTS.map(([key]) => [key, []]));
