@@ -1,6 +1,7 @@
 """What a node's tools do when the node itself is paused or killed."""
 
 import asyncio
+import os
 import signal
 import subprocess
 import sys
@@ -51,7 +52,17 @@ async def test_a_paused_holder_is_dead_before_the_host_stops_waiting(holder, pau
     assert all(map(alive, holder.stateless))
 
 
-async def test_workers_and_their_process_groups_die_with_the_node(holder):
-    in_own_session = holder.stateless[1], holder.stateless[3]
+async def test_workers_and_all_their_descendants_die_with_the_node(holder):
+    """The worker has a tether, of two descriptors, for its child and for each of two daemons."""
+    worker = psutil.Process(holder.stateless[-1]).parent()
+    descriptors = Path(f"/proc/{worker.pid}/fd")
+    await until(lambda: sum(map(is_tether, descriptors.iterdir())) == 6)
     holder.kill()
-    await until(lambda: all(not alive(p.pid) or p.pid in in_own_session for p in holder.family))
+    await until(lambda: not any(alive(process.pid) for process in holder.family))
+
+
+def is_tether(descriptor):
+    with suppress(OSError):
+        flags = (descriptor.parent.with_name("fdinfo") / descriptor.name).read_text().split()[3]
+        return bool(int(flags, 8) & os.O_ASYNC)
+    return False

@@ -9,7 +9,11 @@ import contextlib
 import ctypes
 import os
 import subprocess
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import cache
+from pathlib import Path
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
@@ -19,8 +23,7 @@ from stoker.sandbox.tether import KERNEL_TETHERS, Tether, kill_tree
 
 _MARK = "STOKER_CALL"
 _PR_SET_CHILD_SUBREAPER = 36
-_REAP_S = 1.0
-_PEEK = os.WEXITED | os.WNOHANG | os.WNOWAIT
+PATROL_S = 0.5
 
 _spawn = subprocess.Popen.__init__
 _waited_for: "WeakValueDictionary[int, subprocess.Popen[Any]]" = WeakValueDictionary()
@@ -40,6 +43,7 @@ def spawn(process: "subprocess.Popen[Any]", call: int, args: Any, options: Any) 
     options["env"] = {**(os.environ if given is None else given), _MARK: str(call)}
     _spawn(process, *args, **options)
     _waited_for[process.pid] = process
+    _start_patrol()
     return Child(process, Tether(process.pid)) if os.getpgid(process.pid) == process.pid else None
 
 
@@ -70,27 +74,54 @@ def _kill_all(by_call: dict[int, list[Child]]) -> None:
                 kill_tree(adopted.pid)
 
 
-async def adopt_orphans() -> None:
-    """Keep daemons below this worker, where they can be found, and reap those that end."""
+def adopt_orphans() -> None:
+    """Keep daemons below this worker, where they can be found."""
     if KERNEL_TETHERS:
         ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+
+
+@cache
+def _start_patrol() -> None:
+    """In a thread, since a synchronous tool holds the loop for as long as it runs."""
+    if KERNEL_TETHERS:
+        threading.Thread(target=_patrol, name="stoker-patrol", daemon=True).start()
+
+
+def _patrol() -> None:
+    """Tether the groups that descendants make for themselves, and reap adopted children."""
+    tethers: dict[int, Tether] = {}
     unclaimed: set[int] = set()
     while True:
-        await asyncio.sleep(_REAP_S)
-        with contextlib.suppress(ChildProcessError):
-            if KERNEL_TETHERS and os.waitid(os.P_ALL, 0, _PEEK):  # noqa: ASYNC222
-                loop = asyncio.get_running_loop()
-                unclaimed = await loop.run_in_executor(_searcher, _reap, unclaimed)
+        time.sleep(PATROL_S)
+        for group in [group for group, tether in tethers.items() if tether.slack]:
+            tethers.pop(group).cut()
+        found = _children_of(os.getpid())
+        unclaimed = _reap(found, unclaimed)
+        for pid in found:
+            found += _children_of(pid)
+            with contextlib.suppress(OSError):
+                group = os.getpgid(pid)
+                if group != os.getpid() and group not in tethers and group not in _waited_for:
+                    tethers[group] = Tether(group)
 
 
-def _reap(seen_before: set[int]) -> set[int]:
+def _children_of(pid: int) -> list[int]:
+    """`psutil` would read every process of the machine."""
+    found: list[int] = []
+    with contextlib.suppress(OSError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                found += map(int, (thread / "children").read_bytes().split())
+    return found
+
+
+def _reap(children: list[int], seen_before: set[int]) -> set[int]:
     """A status that a tool may yet ask for is left alone: a `Popen`'s, a fork's, a new one."""
-    zombies = set()
-    for child in psutil.Process().children():
-        with contextlib.suppress(psutil.Error, OSError):
-            ours = child.pid in _waited_for or os.getpgid(child.pid) == os.getpid()
-            if not ours and child.status() == psutil.STATUS_ZOMBIE:
-                zombies.add(child.pid)
-                if child.pid in seen_before:
-                    os.waitpid(child.pid, os.WNOHANG)
-    return zombies
+    adopted = set()
+    for pid in children:
+        with contextlib.suppress(OSError):
+            if pid not in _waited_for and os.getpgid(pid) != os.getpid():
+                adopted.add(pid)
+                if pid in seen_before:
+                    os.waitpid(pid, os.WNOHANG)
+    return adopted

@@ -112,7 +112,7 @@ async def _serve(app: App | ConfigError, node: socket.socket, slot: memoryview) 
     worker = _Worker(App("unloadable") if isinstance(app, ConfigError) else app, node, slot)
     await worker.pipe.open()
     worker.pipe.send(Broken(str(app)) if isinstance(app, ConfigError) else _catalog(app))
-    await children.adopt_orphans()
+    await asyncio.Event().wait()
 
 
 def main() -> None:
@@ -121,6 +121,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: None)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     faulthandler.enable()
+    children.adopt_orphans()
     node = socket.socket(fileno=node_fd)
     node.set_inheritable(False)
     slot = memoryview(mmap.mmap(slot_fd, 8)).cast("Q")
