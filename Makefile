@@ -9,7 +9,7 @@ demo: .venv/.stoker  ## A small Quillhaven on a replicated cluster, in about a m
 	  $(BIN)/stoker bench scenarios/smoke.toml --out out/demo; \
 	else \
 	  echo "Running embedded instead: one process and one replica."; \
-	  $(BIN)/stoker bench scenarios/smoke.toml --embedded --out out/demo; \
+	  $(BIN)/stoker bench scenarios/smoke.toml --set cluster.ledgers=0 --out out/demo; \
 	fi
 
 test: .venv/.stoker-dev  ## All the tests but those on a real model; ARGS go to pytest

@@ -1,6 +1,7 @@
 """Commands that start a cluster or look after one."""
 
 import asyncio
+import os
 from collections.abc import Callable
 from functools import wraps
 from pathlib import Path
@@ -122,6 +123,7 @@ def dev(**options: Any) -> None:
     from stoker.observe import logs
 
     runtime.fix_hash_seed()
+    os.environ.setdefault("STOKER_LOG_LEVEL", "warning")
     logs.configure("dev")
     runtime.run(onebox.dev(onebox.Wishes(**options), click.echo))
 
@@ -129,14 +131,15 @@ def dev(**options: Any) -> None:
 @click.command()
 @_config_argument
 @click.argument("name")
-def node(config: Path, name: str) -> None:
+@click.option("--embedded", is_flag=True, hidden=True)
+def node(config: Path, name: str, embedded: bool) -> None:
     """Run the node or ledger member NAME of a cluster."""
     from stoker.cluster import runtime
 
     runtime.fix_hash_seed()
     from stoker.cluster.launch import run_named
 
-    run_named(config, name)
+    run_named(config, name, embedded)
 
 
 @click.command()

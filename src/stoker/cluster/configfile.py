@@ -28,11 +28,11 @@ _TABLES: dict[str, type[msgspec.Struct]] = {
 }
 
 
-def read_config(path: Path) -> ClusterConfig:
+def read_config(path: Path, embedded: bool = False) -> ClusterConfig:
     """Read and validate a file. Paths in it are relative to its folder."""
     config = parse_config(path)
     with _naming(path):
-        validate(config)
+        validate(config, embedded)
     return config
 
 

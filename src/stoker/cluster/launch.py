@@ -9,13 +9,14 @@ from stoker.ledger.supervisor.shell import Supervisor
 from stoker.observe import logs
 
 
-def run_named(path: Path, name: str) -> None:
-    config = read_config(path)
+def run_named(path: Path, name: str, embedded: bool = False) -> None:
+    """An embedded process runs every node."""
+    config = read_config(path, embedded)
     logs.configure(name)
-    if node := next((node for node in config.nodes if node.name == name), None):
+    if nodes := [node for node in config.nodes if embedded or node.name == name]:
         from stoker.cluster.node import run_nodes  # A supervisor is spared these imports.
 
-        runtime.run(run_nodes(config, [node]))
+        runtime.run(run_nodes(config, nodes))
     else:
         ledger, member = find_member(config, name)
         runtime.run(Supervisor(ledger, member, Path(config.data) / name, config.tls).run())

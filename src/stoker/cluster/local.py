@@ -35,6 +35,7 @@ class LocalCluster:
     `async with` starts everything, waits until it is ready, and stops it at the end. A name is a
     node's or a ledger member's; a member's process is its supervisor, with etcd as its child. The
     data folder gets `cluster.toml`, `logs/NAME.log` and a folder for each name that needs one.
+    With no ledgers it is embedded: the first node's process runs them all, on SQLite.
     """
 
     def __init__(
@@ -48,7 +49,7 @@ class LocalCluster:
         self.config = replace(config, data=str(self.data))
         self.config_path = self.data / "cluster.toml"
         self.members = [member.name for ledger in config.ledgers for member in ledger.members]
-        self.nodes = [node.name for node in config.nodes]
+        self.nodes = [node.name for node in config.nodes[: None if config.ledgers else 1]]
         self.children: dict[str, Child] = {}
         """The last start of each name, but for those stopped or killed through this object."""
         self._env = env or {}
@@ -77,13 +78,16 @@ class LocalCluster:
 
     def start(self, *names: str) -> None:
         """Start these, or everything, unless it runs. A killed one comes back on its old data."""
-        find_etcd()
+        if self.members:
+            find_etcd()
+        command = [sys.executable, "-m", "stoker", "node", str(self.config_path)]
+        command += [] if self.members else ["--embedded"]
         write_config(self.config, self.config_path)
         for name in names or self.members + self.nodes:
             if name not in self.children or self.children[name].exit_code is not None:
                 launch = self._launches.get(name, Launch())
                 self.children[name] = Child(
-                    [sys.executable, "-m", "stoker", "node", str(self.config_path), name],
+                    [*command, name],
                     self.data / "logs" / f"{name}.log",
                     {**HASH_SEED, **self._env, **launch.env},
                     launch.prefix,

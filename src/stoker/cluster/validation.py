@@ -30,9 +30,13 @@ class Listener(NamedTuple):
     port: int
 
 
-def validate(config: ClusterConfig) -> None:
+def validate(config: ClusterConfig, embedded: bool = False) -> None:
     """Raise `ConfigError` for the first problem found."""
     _check_numbers(config)
+    _require(
+        config.ledgers or embedded,
+        "there is no [[ledgers]] table. `stoker init` writes a whole file",
+    )
     _check_ledgers(config)
     check_nodes(config.nodes)
     members = [member.name for ledger in config.ledgers for member in ledger.members]
@@ -117,7 +121,6 @@ def _check_numbers(config: ClusterConfig) -> None:
 
 
 def _check_ledgers(config: ClusterConfig) -> None:
-    _require(config.ledgers, "there is no [[ledgers]] table. `stoker init` writes a whole file")
     _require(len(config.ledgers) <= config.shards, "there are more ledgers than shards")
     for index, ledger in enumerate(config.ledgers):
         count = len(ledger.members)
