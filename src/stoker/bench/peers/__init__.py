@@ -9,6 +9,7 @@ import aiohttp
 from stoker.bench.kit import Kit
 from stoker.bench.load import Service
 from stoker.bench.peers.driver import Driver
+from stoker.bench.peers.gateway import Gateway
 from stoker.bench.peers.peer import Peer
 from stoker.bench.peers.routers import SGLang, VllmProgram, VllmSticky
 from stoker.bench.scenario import Scenario
@@ -17,6 +18,7 @@ _PEERS: dict[str, type[Peer]] = {
     "sglang": SGLang,
     "vllm-sticky": VllmSticky,
     "vllm-program": VllmProgram,
+    "gateway": Gateway,
 }
 NAMES = tuple(_PEERS)
 
@@ -24,17 +26,16 @@ NAMES = tuple(_PEERS)
 def routing(
     name: str, scenario: Scenario, speed: float, urls: Sequence[str], folder: Path
 ) -> AbstractAsyncContextManager[str]:
-    """Run the peer in front of these model servers, and give its URL."""
+    """Run the peer in front of these model servers, and give its URLs, with spaces between."""
     return _PEERS[name](scenario, speed).routing(urls, folder)
 
 
 @asynccontextmanager
 async def peer_service(name: str, url: str, scenario: Scenario, kit: Kit) -> AsyncIterator[Service]:
     async with aiohttp.ClientSession(
-        url,
         connector=aiohttp.TCPConnector(limit=0),
         timeout=aiohttp.ClientTimeout(),
         cookie_jar=aiohttp.DummyCookieJar(),
         headers={"Content-Type": "application/json"},
     ) as http:
-        yield Driver(_PEERS[name](scenario, kit.setup.speed), http, scenario, kit)
+        yield Driver(_PEERS[name](scenario, kit.setup.speed), http, url.split(), kit)

@@ -1,7 +1,7 @@
 """The workload as a team would run it with no runtime: tasks, a router, and nothing durable."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import aiohttp
 import msgspec
@@ -10,7 +10,7 @@ from msgspec import Struct
 from stoker.bench.kit import MODEL_POOL, Kit, sandbox_name
 from stoker.bench.peers.peer import Caller, Peer
 from stoker.bench.records import WHOLE, digest, step_id
-from stoker.bench.scenario import MODEL, Scenario
+from stoker.bench.scenario import MODEL
 from stoker.bench.script import Actor, Task
 from stoker.bench.tools import Order, run_tool
 from stoker.bench.work import Agent, Session, Turn
@@ -47,12 +47,13 @@ class _Sandbox:
 
 class Driver:
     def __init__(
-        self, peer: Peer, http: aiohttp.ClientSession, scenario: Scenario, kit: Kit
+        self, peer: Peer, http: aiohttp.ClientSession, urls: Sequence[str], kit: Kit
     ) -> None:
         self.peer = peer
-        self.http = http
+        self._http = http
+        self._urls = urls
         self.kit = kit
-        pool = scenario.sandboxes
+        pool = peer.scenario.sandboxes
         self._sandboxes = [_Sandbox(sandbox_name(n), pool.slots) for n in range(pool.instances)]
 
     async def open(self, session: Session, first: Turn | None, ticket: str) -> "_Visit":
@@ -61,17 +62,19 @@ class Driver:
     def least_loaded(self) -> _Sandbox:
         return min(self._sandboxes, key=lambda sandbox: (sandbox.runs, sandbox.sessions))
 
+    async def finish(self, session: int, agent: str) -> None:
+        await self.peer.finish(self._http, self._urls[session % len(self._urls)], agent)
+
     async def complete(self, caller: Caller, messages: list[bytes]) -> str:
         """Tries until it is served, as a patient client would."""
         fields = msgspec.json.encode({"model": MODEL_POOL, **self.peer.fields(caller)})
         body = b'%b,"messages":[%b]}' % (fields[:-1], b",".join(messages))
         headers = self.peer.headers(caller)
+        url = f"{self._urls[caller.session % len(self._urls)]}/v1/chat/completions"
         while True:
             pause_s = _RETRY_S / self.peer.speed
             try:
-                async with self.http.post(
-                    "/v1/chat/completions", data=body, headers=headers
-                ) as got:
+                async with self._http.post(url, data=body, headers=headers) as got:
                     reply = await got.read()
             except aiohttp.ClientError:
                 await asyncio.sleep(pause_s)
@@ -109,7 +112,7 @@ class _Visit:
     async def close(self) -> None:
         if self._planner:
             self._planner.sandbox.sessions -= 1
-            await self._driver.peer.finish(self._driver.http, self._planner.name)
+            await self._driver.finish(self._session.number, self._planner.name)
 
 
 class _Agent(Actor):
@@ -139,7 +142,7 @@ class _Agent(Actor):
         if reset:
             self._chat = []
         self._chat += [_encode("user", message) for message in messages]
-        session, last = f"s{self.session.number}", step == self._last_call
+        session, last = self.session.number, step == self._last_call
         caller = Caller(session, self.name, self._role, self._calls, last, self._next[step])
         reply = await self._driver.complete(caller, self._chat)
         self._calls += 1
@@ -180,7 +183,7 @@ class _Agent(Actor):
         agent.expect(first, task.agent, ends=True)
         result = await agent.develop(task, sibling)
         self.note(first | WHOLE, digest(result))
-        await self._driver.peer.finish(self._driver.http, agent.name)
+        await self._driver.finish(self.session.number, agent.name)
         return result
 
 

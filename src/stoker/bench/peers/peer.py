@@ -15,7 +15,7 @@ from stoker.errors import ConfigError
 class Caller(NamedTuple):
     """What an agent framework could tell a router about a request."""
 
-    session: str
+    session: int
     agent: str
     """Unique among all sessions."""
     role: str
@@ -51,5 +51,5 @@ class Peer(ABC):
     def fields(self, caller: Caller) -> dict[str, Any]:
         return {}
 
-    async def finish(self, http: aiohttp.ClientSession, agent: str) -> None:  # noqa: B027
+    async def finish(self, http: aiohttp.ClientSession, url: str, agent: str) -> None:  # noqa: B027
         """The agent has ended."""

@@ -5,8 +5,9 @@ import json
 import sys
 from abc import abstractmethod
 from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from importlib.util import find_spec
+from math import ceil
 from pathlib import Path
 from typing import Any, ClassVar
 
@@ -33,7 +34,23 @@ class _Router(Peer):
     async def routing(self, urls: Sequence[str], folder: Path) -> AsyncIterator[str]:
         if find_spec(self.package) is None:
             raise ConfigError(f'{self.package} is missing. Install "stoker[bench]", on Linux.')
-        port = free_port()
+        count = ceil(len(urls) / self.options.get("servers_per_router", len(urls)))
+        async with AsyncExitStack() as stack:
+            routers = []
+            for number in range(count):
+                port, servers = free_port(), urls[number::count]
+                child = Child(
+                    self._command(port, servers), folder / "logs" / f"router-{number}.log"
+                )
+                stack.callback(child.kill)
+                routers.append((child, f"http://{LOOPBACK}:{port}", len(servers)))
+            for router in routers:
+                await _until_routing(*router)
+            yield " ".join(url for _, url, _ in routers)
+            for child, _, _ in routers:
+                _check(child)
+
+    def _command(self, port: int, urls: Sequence[str]) -> list[str]:
         flags = {
             "host": LOOPBACK,
             "port": port,
@@ -47,13 +64,7 @@ class _Router(Peer):
         command = [sys.executable, "-m", f"{self.package}.launch_router", "--worker-urls", *urls]
         for flag, value in flags.items():
             command += [f"--{flag}"] if value is None else [f"--{flag}", str(value)]
-        child, url = Child(command, folder / "logs" / "router.log"), f"http://{LOOPBACK}:{port}"
-        try:
-            await _until_routing(child, url, len(urls))
-            yield url
-            _check(child)
-        finally:
-            child.kill()
+        return command
 
 
 def _check(child: Child) -> None:
@@ -99,7 +110,7 @@ class SGLang(_Router):
         }
 
     def headers(self, caller: Caller) -> dict[str, str]:
-        return {"X-SMG-Routing-Key": getattr(caller, self.options["sticks"])}
+        return {"X-SMG-Routing-Key": str(getattr(caller, self.options["sticks"]))}
 
 
 class _VllmRouter(_Router):
@@ -118,10 +129,12 @@ class VllmSticky(_VllmRouter):
     def headers(self, caller: Caller) -> dict[str, str]:
         return {"X-Session-ID": caller.agent}
 
-    async def finish(self, http: aiohttp.ClientSession, agent: str) -> None:
+    async def finish(self, http: aiohttp.ClientSession, url: str, agent: str) -> None:
         if self.options["finishes"]:
             with suppress(aiohttp.ClientConnectionError):
-                async with http.post("/finish_session", params={"session_id": agent}) as response:
+                async with http.post(
+                    f"{url}/finish_session", params={"session_id": agent}
+                ) as response:
                     await response.read()
                     response.raise_for_status()
 
@@ -142,6 +155,9 @@ class VllmProgram(_VllmRouter):
         "force_resume_s": 300.0,
         "max_segment_rounds": 1000,
         "binding_only": False,
+        "servers_per_router": 4,
+        "metrics_s": 1.0,
+        "paused_s": 1800.0,
     }
 
     def flags(self) -> dict[str, object]:
@@ -154,7 +170,6 @@ class VllmProgram(_VllmRouter):
     def fields(self, caller: Caller) -> dict[str, Any]:
         context: dict[str, object] = {
             "program_id": caller.agent,
-            "session_id": caller.session,
             "step_id": caller.step,
             "expected_resume": not caller.last,
             "workflow_profile_id": MODEL_POOL,
@@ -183,10 +198,10 @@ class VllmProgram(_VllmRouter):
             "max_active_programs_per_target": 4096,
             "admission_waiting_request_threshold": options["waiting_threshold"],
             "decode_buffer_tokens": 512,
-            "metrics_interval_seconds": 1 / speed,
+            "metrics_interval_seconds": options["metrics_s"] / speed,
             "queue_timeout_seconds": _FOREVER_S,
             "force_resume_timeout_seconds": options["force_resume_s"] / speed,
-            "paused_retention_ttl_seconds": 1800 / speed,
+            "paused_retention_ttl_seconds": options["paused_s"] / speed,
             "shared_prefix_freshness_warmup_seconds": 100 / speed,
             "max_acting_ttl_seconds": 600 / speed,
             "prefill_cost_model": {
