@@ -100,5 +100,7 @@ def _explain(message: str) -> str:
         else:
             hint = f"Did you mean `{near[0]}`?" if near else f"The keys are {', '.join(keys)}"
         problem = f"unknown key `{unknown[1]}`. {hint}"
+    if problem.startswith("Invalid enum value"):
+        problem += ". Use host, global or instances"
     problem = problem.replace("Object missing required field", "missing key")
     return f"in {place}: {problem}" if place else problem

@@ -15,6 +15,7 @@ from stoker.context import NodeContext
 from stoker.control.node import InstanceNode
 from stoker.control.overseer import GlobalNode
 from stoker.engines import open_engine
+from stoker.gateway.routes import mount
 from stoker.host.node import Host
 from stoker.ledger.etcd import EtcdLedger
 from stoker.net.tcp import TcpEndpoint
@@ -73,5 +74,5 @@ def _start(
         sandboxes = open_sandboxes(ctx) if len(models) < len(ctx.node.instances) else None
         tasks.create_task(InstanceNode(ctx, engines, sandboxes).run())
     if ctx.node.http:
-        tasks.create_task(serve(ctx, host))
+        tasks.create_task(serve(ctx, host, [mount]))
     return host

@@ -9,7 +9,7 @@ from stoker.errors import ConfigError
 _CHECKOUT_BIN = Path(__file__).parents[3] / ".tools" / "etcd" / "bin"
 
 _HOW_TO_GET_IT = """\
-etcd was not found, and a replicated ledger needs it (3.4 or newer). Get it in one of these ways:
+A replicated ledger needs etcd, 3.4 or newer. Get it in one of these ways:
   apt install etcd-server                  (Debian, Ubuntu)
   conda install -c conda-forge etcd
   brew install etcd                        (macOS)
@@ -22,7 +22,7 @@ def find_etcd() -> str:
     if named := os.environ.get("STOKER_ETCD"):
         if found := shutil.which(named):
             return found
-        raise ConfigError(f"STOKER_ETCD is {named}, which is not a program")
+        raise ConfigError(f"STOKER_ETCD is {named}, which is not a program. {_HOW_TO_GET_IT}")
     if found := shutil.which("etcd") or shutil.which("etcd", path=_CHECKOUT_BIN):
         return found
-    raise ConfigError(_HOW_TO_GET_IT)
+    raise ConfigError(f"etcd was not found. {_HOW_TO_GET_IT}")

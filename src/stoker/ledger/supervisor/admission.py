@@ -51,7 +51,6 @@ class Seat(NamedTuple):
     """A place in the running cluster's membership."""
 
     member_id: int
-    learner: bool
     taken: bool
     """Some process has served in it."""
 

@@ -1,0 +1,78 @@
+from random import Random
+
+import pytest
+
+from stoker.cluster.backup import back_up, restore
+from stoker.cluster.shape import check_shape
+from stoker.errors import ConfigError
+from stoker.ledger.interface import TXN_BYTES_MAX, Put
+from stoker.ledger.memory import MemoryLedger
+
+
+def fresh():
+    return [MemoryLedger(), MemoryLedger()]
+
+
+@pytest.fixture
+async def saved(tmp_path):
+    ledgers, rng = fresh(), Random(1)
+    await check_shape(ledgers, 8)
+    for n in range(500):
+        size = TXN_BYTES_MAX - 5 if n < 4 else 20
+        ledgers[n % 2].apply([], [Put(b"%c/%03d" % (b"adz"[n % 3], n), rng.randbytes(size))])
+    assert await back_up(ledgers, 8, tmp_path / "backup") == 500
+    return [ledger.items for ledger in ledgers], tmp_path / "backup"
+
+
+async def test_a_restore_gives_the_same_keys_and_never_overwrites(saved):
+    items, path = saved
+    await restore(target := fresh(), 8, path)
+    assert [ledger.items for ledger in target] == items
+    with pytest.raises(ConfigError, match="never overwrites"):
+        await restore(target, 8, path)
+    with pytest.raises(ConfigError, match="the backup has 8 shards on 2"):
+        await restore(fresh(), 16, path)
+
+
+async def test_nodes_refuse_half_a_restore_until_it_is_run_again(saved):
+    class Failing(MemoryLedger):
+        async def txn(self, *args):
+            if self.revision == 6:
+                self.apply([], [Put(b"left-over", b"")])
+                raise KeyboardInterrupt
+            return self.apply(*args)
+
+    items, path = saved
+    target = [MemoryLedger(), Failing()]
+    with pytest.raises(KeyboardInterrupt):
+        await restore(target, 8, path)
+    with pytest.raises(ConfigError, match="has not finished"):
+        await check_shape(target, 8)
+    await restore(target, 8, path)
+    assert [ledger.items for ledger in target] == items
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [
+        lambda data: data[: len(data) // 2],
+        lambda data: data[:-200],
+        lambda data: data[:5000] + bytes([data[5000] ^ 1]) + data[5001:],
+        lambda data: b"",
+    ],
+)
+async def test_a_damaged_file_is_refused_before_anything_is_written(saved, damage):
+    _, path = saved
+    path.write_bytes(damage(path.read_bytes()))
+    with pytest.raises(ConfigError, match=r"damaged|not a Stoker backup"):
+        await restore(target := fresh(), 8, path)
+    assert not any(ledger.items for ledger in target)
+
+
+async def test_the_shards_and_the_ledgers_cannot_change():
+    first, second = fresh()
+    await check_shape([first, second], 8)
+    await check_shape([first, second], 8)
+    for ledgers, shards in (([first, second], 16), ([second, first], 8), ([first], 8)):
+        with pytest.raises(ConfigError, match=r"was created as ledger . of 2 with shards = 8"):
+            await check_shape(ledgers, shards)

@@ -1,0 +1,161 @@
+"""`stoker dev`, `up` and `node` as real processes."""
+
+import re
+import socket
+import ssl
+import sys
+
+import psutil
+import pytest
+
+from stoker.client import AsyncClient
+from stoker.cluster import credentials
+from stoker.cluster.layout import plan
+from stoker.cluster.local import LocalCluster
+from stoker.cluster.processes import Child
+from stoker.config import ClusterConfig, InstanceConfig
+
+APP = """
+import stoker
+
+app = stoker.App("tally")
+coder = app.model("coder")
+
+@app.tool
+def double(n: int) -> int:
+    return 2 * n
+
+@app.agent
+async def tally(ask: bool) -> int:
+    total = 0
+    if ask:
+        assert await coder.chat().ask("Hello")
+    while n := await stoker.receive(int):
+        total += await double(n)
+        stoker.emit(total)
+    return total
+"""
+
+
+@pytest.fixture
+def stoker(tmp_path, monkeypatch):
+    """Starts the command in a folder that holds the app."""
+    (tmp_path / "app.py").write_text(APP)
+    monkeypatch.chdir(tmp_path)
+    children = []
+
+    def start(*args, env=None):
+        log = tmp_path / f"{len(children)}.log"
+        children.append(Child([sys.executable, "-m", "stoker", *args], log, env))
+        return children[-1]
+
+    yield start
+    for child in children:
+        child.kill()
+
+
+@pytest.fixture
+def ended(until):
+    async def wait(child):
+        await until(lambda: child.exit_code is not None)
+        return child.exit_code, child.log_tail()
+
+    return wait
+
+
+@pytest.fixture
+def add(until):
+    """Sends a number to the one session, and returns its new total."""
+
+    async def send(child, number, after):
+        def ready():
+            assert child.exit_code is None, child.log_tail()
+            return re.search(r"Ready at (\S+)\. ", child.log.read_text())
+
+        async with AsyncClient((await until(ready, 120))[1]) as client:
+            session = await client.open("tally", {"ask": True}, id="only")
+            session.cursor = after
+            await session.send(number)
+            return (await session.next_event(int)).value
+
+    return send
+
+
+def gone(processes):
+    def alive(process):
+        try:
+            return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return False
+
+    return not any(map(alive, processes))
+
+
+async def test_dev_needs_no_etcd_and_carries_on(stoker, add, ended):
+    command, env = ("dev", "app.py", "--port", "0"), {"STOKER_ETCD": "absent"}
+    first = stoker(*command, env=env)
+    assert await add(first, 1, after=0) == 2
+    assert "one replica" in first.log_tail() and "STAND-INS" in first.log_tail()
+    assert "another Stoker is running" in (await ended(stoker(*command)))[1]
+    first.kill()
+    second = stoker(*command, env=env)
+    assert await add(second, 10, after=1) == 22
+    await second.stop()
+    assert second.exit_code == 0 and "Traceback" not in second.log_tail()
+
+
+async def test_up_carries_on_after_a_stop_a_crash_and_a_restore(etcd, stoker, add, ended, until):
+    command = ("up", "app.py", "--port", "0", "--hosts", "1", "--sandboxes", "1")
+    first = stoker(*command)
+    assert await add(first, 1, after=0) == 2
+    assert (await ended(stoker("backup", "stoker-data/cluster.toml", "saved")))[0] == 0
+    family = [psutil.Process(pid) for pid in first.pids()]
+    await first.stop()
+    assert first.exit_code == 0
+    await until(lambda: gone(family))
+
+    second = stoker(*command)
+    assert await add(second, 10, after=1) == 22
+    family = [psutil.Process(pid) for pid in second.pids()]
+    family[0].kill()
+    if sys.platform == "linux":
+        await until(lambda: gone(family))
+
+    third = stoker(*command, "--data", "restored", "--restore", "saved")
+    assert await add(third, 100, after=1) == 202
+
+
+async def test_a_cluster_with_mutual_tls_and_tokens(etcd, stoker, tmp_path):
+    base = ClusterConfig(app=str(tmp_path / "app.py"))
+    config = plan(base, [[InstanceConfig(name="box")]], globals=1)
+    token = credentials.secure(config)
+    trusting = ssl.create_default_context(cafile=config.tls.ca)
+    async with (
+        LocalCluster(config) as cluster,
+        AsyncClient(cluster.urls, token=token, ssl=trusting) as client,
+    ):
+        session = await client.open("tally", {"ask": False})
+        for number in (4, 0):
+            await session.send(number)
+        assert await session.result(int) == 8
+        children = list(cluster.children.values())
+    assert [child.exit_code for child in children] == [0] * len(children)
+    assert not any(token in child.log.read_text() for child in children)
+
+
+@pytest.mark.parametrize(
+    ("args", "complaint"),
+    [
+        ("up app.py", "apt install etcd-server"),
+        ("dev missing.py", "there is no file"),
+        ("dev app.py --model writer=http://127.0.0.1:1", "the app's pools are: coder"),
+        ("dev app.py --model coder=http://127.0.0.1:1 --engine vlm", "not one of openai, vllm"),
+        ("dev app.py --port BUSY", "Choose another with --port"),
+        ("node absent.toml host-0", "absent.toml: cannot read it"),
+    ],
+)
+async def test_a_mistake_gets_one_clear_message(stoker, ended, args, complaint):
+    with socket.create_server(("127.0.0.1", 0)) as busy:
+        words = args.replace("BUSY", str(busy.getsockname()[1])).split()
+        code, output = await ended(stoker(*words, env={"STOKER_ETCD": "absent"}))
+    assert code == 1 and complaint in output and "Traceback" not in output

@@ -1,0 +1,140 @@
+import stat
+
+import pytest
+from click.testing import CliRunner
+
+from stoker.cli.main import main
+from stoker.cluster.configfile import read_config, write_config
+from stoker.cluster.runtime import FullCollections
+from stoker.errors import ConfigError
+
+GOOD = """\
+app = "app.py:app"  # Ours.
+
+[[ledgers]]
+[[ledgers.members]]
+name = "ledger"
+client = "127.0.0.1:1"
+peer = "127.0.0.1:2"
+supervisor = "localhost:3"
+
+[[nodes]]
+name = "host"
+role = "host"
+address = "[::1]:4"
+http = "127.0.0.1:5"
+
+[[nodes]]
+name = "models"
+role = "instances"
+address = "127.0.0.1:6"
+[[nodes.instances]]
+name = "gpu"
+pool = "coder"
+url = "http://gpu.example:8000"
+"""
+
+
+@pytest.fixture
+def path(tmp_path):
+    path = tmp_path / "cluster.toml"
+    path.write_text(GOOD)
+    return path
+
+
+def stoker(*args):
+    return CliRunner().invoke(main, [str(arg) for arg in args], catch_exceptions=False)
+
+
+def test_paths_are_relative_to_the_file_and_survive_writing(path, tmp_path):
+    config = read_config(path)
+    assert (config.app, config.data) == (f"{tmp_path}/app.py:app", f"{tmp_path}/stoker-data")
+    write_config(config, tmp_path / "elsewhere" / "copy.toml")
+    assert read_config(tmp_path / "elsewhere" / "copy.toml") == config
+
+
+def test_a_file_saved_on_windows(path):
+    expected = read_config(path)
+    path.write_bytes(GOOD.replace("\n", "\r\n").encode("utf-8-sig"))
+    assert read_config(path) == expected
+    path.write_text(GOOD, "utf-16")
+    with pytest.raises(ConfigError, match="save it as UTF-8"):
+        read_config(path)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "complaint"),
+    [
+        (
+            "pool =",
+            "poool =",
+            r"nodes\[1\].instances\[0\]: unknown key `poool`. Did you mean `pool`",
+        ),
+        ("pool =", "shards = 8\npool =", "`shards`. It belongs at the top"),
+        ("app =", "colour = 1\napp =", "unknown key `colour`. The keys are app, data"),
+        ("app =", "tenants.a.admin = true\napp =", "unknown key `admin`. The keys are token_sha"),
+        ('peer = "127.0.0.1:2"', "", "missing key `peer`"),
+        ("app =", 'shards = "8"\napp =', "in shards: Expected `int`, got `str`"),
+        ("app =", "shards = 0\napp =", "`shards` must be from 1"),
+        ("app =", "speed = nan\napp =", "`speed` must be a number above 0"),
+        ('"models"', "models", "not valid TOML.*line 17"),
+        ('role = "host"', 'role = "hots"', "'hots'.*host, global or instances"),
+        ('role = "host"', 'role = "global"', 'no node has role = "host"'),
+        ('role = "instances"', 'role = "global"', 'needs role = "instances"'),
+        ('"gpu"', '"host"', "the name host is used 2 times"),
+        ('"ledger"', '"../etc"', "the name '../etc' must be"),
+        (":6", ":5", "the address 127.0.0.1:5 is used 2 times"),
+        ('"127.0.0.1:5"', '"http://127.0.0.1:5"', "`http` must be host:port"),
+        ("127.0.0.1:6", "127.0.0.1", "`address` must be host:port"),
+        ("127.0.0.1:6", "0.0.0.0:6", "cannot be 0.0.0.0"),
+        ("http://gpu", "gpu", "needs a `url` such as"),
+        ('pool = "coder"', "", "needs the `pool`"),
+        ("pool =", 'api_key_env = "sk-secret"\npool =', "not the key itself$"),
+        ("127.0.0.1:5", "0.0.0.0:5", r"beyond loopback, so the cluster needs a \[tls\]"),
+        ("127.0.0.1:2", "192.0.2.1:2", "ledger listens on 192.0.2.1, beyond loopback"),
+        ("app =", 'tenants.a.token_sha256 = "stk_secret"\napp =', "64 lower-case hex digits"),
+    ],
+)
+def test_a_mistake_is_named(path, old, new, complaint):
+    path.write_text(GOOD.replace(old, new, 1))
+    with pytest.raises(ConfigError, match=complaint) as caught:
+        read_config(path)
+    assert str(caught.value).startswith(str(path)) and "secret" not in str(caught.value)
+
+
+def test_leaving_loopback_takes_certificates_and_a_token(path, tmp_path):
+    path.write_text(GOOD.replace("127.0.0.1:6", "192.0.2.1:6"))
+    assert "stoker certs" in stoker("check", path).output
+    stoker("certs", path)
+    assert "stoker token" in stoker("check", path).output
+    token = stoker("token", path, "acme.inc").output.strip()
+    assert "192.0.2.1: models" in stoker("check", path).output
+    assert token not in path.read_text() and "# Ours." in path.read_text()
+    assert list(read_config(path).tenants) == ["acme.inc"]
+    assert stoker("token", path, "acme.inc").exit_code == 1
+
+    files = {file.name: file.read_bytes() for file in (tmp_path / "tls").iterdir()}
+    stoker("certs", path)
+    renewed = {name for name, old in files.items() if (tmp_path / "tls" / name).read_bytes() != old}
+    assert renewed == {"node.crt", "node.key"}
+    assert {stat.S_IMODE(key.stat().st_mode) for key in tmp_path.glob("tls/*.key")} == {0o600}
+
+
+def test_init_writes_a_whole_file(tmp_path):
+    out = tmp_path / "cluster.toml"
+    machines = ["192.0.2.1", "b.example", "2001:db8::3", "192.0.2.4"]
+    assert "at least 3" in stoker("init", "pkg.app", *machines[:2], "--out", out).output
+    done = stoker("init", "pkg.app", *machines, "--model", "c=http://a,http://b", "--out", out)
+    assert "STOKER_TOKEN=stk_" in done.output
+    config = read_config(out)
+    assert len(config.ledgers[0].members) == 3
+    assert sum(node.role == "host" for node in config.nodes) == 4
+    assert "exists already" in stoker("init", "pkg.app", *machines, "--out", out).output
+
+
+def test_full_collections_are_rare_once_they_are_slow():
+    full = FullCollections(now=0)
+    assert not full.due(1000, 10_000) and full.due(200_000, 1)
+    full.collected(2_000_000, 1)
+    assert not full.due(2_500_000, 10_000) and not full.due(4_000_000, 60)
+    assert full.due(4_000_000, 10_000) and full.due(20_000_000, 60)

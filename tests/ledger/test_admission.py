@@ -1,0 +1,105 @@
+from itertools import combinations
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from stoker.ledger.steering import Steering
+from stoker.ledger.supervisor.admission import (
+    Barrier,
+    Log,
+    Report,
+    Seat,
+    Start,
+    Wait,
+    after_barrier,
+    without_majority,
+)
+
+CLUSTER, ME = 7, 1
+
+
+def log(index, term=2, cluster=CLUSTER, member=ME, commit=0):
+    return Log(cluster, member, term, index, commit)
+
+
+def starters(**reports):
+    stopped = (name for name, report in reports.items() if report and not report.running)
+    return {name for name in stopped if isinstance(without_majority(name, reports), Start)}
+
+
+@pytest.mark.parametrize(
+    ("me", "seat", "start"),
+    [
+        (Report(log(50)), Seat(ME, taken=True), Start.RESUME),
+        (Report(log(49)), Seat(ME, taken=True), Start.REJOIN),
+        (Report(log(50), unfit=True), Seat(ME, taken=True), Start.REJOIN),
+        (Report(log(50)), Seat(ME + 1, taken=True), Start.REJOIN),
+        (Report(log(50)), None, Start.REJOIN),
+        (Report(None), Seat(ME, taken=True), Start.REJOIN),
+        (Report(None), Seat(ME, taken=False), Start.TAKE_SEAT),
+    ],
+)
+def test_after_a_barrier_only_an_intact_disk_is_used(me, seat, start):
+    assert after_barrier(me, Barrier(CLUSTER, seat, recorded_index=50)) is start
+
+
+def test_another_clusters_disk_is_never_discarded_or_mixed_in():
+    stray = Report(log(99, cluster=8))
+    assert isinstance(after_barrier(stray, Barrier(CLUSTER, None, 0)), Wait)
+    assert not starters(a=stray, b=Report(log(5)), c=Report(log(5)))
+
+
+def test_a_new_cluster_needs_every_member_to_be_new():
+    new = Report(None)
+    assert starters(a=new, b=new, c=Report(log(3, term=1))) == {"a", "b", "c"}
+    assert not starters(a=new, b=new, c=None)
+    assert not starters(a=new, b=new, c=Report(log(9)))
+
+
+def test_a_higher_term_beats_a_longer_log():
+    assert starters(a=Report(log(99)), b=Report(log(9, 3)), c=Report(log(8, 3))) == {"b", "c"}
+
+
+def test_a_member_that_cannot_vote_may_still_veto():
+    voters = {"a": Report(log(10)), "b": Report(log(9))}
+    assert starters(**voters, c=Report(log(12, commit=10), unfit=True)) == {"a", "b"}
+    assert not starters(**voters, c=Report(log(12, commit=11), unfit=True))
+
+
+@given(st.data(), st.sampled_from([3, 5]))
+def test_no_election_can_lose_a_confirmed_entry(data, count):
+    """Entry 10 was on a majority. Then a minority of disks was wiped or rolled back."""
+    names, majority = list("abcde"[:count]), count // 2 + 1
+
+    def some(**size):
+        return data.draw(st.sets(st.sampled_from(names), **size))
+
+    holders = some(min_size=majority)
+    damaged, running = some(max_size=majority - 1), some(max_size=majority - 1)
+    reports = {}
+    for name in names:
+        holds = name in holders and name not in damaged
+        index = data.draw(st.integers(10, 12) if holds else st.integers(1, 9))
+        wiped = name in damaged and data.draw(st.booleans())
+        reports[name] = Report(None) if wiped else Report(log(index), running=name in running)
+
+    voting = starters(**reports) | {name for name in names if reports[name].running}
+    assert len(voting) >= majority
+    for voters in combinations(voting, majority):
+        assert max(reports[name].log.index for name in voters) >= 10
+
+
+def test_steering_moves_on_once_and_learns_patience():
+    steering = Steering(3)
+    short = steering.deadline_s(0)
+    assert steering.deadline_s(1_000_000) > short
+    for member in (0, 0, 0, 1):
+        steering.failed(member, timed_out=True)
+    assert (steering.member, steering.deadline_s(0)) == (2, short)
+    for _ in range(30):
+        steering.failed(steering.member, timed_out=True)
+    assert 10 * short < steering.deadline_s(0) <= 4
+    for _ in range(100):
+        steering.answered(0.005)
+    assert steering.deadline_s(0) == short
