@@ -80,9 +80,11 @@ class Agent:
         dispatcher.agent_began(self.info, now)
 
 
-def model_result(prompt_bytes):
-    tokens = max(prompt_bytes - len(TEXT), 0) // 512 * 512
-    return Result(Status.OK, REPLY, Timing("", 0, 0, 0, prompt_bytes, tokens, len(REPLY)))
+def model_result(prompt_bytes, service_s):
+    """A byte is a token. All but the new text was cached, and decoding took the rest."""
+    cached = max(prompt_bytes - len(TEXT), 0) // 512 * 512
+    decoded = max(round((service_s - (prompt_bytes - cached) / 150_000) / 0.012), 1)
+    return Result(Status.OK, REPLY, Timing("", 0, service_s, 0, prompt_bytes, cached, decoded))
 
 
 class Plant:
@@ -115,7 +117,8 @@ class Plant:
         median_s, sigma = LOG_NORMAL[agent.name]
         if self.now < RAMP_S and agent.position == 3:
             return median_s * self.rng.lognormvariate(sigma**2, sigma) * self.rng.random()
-        return median_s * self.rng.lognormvariate(0, sigma)
+        seconds = median_s * self.rng.lognormvariate(0, sigma)
+        return 0.012 * (1 + seconds // 0.012) + 0.006 if agent.name == "model" else seconds
 
     def resolved(self, agent):
         if self.now >= WARM_S:
@@ -286,12 +289,12 @@ class TwoLevel:
         controllers = self.boards[node].controllers
         if type(effect) is Start:
             run, agent = effect.run, self.plant.agents[int(effect.run.key)]
-            size = sum(map(len, effect.messages))
-            result = model_result(size) if size else Result(Status.OK, TEXT, Timing())
-            finished, end_s = controllers[run.instance].on_finished, self.plant.duration_s(agent)
-            later(done_s + end_s, "local finish", agent, finished, run, result)
+            size, service_s = sum(map(len, effect.messages)), self.plant.duration_s(agent)
+            result = model_result(size, service_s) if size else Result(Status.OK, TEXT, Timing())
+            finished = controllers[run.instance].on_finished
+            later(done_s + service_s, "local finish", agent, finished, run, result)
         elif type(effect) is StartWarm:
-            result = model_result(effect.order.transcript.sizes[-1])
+            result = model_result(effect.order.transcript.sizes[-1], 0.02)
             warmed = controllers[effect.instance].on_warmed
             later(done_s + 0.02, "local other", None, warmed, effect.order, result)
         elif type(effect) is WakeAt:

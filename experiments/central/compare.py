@@ -95,7 +95,7 @@ class PolicyCentre:
             service_s = plant.duration_s(agent)
             plant.at(done_s + 4 * HOP_S + service_s, self.finish, agent, job, service_s)
         for name, order in centre.warms:
-            result = cost.model_result(order.transcript.sizes[-1])
+            result = cost.model_result(order.transcript.sizes[-1], 0.02)
             plant.at(done_s + 0.02, self.work, b"", centre.on_warmed, name, order, result)
         for name in centre.stirred:
             wake_s = max(centre.schedulers[name].wake_s or 0.0, plant.now + 0.001)
@@ -108,7 +108,7 @@ class PolicyCentre:
     def finish(self, agent, job, service_s):
         result = Result(Status.OK, cost.TEXT, Timing())
         if job.transcript is not None:
-            result = cost.model_result(job.transcript.sizes[-1])
+            result = cost.model_result(job.transcript.sizes[-1], service_s)
             job.transcript.append(cost.REPLY)
             agent.home = agent.step.instance
         result.timing.instance, result.timing.service_s = agent.step.instance, service_s
