@@ -169,9 +169,21 @@ async def swallows_everything():
 @pytest.mark.parametrize("main", [sleeps, spins, yields_for_ever, swallows_everything])
 def test_a_blocking_agent_is_interrupted(main):
     where = "" if main is yields_for_ever else ".*test_loop.py, line"
-    with pytest.raises(Parked, match=f"without waiting{where}"):
+    with pytest.raises(Parked, match=f"blocked its host at{where}"):
         Driver(main)
     assert asyncio._get_running_loop() is None
+
+
+def test_a_line_known_to_block_is_stopped_early_and_no_other(monkeypatch):
+    async def dozes():
+        time.sleep(0.3)  # noqa: ASYNC251
+
+    with pytest.raises(Parked):
+        Driver(sleeps)
+    monkeypatch.setattr("stoker.workflow.watchdog.BLOCKING_S_MAX", 600)
+    with pytest.raises(Parked):
+        Driver(sleeps)
+    assert Driver(dozes).result is None
 
 
 PAUSED = """

@@ -131,8 +131,8 @@ class Run(AgentLoop):
             raise Parked(f"the loop of the agent {self.origin.name} broke: {error!r}") from error
         if self.blocked_at is not None:
             raise Parked(
-                f"the agent {self.origin.name} ran for over {BLOCKING_S_MAX} s without waiting, "
-                f"at {self.blocked_at}. Move blocking or heavy work into an @app.tool"
+                f"the agent {self.origin.name} blocked its host at {self.blocked_at}. An agent may "
+                f"run for {BLOCKING_S_MAX} s between awaits: move this work into an @app.tool"
             )
         if self.ended is not None:
             self.close()

@@ -2,6 +2,9 @@
 
 A step only stores two attributes. One thread looks at them ten times a second, and charges the
 step for CPU time and for being asleep, but not for waiting on a busy or paused machine.
+
+Sessions that block come in crowds, since they share their code. So for a while after one, a step
+that is found asleep on the same line is interrupted at once.
 """
 
 from __future__ import annotations
@@ -24,6 +27,9 @@ BLOCKING_S_MAX = 0.5
 _EXCUSED = ("importlib._bootstrap", "bdb")
 """An import must not be left half done, and a debugger waits for a person."""
 _TICK_S = 0.1
+_ALERT_TICK_S = 0.02
+_ALERT_S = 60.0
+_NO_PLACE = "a loop that never waits for a call or a timer"
 _SIGNAL = signal.SIGURG
 
 
@@ -48,7 +54,7 @@ def _place(stack: list[FrameType]) -> str:
     """The innermost line of the file in which the agent's code begins."""
     theirs = [frame for frame in stack if not _is_ours(frame)]
     if not any(frame.f_code.co_flags & inspect.CO_COROUTINE for frame in theirs):
-        return "a loop that never waits for a call or a timer"
+        return _NO_PLACE
     path = theirs[-1].f_code.co_filename
     line = next(frame.f_lineno for frame in theirs if frame.f_code.co_filename == path)
     return f"{path}, line {line}"
@@ -66,7 +72,9 @@ class Watchdog:
     def __init__(self) -> None:
         self.watched: Watched | None = None
         self.steps = 0
-        self._overdue_step = -1
+        self._accused = -1, False
+        self._known_places: set[str] = set()
+        self._alert_until = 0.0
         self._pid = 0
 
     def start(self) -> None:
@@ -82,28 +90,38 @@ class Watchdog:
         main = threading.main_thread().ident or 0
         seen, charged_s, cpu_s = -1, 0.0, 0.0
         while True:
-            time.sleep(_TICK_S)
+            alert = time.monotonic() < self._alert_until
+            tick_s = _ALERT_TICK_S if alert else _TICK_S
+            time.sleep(tick_s)
             step, cpu_before_s, cpu_s = self.steps, cpu_s, time.process_time()
             if self.watched is None or step != seen:
                 seen, charged_s = step, 0.0
                 continue
             # The cap keeps one long pause, such as a garbage collection, from counting in full.
             asleep = process.status() == psutil.STATUS_SLEEPING
-            charged_s += _TICK_S if asleep else min(cpu_s - cpu_before_s, _TICK_S)
-            if charged_s >= BLOCKING_S_MAX:
-                self._overdue_step = step
+            charged_s += tick_s if asleep else min(cpu_s - cpu_before_s, tick_s)
+            overdue = charged_s >= BLOCKING_S_MAX
+            if overdue or (alert and asleep):
+                self._accused = step, overdue
                 signal.pthread_kill(main, _SIGNAL)
 
     def _interrupt(self, number: int, frame: FrameType | None) -> None:
         running: object = asyncio._get_running_loop()
-        if self.watched is None or self.watched is not running or self.steps != self._overdue_step:
+        step, overdue = self._accused
+        if self.watched is None or self.watched is not running or self.steps != step:
             return
         stack = [caller for caller, _ in traceback.walk_stack(frame)]
         if any(caller.f_globals.get("__name__") in _EXCUSED for caller in _until(stack, "enter")):
             self.steps += 1
             return
+        place = _place(_until(stack, "run_ready"))
+        if not overdue and place not in self._known_places:
+            return
+        if place != _NO_PLACE:
+            self._known_places.add(place)
+            self._alert_until = time.monotonic() + _ALERT_S
         caught_before = self.watched.blocked_at is not None
-        self.watched.blocked_at = self.watched.blocked_at or _place(_until(stack, "run_ready"))
+        self.watched.blocked_at = self.watched.blocked_at or place
         # The runtime's own code is never interrupted: its loop stops at the next callback.
         frames = list(takewhile(lambda caller: not _is_ours(caller), stack))
         if not frames:
