@@ -1,0 +1,52 @@
+# Making a lease hold when its holder cannot run
+
+## The problem
+
+Promise 3 says that a session has one holder. A host that loses touch with a sandbox commits a revocation, waits
+4 s and binds the session elsewhere. The old holder's lease is 3.5 s, so the promise rests on all its stateful work
+being dead by then. The hard case is a holder that cannot act: stopped, swapped out, or with a tool holding the GIL.
+A worker that wakes from SIGSTOP runs its next line before any check can.
+
+## Options
+
+| option | controller paused | all processes paused | tool holds the GIL | tool's subprocesses |
+|---|---|---|---|---|
+| The controller kills at a lapse | fails | fails | holds | holds |
+| A thread in the worker watches the lease | holds | races the tool on waking | fails | holds |
+| A watchdog process | holds | races the tool on waking | holds | holds |
+| `timer_create` with SIGKILL in each worker | holds | holds | a healthy tool is killed, as it cannot re-arm | survive |
+| A PID namespace or a cgroup | needs one of the above to trigger it, and privileges | | | |
+| **A timer in a fuse process, and tethers** | holds | holds | holds | holds |
+
+Only the last was built; the others were ruled out by these cases, not measured.
+
+The fuse is a tiny process that runs no user code, so it can always re-arm its timer. What makes its death useful
+is `fcntl`: a pipe end with `O_ASYNC`, `F_SETOWN(-group)` and `F_SETSIG(SIGKILL)` has the kernel kill that process
+group when the other end closes. The fuse holds one end for each stateful worker, and each worker holds such a pipe
+for each child's group. The chain runs from timer to grandchild with no process scheduled. The same pipe makes
+stateless workers die with their node, where `PR_SET_PDEATHSIG` would reach only the worker itself.
+
+`tests/sandbox/test_paused_holder.py` stops the controller alone, and then every process, and finds the worker and
+its child dead within the host's wait and not one byte written after waking.
+
+## Details that safety turned out to need
+
+- **The fuse's deadline is absolute, and read before the renewal is sent.** uvloop caches `loop.time()` for a turn,
+  so "the time left" computed after a pause is too long. `CLOCK_BOOTTIME` also counts a suspended laptop's sleep.
+- **A renewal that reveals a revocation does not extend the fuse until the revoked calls are dead.** Otherwise a tool
+  that ignores cancellation, followed by a pause, would live until the *new* lease ended, after the host's wait.
+- **A revocation is remembered even while the binding is still being read.** That read may return the old binding
+  after the revocation has been seen and then deleted.
+- **A step is refused only by a read sent after it arrived.** An earlier read may predate its binding.
+- **Stateful and stateless async calls use different workers.** Sharing would halve the processes, but then a 4 s
+  outage of the ledger would kill every stateless tool too.
+- **A dead fence is forgotten only when the ledger is seen without it,** not after a time. A host that dies between
+  `Released` and its commit leaves the binding in the ledger for as long as the takeover takes.
+
+`tests/sandbox/test_keeper.py` plays two keepers against a host with every read, message and death delayed at
+random: 300 seeds with no second holder, and a second holder at once when the host's wait is halved.
+
+## What is not covered
+
+A hypervisor that freezes the guest and hides the lost time defeats any lease. A process that leaves its group is
+tethered by a patrol within 0.5 s, not at once. Effects already handed to another service need the fence number.
