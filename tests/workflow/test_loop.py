@@ -12,7 +12,7 @@ import time
 import pytest
 
 import stoker
-from stoker.workflow.calls import Kind, Parked
+from stoker.workflow.calls import Blocking, Kind, Parked
 from stoker.workflow.run import Run
 from tests.workflow.driver import Box, Driver, echo, model, other
 
@@ -169,7 +169,7 @@ async def swallows_everything():
 @pytest.mark.parametrize("main", [sleeps, spins, yields_for_ever, swallows_everything])
 def test_a_blocking_agent_is_interrupted(main):
     where = "" if main is yields_for_ever else ".*test_loop.py, line"
-    with pytest.raises(Parked, match=f"blocked its host at{where}"):
+    with pytest.raises(Blocking, match=f"blocked its host at{where}"):
         Driver(main)
     assert asyncio._get_running_loop() is None
 

@@ -93,6 +93,10 @@ class Parked(Exception):
     """The run cannot go on: it strayed from its journal, or blocked. The message says how."""
 
 
+class Blocking(Parked):
+    """The agent held its host's thread, and would again on each replay."""
+
+
 class AgentRun(Protocol):
     """One agent on its own loop. The host drains `calls` and `cancels` after each method."""
 

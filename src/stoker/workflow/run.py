@@ -16,7 +16,7 @@ from xxhash import xxh3_64_intdigest
 from stoker.errors import StokerError
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Status
 from stoker.workflow.book import Book
-from stoker.workflow.calls import Call, ChatState, Ended, Kind, ObjectState, Parked, Start
+from stoker.workflow.calls import Blocking, Call, ChatState, Ended, Kind, ObjectState, Parked, Start
 from stoker.workflow.failures import describe
 from stoker.workflow.futures import Future, describe_call, fingerprint, guess_call
 from stoker.workflow.loop import AgentLoop
@@ -130,7 +130,7 @@ class Run(AgentLoop):
             # An agent can reach into its loop and break it. That must not take its host down.
             raise Parked(f"the loop of the agent {self.origin.name} broke: {error!r}") from error
         if self.blocked_at is not None:
-            raise Parked(
+            raise Blocking(
                 f"the agent {self.origin.name} blocked its host at {self.blocked_at}. An agent may "
                 f"run for {BLOCKING_S_MAX} s between awaits: move this work into an @app.tool"
             )
