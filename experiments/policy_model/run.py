@@ -53,6 +53,7 @@ def figures(world, scale):
         + " short={:.2f}/{:.2f}".format(*(quantile([p[i] for p in short], 0.99) for i in (0, 1)))
         + f" hit={counts['hit'] / max(1, counts['known']):.4f}"
         f" tph={counts['turns'] * 3600 / window_s / scale:.0f}"
+        f" steps/s={steps / window_s / scale:.0f}"
         f" max/med={max(times) / quantile(times, 0.5):.1f}"
         f" lane={counts['lane_s'] / lane_s:.3f}({counts['warm_lane_s'] / lane_s:.3f}) "
         + " ".join(f"{k}={counts[k] / steps:.3f}" for k in ("warms", "ranks", "moves", "held"))
@@ -65,6 +66,7 @@ def history(world):
         servers = [load for load in loads if load.instance[0] == "m"]
         boxes = [load.running + load.queued for load in loads if load.instance[0] == "s"]
         fills = [load.cache_fill for load in servers]
+        speeds = [1e6 * load.prefill_s_per_byte for load in servers]
         yield (
             f"  {now:5.0f} run={sum(s.running_agents for s in summaries)}"
             f" held={sum(s.gated_agents for s in summaries)}"
@@ -72,11 +74,12 @@ def history(world):
             f" lane={fmean(load.prefill_busy for load in servers):.2f}"
             f" fill={min(fills):.2f}/{fmean(fills):.2f}/{max(fills):.2f}"
             f" slots={fmean(load.running + load.queued for load in servers):.0f}"
+            f" s/MB={min(speeds):.1f}/{max(speeds):.1f}"
             f" box={min(boxes)}/{fmean(boxes):.0f}/{max(boxes)}"
         )
 
 
 if __name__ == "__main__":
     with ProcessPoolExecutor(int(os.environ.get("JOBS", 12)), max_tasks_per_child=1) as pool:
-        for report in pool.map(play, sys.argv[1:]):
-            print(report, flush=True)
+        for run in [pool.submit(play, text) for text in sys.argv[1:]]:
+            print(repr(run.exception()) if run.exception() else run.result(), flush=True)

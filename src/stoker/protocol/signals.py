@@ -49,6 +49,8 @@ class Load(Struct, array_like=True, gc=False):
     hit_rate_observed: float = 0.0
     pace: float = 0.0
     """Time for a unit of work, to compare within a pool. 0: not known yet."""
+    pace_doubt: float = 1.0
+    """The factor by which `pace` may be too high."""
     contexts: float = 0.0
     """Chats that are expected back soon. `cache_fill` is the share of the cache that they need."""
     backlog_s: float = 0.0

@@ -62,7 +62,8 @@ class Admission:
             own = running + (directive.running_agents_max - directive.running_agents) * share
             return 0.8 * own + 0.2 * fair
         members = self._fleet.members.values()
-        load = pressure(((m.instance, m.load) for m in members), self._tuning.lane_target)
+        target = self._tuning.door_target if self.door.waiting else self._tuning.lane_target
+        load = pressure(((m.instance, m.load) for m in members), target)
         budget = self._governor.budget(load, running / share, held / share, now)
         return inf if budget is None else budget * share
 

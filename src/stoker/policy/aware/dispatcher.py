@@ -133,6 +133,8 @@ class AwareDispatcher(StickyDispatcher):
             return super().place(step, now)
         if step.transcript is not None:
             member = self._router.model(step, now * self._speed)
+            if member and step.chat and step.home and step.home != member.instance.name:
+                super().chat_ended(step.chat, step.home, now)
         elif step.stateful:
             member = self._router.workspace(step, max(step.agent.turn.notes.live - 1, 1))
         else:

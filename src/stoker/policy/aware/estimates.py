@@ -26,6 +26,21 @@ class Mean:
         self.value += (sample - self.value) / self.count
 
 
+class Least:
+    """The least of recent samples. It creeps up, and once settled no single sample moves it far."""
+
+    __slots__ = ("count", "value")
+
+    def __init__(self) -> None:
+        self.count = 0
+        self.value = 0.0
+
+    def add(self, sample: float) -> None:
+        self.count += 1
+        lowest = 0.8 * self.value if self.count > 32 else 1e-12
+        self.value = max(lowest, min(sample, self.value * 1.001 or sample))
+
+
 class Rate:
     """An amount a second, over about the last `span_s`."""
 

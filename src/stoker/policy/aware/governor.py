@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterable, Sequence
 from math import exp
 
+from stoker.config import SANDBOX_POOL
 from stoker.policy.aware.tuning import Tuning
 from stoker.policy.interface import Setting
 from stoker.protocol.signals import Directive, Instance, Load, Summary
@@ -22,7 +23,7 @@ def pressure(instances: Iterable[tuple[Instance, Load]], lane_target: float) -> 
     pools: dict[str, list[float]] = {}
     for instance, load in instances:
         sums = pools.setdefault(instance.pool, [0.0, 0.0, 0.0, 0.0])
-        target = MODEL_SLOTS_TARGET if load.prefill_s_per_byte else SANDBOX_SLOTS_TARGET
+        target = SANDBOX_SLOTS_TARGET if instance.pool == SANDBOX_POOL else MODEL_SLOTS_TARGET
         sums[0] += load.prefill_busy + load.backlog_s / BACKLOG_SPAN_S
         sums[1] += lane_target
         sums[2] += load.running + load.queued
@@ -68,7 +69,8 @@ class AwarePlanner:
         running = sum(summary.running_agents for summary in summaries)
         held = sum(summary.gated_agents for summary in summaries)
         rates = [s.admissions_per_s for s in summaries if s.admissions_per_s is not None]
-        load = pressure(instances, self._tuning.lane_target)
+        shut = any(summary.waiting_sessions for summary in summaries)
+        load = pressure(instances, self._tuning.door_target if shut else self._tuning.lane_target)
         return Directive(
             running_agents_max=self._governor.budget(load, running, held, now * self._speed),
             admissions_per_s=sum(rates) if rates else None,

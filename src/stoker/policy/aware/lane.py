@@ -2,76 +2,74 @@
 
 from __future__ import annotations
 
-from stoker.policy.aware.estimates import Histogram, Mean, Rate
+from stoker.policy.aware.estimates import Histogram, Least, Mean, Rate
 
-FIT_SAMPLES = 16
-FADING = 0.97
-"""Applied at each fit."""
-CONTENDED_WEIGHT = 0.03
-SLICE_MIN_S = 0.05
+SAMPLES_MIN = 16
+DECODE_TRUST = 0.85
+"""The time for a token of reply is itself a bound, so only this much of it is subtracted."""
+PACE_LIFE_S = 600.0
+"""A server that is shunned for so long gets another try."""
 
 
 class Lane:
-    """Fits `seconds = prefill_s * uncached + decode_s * output + overhead`, trusting most the
-    requests that found the lane free."""
+    """Waiting only adds to a request's time, so the best times seen bound the true speeds."""
 
     def __init__(self) -> None:
-        self.prefill_s = 1 / 20_000
-        self.decode_s = 0.0
-        """Both for one token. This one is 0 until the first fit."""
-        self.free_s = 0.0
-        self.busy = Rate(8.0)
+        self.prefill_s = 1e-4
+        """For one token."""
         self.brief_decode_s = 1.0
         """The decoding time of the shortest replies."""
-        self.reply_tokens = Mean(2000)
-        self.reply_squares = Mean(2000)
+        self.reply_tokens = 0.0
+        """In a running request. Long replies run longest, so this is above the mean."""
+        self.busy = 0.0
+        self._prefill = Least()
+        self._decode = Least()
+        self._backlog_tokens = 0.0
+        self._sent_s = 0.0
+        self._tokens = Rate(8.0)
         self._replies = Histogram()
-        self._sums = [0.0] * 9
-        self._samples = 0
+        self._reply = Mean(2000)
+        self._reply_squared = Mean(2000)
+
+    @property
+    def pace(self) -> float:
+        return self._decode.value
+
+    @property
+    def pace_doubt(self) -> float:
+        return 1.05 + 2 / max(self._decode.count, 1)
 
     def backlog_s(self, now: float) -> float:
-        return max(self.free_s - now, 0.0)
+        return max(self._backlog_tokens * self.prefill_s - (now - self._sent_s), 0.0)
 
-    def send(self, uncached: float, now: float) -> bool:
-        """Book a request's prefill. True if it finds the lane free."""
-        free = self.free_s <= now
-        self.free_s = max(self.free_s, now) + uncached * self.prefill_s
-        self.busy.add(uncached * self.prefill_s)
-        return free
+    def send(self, uncached: int, now: float) -> None:
+        self._backlog_tokens = self.backlog_s(now) / self.prefill_s + uncached
+        self._sent_s = now
+        self._tokens.add(uncached)
 
-    def observe(
-        self, booked: float, uncached: int, output: int, seconds: float, free: bool
-    ) -> None:
-        self.busy.add((uncached - booked) * self.prefill_s)
+    def observe(self, booked: int, uncached: int, output: int, seconds: float) -> None:
+        self._tokens.add(uncached - booked)
         if output > 1:
+            self._decode.add(seconds / output)
             self._replies.add(output)
-            self.reply_tokens.add(output)
-            self.reply_squares.add(output * output)
-        expected_s = (
-            uncached * self.prefill_s + output * self.decode_s if self.decode_s else seconds
-        )
-        weight = (1.0 if free else CONTENDED_WEIGHT) / (0.3 + expected_s) ** 2
-        x, y, sums = uncached * weight, output * weight, self._sums
-        sums[0] += weight
-        sums[1] += x
-        sums[2] += y
-        sums[3] += seconds * weight
-        sums[4] += x * uncached
-        sums[5] += x * output
-        sums[6] += y * output
-        sums[7] += x * seconds
-        sums[8] += y * seconds
-        self._samples += 1
-        if self._samples % FIT_SAMPLES == 0:
-            self._fit()
+            self._reply.add(output)
+            self._reply_squared.add(output * output)
+        prefill_s = seconds - DECODE_TRUST * output * self._decode.value
+        if uncached > 0 and prefill_s > 0:
+            self._prefill.add(prefill_s / uncached)
+            if self._prefill.count >= SAMPLES_MIN or self._prefill.value < self.prefill_s:
+                self.prefill_s = self._prefill.value
 
-    def _fit(self) -> None:
-        n, x, y, t, xx, xy, yy, xt, yt = self._sums
-        self._sums = [value * FADING for value in self._sums]
-        xx, xy, yy = xx - x * x / n + 1e-3 * xx, xy - x * y / n, yy - y * y / n + 1e-3 * yy
-        xt, yt = xt - x * t / n, yt - y * t / n
-        determinant = xx * yy - xy * xy
-        if determinant > 0:
-            self.prefill_s = max((xt * yy - yt * xy) / determinant, 1e-9)
-            self.decode_s = max((yt * xx - xt * xy) / determinant, 1e-9)
-            self.brief_decode_s = self._replies.quantile(0.05) * self.decode_s
+    def review(self, idle: bool, now: float) -> None:
+        """Once a tick."""
+        tokens_per_s = self._tokens.update(now)
+        if self._prefill.count >= SAMPLES_MIN:
+            self.busy = min(tokens_per_s * self.prefill_s, 1.0)
+        if self._reply.count:
+            self.brief_decode_s = self._replies.quantile(0.05) * self._decode.value
+            mean = self._reply.value
+            self.reply_tokens = min(self._reply_squared.value / mean, 4 * mean)
+        if idle:
+            self._backlog_tokens = 0.0
+            if now > self._sent_s + PACE_LIFE_S:
+                self._decode = Least()

@@ -9,9 +9,9 @@ from dataclasses import dataclass
 
 from stoker.policy.aware.estimates import Mean
 from stoker.policy.aware.keeper import UNADVISED, Keeper
-from stoker.policy.aware.lane import SLICE_MIN_S, Lane
+from stoker.policy.aware.lane import Lane
 from stoker.policy.aware.mirror import Context
-from stoker.policy.aware.routing import crowding_s, slowness
+from stoker.policy.aware.routing import crowding_s, slowness, usual_pace
 from stoker.policy.aware.tuning import Tuning
 from stoker.policy.base import BaseScheduler
 from stoker.policy.interface import CacheOrder, Job, Setting, Warm
@@ -23,6 +23,7 @@ from stoker.protocol.transcript import Transcript
 PATIENCE = 8.0
 """A prefill lets smaller ones pass for this many times its own length."""
 WARMS_MAX = 4
+SLICE_MIN_S = 0.05
 
 
 @dataclass(slots=True, eq=False)
@@ -33,7 +34,6 @@ class Request:
     count: int
     tokens: int
     cached: int = 0
-    lane_free: bool = False
     sent_s: float = 0.0
     waiting_s: float = 0.0
     """Its part of the backlog, until it is sent."""
@@ -150,17 +150,17 @@ class ModelScheduler(BaseScheduler):
         keeper.advance(time)
         if self._offers:
             self.offers({}, now)
-        if not self.running:
-            lane.free_s = min(lane.free_s, time)
+        lane.review(not self.running, time)
         self._load = Load(
             self.instance.name,
             running=self.running,
             queued=len(self.queue) + len(self._cold),
             cache_fill=keeper.demand / self._mirror.capacity,
-            prefill_busy=min(lane.busy.update(time), 1.0) if lane.decode_s else 0.0,
+            prefill_busy=lane.busy,
             hit_rate_predicted=self._predicted.value,
             hit_rate_observed=self._observed.value,
-            pace=lane.decode_s,
+            pace=lane.pace,
+            pace_doubt=lane.pace_doubt,
             contexts=keeper.weight,
             backlog_s=lane.backlog_s(time) + max(self._waiting_s, 0.0),
             prefill_s_per_byte=lane.prefill_s * keeper.tokens_per_byte,
@@ -184,17 +184,18 @@ class ModelScheduler(BaseScheduler):
         ahead = self.running + len(self.queue) - slots
         if not tuning.migration or context.jobs or context.warming:
             return False
-        if ahead < 0 and (request.count < 5 or cached > request.known * 0.8):
+        lost = request.count > 4 and cached < request.known * 0.8
+        if ahead < 0 and not lost and (request.tokens - cached) * lane.prefill_s < 1.0:
             return False
         mine, shared = self._load, context.chain[0].size if len(context.chain) > 1 else 0
         unit = mine.cache_fill / max(mine.contexts, 1.0)
-        usual = min((load.pace for load in self._peers.values() if load.pace), default=0.0)
-        slow = slowness(mine.pace, usual)
+        usual = usual_pace([mine, *self._peers.values()])
+        slow = slowness(mine, usual)
         best, best_s = None, lane.backlog_s(now * self._speed) + self._waiting_s - tuning.move_s
         best_s += crowding_s(mine, (ahead + slots) / slots, slow, -1, unit, tuning)
         best_s -= 2 * (cached - shared if context.chain else 0) * lane.prefill_s
         for load in self._peers.values():
-            busy, slow = (load.running + load.queued) / slots, slowness(load.pace, usual)
+            busy, slow = (load.running + load.queued) / slots, slowness(load, usual)
             cost_s = load.backlog_s + crowding_s(load, busy, slow, 0, unit, tuning)
             if cost_s < best_s:
                 best, best_s = load.instance, cost_s
@@ -214,7 +215,10 @@ class ModelScheduler(BaseScheduler):
         cold = max(request.tokens - self._mirror.cached(context), 0) if context.transcript else 0
         request.waiting_s = cold * self._lane.prefill_s
         self._waiting_s += request.waiting_s
-        key = job.arrived_s * self._speed + request.waiting_s * PATIENCE * self._tuning.priority
+        key = (
+            job.arrived_s * self._speed
+            + request.waiting_s * self._tuning.patience * self._tuning.priority
+        )
         if context.warming:
             self._behind.setdefault(context, []).append(job)
         elif (
@@ -232,15 +236,19 @@ class ModelScheduler(BaseScheduler):
         if self._cold:
             job = self._cold.pop()
             context, since_s = job.notes.context, time
+            if context.transcript is None:
+                self.queue.put(job, time)
+                self.wake_s = time / self._speed
+                return True
             self._behind.setdefault(context, []).append(job)
         else:
             context, since_s = self._keeper.to_rewarm(), time
             if context is None or not self._tuning.rewarming or self.queue:
                 return False
-            if self._lane.busy.value > self._tuning.rewarm_busy:
+            if self._lane.busy > self._tuning.rewarm_busy:
                 return False
-            if self._lane.free_s > time + 1e-3:
-                self.wake_s = self._lane.free_s / self._speed
+            if (backlog_s := self._lane.backlog_s(time)) > 1e-3:
+                self.wake_s = (time + backlog_s) / self._speed
                 return False
         mirror = self._mirror
         # Ending just past a block's edge wastes least, since only whole blocks are kept.
@@ -271,11 +279,13 @@ class ModelScheduler(BaseScheduler):
             request.cached = min(mirror.cached(context), mirror.whole(request.tokens))
             mirror.fill(context, request.tokens)
         request.sent_s = time
-        request.lane_free = lane.send(request.tokens - request.cached, time)
+        lane.send(request.tokens - request.cached, time)
         if self._born_s is None:
             self._born_s = time
         due_s = (
-            since_s - self._born_s + (request.tokens - request.cached) * lane.prefill_s * PATIENCE
+            since_s
+            - self._born_s
+            + (request.tokens - request.cached) * lane.prefill_s * self._tuning.patience
         )
         return int(due_s * 100) if self._tuning.priority else 0
 
@@ -293,18 +303,11 @@ class ModelScheduler(BaseScheduler):
             self._observed.add(cached / max(prompt, 1))
             self._mirror.correct(request.cached, cached)
         booked, seconds = request.tokens - request.cached, time - request.sent_s
-        self._lane.observe(
-            booked, prompt - cached, timing.output_tokens, seconds, request.lane_free
-        )
+        self._lane.observe(booked, prompt - cached, timing.output_tokens, seconds)
         return True
 
     def _reserve(self) -> None:
-        """Long replies run longest, so the one in a slot is longer than the mean."""
-        lane = self._lane
-        reply = lane.reply_squares.value / max(lane.reply_tokens.value, 1.0)
-        self._mirror.reserved = self.running * (
-            min(reply, 4 * lane.reply_tokens.value) + self._mirror.block
-        )
+        self._mirror.reserved = self.running * (self._lane.reply_tokens + self._mirror.block)
 
     def _leave(self, context: Context, time: float) -> None:
         context.jobs -= 1

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections import OrderedDict
+from collections.abc import Iterable
 from math import exp
 
 from stoker.policy.aware.progress import remember
@@ -13,9 +14,11 @@ from stoker.protocol.signals import Load
 from stoker.protocol.transcript import Transcript
 
 PREFIXES_MAX = 16_384
-PACE_NOISE = 1.15
+PACE_NOISE = 1.1
 """An instance within this factor of its pool's pace is not slow."""
 ROOMY = 0.6
+PROBE_EVERY = 50
+"""A slow sandbox still gets one in so many of its share of tools, to show when it recovers."""
 
 
 def prefix_counts(transcript: Transcript) -> list[int]:
@@ -24,8 +27,13 @@ def prefix_counts(transcript: Transcript) -> list[int]:
     return [*range(1, min(last, 3) + 1), *([last] if last > 3 else [])]
 
 
-def slowness(pace: float, usual: float) -> float:
-    return pace / usual if usual and pace > usual * PACE_NOISE else 1.0
+def usual_pace(loads: Iterable[Load]) -> float:
+    paces = sorted(load.pace * load.pace_doubt**0.3 for load in loads if load.pace)
+    return paces[len(paces) // 3] if paces else 0.0
+
+
+def slowness(load: Load, usual: float) -> float:
+    return load.pace / usual if 0 < usual * PACE_NOISE * load.pace_doubt < load.pace else 1.0
 
 
 def crowding_s(load: Load, busy: float, slow: float, added: float, unit: float, t: Tuning) -> float:
@@ -44,6 +52,7 @@ class Router:
         self._units: dict[str, float] = {}
         self._prefixes: OrderedDict[int, Member] = OrderedDict()
         self._reviewed_s = 0.0
+        self._passed_over = 0
 
     def review(self, now: float) -> None:
         """Compare each pool's members, about once a second."""
@@ -52,12 +61,11 @@ class Router:
         fading = exp((self._reviewed_s - now) / self._tuning.box_tau)
         self._reviewed_s = now
         for pool, members in self._fleet.pools.items():
-            paces = sorted(member.load.pace for member in members if member.load.pace)
-            usual = paces[len(paces) // 3] if paces else 0.0
+            usual = usual_pace(member.load for member in members)
             contexts = sum(member.load.contexts for member in members)
             self._units[pool] = sum(m.load.cache_fill for m in members) / max(contexts, 1.0)
             for member in members:
-                member.slowness = slowness(member.load.pace, usual)
+                member.slowness = slowness(member.load, usual)
                 member.promised *= fading
                 member.usual_steps += (member.steps - member.usual_steps) * (1 - fading)
 
@@ -101,8 +109,10 @@ class Router:
 
     def tool(self, step: StepInfo) -> Member | None:
         for member in self._fleet.sample(step.pool, step.instance, 1):
-            if member.slowness == 1.0 and member.busy < ROOMY:
-                return member
+            self._passed_over += member.slowness > 1.0
+            if member.slowness == 1.0 or self._passed_over % PROBE_EVERY == 0:
+                if member.busy < ROOMY:
+                    return member
         sample = self._fleet.sample(step.pool, step.instance)
         return min(sample, key=lambda m: _tool_cost(m, m.steps), default=None)
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from math import exp, log, sqrt
 
 from stoker.policy.aware.estimates import Mean, Rate
@@ -14,8 +15,52 @@ from stoker.protocol.outcomes import Result, Status
 from stoker.protocol.signals import Instance, Load
 
 PACE_SAMPLES = 400
+RATIO_MAX = 6.0
 PACE_MIN_S = 0.1
 """Shorter runs say more about the runtime than about the sandbox."""
+
+
+@dataclass(slots=True, eq=False)
+class _Run:
+    ratio: float = RATIO_MAX
+
+
+class Pace:
+    """Run times over what the hosts expected.
+
+    A run is scored at a time that is fixed when it starts. Scored at its end, a sandbox that gets
+    no new work would show only its longest runs, look slow, and so get no new work.
+    """
+
+    def __init__(self) -> None:
+        self._logs = Mean(PACE_SAMPLES)
+        self._squares = Mean(PACE_SAMPLES)
+        self._due: KeyedHeap[_Run] = KeyedHeap()
+        self._running: dict[Job, _Run] = {}
+
+    def started(self, job: Job, now: float) -> None:
+        if job.hint.expected_s > PACE_MIN_S:
+            self._running[job] = run = _Run()
+            self._due.put(run, now + RATIO_MAX * job.hint.expected_s)
+
+    def ended(self, job: Job, service_s: float | None) -> None:
+        if (run := self._running.pop(job, None)) is None:
+            return
+        if service_s is None:
+            self._due.discard(run)
+        else:
+            run.ratio = max(1 / RATIO_MAX, min(service_s / job.hint.expected_s, RATIO_MAX))
+
+    def read(self, now: float) -> tuple[float, float]:
+        """The pace, and the factor of three standard errors."""
+        while self._due and self._due.peek()[0] <= now:
+            logged = log(self._due.pop().ratio)
+            self._logs.add(logged)
+            self._squares.add(logged * logged)
+        count, mean = self._logs.count, self._logs.value
+        if count < 8:
+            return 0.0, 1.0
+        return exp(mean), exp(3 * sqrt(max(self._squares.value - mean * mean, 0.05) / count))
 
 
 class SandboxScheduler(BaseScheduler):
@@ -28,8 +73,7 @@ class SandboxScheduler(BaseScheduler):
         self._long_running = 0
         self._long_slots = instance.slots
         self._short_slots = Rate(30.0)
-        self._log_pace = Mean(PACE_SAMPLES)
-        self._log_pace_squared = Mean(PACE_SAMPLES)
+        self._pace = Pace()
         self._unplaced: list[Job] = []
 
     def enqueue(self, job: Job, now: float) -> None:
@@ -59,20 +103,19 @@ class SandboxScheduler(BaseScheduler):
         else:
             return None
         self.running += 1
+        self._pace.started(job, now * self._speed)
         return job
 
     def finished(self, job: Job, result: Result | None, now: float) -> None:
         self.running -= 1
         self._long_running -= self._is_long(job)
         if result is None or result.status is not Status.OK:
+            self._pace.ended(job, None)
             return
         service_s = (result.timing.service_s - result.timing.recompute_s) * self._speed
         if not self._is_long(job):
             self._short_slots.add(min(service_s, 2 * SHORT_S))
-        if job.hint.expected_s > PACE_MIN_S and service_s > 0:
-            logged = log(service_s / job.hint.expected_s)
-            self._log_pace.add(logged)
-            self._log_pace_squared.add(logged * logged)
+        self._pace.ended(job, service_s)
 
     def load(self, now: float) -> Load:
         slots, short = self.instance.slots, self._short_slots.update(now * self._speed)
@@ -80,7 +123,8 @@ class SandboxScheduler(BaseScheduler):
             round(short + self._tuning.reserve_z * sqrt(short)), slots // 4
         )
         queued = len(self.queue) + len(self._long)
-        return Load(self.instance.name, self.running, queued, pace=self._pace())
+        pace, doubt = self._pace.read(now * self._speed)
+        return Load(self.instance.name, self.running, queued, pace=pace, pace_doubt=doubt)
 
     def offers(self, peers: Mapping[str, Load], now: float) -> Sequence[tuple[Job, str]]:
         if not self._unplaced:
@@ -112,11 +156,3 @@ class SandboxScheduler(BaseScheduler):
             self._fresh.pop()
         self.remove(job, now)
         return job
-
-    def _pace(self) -> float:
-        """Run times over what the hosts expected, drawn towards 1 by two standard errors."""
-        count, mean = self._log_pace.count, self._log_pace.value
-        if count < 8:
-            return 0.0
-        error = sqrt(max(self._log_pace_squared.value - mean * mean, 0.0) / count)
-        return exp(max(mean - 2 * error, min(mean + 2 * error, 0.0)))

@@ -22,32 +22,34 @@ class Tuning:
     slicing: float = 1
     rewarming: float = 1
     refreshing: float = 1
-    sharing: float = 1
+    sharing: float = 8
     directives: float = 1
 
     allowance: float = 0.15
     steps_q: float = 0.2
-    lane_target: float = 0.75
+    lane_target: float = 0.88
     gain: float = 0.005
     kp: float = 0.1
     over: float = 0.04
     hyst: float = 0.02
     picky: float = 1.0
     door_held: float = 0.15
-    door_keep: float = 0.02
+    door_keep: float = 0.0
     mem_w: float = 5.0
-    count_w: float = 0.5
+    count_w: float = 0.25
     move_s: float = 0.15
-    slice_k: float = 0.5
+    slice_k: float = 0.7
     keep_share: float = 0.0
-    rewarm_ratio: float = 2.0
-    rewarm_busy: float = 0.8
+    rewarm_ratio: float = 4.0
+    rewarm_busy: float = 0.6
     rewarm_min: float = 0.01
     margin: float = 0.04
     spare: float = 0.06
-    size_pow: float = 0.0
+    size_pow: float = -0.4
     reserve_z: float = 1.0
     fresh_s: float = 20.0
+    patience: float = 8.0
+    door_target: float = 0.76
     box_tau: float = 8.0
 
     @classmethod
