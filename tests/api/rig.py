@@ -102,6 +102,7 @@ class Meddling:
 
     def __init__(self, host, meddle):
         self.ready, self.stats, self.seen = True, host.stats, []
+        self.observe_turns = host.observe_turns
         self._host, self._meddle = host, meddle
 
     async def ask(self, request):

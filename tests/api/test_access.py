@@ -105,6 +105,25 @@ async def test_another_origin_cannot_drive_a_local_cluster(rig, http, headers):
     assert (await status.json())["state"] in ("working", "waiting")
 
 
+async def test_one_tenants_waits_leave_room_for_the_others(rig, monkeypatch, until):
+    monkeypatch.setattr("stoker.api.occupancy.REQUESTS_MAX", 4)
+    async with aiohttp.ClientSession(await rig.front(tenants=TENANTS)) as http:
+
+        async def follow(name):
+            await http.put(f"/v1/sessions/{name}", json={"agent": "echo"}, headers=bearer(name))
+            return await http.get(f"/v1/sessions/{name}/stream", headers=bearer(name))
+
+        streams = [await follow(name) for name in ["ann"] * 4 + ["bob"] * 2]
+        assert [stream.status for stream in streams] == [200, 200, 200, 503, 200, 503]
+        assert (await http.get("/ready")).status == 200
+        streams[0].close()
+
+        async def room_again():
+            return (await follow("bob")).status == 200
+
+        await until(room_again)
+
+
 async def test_a_form_cannot_pass_for_json(http):
     response = await http.put("/v1/sessions/s", data='{"agent": "echo"}')
     assert response.status == 400

@@ -192,7 +192,8 @@ async def test_metrics_count_work_and_hold_nothing_that_a_client_chose(rig, http
     node, cluster = await samples(http, "/metrics"), await samples(http, "/metrics/cluster")
     assert node["stoker_events_total", "rare_path"] == 2
     assert node["stoker_events_total", "steps"] == 3
-    assert node["stoker_sessions", "done"] == 1
+    assert node["stoker_sessions", "done"] == node["stoker_turn_seconds_count",] == 1
+    assert node["stoker_turn_seconds_sum",] > 0
     assert node["stoker_http_requests_total", "PUT /v1/sessions/{id}", "200"] == 1
     assert node["stoker_loop_pause_max_seconds",] >= 0
     assert cluster["stoker_pool_instances", "sandbox", "up"] == 2

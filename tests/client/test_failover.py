@@ -104,6 +104,22 @@ async def test_a_long_poll_leaves_a_paused_host_and_returns_when_it_wakes(rig):
             await session.timeline()
 
 
+async def test_two_failures_far_apart_are_not_one_long_outage(rig):
+    failures = 0
+
+    async def restart_twice(request, ask):
+        nonlocal failures
+        if isinstance(request, requests.Describe) and request.wait_s:
+            if (failures := failures + 1) <= 2:
+                await asyncio.sleep(0.1)
+                raise Unavailable("restarting")
+            await rig.host.ask(requests.Send("s", None, "m", b'"bye"'))
+        return await ask(request)
+
+    async with AsyncClient(Meddling(rig.host, restart_twice), timeout_s=0.05) as client:
+        assert await (await client.open("echo", id="s")).result() == 0
+
+
 async def test_the_door_is_waited_at_with_the_ticket(rig):
     async def door(request, ask):
         if len(request.ticket) < 3:

@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 
 from stoker.api.bodies import ErrorBody, Problem
-from stoker.api.checks import too_deep, too_large
+from stoker.api.checks import check_value, too_deep, too_large
 from stoker.errors import BadRequest, Refused, StokerError, Unauthorized, Unavailable
 from stoker.limits import VALUE_BYTES_MAX
 
@@ -41,6 +41,13 @@ async def read_body(request: web.Request) -> bytes:
     except web.RequestPayloadError:
         raise BadRequest("the request's body is not framed or encoded as it says") from None
     return bytes(body)
+
+
+async def checked(what: str, value: bytes | msgspec.Raw) -> bytes:
+    """`check_value`, which for a large value must not keep the loop from running."""
+    if len(value) > _CHUNK_BYTES:
+        return await asyncio.to_thread(check_value, what, value)
+    return check_value(what, value)
 
 
 def decode_body(body: bytes, kind: type[T]) -> T:
@@ -91,9 +98,12 @@ def error_reply(error: StokerError, status: int | None = None) -> web.Response:
         headers["Retry-After"] = "1"
     elif isinstance(error, Unauthorized):
         headers["WWW-Authenticate"] = "Bearer"
-    return web.Response(
+    response = web.Response(
         status=status or error.http_status,
         headers=headers,
         body=msgspec.json.encode(ErrorBody(problem)),
         content_type="application/json",
     )
+    if isinstance(error, Unavailable):
+        response.force_close()  # The client will go elsewhere, and sockets may be what is short.
+    return response

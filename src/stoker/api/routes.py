@@ -10,8 +10,8 @@ from aiohttp import web
 
 from stoker.api import bodies, queries
 from stoker.api.access import CALLER
-from stoker.api.checks import check_name, check_value
-from stoker.api.exchange import decode_body, read_body, reply, write
+from stoker.api.checks import check_name
+from stoker.api.exchange import checked, decode_body, read_body, reply, write
 from stoker.api.streams import encode_frames, follow
 from stoker.errors import BadRequest, StokerError
 from stoker.observe.overview import Overview
@@ -20,6 +20,11 @@ from stoker.protocol import requests
 
 SESSIONS = web.AppKey[requests.Sessions]("sessions")
 WATCH = web.AppKey("watch", Watch)
+_STREAM_HEADERS = {
+    "Content-Type": "text/event-stream",
+    "Cache-Control": "no-cache",
+    "X-Accel-Buffering": "no",
+}
 
 Handler = Callable[[web.Request, Any], Awaitable[web.StreamResponse]]
 H = TypeVar("H", bound=Handler)
@@ -73,7 +78,7 @@ async def open_session(request: web.Request, query: queries.Writing) -> web.Stre
     A full cluster answers 429: come back after `retry_after_s`, with the ticket."""
     session, tenant = _session(request, query)
     opening = decode_body(await read_body(request), bodies.Opening)
-    args = check_value("`args`", opening.args)
+    args = await checked("`args`", opening.args)
     if not args.startswith(b"{"):
         raise BadRequest("`args` must be an object of the agent's arguments, by name")
     tenant = tenant or request[CALLER].tenant
@@ -87,7 +92,7 @@ async def send_message(request: web.Request, query: queries.Writing) -> web.Stre
     A message whose id was seen before is ignored."""
     session, tenant = _session(request, query)
     message_id = check_name("message id", request.match_info["message_id"])
-    value = check_value("the message", await read_body(request))
+    value = await checked("the message", await read_body(request))
     return await _answer(request, requests.Send(session, tenant, message_id, value, query.stream))
 
 
@@ -114,8 +119,7 @@ async def stream_events(request: web.Request, query: queries.Following) -> web.S
     question = requests.ReadEvents(*_session(request, query), query.after, 0.0, tokens_after)
     async with aclosing(follow(request.app[SESSIONS], question)) as batches:
         first = await anext(batches)  # Until something is sent, an error can have its own status.
-        headers = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}
-        response = web.StreamResponse(headers=headers)
+        response = web.StreamResponse(headers=_STREAM_HEADERS)
         await response.prepare(request)
         with suppress(StokerError):
             await write(request, response, encode_frames(first))

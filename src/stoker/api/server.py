@@ -1,13 +1,17 @@
 """One node's HTTP server. A host serves the API and the page; every node, health and metrics."""
 
+from __future__ import annotations
+
 import asyncio
 import logging
 import os
+import resource
 import ssl
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 from functools import cache
 from importlib.resources import files
+from typing import TYPE_CHECKING
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -15,13 +19,17 @@ from aiohttp.typedefs import Handler
 from stoker.api import openapi
 from stoker.api.access import CALLER, Access
 from stoker.api.exchange import BODY_BYTES_MAX, error_reply, reply
+from stoker.api.occupancy import Occupancy
 from stoker.api.routes import ROUTES, SESSIONS, WATCH
 from stoker.config import TlsConfig, is_loopback, split_address
 from stoker.context import NodeContext
 from stoker.errors import BadRequest, ConfigError, NotFound, StokerError, Unavailable
 from stoker.observe import metrics
 from stoker.observe.watch import Watch
-from stoker.protocol.requests import Sessions
+from stoker.protocol.requests import Sessions, Timeline
+
+if TYPE_CHECKING:
+    from stoker.observe.traces import Traces
 
 log = logging.getLogger(__name__)
 
@@ -30,6 +38,7 @@ IDLE_CONNECTION_S = 75.0
 Mount = Callable[[web.Application, NodeContext, Sessions], None]
 
 _ACCESS = web.AppKey("access", Access)
+_OCCUPANCY = web.AppKey("occupancy", Occupancy)
 _METRICS = web.AppKey("metrics", metrics.NodeMetrics)
 
 _MEDIA_TYPES = {
@@ -69,9 +78,15 @@ async def _respond(request: web.Request, handler: Handler) -> web.StreamResponse
     try:
         access = request.app[_ACCESS]
         access.check_origin(request)
-        if request.path not in _OPEN_TO_ALL:
-            request[CALLER] = access.identify(request)
-        return await handler(request)
+        if request.path in _OPEN_TO_ALL:
+            return await handler(request)
+        caller = request[CALLER] = access.identify(request)
+        occupancy = request.app[_OCCUPANCY]
+        occupancy.enter(caller)
+        try:
+            return await handler(request)
+        finally:
+            occupancy.leave(caller)
     except StokerError as error:
         return error_reply(error)
     except web.HTTPNotFound:
@@ -127,6 +142,7 @@ async def _page(request: web.Request) -> web.Response:
 def _build(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount]) -> web.Application:
     app = web.Application(middlewares=[_guard], client_max_size=BODY_BYTES_MAX)
     app[_ACCESS] = Access(ctx.cluster.tenants)
+    app[_OCCUPANCY] = Occupancy(resource.getrlimit(resource.RLIMIT_NOFILE)[0])
     app[_METRICS] = metrics.NodeMetrics(ctx, sessions)
     app.router.add_get("/health", _health)
     app.router.add_get("/ready", _ready)
@@ -156,23 +172,36 @@ def _https(tls: TlsConfig | None) -> ssl.SSLContext | None:
 
 
 @asynccontextmanager
-async def _tracing(ctx: NodeContext, sessions: Sessions | None) -> AsyncIterator[None]:
-    endpoints = {"OTEL_EXPORTER_OTLP_ENDPOINT", "OTEL_EXPORTER_OTLP_TRACES_ENDPOINT"}
-    if sessions is None or not any(map(os.environ.get, endpoints)):
+async def _observing_turns(
+    ctx: NodeContext, sessions: Sessions | None, node_metrics: metrics.NodeMetrics
+) -> AsyncIterator[None]:
+    traces = _open_traces(ctx) if sessions else None
+
+    def turn_ended(read_timeline: Callable[[], Timeline]) -> None:
+        timeline = read_timeline()
+        node_metrics.turn_seconds.observe(timeline.status.turn_s)
+        if traces:
+            traces.turn_ended(timeline)
+
+    if sessions:
+        sessions.observe_turns(turn_ended)
+    try:
         yield
-        return
+    finally:
+        if traces:
+            await asyncio.to_thread(traces.close)
+
+
+def _open_traces(ctx: NodeContext) -> Traces | None:
+    endpoints = ("OTEL_EXPORTER_OTLP_ENDPOINT", "OTEL_EXPORTER_OTLP_TRACES_ENDPOINT")
+    if not any(map(os.environ.get, endpoints)):
+        return None
     try:
         from stoker.observe.traces import Traces
     except ImportError:
         log.warning("an OTLP endpoint is set, but traces need the `otel` extra; sending none")
-        yield
-        return
-    traces = Traces(ctx)
-    sessions.observe_turns(traces.turn_ended)
-    try:
-        yield
-    finally:
-        await asyncio.to_thread(traces.close)
+        return None
+    return Traces(ctx)
 
 
 async def serve(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount] = ()) -> None:
@@ -193,7 +222,7 @@ async def serve(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mo
     )
     await runner.setup()
     try:
-        async with _tracing(ctx, sessions):
+        async with _observing_turns(ctx, sessions, app[_METRICS]):
             try:
                 https = _https(ctx.cluster.tls)
                 await web.TCPSite(runner, host, port, ssl_context=https, backlog=4096).start()

@@ -11,6 +11,7 @@ from ssl import SSLContext
 from typing import TYPE_CHECKING, Any, Generic, Literal, Self, TypeVar, cast
 
 from msgspec import Raw
+from msgspec.structs import replace
 
 from stoker.api.bodies import Body, Emitted, EventPage, SessionPage, Status, Timeline
 from stoker.api.checks import PAGE_SESSIONS_MAX, check_name
@@ -35,8 +36,6 @@ B = TypeVar("B", bound=Body)
 ANY: Any = Any
 POLL_S = 30.0
 
-Hosts = str | Sessions | Sequence[str | Sessions]
-
 
 @dataclass(frozen=True, slots=True)
 class Event(Generic[T]):
@@ -57,7 +56,7 @@ class AsyncClient:
 
     def __init__(
         self,
-        hosts: Hosts,
+        hosts: str | Sessions | Sequence[str | Sessions],
         *,
         token: str | None = None,
         tenant: str | None = None,
@@ -162,7 +161,12 @@ class AsyncClient:
 
     async def _ask(self, request: requests.Request, kind: type[B], wait_s: float = 0.0) -> B:
         async def once(link: Link) -> B:
-            body = await link.ask(request)
+            nonlocal request
+            sent = request
+            if isinstance(request, requests.Describe | requests.ReadEvents):
+                # A retry does not wait, so that it ends the outage at once if the cluster is back.
+                request = replace(request, wait_s=0.0)
+            body = await link.ask(sent)
             if isinstance(body, SessionPage) and not body.complete:
                 raise Unavailable("some hosts did not list their sessions")
             assert isinstance(body, kind)

@@ -7,12 +7,12 @@ from __future__ import annotations
 
 import asyncio
 import threading
-from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
+from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Sequence
 from functools import wraps
 from ssl import SSLContext
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-from stoker.client.asynchronous import ANY, AsyncClient, AsyncSession, Event, Hosts, T
+from stoker.client.asynchronous import ANY, AsyncClient, AsyncSession, Event, T
 from stoker.protocol.requests import Provisional
 
 P = ParamSpec("P")
@@ -136,7 +136,7 @@ class Client(_Blocking):
 
     def __init__(
         self,
-        hosts: Hosts,
+        hosts: str | Sequence[str],
         *,
         token: str | None = None,
         tenant: str | None = None,

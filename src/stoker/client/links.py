@@ -21,6 +21,10 @@ from stoker.protocol.requests import ReadEvents, Request, Sessions
 
 T = TypeVar("T")
 
+_CONNECTIONS_MAX = {"quick": 512, "waiting": 0, "probes": 1}
+"""For each host. Quick requests share a bounded pool, so that 40,000 at once need few sockets.
+A wait needs a socket of its own (0 is no limit). A probe must not queue behind either."""
+
 
 class Link(Protocol):
     """Whatever another try might get past is raised as `Unavailable`."""
@@ -141,10 +145,9 @@ class HttpLink:
         self._pools: dict[str, aiohttp.ClientSession] = {}
 
     def _pool(self, purpose: str) -> aiohttp.ClientSession:
-        """Probes keep a connection of their own, so that a crowd of new ones cannot delay them."""
         if purpose not in self._pools:
             self._pools[purpose] = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(limit=0, ssl=self._ssl),
+                connector=aiohttp.TCPConnector(limit=_CONNECTIONS_MAX[purpose], ssl=self._ssl),
                 timeout=aiohttp.ClientTimeout(),
                 cookie_jar=aiohttp.DummyCookieJar(),
                 headers=self._headers,
@@ -170,14 +173,17 @@ class HttpLink:
 
     async def ask(self, request: Request) -> Body:
         method, path, reply, query, body = _call_for(request)
-        return await self._fetch(method, self._url(path, query), reply, body)
+        purpose = "waiting" if query.get("wait_s") else "quick"
+        return await self._fetch(purpose, method, self._url(path, query), reply, body)
 
     async def overview(self) -> Overview:
-        return await self._fetch("GET", self._url("overview", {}), Overview)
+        return await self._fetch("quick", "GET", self._url("overview", {}), Overview)
 
-    async def _fetch(self, method: str, url: URL, reply: type[T], body: bytes | None = None) -> T:
+    async def _fetch(
+        self, purpose: str, method: str, url: URL, reply: type[T], body: bytes | None = None
+    ) -> T:
         with self._translating():
-            sending = self._pool("requests").request(method, url, data=body, allow_redirects=False)
+            sending = self._pool(purpose).request(method, url, data=body, allow_redirects=False)
             async with sending as response:
                 data = await response.read()
             if response.status != 200:
@@ -189,7 +195,7 @@ class HttpLink:
         query = {"tenant": request.tenant, "after": request.after, "tokens": tokens}
         url = self._url(f"sessions/{request.session}/stream", query)
         with self._translating():
-            async with self._pool("requests").get(url, allow_redirects=False) as response:
+            async with self._pool("waiting").get(url, allow_redirects=False) as response:
                 if response.status != 200:
                     raise _error_from(response.status, await response.read())
                 decoder = streams.FrameDecoder()

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 
-from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
+from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
@@ -14,6 +14,7 @@ from stoker.protocol.requests import HostStats, Sessions
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
+_TURN_BUCKETS_S = (0.1, 0.3, 1, 3, 10, 20, 30, 60, 120, 180, 300, 450, 600, 900, 1200, 1800, 3600)
 _POOL_GAUGES = {
     "slots": "Slots of the instances that are not lost.",
     "running": "Steps in service.",
@@ -58,6 +59,12 @@ class NodeMetrics:
         self._registry = CollectorRegistry()
         self._registry.register(_Collected(self._collect))
         ProcessCollector(registry=self._registry)
+        self.turn_seconds = Histogram(
+            "stoker_turn_seconds",
+            "Turns that ended on this host, from their acceptance.",
+            buckets=_TURN_BUCKETS_S,
+            registry=self._registry if sessions else None,
+        )
 
     def render(self) -> bytes:
         return generate_latest(self._registry)

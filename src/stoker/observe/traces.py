@@ -4,7 +4,6 @@ Needs the `otel` extra. The standard `OTEL_*` variables configure it.
 """
 
 import os
-from collections.abc import Callable
 
 from msgspec.structs import asdict
 from opentelemetry.exporter.otlp.proto.http.trace_exporter import OTLPSpanExporter
@@ -39,10 +38,9 @@ class Traces:
         self._provider.add_span_processor(batches)
         self._tracer = self._provider.get_tracer("stoker")
 
-    def turn_ended(self, read_timeline: Callable[[], Timeline]) -> None:
+    def turn_ended(self, timeline: Timeline) -> None:
         if self._rng.random() >= self._share:
             return
-        timeline = read_timeline()
         status, account = timeline.status, account_for(timeline)
         attributes = {"session.id": status.id, "stoker.tenant": status.tenant}
         root = self._tracer.start_span(
