@@ -1,6 +1,7 @@
 """A small app that uses every kind of future, and reports all that it sees."""
 
 import asyncio
+from collections import namedtuple
 from contextlib import suppress
 from copy import copy
 from functools import partial
@@ -19,6 +20,8 @@ SPEC = ModelSpec(
     slots=2, cache_tokens=4096, block_tokens=8, prefill_tokens_per_s=2000, decode_ms_per_token=40
 )
 EFFECT_EVERY_S = 0.25
+
+Parts = namedtuple("Parts", "model work box helper")
 
 
 class Sampler(StandinEngine):
@@ -115,7 +118,7 @@ def make_app(evidence):
 
     @app.agent
     async def helper(name: str, inputs: dict[str, str]) -> str:
-        player = Player(Witness(evidence, name), app, model, Box, depth=name.count("helper"))
+        player = Player(Witness(evidence, name), parts, depth=name.count("helper"))
         for source, value in inputs.items():
             evidence.saw(source, value, player.witness.run)
         return await player.play(acts=2)
@@ -123,7 +126,7 @@ def make_app(evidence):
     @app.agent
     async def assistant(turn: int = 0) -> int:
         session = stoker.info().session
-        player = Player(Witness(evidence, f"{session}@{turn}"), app, model, Box, depth=0)
+        player = Player(Witness(evidence, f"{session}@{turn}"), parts, depth=0)
         while True:
             request = await stoker.receive(str)
             player.witness.saw(f"{session}/message{turn}", request)
@@ -135,24 +138,23 @@ def make_app(evidence):
             if stoker.random().random() < 0.3:
                 stoker.restart(turn)
 
-    player_tools = {"work": work, "helper": helper}
-    app.trial = player_tools
+    parts = Parts(model, work, Box, helper)
     return app
 
 
 class Player:
     """Plays acts drawn from the agent's own generator, so that a replay plays the same ones."""
 
-    def __init__(self, witness, app, model, box_class, depth):
+    def __init__(self, witness, parts, depth):
         self.witness = witness
         self.expect = witness.evidence.expect
-        self.work, self.helper = app.trial["work"], app.trial["helper"]
+        self.work, self.helper = parts.work, parts.helper
         self.rng = stoker.random()
         self.depth = depth
         system = text("system", 20)
-        self.chat, self.reference = model.chat(system=system), Conversation()
+        self.chat, self.reference = parts.model.chat(system=system), Conversation()
         self.reference.add(system)
-        self.box, self.held = box_class(), "new"
+        self.box, self.held = parts.box(), "new"
 
     async def play(self, acts):
         choices = [self.chain, self.race, self.talk, self.talk, self.swap, self.swap, self.nap]
@@ -173,7 +175,8 @@ class Player:
 
     def call(self, inputs, flaky=False):
         label = self.witness.label("work")
-        return label, self.witness.watch(label, self.work(label, self.seconds(), inputs, flaky))
+        work = self.work.options(timeout=0.5) if flaky else self.work
+        return label, self.witness.watch(label, work(label, self.seconds(), inputs, flaky))
 
     async def chain(self):
         sources = dict(self.call({}, flaky=self.rng.random() < 0.3) for _ in range(2))
@@ -195,7 +198,10 @@ class Player:
         for _ in range(self.rng.randint(1, 3)):
             label, tokens = self.witness.label("ask"), self.rng.randint(3, 25)
             question = text(label, self.rng.randint(1, 40)) + instruction(tokens)
-            reply = await self.witness.watch(label, self.chat.ask(question))
+            if self.rng.random() < 0.1:
+                self.chat = self.chat.copy()
+            asked = self.chat.ask(question, timeout=self.rng.choice((None, None, 0.8)))
+            reply = await self.witness.watch(label, asked)
             self.reference.add(question)
             expected = copy(self.reference).reply(tokens)
             self.expect("wrong_answer", label, reply.partition("~")[0], expected)

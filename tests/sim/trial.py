@@ -3,17 +3,18 @@
 import asyncio
 import traceback
 from collections import Counter
-from contextlib import ExitStack, asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass
 from random import Random
 from unittest.mock import patch
 
 from stoker import sim
-from stoker.client.errors import SessionEnded, SessionFailed
+from stoker.client.errors import SessionFailed
 from stoker.config import InstanceConfig, LedgerConfig, NodeConfig
 from stoker.control.node import InstanceNode
 from stoker.errors import Conflict, NotFound, Refused
 from stoker.policy.registry import load_policy
+from stoker.protocol.requests import Provisional
 from stoker.sim.ledger import LEDGER
 from tests.sim.app import SPEC, Sampler, make_app
 from tests.sim.evidence import Evidence
@@ -118,11 +119,11 @@ class Trial:
         return any(event.get("request") == request for event in transcript.events)
 
     async def _read_to_end(self, session, events):
-        try:
-            while True:
-                events.append((await session.next_event()).value)
-        except (SessionEnded, SessionFailed):
-            status = await session.status()
+        with suppress(SessionFailed):
+            async for item in session.stream():
+                if not isinstance(item, Provisional):
+                    events.append(item.value)
+        status = await session.status()
         if status.state in ("failed", "parked"):
             self.evidence.expect(status.state, session.id, status.error, None)
         return status.state, bytes(status.result or b"")
