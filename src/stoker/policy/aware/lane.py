@@ -54,7 +54,8 @@ class Lane:
             self._replies.add(output)
             self._reply.add(output)
             self._reply_squared.add(output * output)
-        prefill_s = seconds - DECODE_TRUST * output * self._decode.value
+        trust = DECODE_TRUST if self._decode.count >= 3 * SAMPLES_MIN else 0.0
+        prefill_s = seconds - trust * output * self._decode.value
         if uncached > 0 and prefill_s > 0:
             self._prefill.add(prefill_s / uncached)
             if self._prefill.count >= SAMPLES_MIN or self._prefill.value < self.prefill_s:

@@ -111,7 +111,7 @@ class ModelScheduler(BaseScheduler):
             cached = timing.cached_tokens if timing.cached_tokens >= 0 else request.cached
             lost = max(self._mirror.whole(request.known) - cached, 0)
             timing.recompute_s = min(lost * self._lane.prefill_s / self._speed, timing.service_s)
-            if context.transcript is not None:
+            if context.transcript is job.transcript:
                 self._keeper.calibrate(context, request.count, timing.prompt_tokens)
                 self._mirror.fill(context, context.tokens())
         self._leave(context, time)

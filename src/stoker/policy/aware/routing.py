@@ -110,9 +110,9 @@ class Router:
     def tool(self, step: StepInfo) -> Member | None:
         for member in self._fleet.sample(step.pool, step.instance, 1):
             self._passed_over += member.slowness > 1.0
-            if member.slowness == 1.0 or self._passed_over % PROBE_EVERY == 0:
-                if member.busy < ROOMY:
-                    return member
+            welcome = member.slowness == 1.0 or self._passed_over % PROBE_EVERY == 0
+            if welcome and member.busy < ROOMY:
+                return member
         sample = self._fleet.sample(step.pool, step.instance)
         return min(sample, key=lambda m: _tool_cost(m, m.steps), default=None)
 
