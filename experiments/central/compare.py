@@ -1,6 +1,6 @@
-"""Plot the delay that control adds to a step: one central scheduler against two levels.
+"""Measure the delay that control adds to a step: one central scheduler against two levels.
 
-python -m experiments.central.compare
+python -m experiments.central.compare && python -m experiments.central.plot
 
 All three designs run in the plant of `benchmarks/control_cost.py`: measured CPU times, modelled
 queues. The central ones are favoured. Their hosts and nodes cost nothing, nothing is ever lost or
@@ -13,7 +13,6 @@ from pathlib import Path
 
 import click
 import msgspec
-from matplotlib.figure import Figure
 
 from benchmarks import control_cost as cost
 from benchmarks.control_cost import HOP_S, TICK_S, Plant, encode
@@ -142,19 +141,6 @@ def measure(design, pending):
     return plant.play((LeanCentre if design == LEAN else PolicyCentre)(plant))
 
 
-def draw(rows):
-    figure = Figure(figsize=(7, 4), layout="constrained")
-    axes = figure.subplots()
-    for design in SIZES:
-        points = [(row["pending"], row["delay_ms"][1]) for row in rows if row["design"] == design]
-        axes.loglog(*zip(*points, strict=True), marker="o", label=design)
-    axes.axhline(100, color="grey", linestyle=":", label="a 50 ms step passes 3x")
-    axes.set(xlabel="pending futures", ylabel="control delay of a step at p99, ms")
-    axes.set_title("Measured CPU times, simulated queues")
-    axes.legend()
-    figure.savefig(HERE / "delay.png", dpi=110)
-
-
 @click.command()
 @click.option("--jobs", default=2)
 def main(jobs):
@@ -171,7 +157,6 @@ def main(jobs):
                 flush=True,
             )
     (HERE / "results.jsonl").write_text("".join(json.dumps(row) + "\n" for row in rows))
-    draw(rows)
 
 
 if __name__ == "__main__":
