@@ -17,10 +17,11 @@ _HUB = IPv4Address("127.1.0.1")
 _ONLY_LOCALHOST = (
     "link set lo up\naddress del 127.0.0.1/8 dev lo\naddress add 127.0.0.1/32 dev lo\n"
 )
-_SETTINGS = {
-    "conf/all/route_localnet": "1",
-    "conf/all/rp_filter": "0",
-    "conf/default/rp_filter": "0",
+# A new namespace inherits the machine's filters, which would refuse these routes.
+_SETTINGS = {"conf/all/route_localnet": "1"} | {
+    f"conf/{devices}/{name}": "0"
+    for devices in ("all", "default")
+    for name in ("rp_filter", "arp_ignore", "arp_filter")
 }
 # Below the range that listening ports are drawn from, in the hub.
 _SPOKE_SETTINGS = _SETTINGS | {"ip_local_port_range": "10000 32000"}
