@@ -1,5 +1,7 @@
 """The log's commits, applied to a ledger, read back as exactly the records that were confirmed."""
 
+from random import Random
+
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -56,7 +58,7 @@ def test_the_log_reads_back_as_what_was_confirmed(actions):
 
             log.barrier(check)
         else:
-            log.append((id, Posted("m", bytes(action))))
+            log.append((id, Posted("m", Random(0).randbytes(action))))
     while log.pending:
         commit(ledger, log)
 
@@ -69,7 +71,7 @@ def test_the_log_reads_back_as_what_was_confirmed(actions):
 def test_a_shard_is_let_go_only_with_its_last_record():
     ledger, confirmed, left = MemoryLedger(), [], []
     log = take(ledger, Head(1, "a", 1), confirmed)
-    log.append(("s", Posted("m", bytes(3 * PIECE_BYTES))))
+    log.append(("s", Posted("m", Random(0).randbytes(3 * PIECE_BYTES))))
     log.leave(lambda: left.append(len(confirmed)))
     owners = []
     while log.pending:

@@ -3,15 +3,15 @@
 from __future__ import annotations
 
 from collections import deque
+from math import inf
 from typing import TYPE_CHECKING
 
 from stoker.config import SANDBOX_POOL
 from stoker.host.futures import Agent, Future, Step
 from stoker.host.records import Delivered, Emitted, Ending, Finished, Restarted
 from stoker.host.timelines import TURN_SPANS_MAX
-from stoker.limits import AGENT_DEPTH_MAX
 from stoker.policy.interface import AgentInfo
-from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Status, failed
+from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Status
 from stoker.protocol.requests import Span
 from stoker.workflow.calls import Ended, Kind, Program, Start
 
@@ -20,6 +20,8 @@ if TYPE_CHECKING:
     from stoker.host.session import Session
 
 ROOT = "0"
+LAUNCHES_MAX = 200
+"""A larger fan-out starts in slices, so that other sessions do not wait for it."""
 _ENDINGS: dict[Status, Ending] = {
     Status.OK: "done",
     Status.FAILED: "failed",
@@ -30,12 +32,22 @@ _ENDINGS: dict[Status, Ending] = {
 class Agents:
     """Every method may raise `Parked`, after which only `abandon` may be called."""
 
-    __slots__ = ("_program", "_rt", "_session", "_to_launch", "live", "receivers", "steps")
+    __slots__ = (
+        "_continuing",
+        "_program",
+        "_rt",
+        "_session",
+        "_to_launch",
+        "live",
+        "receivers",
+        "steps",
+    )
 
     def __init__(self, runtime: Runtime, session: Session, program: Program) -> None:
         self.live: dict[str, Agent] = {}
         self.receivers: deque[Future] = deque()
         self.steps = 0
+        self._continuing = False
         self._rt = runtime
         self._session = session
         self._program = program
@@ -56,7 +68,7 @@ class Agents:
         if future is not None:
             future.span.committed_at = self._rt.wall()
         self._act(agent, self._take_calls(agent))
-        if self._to_launch:
+        if self._to_launch and not self._continuing:
             self._launch_waiting()
 
     def restart(self, record: Restarted) -> None:
@@ -99,6 +111,10 @@ class Agents:
         self.receivers.clear()
         self._to_launch.clear()
 
+    @property
+    def busy(self) -> bool:
+        return bool(self.steps or self._to_launch)
+
     def wake_at(self) -> float | None:
         futures = (f for agent in self.live.values() for f in agent.futures.values())
         return min((f.call.at for f in futures if f.call.kind is Kind.SLEEP), default=None)
@@ -115,9 +131,12 @@ class Agents:
     def _launch_waiting(self) -> None:
         """Replay each new agent fully before acting on any of its calls. Siblings are all shown
         to the policy before the first of their steps is."""
-        while self._to_launch:
-            agents = list(self._to_launch)
-            self._to_launch.clear()
+        room = inf if self._session.shard.recovering else LAUNCHES_MAX
+        while self._to_launch and room:
+            agents = [
+                self._to_launch.popleft() for _ in range(int(min(room, len(self._to_launch))))
+            ]
+            room -= len(agents)
             for agent in agents:
                 self._replay(agent)
             if self._session.turn is not None:
@@ -127,6 +146,13 @@ class Agents:
                 self._act(agent, list(agent.futures.values()))
                 if agent.caller is not None and agent.caller.unwanted:
                     self.cancel(agent)
+        if self._to_launch and not self._continuing:
+            self._continuing = True
+            self._rt.clock.call_later(0.001, self._session.proceed, self._continue)
+
+    def _continue(self) -> None:
+        self._continuing = False
+        self._launch_waiting()
 
     def _replay(self, agent: Agent) -> None:
         journal = self._session.history.journals.get(agent.start.agent, ())
@@ -182,10 +208,9 @@ class Agents:
             changed.append(future)
         run.calls.clear()
         for index in run.cancels:
-            if (unwanted := agent.futures.get(index)) is not None and not unwanted.unwanted:
+            if (unwanted := agent.futures.get(index)) is not None:
                 unwanted.unwanted = True
-                if unwanted not in changed:
-                    changed.append(unwanted)
+                changed.append(unwanted)
         run.cancels.clear()
         return changed
 
@@ -234,9 +259,6 @@ class Agents:
         if (child := self.live.get(path)) is not None:
             if child.run is not None:
                 self.cancel(child)
-        elif path.count(".") > AGENT_DEPTH_MAX:
-            failure = failed("TooLarge", f"agents may be nested {AGENT_DEPTH_MAX} deep at most")
-            self._session.settle(future, failure.status, failure.value)
         else:
             start = Start(*parent[:3], path, call.name, call.args, call.at)
             self._add(start, future)

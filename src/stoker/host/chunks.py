@@ -2,23 +2,18 @@
 
 from collections.abc import Iterator
 
-import msgspec
-import zstandard
-
 from stoker.errors import Unavailable
+from stoker.host import packing
 from stoker.host.history import History
 from stoker.host.log import PIECE_BYTES, Chore
 from stoker.host.records import Item, Piece, Record, Row, chunk_key, chunk_prefix
 from stoker.ledger.interface import Items, Put, Range
 from stoker.protocol import stored
 
-_compress = zstandard.ZstdCompressor(level=1).compress
-_decode_items = msgspec.msgpack.Decoder(list[Item]).decode
-
 
 def pack(shard: int, session: str, seq: int, value: History | list[Record]) -> list[Chore]:
     """One chore for each part of a chunk. Parts count only once a row names them."""
-    data = _compress(msgspec.msgpack.encode(value))
+    data = packing.pack(value)
     parts = (data[start : start + PIECE_BYTES] for start in range(0, len(data), PIECE_BYTES))
     return [
         Chore([Put(chunk_key(shard, session, seq, number), stored.encode(part))], len(part))
@@ -37,11 +32,11 @@ def unpack(shard: int, session: str, row: Row, found: Items) -> History:
         keys = [chunk_key(shard, session, seq, number) for number in range(parts)]
         if not all(key in values for key in keys):
             raise Unavailable(f"session {session} has been folded by a newer owner")
-        return zstandard.decompress(b"".join(stored.decode(values[key], bytes) for key in keys))
+        return b"".join(stored.decode(values[key], bytes) for key in keys)
 
-    history = msgspec.msgpack.decode(read(*row.chunks[0]), type=History)
+    history = packing.unpack(read(*row.chunks[0]), History)
     for chunk in row.chunks[1:]:
-        for record in msgspec.msgpack.decode(read(*chunk), type=list[Record]):
+        for record in packing.unpack(read(*chunk), list[Record]):
             history.apply(record)
     return history
 
@@ -58,5 +53,5 @@ def read_log(found: Items) -> Iterator[tuple[int, list[Item]]]:
             continue
         parts.append(piece.data)
         if piece.last:
-            yield int(key[-16:], 16), _decode_items(b"".join(parts))
+            yield int(key[-16:], 16), packing.unpack(b"".join(parts), list[Item])
             parts = []

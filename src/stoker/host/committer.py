@@ -15,13 +15,13 @@ class Committer:
         self,
         ledger: Ledger,
         counters: Counter[str],
-        interval_s: Callable[[], float],
+        pause_s: Callable[[], float],
         after_commit: Callable[[], None],
     ) -> None:
         self.latencies_s: deque[float] = deque(maxlen=1000)
         self._ledger = ledger
         self._counters = counters
-        self._interval_s = interval_s
+        self._pause_s = pause_s
         self._after_commit = after_commit
         self._waiting: dict[ShardLog, None] = {}
         self._work = asyncio.Event()
@@ -32,8 +32,11 @@ class Committer:
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
+        full = False
         while True:
             await self._work.wait()
+            if not full and (pause_s := self._pause_s()):
+                await asyncio.sleep(pause_s)
             batch, full = self._next_batch()
             if not batch:
                 self._work.clear()
@@ -45,9 +48,7 @@ class Committer:
                 if log.pending:
                     self._waiting[log] = None
             self._after_commit()
-            # A commit costs about the same whatever it holds, so a busy host lets work gather.
-            pause_s = began + self._interval_s() - loop.time()
-            await asyncio.sleep(0 if full else max(pause_s, 0))
+            await asyncio.sleep(0)
 
     def _next_batch(self) -> tuple[list[tuple[ShardLog, Commit]], bool]:
         """The shards that have waited longest, and whether any were left for lack of room."""

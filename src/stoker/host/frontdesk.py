@@ -11,7 +11,7 @@ from stoker.host.forwarding import Forwarder
 from stoker.host.holdings import Holdings
 from stoker.host.ownership import Ownership
 from stoker.host.runtime import Runtime
-from stoker.host.service import COMMIT_WAIT_S, Service, ShardMoved
+from stoker.host.service import Service, ShardMoved
 from stoker.host.shard import shard_of
 from stoker.ledger.directory import Directory
 from stoker.limits import NAME_CHARS_MAX
@@ -64,8 +64,7 @@ class FrontDesk:
                 if shard in self._holdings.stewards:
                     return await self.answer(request)
                 if address is not None and address != self._ctx.endpoint.address:
-                    patience_s = wait_s + COMMIT_WAIT_S + 1
-                    return await self._forwarder.ask(address, request, patience_s, shard)
+                    return await self._forwarder.ask(address, request, shard)
             except ShardMoved:
                 self._ctx.counters["requests_rerouted"] += 1
             await asyncio.sleep(RETRY_S)
@@ -109,8 +108,9 @@ class FrontDesk:
 
     async def _ask_host(self, address: str, request: rq.Request) -> rq.Reply | None:
         try:
-            return await self._forwarder.ask(address, request, GATHER_WAIT_S)
-        except StokerError:
+            async with asyncio.timeout(GATHER_WAIT_S):
+                return await self._forwarder.ask(address, request)
+        except (StokerError, TimeoutError):
             return None
 
     async def _set_draining(self, request: rq.Drain) -> None:

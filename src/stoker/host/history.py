@@ -6,6 +6,7 @@ from stoker.host.records import (
     Delivered,
     Emitted,
     Finished,
+    Halted,
     Opened,
     Posted,
     Rebound,
@@ -44,6 +45,7 @@ class History(Struct):
     binding: Binding | None = None
     revoked: bool = False
     fence: int = 0
+    halted: str = ""
     finished: Finished | None = None
 
     @classmethod
@@ -82,6 +84,8 @@ class History(Struct):
                 self.finished = record
                 self.size += weight(record)
                 self.updated_at = record.at
+            case Halted(reason):
+                self.halted = reason
             case Rebound(binding, change):
                 self.binding = None if change == "over" else binding
                 self.revoked = change == "revoked"

@@ -16,8 +16,8 @@ from stoker.protocol.steps import Holding, Sync
 SYNC_S = 1.0
 CLAIMS_WAIT_S = 0.5
 """How long a new owner waits for live nodes to say which of its steps they hold."""
-PACE_PER_SESSION_S = 0.0002
-PACE_MAX_S = 0.012
+PACE_S = 0.012
+PACED_SESSIONS_MIN = 16
 
 Spawn = Callable[[Coroutine[None, None, None]], asyncio.Task[None]]
 
@@ -33,7 +33,7 @@ class Holdings:
     ) -> None:
         self.stewards: dict[int, Steward] = {}
         self.committers = [
-            Committer(ledger, ctx.counters, self._pace_s, runtime.dispatch.poll_policy)
+            Committer(ledger, ctx.counters, self._pause_s, runtime.dispatch.poll_policy)
             for ledger in ctx.ledgers
         ]
         self.fit_to_own = fit_to_own
@@ -44,9 +44,12 @@ class Holdings:
         self._logs: dict[int, ShardLog] = {}
         self._tasks: dict[int, asyncio.Task[None]] = {}
 
-    def _pace_s(self) -> float:
-        """A lone session commits at once. Many share fewer, larger commits."""
-        return min(len(self._rt.working) * PACE_PER_SESSION_S, PACE_MAX_S / self._ctx.cluster.speed)
+    def _pause_s(self) -> float:
+        """A few sessions commit at once. Many wait for the next beat of the wall clock: a commit
+        costs about the same whatever it holds, and hosts that commit together share an fsync."""
+        if len(self._rt.working) < PACED_SESSIONS_MIN:
+            return 0.0
+        return -self._rt.wall() % (PACE_S / self._ctx.cluster.speed)
 
     def held(self) -> dict[int, int]:
         self._logs = {number: log for number, log in self._logs.items() if not log.gone}

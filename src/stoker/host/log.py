@@ -4,9 +4,8 @@ from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
 
-import msgspec
-
 from stoker.host.history import weight
+from stoker.host.packing import pack
 from stoker.host.records import Head, Item, Piece, Rebound, head_key, log_key
 from stoker.ledger.interface import Guard, Put, Range, Write
 from stoker.protocol import stored
@@ -15,8 +14,6 @@ from stoker.protocol.bindings import binding_key, revocation_key
 PIECE_BYTES = 400_000
 """The most that a shard adds to a transaction in records, and again in chores."""
 SHARD_OPS_MAX = 24
-
-_encode = msgspec.msgpack.Encoder().encode
 
 
 class Chore(NamedTuple):
@@ -157,7 +154,7 @@ class ShardLog:
             if type(record) is Rebound:
                 writes += _binding_writes(record)
         self._taken += len(items)
-        data = _encode(items)
+        data = pack(items)
         if writes:
             self._pieces.append(Piece(True, True, data))
             return

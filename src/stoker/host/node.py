@@ -10,7 +10,6 @@ from typing import Any
 
 from stoker.context import NodeContext
 from stoker.errors import Unavailable
-from stoker.host import overview
 from stoker.host.door import Door
 from stoker.host.forwarding import Forwarder
 from stoker.host.frontdesk import FrontDesk
@@ -18,7 +17,7 @@ from stoker.host.holdings import Holdings
 from stoker.host.ownership import BEAT_S, Ownership
 from stoker.host.runtime import Runtime
 from stoker.host.service import Service
-from stoker.host.views import timeline_of
+from stoker.host.views import session_counts, timeline_of
 from stoker.ledger.directory import Directory, Member
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
@@ -36,9 +35,11 @@ _SECRET = b"door/secret"
 class Host:
     """Satisfies `protocol.requests.Sessions`."""
 
-    def __init__(self, ctx: NodeContext, program: Program) -> None:
+    def __init__(self, ctx: NodeContext, program: Program, builtin: Program | None = None) -> None:
+        """`builtin` has agents of Stoker's own, which no deploy of the app touches."""
         self._ctx = ctx
         self._program = program
+        self._builtin = builtin
         self._directory = Directory(ctx.ledgers[0], ctx.incarnation, self._on_directory)
         self._forwarder = Forwarder(ctx.endpoint, first_id=ctx.rng.getrandbits(48))
         self._group = asyncio.TaskGroup()
@@ -50,13 +51,14 @@ class Host:
         self._poke_due = False
 
         self._rt = rt = Runtime(ctx, program, asyncio.get_running_loop())
+        rt.programs |= builtin.versions() if builtin else {}
         self._door = Door(rt)
         self._holdings = Holdings(ctx, rt, self._spawn, self._fit_to_own, self._poke_hosts)
         self._ownership = Ownership(ctx, self._holdings, self._forwarder.on_moved)
         self._desk = FrontDesk(
             ctx,
             rt,
-            service=Service(rt, self._door, self._newest_common_program),
+            service=Service(rt, self._door, self._program_for),
             holdings=self._holdings,
             ownership=self._ownership,
             directory=self._directory,
@@ -70,7 +72,6 @@ class Host:
             steps.Moved: rt.dispatch.on_moved,
             steps.Tokens: self._on_tokens,
             steps.Released: self._on_released,
-            rq.Told: self._forwarder.on_told,
         }
 
     async def run(self) -> None:
@@ -84,6 +85,7 @@ class Host:
                 self._spawn(self._holdings.keep_in_sync())
                 self._spawn(self._directory.keep(self._member))
                 self._spawn(self._watch_ledger_space())
+                self._spawn(self._forwarder.chase())
                 self._spawn(self._ownership.run())
                 try:
                     await self._tick()
@@ -110,7 +112,7 @@ class Host:
         cuts = quantiles(latencies, n=100, method="inclusive") if len(latencies) > 1 else [0.0] * 99
         agents = sum(len(s.agents.live) - 1 for s in rt.working.values() if s.agents)
         return rq.HostStats(
-            self._ctx.node.name, len(rt.shards), overview.session_counts(rt),
+            self._ctx.node.name, len(rt.shards), session_counts(rt),
             len(rt.dispatch.steps) + agents, dict(rt.counters), cuts[49], cuts[98],
             self._ownership.confirmed, self._summary,
         )  # fmt: skip
@@ -146,8 +148,14 @@ class Host:
                 self._holdings.on_holding(address, message)
             case steps.Publish():
                 self._on_publish(address, message)
-            case rq.Ask(id, request):
-                self._spawn(self._forwarder.answer(address, id, self._desk.answer, request))
+            case rq.Ask():
+                self._spawn(self._forwarder.answer(address, message, self._desk.answer))
+            case rq.Told():
+                self._forwarder.on_told(address, message)
+            case rq.Chase():
+                self._forwarder.on_chase(address, message)
+            case rq.Chased():
+                self._forwarder.on_chased(address, message)
             case rq.Poke():
                 self._ownership.poke()
 
@@ -180,7 +188,7 @@ class Host:
     # The directory
 
     def _member(self) -> Member:
-        ctx, versions = self._ctx, tuple(self._rt.programs)
+        ctx, versions = self._ctx, tuple(self._program.versions())
         return Member(ctx.node.name, "host", ctx.endpoint.address, ctx.incarnation, (), versions)
 
     async def _prepare(self) -> None:
@@ -201,6 +209,11 @@ class Host:
             rt.fleet.on_directory(directory.members, directory.draining, rt.now())
             rt.review_bindings()
 
+    def _program_for(self, agent: str) -> Program:
+        if self._builtin is not None and agent in self._builtin.agent_names():
+            return self._builtin
+        return self._newest_common_program()
+
     def _newest_common_program(self) -> Program:
         """During a rolling deploy, new sessions wait for the last live node to have the code."""
         live = [
@@ -208,7 +221,7 @@ class Host:
         ]
         nodes = self._rt.fleet.nodes.values()
         live += [node.member for node in nodes if any(not s.lost for s in node.servers)]
-        for version, program in self._rt.programs.items():
+        for version, program in self._program.versions().items():
             if all(version in member.versions for member in live if member.versions):
                 return program
         return self._program

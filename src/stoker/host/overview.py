@@ -1,6 +1,5 @@
 """Requests about the whole cluster: each host answers for its shards, and one host merges."""
 
-from collections import Counter
 from collections.abc import Sequence
 from typing import cast
 
@@ -9,10 +8,6 @@ from stoker.host.runtime import Runtime
 from stoker.protocol import requests as rq
 
 ClusterRequest = rq.ListSessions | rq.ReadStats | rq.Drain
-
-
-def session_counts(runtime: Runtime) -> dict[str, int]:
-    return dict(Counter(found.state for _, found in views.every_session(runtime)))
 
 
 def instance_stats(runtime: Runtime) -> list[rq.InstanceStats]:

@@ -101,11 +101,11 @@ class Ownership:
 
     async def _beat(self) -> None:
         ctx, heads = self._ctx, Range.prefix(HEADS)
-        self._count += 1
         fit = self._whole and self._holder.fit_to_own()
         beat = Beat(ctx.incarnation, ctx.endpoint.address, self._count, fit)
         put = Put(_BEATS + ctx.node.name.encode(), stored.encode(beat))
         beats, found = (await ctx.ledgers[0].txn([], [put], [Range.prefix(_BEATS), heads])).reads
+        self._count += 1  # only now, so that a host which hears no answers looks dead
         self._observe_beats(beats, min(self.silent_s, 1.5 * BEAT_S))
         self._confirmed_s = asyncio.get_running_loop().time()
         others = await asyncio.gather(

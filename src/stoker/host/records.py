@@ -78,7 +78,13 @@ class Rebound(_Record, tag=7):
     change: Literal["bound", "revoked", "over"]
 
 
-Record = Entry | Opened | Posted | Delivered | Emitted | Restarted | Finished | Rebound
+class Halted(_Record, tag=8):
+    """An agent blocked its host, so no owner may replay it unasked. Empty: it was resumed."""
+
+    reason: str
+
+
+Record = Entry | Opened | Posted | Delivered | Emitted | Restarted | Finished | Rebound | Halted
 Item = tuple[str, Record]
 """A session's id and one of its records."""
 
@@ -91,7 +97,8 @@ class Head(Struct, array_like=True, frozen=True):
 
 
 class Piece(Struct, array_like=True):
-    """A value in the log. Joined from a `first` to a `last`, pieces are a list of `Item`."""
+    """A value in the log. Joined from a `first` to a `last`, pieces are a compressed list
+    of `Item`."""
 
     first: bool
     last: bool

@@ -28,7 +28,7 @@ class Runtime:
         self.send = ctx.endpoint.send
         self.clock = clock
         self.now = clock.time
-        self.programs = program.versions()
+        self.programs = dict(program.versions())
         self.configured_pools = {i.pool for node in ctx.cluster.nodes for i in node.instances}
         self.policy = ctx.policy.dispatcher(ctx.setting)
         self.fleet = Fleet(self.policy)
@@ -41,6 +41,7 @@ class Runtime:
         """Of sessions that have a binding, by uid."""
         self.unsettled_binders: dict[Binder, None] = {}
         """Those that wait for something that sends no event."""
+        self.calm_s = 0.0
         self.on_turn_ended: Callable[[Session], None] | None = None
         self._salts = {
             name: hashlib.sha256(f"cache/{name}/{tenant.token_sha256}".encode()).hexdigest()

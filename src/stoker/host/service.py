@@ -21,6 +21,8 @@ from stoker.workflow.calls import LOOP_RULES, Program
 COMMIT_WAIT_S = 5.0
 PAGE_EVENTS_MAX = 1000
 PAGE_BYTES = 4 * MIB
+_OVER = (*ENDINGS, "parked")
+"""States in which there is no point in waiting."""
 
 
 class ShardMoved(StokerError):
@@ -30,10 +32,10 @@ class ShardMoved(StokerError):
 
 
 class Service:
-    def __init__(self, runtime: Runtime, door: Door, newest: Callable[[], Program]) -> None:
+    def __init__(self, runtime: Runtime, door: Door, program_for: Callable[[str], Program]) -> None:
         self._rt = runtime
         self._door = door
-        self._newest = newest
+        self._program_for = program_for
 
     async def serve(self, steward: Steward, request: rq.SessionRequest) -> rq.Reply:
         if isinstance(request, rq.Open):
@@ -98,8 +100,8 @@ class Service:
     async def _find(self, steward: Steward, id: str, load: bool) -> Session | Row | None:
         shard = steward.shard
         while True:
-            found: Session | Row | None = shard.rows.get(id)
-            if load or found is None:
+            found: Session | Row | None = shard.rows.get(id) or shard.sessions.get(id)
+            if load:
                 found = await steward.load(id)
             if not shard.owned:
                 raise ShardMoved(f"shard {shard.number} has moved")
@@ -128,7 +130,7 @@ class Service:
         _check_size(request.args)
         session = await self._find(steward, request.session, load=True)
         if session is None:
-            program = self._newest()
+            program = self._program_for(request.agent)
             program.check_args(request.agent, request.args)
             self._door.admit(request.session, tenant, request.ticket)
             uid = f"{request.session}~{rt.rng.getrandbits(40):010x}"
@@ -138,9 +140,8 @@ class Service:
             session = steward.shard.open(request.session, opened)
         assert isinstance(session, Session)
         opened = session.history.opened
-        if (opened.tenant, opened.agent) != (tenant, request.agent) or not (
-            opened.args == request.args
-            or msgspec.json.decode(opened.args) == msgspec.json.decode(request.args)
+        if (opened.tenant, opened.agent) != (tenant, request.agent) or not _same(
+            opened.args, request.args
         ):
             raise Conflict(f"the id {request.session!r} belongs to a session opened differently")
         if request.stream:
@@ -174,8 +175,7 @@ class Service:
         while session.parked and session.unsettled:
             await self._barrier(session.shard)
         if session.parked:
-            session.parked = None
-            session.wake(in_turn=True)
+            session.resume()
 
     # Reading
 
@@ -185,7 +185,7 @@ class Service:
             await self._barrier(steward.shard)
         while True:
             found = await self._look_up(steward, request, load=False)
-            if found.state in ENDINGS or found.state == "parked":
+            if found.state in _OVER:
                 return self._status(await self._session(steward, request))
             if (left_s := deadline_s - self._rt.now()) < 0.002:
                 return status_of(request.session, found, self._rt.now())
@@ -197,17 +197,24 @@ class Service:
             await self._barrier(steward.shard)
         while True:
             found = await self._look_up(steward, request, load=False)
-            if isinstance(found, Row) and (found.events > request.after or found.state in ENDINGS):
+            if isinstance(found, Row) and (found.events > request.after or found.state in _OVER):
                 found = await self._session(steward, request)
             page = rq.Events([], status_of(request.session, found, self._rt.now()))
             page.tokens_cursor = request.tokens_after or 0
             if isinstance(found, Session):
                 _fill(page, found, request)
-            over = found.state in ENDINGS or found.state == "parked"
+            over = found.state in _OVER
             left_s = deadline_s - self._rt.now()
             if page.events or page.provisional or over or left_s < 0.002:
                 return page
             await self._wait(steward.shard, request.session, left_s)
+
+
+def _same(one: bytes, other: bytes) -> bool:
+    try:
+        return one == other or bool(msgspec.json.decode(one) == msgspec.json.decode(other))
+    except (msgspec.DecodeError, RecursionError):
+        return False
 
 
 def _check_size(value: bytes) -> None:

@@ -16,6 +16,7 @@ from stoker.host.records import (
     Delivered,
     Emitted,
     Finished,
+    Halted,
     Opened,
     Posted,
     Rebound,
@@ -27,7 +28,7 @@ from stoker.limits import SESSION_BYTES_MAX
 from stoker.policy.interface import TurnInfo
 from stoker.protocol.outcomes import Entry, Failure, Result, Status, failed
 from stoker.protocol.requests import Provisional, Span, State
-from stoker.workflow.calls import LOOP_RULES, Parked
+from stoker.workflow.calls import LOOP_RULES, Blocking, Parked
 
 if TYPE_CHECKING:
     from stoker.host.runtime import Runtime
@@ -37,6 +38,8 @@ logger = logging.getLogger(__name__)
 
 LONG_SLEEP_S = 30.0
 """A session that only sleeps, for longer than this, has ended its turn."""
+CALM_S = 0.3
+"""After an agent has blocked, no session starts for this long, so that the host can beat."""
 LISTENING_S = 60.0
 PROVISIONAL_MAX = 4096
 
@@ -61,7 +64,7 @@ class Session:
         self.unclaimed_messages = len(history.inbox)
         self.posting: set[str] = set()
         self.finishing = history.finished is not None
-        self.parked: Failure | None = None
+        self.parked = Failure("Parked", history.halted) if history.halted else None
         self.agents: Agents | None = None
         self.binder = Binder(runtime, self)
         self.turn: TurnInfo | None = None
@@ -99,11 +102,12 @@ class Session:
         opened = self.history.opened
         program = self._rt.programs.get(opened.version)
         if program is None or opened.loop_rules != LOOP_RULES:
-            self._park(
+            reason = (
                 f"the session began on version {opened.version!r} of the app with loop rules "
                 f"{opened.loop_rules}; this host has versions {list(self._rt.programs)} and rules "
                 f"{LOOP_RULES}. Keep the old app in `App(previous=[...])`"
             )
+            self._park(Parked(reason))
             return
         self.agents = Agents(self._rt, self, program)
         if in_turn:
@@ -112,6 +116,22 @@ class Session:
         since = self.history.turn_at if in_turn else inf
         self.spans = [span for span in self.spans if (span.finished_at or inf) >= since]
         self._review(finished=False)
+
+    def _launch(self) -> None:
+        if not self.shard.owned or self.agents is not None or self.finishing or self.parked:
+            return
+        if (wait_s := self._rt.calm_s - self._rt.now()) > 0:
+            self.begin_turn()
+            self._rt.clock.call_later(wait_s, self._launch)
+        else:
+            self.wake(in_turn=True)
+
+    def resume(self) -> None:
+        """Nothing may be on its way to the ledger."""
+        self.parked = None
+        self.wake(in_turn=True)
+        if self.history.halted and self.agents is not None:
+            self.propose(Halted(""))
 
     def unload(self, for_good: bool = False) -> None:
         """Stop running here. Whatever has committed can be replayed."""
@@ -155,24 +175,32 @@ class Session:
     def _review(self, finished: bool = True) -> None:
         """End the turn if all that the agents wait for is a person, or a distant time."""
         agents = self.agents
-        if agents is None or agents.steps or self.unsettled or self.turn is None:
+        if agents is None or agents.busy or self.unsettled or self.turn is None:
             return
         if agents.receivers or (agents.wake_at() or inf) > self._rt.wall() + LONG_SLEEP_S:
             self._end_turn(finished)
             if not any(agent.states for agent in agents.live.values()):
                 self.binder.release()
 
+    def proceed(self, action: Callable[[], None]) -> None:
+        """Run agents' code outside a commit."""
+        self._guarded(action)
+        self._review()
+
     def _guarded(self, action: Callable[..., None], *args: Any) -> None:
         try:
             action(*args)
         except Parked as reason:
-            self._park(str(reason))
+            self._park(reason)
 
-    def _park(self, reason: str) -> None:
+    def _park(self, reason: Parked) -> None:
         logger.warning("session %s is parked: %s", self.id, reason)
         self._rt.counters["parked"] += 1
-        self.parked = Failure("Parked", reason)
+        self.parked = Failure("Parked", str(reason))
         self.unload()
+        if isinstance(reason, Blocking):
+            self._rt.calm_s = self._rt.now() + CALM_S
+            self.propose(Halted(str(reason)))
         self.binder.release()
         self.shard.notify(self.id)
 
@@ -203,7 +231,7 @@ class Session:
         """Fail the call if its value would take the session past its limit."""
         if not size or self.history.size + size <= SESSION_BYTES_MAX:
             return False
-        message = f"a session may hold {SESSION_BYTES_MAX} bytes; see `stoker.restart`"
+        message = f"a session may hold {SESSION_BYTES_MAX} bytes of events and journals"
         if self.history.size > 2 * SESSION_BYTES_MAX:  # the agent ignores these failures
             self._rt.clock.call_later(0, self.finish_failed, failed("TooLarge", message).value)
         value = failed("TooLarge", message).value
@@ -264,7 +292,7 @@ class Session:
                 try:
                     agents.deliver(entry)
                 except Parked as reason:
-                    self._park(str(reason))
+                    self._park(reason)
             if not agents.steps:
                 self._review()
 
@@ -273,8 +301,7 @@ class Session:
         match record:
             case Opened():
                 self.opened = True
-                if not self.unsettled:
-                    self.wake(in_turn=True)
+                self._launch()
             case Posted(message_id):
                 self.posting.discard(message_id)
             case Delivered() if self.agents is not None:

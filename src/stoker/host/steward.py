@@ -72,7 +72,9 @@ class Steward:
             (found,) = await self._ledger.read([chunks.chunks_of(shard.number, id)])
             if shard.rows.get(id) is row:
                 self._rt.counters["sessions_loaded"] += 1
-                shard.admit(id, chunks.unpack(shard.number, id, row, found), row)
+                loaded = shard.admit(id, chunks.unpack(shard.number, id, row, found), row)
+                if row.state == "parked":
+                    loaded.wake(in_turn=True)  # to learn why, or that it can go on
         if (session := shard.sessions.get(id)) is not None:
             session.touched_s = self._rt.now()
         return session
@@ -114,6 +116,8 @@ class Steward:
             found = await self._read([chunks.chunks_of(shard.number, id) for id in folded])
             stored_chunks = dict(zip(folded, found, strict=True))
             for id in batch:
+                while (wait_s := self._rt.calm_s - self._rt.now()) > 0:  # noqa: ASYNC110
+                    await asyncio.sleep(wait_s)
                 session = self._revive(id, stored_chunks.get(id, []), tails.pop(id))
                 await self._breathe(session.history.size)
         for id, row in shard.rows.items():
@@ -191,7 +195,7 @@ class Steward:
     def _evict(self) -> None:
         shard, now = self.shard, self._rt.now()
         for session in list(shard.sessions.values()):
-            if session.state in ("working", "parked") or session.unsettled:
+            if session.state == "working" or session.unsettled:
                 continue
             if not session.finishing and now - session.touched_s < EVICT_AFTER_S:
                 continue
@@ -205,7 +209,7 @@ class Steward:
     def _set_alarm(self, id: str, row: Row) -> None:
         if (earlier := self.shard.alarms.pop(id, None)) is not None:
             earlier.cancel()
-        if row.wake_at is not None:
+        if row.wake_at:
             delay_s = max(row.wake_at - self._rt.wall(), 0)
             self.shard.alarms[id] = self._rt.clock.call_later(delay_s, partial(self._ring, id))
 
@@ -228,7 +232,7 @@ class Steward:
         shard, config, wall = self.shard, self._rt.config, self._rt.wall()
 
         def close_if_idle(session: Session) -> None:
-            if session.state == "waiting" and session.history.updated_at < idle_before:
+            if session.state in ("waiting", "parked") and session.history.updated_at < idle_before:
                 session.close(Finished("closed", b"", self._rt.wall()))
 
         idle_before, ended_before = wall - config.idle_expiry_s, wall - config.retention_s
@@ -239,6 +243,6 @@ class Steward:
                 keys = [chunks.chunks_of(shard.number, id), Range.key(row_key(shard.number, id))]
                 shard.log.add_chore(Chore([*keys], 0))
                 self._rt.counters["sessions_expired"] += 1
-            elif row.state == "waiting" and row.wake_at is None and row.updated_at < idle_before:
+            elif row.state not in ENDINGS and not row.wake_at and row.updated_at < idle_before:
                 self._spawn(self._with_session(id, close_if_idle))
         return len(shard.rows) < rows_before

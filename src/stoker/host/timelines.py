@@ -2,9 +2,7 @@
 
 from collections import OrderedDict
 
-import msgspec
-import zstandard
-
+from stoker.host.packing import pack, unpack
 from stoker.limits import MIB
 from stoker.protocol.requests import Span
 
@@ -17,13 +15,12 @@ class Timelines:
     def __init__(self) -> None:
         self._kept: OrderedDict[str, bytes] = OrderedDict()
         self._size = 0
-        self._compress = zstandard.ZstdCompressor(level=-1).compress
 
     def keep(self, uid: str, spans: list[Span]) -> None:
         if (earlier := self._kept.pop(uid, None)) is not None:
             self._size -= len(earlier) + _ENTRY_BYTES
         # The compressor's result keeps its worst-case allocation, so store an exact copy.
-        packed = bytes(memoryview(self._compress(msgspec.msgpack.encode(spans))))
+        packed = bytes(memoryview(pack(spans)))
         self._kept[uid] = packed
         self._size += len(packed) + _ENTRY_BYTES
         while self._size > KEPT_BYTES_MAX:
@@ -32,4 +29,4 @@ class Timelines:
     def get(self, uid: str) -> list[Span]:
         if uid not in self._kept:
             return []
-        return msgspec.msgpack.decode(zstandard.decompress(self._kept[uid]), type=list[Span])
+        return unpack(self._kept[uid], list[Span])

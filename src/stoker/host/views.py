@@ -1,7 +1,11 @@
 """What clients are shown of sessions."""
 
 import heapq
+from bisect import bisect_right
+from collections import Counter
 from collections.abc import Iterable, Iterator
+from itertools import chain, islice
+from operator import attrgetter
 
 import msgspec
 
@@ -9,6 +13,7 @@ from stoker.host.futures import Phase
 from stoker.host.records import Row
 from stoker.host.runtime import Runtime
 from stoker.host.session import Session
+from stoker.host.shard import Shard
 from stoker.protocol.outcomes import Failure, Timing
 from stoker.protocol.requests import ListSessions, SessionStatus, Timeline
 
@@ -54,24 +59,40 @@ def _turn_s(found: Session | Row, now: float) -> float:
     return found.turn_s
 
 
-def every_session(runtime: Runtime) -> Iterator[Entry]:
+def session_counts(runtime: Runtime) -> dict[str, int]:
+    counts: Counter[str] = Counter()
     for shard in runtime.shards.values():
-        yield from shard.rows.items()
-        yield from (entry for entry in shard.sessions.items() if entry[1].opened)
+        counts.update(map(attrgetter("state"), shard.rows.values()))
+        counts.update(session.state for session in shard.sessions.values() if session.opened)
+    return dict(counts)
+
+
+def _in_order(shard: Shard, after: str) -> Iterator[Entry]:
+    rows, sessions = shard.rows, shard.sessions
+    ids = sorted([*rows, *sessions])
+    for id in islice(ids, bisect_right(ids, after), None):
+        yield id, rows.get(id) or sessions[id]
 
 
 def list_sessions(runtime: Runtime, query: ListSessions) -> list[SessionStatus]:
-    now = runtime.now()
-    entries: Iterable[Entry] = every_session(runtime)
-    if query.tenant is not None:
-        entries = (entry for entry in entries if entry[1].tenant == query.tenant)
-    if query.state is not None:
-        entries = (entry for entry in entries if entry[1].state == query.state)
-    if query.order == "slowest":
-        page = heapq.nlargest(query.limit, entries, key=lambda entry: _turn_s(entry[1], now))
+    now, shards = runtime.now(), runtime.shards.values()
+    entries: Iterable[Entry]
+    if query.state == "working":
+        entries = sorted((s.id, s) for s in runtime.working.values() if s.id > query.after)
+    elif query.order == "id":
+        entries = heapq.merge(*(_in_order(shard, query.after) for shard in shards))
     else:
-        page = heapq.nsmallest(query.limit, (e for e in entries if e[0] > query.after))
-    return [status_of(id, found, now, brief=True) for id, found in page]
+        entries = (e for s in shards for e in chain[Entry](s.rows.items(), s.sessions.items()))
+    entries = (
+        (id, found)
+        for id, found in entries
+        if query.tenant in (None, found.tenant)
+        and (query.state is None or query.state == found.state)
+        and (isinstance(found, Row) or found.opened)
+    )
+    if query.order == "slowest":
+        entries = heapq.nlargest(query.limit, entries, key=lambda entry: _turn_s(entry[1], now))
+    return [status_of(id, found, now, brief=True) for id, found in islice(entries, query.limit)]
 
 
 def merge_pages(pages: Iterable[list[SessionStatus]], query: ListSessions) -> list[SessionStatus]:

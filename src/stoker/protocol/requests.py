@@ -227,6 +227,18 @@ class Told(Wire):
     ticket: str = ""
 
 
+class Chase(Wire):
+    """Host to host: I still wait for the answers to these."""
+
+    ids: list[int]
+
+
+class Chased(Wire):
+    """The answer to `Chase`: those that I am not working on."""
+
+    missing: list[int]
+
+
 class Poke(Wire):
     """Host to host: a shard has changed hands, so look now."""
 
