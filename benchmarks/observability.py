@@ -127,9 +127,8 @@ async def main(options):
     base = statistics.median(found["no traces, unwatched"])
     for name, costs in found.items():
         median = statistics.median(costs)
-        print(
-            f"{name:22} {median:5.0f} us a step ({min(costs):.0f} to {max(costs):.0f})  {median / base - 1:+.1%}"
-        )
+        spread = f"{min(costs):.0f} to {max(costs):.0f}"
+        print(f"{name:22} {median:5.0f} us a step ({spread})  {median / base - 1:+.1%}")
 
 
 if __name__ == "__main__":

@@ -9,6 +9,8 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from stoker.cli.main import main
+from stoker.cli.tokens import Floor
+from stoker.client import Provisional
 from stoker.cluster.configfile import write_config
 from stoker.cluster.layout import free_port
 from tests.api.rig import TENANTS, TOKENS, running_aside
@@ -60,6 +62,19 @@ def test_tokens_stay_off_stdout(stoker):
     assert printed == stoker("result", "talk")
 
 
+def test_calls_that_speak_at_once_are_not_interleaved():
+    floor = Floor()
+    pieces = [("a", 0, "one", 0), ("b", 0, "un", 0), ("a", 3, " two", 0.1), ("b", 2, " deux", 0.2)]
+    pieces += [
+        ("c", 0, "x", 0.3),
+        ("c", 0, "eins", 0.4),
+        ("b", 7, " trois", 1),
+        ("b", 0, "again", 1),
+    ]
+    shown = "".join(floor.hear(Provisional(*piece), now) for *piece, now in pieces) + floor.clear()
+    assert shown == "[a] one two\n[c] eins\n[b] un deux trois\n[b] again\n"
+
+
 def test_show_says_why(stoker):
     stoker("start", "team", "naps:=[[0],[0.3]]", "--id", "team", "-f")
     text = stoker("show", "team")
@@ -92,6 +107,7 @@ def test_status_and_drain(stoker):
 def test_errors_say_what_to_do(stoker, rig):
     assert "NAME=TEXT" in stoker("start", "same", "oops", code=2)
     assert "`value` is not valid JSON" in stoker("start", "same", "value:={", code=1)
+    assert "NAME:=JSON" in stoker("start", "count", "to=3", code=1)
     assert "mirror" in stoker("start", "miror", code=1)
     assert "no session 'ghost'" in stoker("show", "ghost", code=1)
     assert "once" in stoker("send", "s", code=2)

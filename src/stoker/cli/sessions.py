@@ -12,6 +12,7 @@ import msgspec
 from stoker.cli.connection import connected
 from stoker.cli.text import echo, echo_json, echo_table, echo_value
 from stoker.cli.timeline import echo_timeline
+from stoker.cli.tokens import Floor
 from stoker.errors import BadRequest, Refused
 from stoker.observe.wording import duration
 from stoker.protocol.requests import Provisional, State
@@ -78,6 +79,12 @@ def start(
     args, session_id = _parse_arguments(pairs, file), session_id or secrets.token_hex(6)
     try:
         session = client.open(agent, args, id=session_id, stream=tokens, wait=False)
+    except BadRequest as error:
+        if "got `str`" in str(error):
+            raise BadRequest(
+                f"{error}\nNAME=TEXT is a string. For JSON, write NAME:=JSON."
+            ) from None
+        raise
     except Refused as refusal:
         if not wait:
             raise
@@ -104,22 +111,18 @@ def follow(client: Client, as_json: bool, session_id: str, after: int, tokens: b
 
 
 def _follow(session: Session, after: int, tokens: bool, as_json: bool) -> None:
-    speaker = None
-    for item in session.stream(after=after) if tokens else session.events(after=after):
-        if as_json:
-            echo_json(item)
-        elif isinstance(item, Provisional):
-            if item.future != speaker or item.offset == 0:
-                echo(f"\n[{item.future}] ", err=True, nl=False, fg="cyan")
-            speaker = item.future
-            echo(item.text, err=True, nl=False)
-        else:
-            if speaker:
-                echo(err=True)
-            speaker = None
-            echo_value(item.value)
-    if speaker:
-        echo(err=True)
+    floor = Floor()
+    try:
+        for item in session.stream(after=after) if tokens else session.events(after=after):
+            if as_json:
+                echo_json(item)
+            elif isinstance(item, Provisional):
+                echo(floor.hear(item, time.monotonic()), err=True, nl=False)
+            else:
+                echo(floor.clear(), err=True, nl=False)
+                echo_value(item.value)
+    finally:
+        echo(floor.clear(), err=True, nl=False)
     status = session.status()
     if as_json:
         echo_json(status)

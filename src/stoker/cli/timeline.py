@@ -58,7 +58,7 @@ def _row(future: Future, length_s: float) -> list[str]:
     times_s = future.end_s - future.start_s, future.split.waiting_s, future.split.service_s
     return [
         future.id + "*" * future.critical,
-        f"{future.kind} {future.name}",
+        future.title,
         future.instance,
         *map(duration, times_s),
         _bar(future, length_s),

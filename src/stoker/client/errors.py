@@ -10,7 +10,13 @@ class SessionEnded(StokerError):
     code = "session_ended"
 
     def __init__(self, status: Status) -> None:
-        cause = f": {status.error.kind}: {status.error.message}" if status.error else ""
+        cause = ""
+        if error := status.error:
+            cause = (
+                f": {error.kind}: {error.message}"
+                if status.state == "failed"
+                else f": {error.message}"
+            )
         super().__init__(f"session {status.id} is {status.state}{cause}")
         self.status = status
 

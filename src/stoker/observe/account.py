@@ -62,6 +62,10 @@ class Future(Struct, gc=False):
     cached_tokens: int | None
     critical: bool = False
 
+    @property
+    def title(self) -> str:
+        return self.kind if self.name in ("", self.kind) else f"{self.kind} {self.name}"
+
 
 class Account(Struct):
     """`critical` sums the critical path. For a turn under way, that is the path so far."""
@@ -209,7 +213,7 @@ def _why(account: Account, path: list[Future]) -> str:
     elif total.service_s > 0:
         name, service_s = _largest((each.name or each.kind, each.split.service_s) for each in path)
         calls = counted(sum((each.name or each.kind) == name for each in path), "call")
-        words.append(f"It was hardly held up ({duration(lost_s)}): the time is its own work,")
+        words.append(f"Only {duration(lost_s)} was lost. The rest is its own work,")
         words.append(f"above all {duration(service_s)} in {calls} of {name}.")
     if step := next((each for each in path if each.split.under_way_s), None):
         age = duration(step.split.under_way_s)

@@ -57,7 +57,7 @@ class Traces:
     def _record(self, account: Account, future: Future, spans: dict[str, Span]) -> Span:
         fields = asdict(future) | asdict(future.split)
         span = self._tracer.start_span(
-            f"{future.kind} {future.name}".strip(),
+            future.title,
             context=set_span_in_context(spans.get(future.agent, spans[ROOT])),
             start_time=_ns(account, future.start_s),
             links=[Link(spans[each].get_span_context()) for each in future.after if each in spans],

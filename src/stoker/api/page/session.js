@@ -57,6 +57,8 @@ function result(value) {
   return h("pre", text.slice(0, RESULT_CHARS_MAX), text.length > RESULT_CHARS_MAX && "…");
 }
 
+const ownName = ({ kind, name }) => (name === kind ? "" : name);
+
 const present = (split) => PARTS.filter(([key]) => split[key] > 0);
 
 const bar = (split) =>
@@ -97,7 +99,7 @@ function longest(futures) {
   const steps = futures.filter((future) => future.critical && future.kind !== "agent");
   const rows = steps.sort((a, b) => length(b) - length(a)).slice(0, LONGEST).map((future) => [
     h("span.id", future.id),
-    [h("span.dim", `${future.kind} `), future.name],
+    [h("span.dim", `${future.kind} `), ownName(future)],
     future.instance,
     duration(length(future)),
     duration(future.split.waiting_s),
@@ -108,7 +110,7 @@ function longest(futures) {
 }
 
 const futureTip = (future) => [
-  h("b", `${future.kind} ${future.name}`),
+  h("b", `${future.kind} ${ownName(future)}`),
   facts([
     ["future", future.id + (future.critical ? ", on the critical path" : "")],
     future.after.length > 0 && ["after", future.after.slice(0, 6).join(", ")],

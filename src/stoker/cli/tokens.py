@@ -1,0 +1,35 @@
+"""Showing the provisional output of several model calls on one terminal."""
+
+from stoker.protocol.requests import Provisional
+
+QUIET_S = 0.5
+
+
+class Floor:
+    """One call has the floor and is shown as it comes. The others wait until it falls quiet."""
+
+    def __init__(self) -> None:
+        self._speaker: str | None = None
+        self._heard_s = 0.0
+        self._waiting: dict[str, str] = {}
+
+    def hear(self, piece: Provisional, now: float) -> str:
+        """The text to show now. A retry, which starts again at offset 0, gets a new heading."""
+        if piece.future == self._speaker and piece.offset:
+            self._heard_s = now
+            return piece.text
+        earlier = self._waiting.pop(piece.future, "")
+        text = (earlier if piece.offset else "") + piece.text
+        if self._speaker not in (None, piece.future) and now - self._heard_s < QUIET_S:
+            self._waiting[piece.future] = text
+            return ""
+        before = self.clear()
+        self._speaker, self._heard_s = piece.future, now
+        return f"{before}[{piece.future}] {text}"
+
+    def clear(self) -> str:
+        """End the speaker's line, and give up all that waited."""
+        lines = [f"[{future}] {text}\n" for future, text in self._waiting.items()]
+        text = ("\n" if self._speaker else "") + "".join(lines)
+        self._speaker, self._waiting = None, {}
+        return text
