@@ -67,6 +67,8 @@ class Run(Wire):
     work: Prompt | Invoke
     timeout_s: float | None
     hint: Hint
+    tries: int = 1
+    """For the tool to see: how often this owner has sent the step. `attempt` is only a token."""
 
 
 class Done(Wire):
