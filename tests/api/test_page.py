@@ -63,6 +63,8 @@ async def test_a_users_text_stays_text(rig, page):
         await expect(page.locator("h1")).to_have_text(id)
         await expect(page.locator("main")).to_contain_text(MARKUP)
         assert await page.locator("main img").count() == 0
+    await page.goto(f"{rig.url}/#/session/failed")
+    await expect(page.locator("main")).to_contain_text("Latest eventnumber 1about to fail")
     await page.get_by_label("Session id").fill("<b>ghost")
     await page.keyboard.press("Enter")
     await expect(page.locator("main")).to_contain_text("'<b>ghost' is not one")

@@ -26,9 +26,17 @@ export function fleetCards(pools, chosen) {
       [pool.name, h("span.dim", ` ${count(pool.instances.length)} ${kind}`)],
       tabs(offered.map((key) => [SHADES[key][0], `#/?by=${key}`, key === by])),
       h("div.gauges", gauges(pool)),
-      h(`div.squares.${size}`, pool.instances.map((each) => square(each, share(each)))),
-      h("div.legend", h("span", h("i.ramp"), meaning), h("span", h("i.square.has-queue"), "has a queue"),
-        h("span", h("i.square.draining"), "draining"), h("span", h("i.square.lost"), "lost")),
+      h(
+        `div.squares.${size}`,
+        pool.instances.map((each) => square(each, share(each))),
+      ),
+      h(
+        "div.legend",
+        h("span", h("i.ramp"), meaning),
+        h("span", h("i.square.has-queue"), "has a queue"),
+        h("span", h("i.square.draining"), "draining"),
+        h("span", h("i.square.lost"), "lost"),
+      ),
     );
   });
 }

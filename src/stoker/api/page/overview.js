@@ -16,16 +16,13 @@ export function overviewView(options) {
   return {
     fallback: "#/sessions",
     async load(get) {
-      [overview, slowest] = await Promise.all([
-        get("overview"),
-        get(`sessions?state=working&order=slowest&limit=${SLOWEST}`).catch(() => null),
-      ]);
+      [overview, slowest] = await Promise.all([get("overview"), getSlowest(get).catch(() => null)]);
       history.push({ ...overview, pools: null });
       if (history.length > SAMPLES_MAX) history.shift();
     },
     render: () => [
       title(overview),
-      overview.warnings.map((warning) => h("p.warning", { role: "alert" }, warning)),
+      overview.warnings.map((warning) => h("p.warning", { role: "alert" }, withCode(warning))),
       h("div.figures", figures(overview)),
       h(
         "div.columns",
@@ -37,12 +34,26 @@ export function overviewView(options) {
   };
 }
 
+/** The oldest turns under way. A quiet cluster fills the list with turns that have ended. */
+async function getSlowest(get) {
+  const path = `sessions?order=slowest&limit=${SLOWEST}`;
+  const { sessions: working } = await get(`${path}&state=working`);
+  if (working.length === SLOWEST) return working;
+  const ended = (await get(path)).sessions.filter(({ state }) => state !== "working");
+  return [...working, ...ended].slice(0, SLOWEST);
+}
+
+const withCode = (text) => text.split("`").map((part, at) => (at % 2 ? h("code", part) : part));
+
 const title = ({ app, version, policy, global_controller }) =>
   h(
     "div.title",
     h("h1", app),
-    h("span.dim", `version ${version} · ${policy} policy · `,
-      global_controller ? `planned by ${global_controller}` : "no global controller"),
+    h(
+      "span.dim",
+      `version ${version} · ${policy} policy · `,
+      global_controller ? `planned by ${global_controller}` : "no global controller",
+    ),
   );
 
 const live = ({ sessions }) =>
@@ -55,23 +66,51 @@ function figures(now) {
   const { door, gate, sessions, short_steps: short } = now;
   const late = lateShare(now);
   return [
-    figure("Live sessions", count(live(now)), "", live,
-      `${count(sessions.working ?? 0)} working · ${count(sessions.waiting ?? 0)} waiting`),
-    figure("Work", count(now.steps_per_s), "steps/s", (then) => then.steps_per_s,
-      `${count(now.pending_futures)} pending futures`),
-    figure("Door", rate(door.admitted_per_s), "admitted/s", (then) => then.door.admitted_per_s,
+    figure(
+      "Live sessions",
+      count(live(now)),
+      "",
+      live,
+      `${count(sessions.working ?? 0)} working · ${count(sessions.waiting ?? 0)} waiting`,
+    ),
+    figure(
+      "Work",
+      count(now.steps_per_s),
+      "steps/s",
+      (then) => then.steps_per_s,
+      `${count(now.pending_futures)} pending futures`,
+    ),
+    figure(
+      "Door",
+      rate(door.admitted_per_s),
+      "admitted/s",
+      (then) => then.door.admitted_per_s,
       door.refused_per_s || door.waiting
         ? `${count(door.waiting)} in line · ${rate(door.refused_per_s)} refused/s`
         : "nobody waiting",
       door.limit_per_s === null ? "" : `limit ${rate(door.limit_per_s)}/s`,
-      door.refused_per_s || door.waiting ? "warn" : ""),
-    figure("Gate", count(gate.running), "agents running", (then) => then.gate.running,
+      door.refused_per_s || door.waiting ? "warn" : "",
+    ),
+    figure(
+      "Gate",
+      count(gate.running),
+      "agents running",
+      (then) => then.gate.running,
       gate.held ? `${count(gate.held)} held back` : "none held back",
       gate.limit === null ? "" : `limit ${count(gate.limit)}`,
-      gate.held ? "warn" : ""),
-    figure("Short steps", short.total ? percent(1 - late, 2) : "–", "within 3×", lateShare,
-      `${count(short.recent_late)} late of ${count(short.recent)} in ${duration(now.window_s)}`,
-      "promise 99%", late > LATE_SHARE_MAX ? "bad" : "good"),
+      gate.held ? "warn" : "",
+    ),
+    figure(
+      "Short steps",
+      short.total ? percent(1 - late, 2) : "–",
+      "within 3×",
+      (then) => 1 - lateShare(then),
+      short.recent
+        ? `${count(short.recent_late)} late of ${count(short.recent)} in ${duration(now.window_s)}`
+        : `${count(short.total_late)} late of ${count(short.total)} in all`,
+      "promise 99%",
+      late > LATE_SHARE_MAX ? "bad" : "good",
+    ),
   ];
 }
 
@@ -97,19 +136,19 @@ function sparkline(samples) {
   );
 }
 
-function slowestCard(page) {
-  const sessions = page?.sessions ?? [];
-  const rows = sessions.map((each) => [
+function slowestCard(sessions) {
+  const longest = Math.max(...(sessions ?? []).map((each) => each.turn_s));
+  const rows = (sessions ?? []).map((each) => [
     sessionLink(each.id),
     h("span.id", each.tenant),
-    count(each.pending),
-    h("div.inline", meter(each.turn_s / sessions[0].turn_s), duration(each.turn_s)),
+    each.state === "working" ? count(each.pending) : badge(each.state),
+    h("div.inline", meter(each.turn_s / longest), duration(each.turn_s)),
   ]);
-  const whenEmpty = page ? "No turn is under way." : "The hosts did not list their sessions.";
+  const whenEmpty = sessions ? "No session yet." : "The hosts did not list their sessions.";
   return card(
     "Slowest sessions",
     h("a", { href: "#/sessions" }, "All sessions"),
-    table(["Session", "Tenant", ">Pending", ">Age of turn"], rows, whenEmpty),
+    table(["Session", "Tenant", ">Pending", ">Turn"], rows, whenEmpty),
   );
 }
 

@@ -24,14 +24,24 @@ export const meter = (share, tone = "") =>
   h(`div.meter.${tone}`, h("i", { style: `width:${percent(Math.min(share || 0, 1), 1)}` }));
 
 export const facts = (pairs) =>
-  h("dl", pairs.filter(Boolean).map(([name, value]) => [h("dt", name), h("dd", value)]));
+  h(
+    "dl",
+    pairs.filter(Boolean).map(([name, value]) => [h("dt", name), h("dd", value)]),
+  );
 
 /** A heading that starts with `>` is of a column of figures. */
 export function table(headings, rows, whenEmpty) {
   if (!rows.length) return h("p.empty", whenEmpty);
   const align = headings.map((heading) => (heading.startsWith(">") ? "figure" : ""));
-  const line = (tag, cells) => h("tr", cells.map((cell, at) => h(`${tag}.${align[at]}`, cell)));
-  const head = line("th", headings.map((heading) => heading.replace(">", "")));
+  const line = (tag, cells) =>
+    h(
+      "tr",
+      cells.map((cell, at) => h(`${tag}.${align[at]}`, cell)),
+    );
+  const head = line(
+    "th",
+    headings.map((heading) => heading.replace(">", "")),
+  );
   const body = rows.map((cells) => line("td", cells));
   return h("div.scroll", h("table", h("thead", head), h("tbody", body)));
 }

@@ -5,17 +5,20 @@ import { badge, card, count, duration, facts, percent, table } from "./parts.js"
 import { PARTS, Timeline } from "./timeline.js";
 
 const LONGEST = 8;
-const RESULT_CHARS_MAX = 4000;
+const VALUE_CHARS_MAX = 4000;
 const CARD_MARGINS_PX = 84;
 
 /** `id` is as it stands in the address, still encoded. */
 export function sessionView(id, redraw) {
   const timeline = new Timeline(redraw);
-  let status, turn;
+  let status, turn, latest;
   return {
     async load(get) {
       ({ status, turn } = await get(`sessions/${id}/timeline`));
       timeline.show(turn);
+      if (status.events > (latest?.seq ?? 0)) {
+        latest = (await get(`sessions/${id}/events?after=${status.events - 1}`)).events.at(-1);
+      }
     },
     render: (width) => [
       title(status),
@@ -25,7 +28,10 @@ export function sessionView(id, redraw) {
         card("Timeline", timeline.controls(), timeline.render(width - CARD_MARGINS_PX), legend()),
         card("Longest steps on the critical path", "", longest(turn.futures)),
       ],
-      status.state === "done" && status.result !== null && card("Result", "", result(status.result)),
+      latest && card("Latest event", `number ${count(latest.seq)}`, excerpt(latest.value)),
+      status.state === "done" &&
+        status.result !== null &&
+        card("Result", "", excerpt(status.result)),
     ],
     on(event) {
       const future = timeline.on(event);
@@ -39,8 +45,11 @@ const title = (status) =>
     "div.title",
     h("h1", status.id),
     badge(status.state),
-    h("span.dim", `${status.agent} · version ${status.version} · tenant ${status.tenant} · `,
-      `turn ${count(status.turns)} · opened ${new Date(status.created_at * 1000).toLocaleString()}`),
+    h(
+      "span.dim",
+      `${status.agent} · version ${status.version} · tenant ${status.tenant} · `,
+      `turn ${count(status.turns)} · opened ${new Date(status.created_at * 1000).toLocaleString()}`,
+    ),
   );
 
 const failure = ({ id, state, error }) =>
@@ -52,9 +61,9 @@ const failure = ({ id, state, error }) =>
     state === "parked" && h("p", "Once its code is put right: ", h("code", `stoker resume ${id}`)),
   );
 
-function result(value) {
+function excerpt(value) {
   const text = typeof value === "string" ? value : JSON.stringify(value, null, 2);
-  return h("pre", text.slice(0, RESULT_CHARS_MAX), text.length > RESULT_CHARS_MAX && "…");
+  return h("pre", text.slice(0, VALUE_CHARS_MAX), text.length > VALUE_CHARS_MAX && "…");
 }
 
 const ownName = ({ kind, name }) => (name === kind ? "" : name);
@@ -62,23 +71,36 @@ const ownName = ({ kind, name }) => (name === kind ? "" : name);
 const present = (split) => PARTS.filter(([key]) => split[key] > 0);
 
 const bar = (split) =>
-  h("div.split", present(split).map(([key]) => h(`i.${key}`, { style: `flex:${1e3 * split[key]}` })));
+  h(
+    "div.split",
+    present(split).map(([key]) => h(`i.${key}`, { style: `flex:${1e3 * split[key]}` })),
+  );
 
 function breakdown(split) {
   const total = PARTS.reduce((sum, [key]) => sum + split[key], 0);
   const parts = present(split).map(([key, name]) =>
-    h("span", h(`i.swatch.${key}`), `${name} `, h("b", duration(split[key])),
-      ` ${percent(split[key] / total)}`),
+    h(
+      "span",
+      h(`i.swatch.${key}`),
+      `${name} `,
+      h("b", duration(split[key])),
+      ` ${percent(split[key] / total)}`,
+    ),
   );
   return [bar(split), h("div.legend", h("span", "Critical path:"), parts)];
 }
 
+const swatch = (key, name) => h("span", h(`i.swatch.${key}`), name);
+
 const legend = () =>
   h(
     "div.legend",
-    PARTS.map(([key, name]) => h("span", h(`i.swatch.${key}`), name)),
-    h("span.of-tools", h("i.swatch.service_s"), "a tool's service"),
-    h("span", h("i.swatch.on-path"), "critical path"),
+    PARTS.map(([key, name]) =>
+      key === "service_s"
+        ? [swatch(key, "model service"), h("span.of-tools", swatch(key, "tool service"))]
+        : swatch(key, name),
+    ),
+    swatch("on-path", "critical path"),
     h("span", "◆ moved"),
     h("span", h("span.retry-mark", "▼"), " retried or failed"),
   );
@@ -91,21 +113,26 @@ function notes({ outcome, moves, attempts, gated_s, prompt_tokens, cached_tokens
     moves > 0 && `moved ${moves}×`,
     attempts > 1 && `${attempts} attempts`,
     prompt_tokens > 0 && `${count(prompt_tokens)} tokens${cached}`,
-  ].filter(Boolean).join(" · ");
+  ]
+    .filter(Boolean)
+    .join(" · ");
 }
 
 function longest(futures) {
   const length = (future) => future.end_s - future.start_s;
   const steps = futures.filter((future) => future.critical && future.kind !== "agent");
-  const rows = steps.sort((a, b) => length(b) - length(a)).slice(0, LONGEST).map((future) => [
-    h("span.id", future.id),
-    [h("span.dim", `${future.kind} `), ownName(future)],
-    future.instance,
-    duration(length(future)),
-    duration(future.split.waiting_s),
-    bar(future.split),
-    h("span.dim", notes(future)),
-  ]);
+  const rows = steps
+    .sort((a, b) => length(b) - length(a))
+    .slice(0, LONGEST)
+    .map((future) => [
+      h("span.id", future.id),
+      [h("span.dim", `${future.kind} `), ownName(future)],
+      future.instance,
+      duration(length(future)),
+      duration(future.split.waiting_s),
+      bar(future.split),
+      h("span.dim", notes(future)),
+    ]);
   return table(["Future", "Call", "Instance", ">Time", ">Waiting", "Split", ""], rows, "None yet.");
 }
 

@@ -29,8 +29,13 @@ export function sessionsView(options) {
         tabs(STATES.map((state) => choice(state || "all", "state", state))),
         tabs([choice("slowest first", "order", "slowest"), choice("by id", "order", "id")]),
         table(HEADINGS, page.sessions.map(row), "No session matches."),
-        chosen.order === "id" && page.sessions.length === PAGE &&
-          h("a.more", { href: `#/sessions?${query({ after: page.sessions.at(-1).id })}` }, "Next page"),
+        chosen.order === "id" &&
+          page.sessions.length === PAGE &&
+          h(
+            "a.more",
+            { href: `#/sessions?${query({ after: page.sessions.at(-1).id })}` },
+            "Next page",
+          ),
       ),
     ],
   };

@@ -31,7 +31,10 @@ function pack(calls) {
 
 /** The agents as a tree, depth first. Past `LANES_MAX`, only the critical path is kept. */
 function layOut(futures) {
-  const callsOf = Map.groupBy(futures.toSorted((a, b) => a.start_s - b.start_s), (f) => f.agent);
+  const callsOf = Map.groupBy(
+    futures.toSorted((a, b) => a.start_s - b.start_s),
+    (f) => f.agent,
+  );
   const lanes = [];
   let top = RULER_PX;
   const visit = (id, agent, depth) => {
@@ -78,7 +81,7 @@ export class Timeline {
     const all = this.turn.futures.length;
     const some = this.placed.size < all ? `${count(this.placed.size)} of ` : "";
     const hint = this.zoom ? h("button.reset", "Show the whole turn") : "drag to zoom";
-    return [`${some}${count(all)} futures · `, hint];
+    return [`${some}${count(all)} future${all === 1 ? "" : "s"} · `, hint];
   }
 
   x(seconds) {
@@ -107,15 +110,38 @@ export class Timeline {
       "svg.timeline",
       { ...size, role: "img", "aria-label": this.turn.why },
       this.ruler(),
-      h("g", this.lanes.map((lane) => this.label(lane))),
+      h(
+        "g",
+        this.lanes.map((lane) => this.label(lane)),
+      ),
       path("agent", agents, (agent) => this.box(agent)),
-      path("link", futures.filter((future) => !future.critical), (future) => this.links(future)),
+      path(
+        "link",
+        futures.filter((future) => !future.critical),
+        (future) => this.links(future),
+      ),
       h("g.off-path", this.byKind(steps.filter((step) => !step.critical))),
-      path("link.on-path", futures.filter((future) => future.critical), (f) => this.links(f, true)),
+      path(
+        "link.on-path",
+        futures.filter((future) => future.critical),
+        (f) => this.links(f, true),
+      ),
       h("g", this.byKind(critical)),
-      path("on-path", critical, (s) => `M${this.x(s.start_s)},${s.y + s.height + 1}H${this.x(s.end_s)}`),
-      path("move", steps.filter((step) => step.moves), mark("m0,-4l4,4l-4,4l-4,-4z")),
-      path("retry", steps.filter((s) => s.attempts > 1 || s.outcome === "failed"), mark("m0,-5h9l-4.5,8z")),
+      path(
+        "on-path",
+        critical,
+        (s) => `M${this.x(s.start_s)},${s.y + s.height + 1}H${this.x(s.end_s)}`,
+      ),
+      path(
+        "move",
+        steps.filter((step) => step.moves),
+        mark("m0,-4l4,4l-4,4l-4,-4z"),
+      ),
+      path(
+        "retry",
+        steps.filter((s) => s.attempts > 1 || s.outcome === "failed"),
+        mark("m0,-5h9l-4.5,8z"),
+      ),
       h("path.focus"),
     );
     return h("div.scroll.tall", chart);
@@ -169,7 +195,10 @@ export class Timeline {
     const middle = (each) => each.y + Math.min(each.height / 2, 11);
     return this.before(future)
       .filter((each) => each.y !== future.y && this.visible(each) && (!onPath || each.critical))
-      .map((each) => `M${this.x(each.end_s)},${middle(each)}V${middle(future)}H${this.x(future.start_s)}`)
+      .map(
+        (each) =>
+          `M${this.x(each.end_s)},${middle(each)}V${middle(future)}H${this.x(future.start_s)}`,
+      )
       .join("");
   }
 
@@ -178,8 +207,12 @@ export class Timeline {
   at(x, y) {
     const lane = this.lanes.find(({ top, height }) => y >= top && y < top + height);
     const under = (future) =>
-      future && this.visible(future) && y >= future.y && y <= future.y + future.height &&
-      x >= this.x(future.start_s) - 1 && x <= this.x(future.end_s) + 2;
+      future &&
+      this.visible(future) &&
+      y >= future.y &&
+      y <= future.y + future.height &&
+      x >= this.x(future.start_s) - 1 &&
+      x <= this.x(future.end_s) + 2;
     return lane && [...lane.steps, lane.agent].find(under);
   }
 
