@@ -18,9 +18,9 @@ async def execute(app: App, objects: dict[str, Any], run: Run, prepare: Prepare)
     try:
         routine = find_routine(app, invoke.name, invoke.version)
         if target is None:
-            with running(Step(run.key, run.instance, run.session, run.attempt)):
+            with running(Step(run.key, run.instance, run.session, run.tries)):
                 return Result(Status.OK, await routine.call(invoke.args), Timing())
-        step = Step(run.key, run.instance, run.session, run.attempt, target.object, target.fence)
+        step = Step(run.key, run.instance, run.session, run.tries, target.object, target.fence)
         timing = Timing()
         with running(step):
             if prepare is not Prepare.REUSE:
