@@ -57,7 +57,9 @@ async def main(args: argparse.Namespace, open_ledger: type = EtcdLedger) -> None
             before = used()
             await asyncio.gather(*(write(ledger, n, args, took) for n in range(args.writers)))
             wall_s, client_s, server_s = (b - a for a, b in zip(before, used(), strict=True))
-            memory = sum(server.memory_info().rss - server.memory_info().shared for server in servers)
+            memory = sum(
+                server.memory_info().rss - server.memory_info().shared for server in servers
+            )
             await ledger.close()
         finally:
             await cluster.stop()

@@ -1,13 +1,18 @@
 """Real etcd members under their supervisors. Every test ends by reading all that was confirmed."""
 
 import asyncio
+import os
+import shutil
 import signal
+from asyncio import create_subprocess_exec as spawn
+from pathlib import Path
 
 import aiohttp
 import pytest
 
 from stoker.cluster import credentials, members
 from stoker.cluster.layout import free_port
+from stoker.cluster.local import Launch
 from stoker.cluster.processes import Child
 from stoker.errors import ConfigError
 from stoker.ledger.etcd import EtcdLedger
@@ -217,3 +222,26 @@ async def test_a_web_page_has_no_way_in(make_members):
     url = f"http://{single.config.ledgers[0].members[0].client}/v3/kv/put"
     async with aiohttp.ClientSession() as http:
         assert (await http.post(url, data='{"key": "aw==", "value": "dg=="}')).status == 404
+
+
+async def test_a_member_with_a_full_disk_waits_for_room_and_keeps_its_seat(make_members, until):
+    trio = make_members()
+    disk = trio.data / B
+    disk.mkdir(parents=True)
+    script = 'mount -t tmpfs -o size=400m none "$0" && exec "$@"'
+    on_small_disk = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, str(disk)]
+    if not shutil.which("unshare") or await (await spawn(*on_small_disk, "true")).wait():
+        pytest.skip("this user cannot have a mount of its own")
+    trio.launches[B] = Launch(on_small_disk)
+    await trio.bring_up()
+    before = await trio.member_id(B)
+
+    filler = Path(f"/proc/{trio.children[B].pid}/root{disk}/filler")
+    with filler.open("wb") as file:  # noqa: ASYNC230
+        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(filler).free - (1 << 20))
+    await trio.write(20, size=500_000)
+    await until(lambda: trio.waits(B, "MiB free"))
+    await trio.write(5)
+    filler.unlink()  # noqa: ASYNC240
+    assert await trio.member_id(B) == before
+    await assert_whole(trio, B)

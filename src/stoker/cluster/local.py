@@ -53,7 +53,7 @@ class LocalCluster:
         self.children: dict[str, Child] = {}
         """The last start of each name, but for those stopped or killed through this object."""
         self._env = env or {}
-        self._launches = launches or {}
+        self.launches = dict(launches or {})
 
     @property
     def urls(self) -> list[str]:
@@ -85,7 +85,7 @@ class LocalCluster:
         write_config(self.config, self.config_path)
         for name in names or self.members + self.nodes:
             if name not in self.children or self.children[name].exit_code is not None:
-                launch = self._launches.get(name, Launch())
+                launch = self.launches.get(name, Launch())
                 self.children[name] = Child(
                     [*command, name],
                     self.data / "logs" / f"{name}.log",

@@ -1,40 +1,94 @@
-"""One gRPC connection to one etcd member."""
+"""Unary gRPC calls to one etcd member."""
 
-from pathlib import Path
-from typing import Any, TypeVar
+import asyncio
+import ssl
+from typing import TypeVar, cast
+from urllib.parse import unquote
 
-import grpc
 from google.protobuf.message import Message
 
-from stoker.config import TlsConfig
+from stoker.config import TlsConfig, split_address
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.wire import etcd_pb2 as pb
+from stoker.ledger.wire.http2 import Broken, Http2, Response, encode_headers
+from stoker.net.tls import client_context
 
 R = TypeVar("R", bound=Message)
 
-_OPTIONS = (
-    ("grpc.max_receive_message_length", -1),
-    ("grpc.enable_retries", 0),
-    ("grpc.enable_http_proxy", 0),
-    ("grpc.enable_channelz", 0),
-    ("grpc.service_config_disable_resolution", 1),
-    ("grpc.use_local_subchannel_pool", 1),
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 300),
-    ("grpc.min_reconnect_backoff_ms", 2000),  # Despite its name, the time allowed for connecting.
-    # Without these, a connection that outlives a partition sits in TCP's backoff long after it.
-    ("grpc.keepalive_time_ms", 10_000),
-    ("grpc.keepalive_timeout_ms", 3000),
-)
+_PREFIX_BYTES = 5
+"""Before each message: whether it is compressed, and its length."""
+_LAST_LOOK_S = 0.005
 
 
 class EtcdError(LedgerUnavailable):
     """A member refused a call, or did not answer it."""
 
-    def __init__(self, address: str, code: grpc.StatusCode, details: str) -> None:
-        super().__init__(f"the ledger member at {address} failed: {details}")
-        self.timed_out = code is grpc.StatusCode.DEADLINE_EXCEEDED
-        self.details = details
+    def __init__(self, address: str, cause: str, timed_out: bool = False) -> None:
+        super().__init__(f"the ledger member at {address} failed: {cause}")
+        self.timed_out = timed_out
+
+
+class _Connection(asyncio.Protocol):
+    def __init__(self) -> None:
+        self.open = True
+        self._http = Http2()
+        self._waiting: dict[int, asyncio.Future[Response]] = {}
+        self._arrivals = 0
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+
+    def data_received(self, data: bytes) -> None:
+        self._arrivals += 1
+        try:
+            for response in self._http.receive(data):
+                if not (answer := self._waiting[response.stream]).done():
+                    answer.set_result(response)
+            self._flush()
+        except Broken as error:
+            self.abort(str(error))
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self.abort(str(error or "it closed the connection"))
+
+    def abort(self, cause: str) -> None:
+        self.open = False
+        self._transport.abort()
+        for answer in self._waiting.values():
+            if not answer.done():
+                answer.set_exception(Broken(cause))
+
+    async def exchange(self, headers: bytes, body: bytes, timeout_s: float) -> Response:
+        """Raises `Broken` or `TimeoutError`."""
+        if not self.open:
+            raise Broken("it closed the connection")
+        loop, arrivals = asyncio.get_running_loop(), self._arrivals
+        stream = self._http.request(headers, body)
+        answer = self._waiting[stream] = loop.create_future()
+        # If this process was the slow one, the answer is in the socket: look once more.
+        timer = loop.call_later(timeout_s, loop.call_later, _LAST_LOOK_S, _expire, answer)
+        try:
+            self._flush()
+            return await answer
+        except TimeoutError:
+            # After a partition, a silent connection would sit in TCP's backoff. A new one does not.
+            if arrivals == self._arrivals and len(self._waiting) == 1:
+                self.abort("it fell silent")
+            raise
+        finally:
+            timer.cancel()
+            del self._waiting[stream], answer  # A failed future and this frame would form a cycle.
+            self._http.cancel(stream)
+            self._flush()
+
+    def _flush(self) -> None:
+        if (data := self._http.drain()) and not self._transport.is_closing():
+            self._transport.write(data)
+
+
+def _expire(answer: asyncio.Future[Response]) -> None:
+    if not answer.done():
+        answer.set_exception(TimeoutError())
 
 
 class Channel:
@@ -42,23 +96,30 @@ class Channel:
 
     def __init__(self, address: str, tls: TlsConfig | None) -> None:
         self.address = address
-        self._methods: dict[str, Any] = {}
-        if tls is None:
-            self._channel = grpc.aio.insecure_channel(address, _OPTIONS)
-        else:
-            files = (Path(path).read_bytes() for path in (tls.ca, tls.key, tls.cert))
-            credentials = grpc.ssl_channel_credentials(*files)
-            self._channel = grpc.aio.secure_channel(address, credentials, _OPTIONS)
+        self._context = _context(tls) if tls else None
+        self._connection: _Connection | None = None
+        self._connecting = asyncio.Lock()
+        self._headers: dict[str, bytes] = {}
 
     async def call(self, method: str, request: Message, reply: type[R], timeout_s: float) -> R:
-        """Call a method such as `KV/Txn`."""
-        stub = self._methods.get(method)
-        if stub is None:
-            stub = self._methods[method] = self._channel.unary_unary(f"/etcdserverpb.{method}")
+        """Call a method such as `KV/Txn`. Connecting, if needed, may take as long again."""
+        data = request.SerializeToString()
+        headers = self._headers.get(method) or self._encode_headers(method)
+        connection = self._connection
         try:
-            return reply.FromString(await stub(request.SerializeToString(), timeout=timeout_s))
-        except grpc.aio.AioRpcError as error:
-            raise EtcdError(self.address, error.code(), error.details() or "") from None
+            if connection is None or not connection.open:
+                connection = await self._connect(timeout_s)
+            body = len(data).to_bytes(_PREFIX_BYTES) + data
+            response = await connection.exchange(headers, body, timeout_s)
+        except TimeoutError:
+            raise EtcdError(self.address, f"no answer in {timeout_s:.2f} s", True) from None
+        except (OSError, Broken) as error:
+            await self.close()
+            raise EtcdError(self.address, str(error)) from None
+        if response.headers.get("grpc-status") != "0":
+            cause = unquote(response.headers.get("grpc-message", "it dropped the call"))
+            raise EtcdError(self.address, cause)
+        return reply.FromString(response.body[_PREFIX_BYTES:])
 
     async def status(self, timeout_s: float = 1.0) -> pb.StatusResponse | None:
         """The member's own view, which needs no majority. None if it does not answer."""
@@ -68,4 +129,31 @@ class Channel:
             return None
 
     async def close(self) -> None:
-        await self._channel.close()
+        if self._connection:
+            self._connection.abort("the connection was closed")
+
+    async def _connect(self, timeout_s: float) -> _Connection:
+        async with asyncio.timeout(timeout_s), self._connecting:
+            if self._connection is None or not self._connection.open:
+                _, self._connection = await asyncio.get_running_loop().create_connection(
+                    _Connection, *split_address(self.address), ssl=self._context
+                )
+            return self._connection
+
+    def _encode_headers(self, method: str) -> bytes:
+        headers = {
+            ":method": "POST",
+            ":scheme": "https" if self._context else "http",
+            ":path": f"/etcdserverpb.{method}",
+            ":authority": self.address,
+            "content-type": "application/grpc",
+            "te": "trailers",
+        }
+        return self._headers.setdefault(method, encode_headers(headers))
+
+
+def _context(tls: TlsConfig) -> ssl.SSLContext:
+    context = client_context(tls)
+    context.minimum_version = ssl.TLSVersion.TLSv1_2  # The newest that etcd 3.4 speaks.
+    context.set_alpn_protocols(["h2"])
+    return context

@@ -1,5 +1,6 @@
 """One member's folder, and the command line of its etcd."""
 
+import contextlib
 import logging
 import os
 import platform
@@ -22,8 +23,9 @@ _TUNING = (
     "--heartbeat-interval=50",
     "--election-timeout=500",
     "--pre-vote=true",
-    "--snapshot-count=10000",
-    "--backend-batch-interval=25ms",
+    # Entries stay in memory until the next snapshot, and ours are whole batches.
+    "--snapshot-count=1000",
+    "--backend-batch-interval=100ms",
     # Its check refuses a learner for 5 s after any member connects, and while any is down.
     "--strict-reconfig-check=false",
     # The JSON gateway would let any web page write to a ledger on loopback.
@@ -116,9 +118,19 @@ def etcd_command(
 def etcd_environment() -> dict[str, str]:
     """etcd would take any `ETCD_*` variable as a flag."""
     env = {key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
+    env.setdefault("GOMAXPROCS", "2")  # Its work is serial; more threads mostly wake each other.
     if platform.machine() in ("aarch64", "arm64"):
         env["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # Only 3.4 asks for it.
     return env
+
+
+def coarsen_timers() -> None:
+    """Let this process's timers, and so etcd's, be a millisecond late (on Linux).
+
+    Go's monitor thread polls every 20 microseconds while anything runs, which is costly in a VM.
+    """
+    with contextlib.suppress(OSError):
+        Path("/proc/self/timerslack_ns").write_text("1000000")
 
 
 def check_ports(member: LedgerMember) -> None:

@@ -19,7 +19,13 @@ from stoker.ledger.supervisor.admission import (
     after_barrier,
     without_majority,
 )
-from stoker.ledger.supervisor.member import Folder, check_ports, etcd_command, etcd_environment
+from stoker.ledger.supervisor.member import (
+    Folder,
+    check_ports,
+    coarsen_timers,
+    etcd_command,
+    etcd_environment,
+)
 from stoker.ledger.supervisor.membership import Membership
 from stoker.ledger.supervisor.upkeep import Upkeep
 from stoker.ledger.supervisor.wal import commit_whole_log, read_log
@@ -53,6 +59,7 @@ class Supervisor:
     async def run(self) -> None:
         """Keep the member in the cluster until cancelled."""
         find_etcd()
+        coarsen_timers()
         self._folder.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         async with reports.serving(self._member, self._tls, self._report):
             while True:
