@@ -156,13 +156,13 @@ def simulated(**fields):
 
     def decorate(test):
         async def play(arguments):
-            runs = Counter()
+            runs, seed = Counter(), arguments.get("seed", 0)
             instances = [
                 [InstanceConfig(name=f"model-{n}", pool="model"), InstanceConfig(name=f"box-{n}")]
                 for n in range(2)
             ]
             config = sim.layout("rig", instances, **{"shards": 4, **fields})
-            async with sim.SimCluster(config, make_app(runs), Parrot) as cluster:
+            async with sim.SimCluster(config, make_app(runs), Parrot, seed) as cluster:
                 cluster.runs, cluster.user = runs, cluster.client(timeout_s=60)
                 async with asyncio.timeout(7200):
                     await test(cluster, **arguments)

@@ -138,6 +138,16 @@ def test_truncate_takes_its_turn():
     assert d.prompt(1) == ["system", "b"]
 
 
+def test_a_chat_that_is_over_lets_go_of_its_messages():
+    async def main():
+        await model.ask("long")
+        await echo()
+
+    d = Driver(main)
+    d.say(0, "reply")
+    assert not d.run.chats[0].transcript.messages
+
+
 def test_a_chat_has_a_limit(monkeypatch):
     monkeypatch.setattr(chats, "CHAT_BYTES_MAX", 100)
 

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+from dataclasses import dataclass
 
 import pytest
 
@@ -60,6 +61,18 @@ def test_a_result_beats_a_timeout_that_an_outage_let_pass():
     d.answer(0, "kept")
     d.confirm_cancels()
     assert d.result == "kept"
+
+
+def test_a_cancelled_timer_that_rings_anyway_moves_the_clock_no_further_than_its_time():
+    async def main():
+        async with asyncio.timeout(5):
+            await echo()
+        other(echo())
+
+    d = Driver(main)
+    for index in (0, 1, 2):
+        d.answer(index)
+    assert d.cancels == [1] and d.out[3].at == 105
 
 
 def test_as_completed_starts_coroutines_in_the_order_given():
@@ -184,6 +197,22 @@ def test_a_line_known_to_block_is_stopped_early_and_no_other(monkeypatch):
     with pytest.raises(Parked):
         Driver(sleeps)
     assert Driver(dozes).result is None
+
+
+def test_reading_a_value_gets_more_time_but_not_for_ever():
+    @dataclass
+    class Slow:
+        seconds: float
+
+        def __post_init__(self):
+            time.sleep(self.seconds)
+
+    async def main(value: Slow):
+        return value.seconds
+
+    assert Driver(main, b'{"value":{"seconds":1}}').result == 1
+    with pytest.raises(Blocking):
+        Driver(main, b'{"value":{"seconds":600}}')
 
 
 PAUSED = """

@@ -123,6 +123,7 @@ def check_order(d):
     assert len(lanes) == len(set(lanes))
     assert not {index for call in d.out.values() for index in call.after} & d.out.keys()
     assert len({index for index, *_ in d.handed}) == len(d.handed)
+    assert all(call.at <= d.now + 100 for call in d.out.values())
     assert len(set(d.cancels)) == len(d.cancels)
 
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Callable, Mapping
+from copy import copy
 from dataclasses import replace
 from typing import Any
 
@@ -79,13 +80,14 @@ class Player:
 
     def _replay(self) -> None:
         before, self.run = self.run, self._stage.app.begin(self._start)
+        first = _doings(self.out, before)
         before.close()
         self.run.start(replaying=True)
         for entry in self._journal:
             self.run.feed(entry, replaying=True)
         answered = {entry.index for entry in self._journal}
         out = {call.index: call for call in self.run.calls if call.index not in answered}
-        first, again = _doings(self.out, before), _doings(out, self.run)
+        again = _doings(out, self.run)
         if first != again:
             raise Parked(
                 f"the agent {self._start.name} is not deterministic. At first it went on to "
@@ -109,7 +111,8 @@ class Player:
             stage.events.append(msgspec.json.decode(call.args))
             stage.soon(self.commit, call.index, Result(Status.OK, b"null", Timing()))
         elif call.kind is not Kind.RECEIVE:
-            self.tasks[call.index] = stage.spawn(self._perform(call, key))
+            lasting = replace(call, chat=copy(call.chat))  # The step outlives the run that made it.
+            self.tasks[call.index] = stage.spawn(self._perform(lasting, key))
         if call.kind in (Kind.AGENT, Kind.MODEL, Kind.TOOL, Kind.METHOD):
             stage.calls.append(call.name)
 

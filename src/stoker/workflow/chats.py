@@ -37,6 +37,7 @@ class _Packed(Struct):
     messages: list[str]
 
 
+_NO_MESSAGES = Transcript()
 _SAID = codec_for(_Said)
 _MESSAGE = codec_for(dict[str, Any])
 
@@ -90,6 +91,10 @@ class _Log:
     def __init__(self, state: ChatState) -> None:
         self.state = state
         self.count = len(state.transcript)
+
+    def __del__(self) -> None:
+        # The run keeps the state until it ends, but nothing can read these messages again.
+        self.state.transcript = _NO_MESSAGES
 
     def extend(self, messages: list[bytes]) -> None:
         transcript = self.state.transcript

@@ -93,7 +93,7 @@ def finish(drafts: list[Draft], values: list[bytes]) -> list[bytes]:
             content = fill(content, values[used : used + count], _WHAT)
             used += count
         if opening is not None:
-            if not content.startswith(b'"'):
+            if not content.lstrip().startswith(b'"'):
                 content = msgspec.json.encode(content.decode())
             content = b"%b%b}" % (opening, content)
         messages.append(content)

@@ -6,7 +6,6 @@ import asyncio
 import math
 from collections.abc import Callable, Sequence
 from contextvars import Context
-from dataclasses import replace
 from random import Random
 from typing import Any
 
@@ -40,9 +39,9 @@ class Run(AgentLoop):
     """Implements `calls.AgentRun`. `names` are those that the app's calls can have."""
 
     __slots__ = (
-        "_alarms", "_asked_to_stop", "_function", "_mailbox", "_main", "_names", "_outcome",
-        "_random", "_stopping", "book", "calls", "chats", "ended", "objects", "origin",
-        "signature",
+        "_alarms", "_alarms_from", "_asked_to_stop", "_function", "_mailbox", "_main", "_names",
+        "_outcome", "_random", "_stopping", "book", "calls", "chats", "ended", "objects",
+        "origin", "signature",
     )  # fmt: skip
 
     def __init__(
@@ -69,6 +68,8 @@ class Run(AgentLoop):
         """How far the end has come: 1 once tasks are cancelled, 2 once calls are."""
         self._alarms: dict[int, Call] = {}
         """Sleep calls that are out, latest wake time first."""
+        self._alarms_from = 0
+        """Those with a lower index have been cancelled."""
         self._mailbox: Mailbox | None = None
         self._random: Random | None = None
 
@@ -172,7 +173,8 @@ class Run(AgentLoop):
         due = self.next_timer()
         if due is None or due == math.inf:
             return
-        if self._alarms and next(reversed(self._alarms.values())).at <= due:
+        last = next(reversed(self._alarms.values()), None)
+        if last is not None and last.index >= self._alarms_from and last.at <= due:
             return
         book, mark = self.book, fingerprint(Kind.SLEEP, "sleep", repr(float(due)).encode())
         alarm = Call(book.next_index, Kind.SLEEP, "sleep", b"{}", mark, due, book.cause)
@@ -254,10 +256,8 @@ class Run(AgentLoop):
         for work in reversed(list(self.book.open.values())):
             if not returned or work.call.kind is Kind.RECEIVE:
                 work.future.cancel()
-        for index, alarm in self._alarms.items():
-            if alarm.at < math.inf:
-                self._alarms[index] = replace(alarm, at=math.inf)
-                self.book.cancels.append(index)
+        self.book.cancels += [index for index in self._alarms if index >= self._alarms_from]
+        self._alarms_from = self.book.next_index
 
     def _end(self) -> None:
         assert self._outcome is not None

@@ -38,7 +38,9 @@ class Step:
     """The idempotency key: unique in the cluster, and the same on every attempt."""
     instance: str
     session: str
+    """The session's id, then `~` and a token, since an expired id can be used again."""
     attempt: int
+    """From 1. The count starts again if the session moves to another host."""
     object: str | None = None
     """For a method: the stateful object's id, unique in the cluster."""
     fence: int = 0

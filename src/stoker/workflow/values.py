@@ -8,7 +8,7 @@ import sys
 from collections.abc import Callable
 from functools import lru_cache
 from pathlib import PurePath
-from typing import Any
+from typing import Any, Never, NoReturn
 
 import msgspec
 
@@ -37,6 +37,7 @@ class Owned:
         raise TypeError(f"a {cls.__name__} cannot be passed")
 
 
+@lru_cache(maxsize=4096)
 def _is_model(kind: Any) -> bool:
     pydantic = sys.modules.get("pydantic")
     return pydantic is not None and isinstance(kind, type) and issubclass(kind, pydantic.BaseModel)
@@ -53,8 +54,16 @@ def _sort_sets(plain: Any, rich: Any) -> Any:
     return plain
 
 
+@lru_cache(maxsize=4096)
+def _model_may_hold_set(model: Any) -> bool:
+    return "set'" in repr(model.__pydantic_core_schema__)
+
+
 def _to_plain(value: Any) -> Any:
-    if _is_model(type(value)):
+    kind: Any = type(value)
+    if _is_model(kind):
+        if not _model_may_hold_set(kind):
+            return msgspec.Raw(value.model_dump_json(by_alias=True, round_trip=True))
         plain = value.model_dump(mode="json", by_alias=True, round_trip=True)
         return _sort_sets(plain, value.model_dump(by_alias=True, round_trip=True))
     if isinstance(value, PurePath):
@@ -112,7 +121,7 @@ def _fields(value: Any) -> list[str] | None:
         return [field.name for field in dataclasses.fields(value)]
     if isinstance(value, msgspec.Struct):
         return list(value.__struct_fields__)
-    return list(type(value).model_fields) if _is_model(type(value)) else None
+    return list(type(value).model_fields) if _is_model(value.__class__) else None
 
 
 def _change(sent: Any, back: Any) -> str | None:
@@ -143,7 +152,7 @@ def _without_sets(value: Any) -> Any:
         return list(map(_without_sets, value))
     if isinstance(value, dict):
         return {key: _without_sets(item) for key, item in value.items()}
-    if _is_model(type(value)) or (names := _fields(value)) is None:
+    if _is_model(value.__class__) or (names := _fields(value)) is None:
         return value
     is_struct, twin = isinstance(value, msgspec.Struct), copy.copy(value)
     assign: Any = msgspec.structs.force_setattr if is_struct else object.__setattr__
@@ -225,9 +234,11 @@ class Codec:
 
 
 def _mentions_model(kind: Any) -> bool:
-    return _is_model(kind) or any(map(_mentions_model, getattr(kind, "__args__", ())))
+    if isinstance(kind, type) and _is_model(kind):
+        return True
+    return any(map(_mentions_model, getattr(kind, "__args__", ())))
 
 
 @lru_cache(maxsize=4096)
 def codec_for(kind: Any) -> Codec:
-    return Codec(Any if kind is object else kind)
+    return Codec({object: Any, NoReturn: None, Never: None}.get(kind, kind))

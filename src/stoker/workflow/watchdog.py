@@ -23,11 +23,14 @@ from typing import Any, Protocol
 
 import psutil
 
+from stoker.workflow import values
+
 BLOCKING_S_MAX = 0.5
 _EXCUSED = ("importlib._bootstrap", "bdb")
 """An import must not be left half done, and a debugger waits for a person."""
 _TICK_S = 0.1
 _ALERT_TICK_S = 0.02
+_EXTENSIONS_MAX = 4
 _ALERT_S = 60.0
 _NO_PLACE = "a loop that never waits for a call or a timer"
 _SIGNAL = signal.SIGURG
@@ -73,6 +76,7 @@ class Watchdog:
         self.watched: Watched | None = None
         self.steps = 0
         self._accused = -1, False
+        self._extended = -1, 0
         self._known_places: set[str] = set()
         self._alert_until = 0.0
         self._pid = 0
@@ -117,6 +121,8 @@ class Watchdog:
         place = _place(_until(stack, "run_ready"))
         if not overdue and place not in self._known_places:
             return
+        if any(caller.f_globals is vars(values) for caller in stack) and self._extend():
+            return
         if place != _NO_PLACE:
             self._known_places.add(place)
             self._alert_until = time.monotonic() + _ALERT_S
@@ -132,6 +138,16 @@ class Watchdog:
                 caller.f_trace = _raise_blocked
             sys.settrace(lambda *_: sys.settrace(None))
         raise Blocked
+
+    def _extend(self) -> bool:
+        """Give the step its time again, a few times at most: a value within limits may need it."""
+        step, count = self._extended
+        count = count + 1 if step == self.steps else 1
+        if count > _EXTENSIONS_MAX:
+            return False
+        self.steps += 1
+        self._extended = self.steps, count
+        return True
 
 
 WATCHDOG = Watchdog()
