@@ -2,13 +2,15 @@
 
 import asyncio
 import contextlib
+from random import Random
 
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from xxhash import xxh3_64_hexdigest
 
 import stoker
 from stoker.protocol.outcomes import Status
-from stoker.workflow.calls import Kind
+from stoker.workflow.calls import LOOP_RULES, Kind
 from tests.workflow.driver import Box, Driver, echo, model
 
 LEAVES = ["tool", "use", "ask", "add", "fork", "method", "emit", "receive", "sleep", "drop", "dice"]
@@ -165,3 +167,24 @@ def test_every_run_ends_and_replays_exactly(plan, chance):
         second.feed(entry, replaying=True)
     assert (second.handed, second.cancels, replayed) == (first.handed, first.cancels, log)
     assert second.run.ended == first.run.ended
+
+
+def draw_plan(chance, depth=0):
+    if depth == 3 or (depth and chance.random() < 0.4):
+        return chance.choice(LEAVES), chance.random() < 0.7
+    branches = [draw_plan(chance, depth + 1) for _ in range(chance.randint(1, 4))]
+    return chance.choice(BRANCHES), branches
+
+
+def trace_of(seed):
+    chance = Random(seed)
+    d, _ = start(draw_plan(chance))
+    while d.out:
+        answer_one(d, chance)
+    return repr([(index, mark, at) for index, _, mark, at, _ in d.handed])
+
+
+def test_the_loop_s_rules_have_not_changed():
+    """Journals outlive releases. If this digest must change, so must `LOOP_RULES`."""
+    traces = "".join(map(trace_of, range(200)))
+    assert (LOOP_RULES, xxh3_64_hexdigest(traces.encode())) == (1, "67c36a586df2035b")
