@@ -73,7 +73,8 @@ async def main(args: argparse.Namespace, open_ledger: type = EtcdLedger) -> None
 
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    for name, default in dict(rate=400, bytes=8000, shards=4, writers=4, seconds=10).items():
+    defaults = {"rate": 200, "bytes": 8000, "shards": 4, "writers": 4, "seconds": 10}
+    for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     return parser.parse_args()
 

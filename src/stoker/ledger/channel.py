@@ -64,7 +64,8 @@ class _Connection(asyncio.Protocol):
             raise Broken("it closed the connection")
         loop, arrivals = asyncio.get_running_loop(), self._arrivals
         stream = self._http.request(headers, body)
-        answer = self._waiting[stream] = loop.create_future()
+        answer: asyncio.Future[Response] = loop.create_future()
+        self._waiting[stream] = answer
         # If this process was the slow one, the answer is in the socket: look once more.
         timer = loop.call_later(timeout_s, loop.call_later, _LAST_LOOK_S, _expire, answer)
         try:
