@@ -12,7 +12,7 @@ from stoker.cli.text import echo, echo_json, echo_table
 
 if TYPE_CHECKING:
     from stoker.client import Client
-    from stoker.observe.overview import InstanceView, Overview, PoolView
+    from stoker.observe.overview import LoadView, Overview
 
 _DRAIN_POLL_S = 0.5
 _LOAD_HEADINGS = ["running", "queued", "cache", "prefill", "hits predicted", "observed"]
@@ -67,7 +67,7 @@ def _echo_figures(overview: Overview) -> None:
         echo(f"{label:<12} {line}")
 
 
-def _load(view: PoolView | InstanceView, serves_models: bool) -> list[str]:
+def _load(view: LoadView, serves_models: bool) -> list[str]:
     shares = view.cache_fill, view.prefill_busy, view.hit_rate_predicted, view.hit_rate_observed
     cells = [f"{share:.0%}" if serves_models else "-" for share in shares]
     return [f"{view.running:,}/{view.slots:,}", f"{view.queued:,}", *cells]

@@ -23,12 +23,9 @@ HIT_RATE_GAP_MAX = 0.15
 LEDGER_FILL_MAX = 0.6
 
 
-class InstanceView(Struct, gc=False):
-    """Shares are from 0 to 1, and are 0 on a sandbox."""
+class LoadView(Struct, kw_only=True):
+    """The shares are from 0 to 1, and are 0 for sandboxes."""
 
-    name: str
-    node: str
-    state: Literal["up", "draining", "lost"]
     slots: int
     running: int
     queued: int
@@ -38,18 +35,17 @@ class InstanceView(Struct, gc=False):
     hit_rate_observed: float
 
 
-class PoolView(Struct):
+class InstanceView(LoadView):
+    name: str
+    node: str
+    state: Literal["up", "draining", "lost"]
+
+
+class PoolView(LoadView):
     """Sums and means over the instances that are not lost."""
 
     name: str
     serves_models: bool
-    slots: int
-    running: int
-    queued: int
-    cache_fill: float
-    prefill_busy: float
-    hit_rate_predicted: float
-    hit_rate_observed: float
     instances: list[InstanceView]
 
 
@@ -202,9 +198,17 @@ def summarise(stats: ClusterStats, ledgers: Sequence[Health], window: Window) ->
 def _instance(stats: InstanceStats) -> InstanceView:
     load = stats.load or Load(stats.name)
     return InstanceView(
-        stats.name, stats.node, stats.state, stats.slots, load.running, load.queued,
-        load.cache_fill, load.prefill_busy, load.hit_rate_predicted, load.hit_rate_observed,
-    )  # fmt: skip
+        name=stats.name,
+        node=stats.node,
+        state=stats.state,
+        slots=stats.slots,
+        running=load.running,
+        queued=load.queued,
+        cache_fill=load.cache_fill,
+        prefill_busy=load.prefill_busy,
+        hit_rate_predicted=load.hit_rate_predicted,
+        hit_rate_observed=load.hit_rate_observed,
+    )
 
 
 def _pool(name: str, instances: list[InstanceView]) -> PoolView:
