@@ -8,50 +8,50 @@ from math import inf
 from stoker.bench.layout import Strike
 from stoker.bench.load import Progress
 from stoker.bench.runs import Course, Struck
+from stoker.errors import StokerError
 
 Say = Callable[[str], None]
+Perform = Callable[[Strike, float | None], Awaitable[list[str]]]
+"""Does a fault, undoes it after the given real seconds, and names the victims."""
 
 _POLL_S = 0.1
 _SAY_EVERY_S = 5.0
 
 
 class Conductor:
-    """`strike` does a fault, undoes it after the given real seconds, and names the victims."""
-
     def __init__(
         self,
         course: Course,
         wall: Callable[[], float],
         progress: Callable[[], Sequence[Progress]],
-        strike: Callable[[Strike, float | None], Awaitable[list[str]]],
         say: Say,
     ) -> None:
         self._course = course
         self._wall = wall
         self._progress = progress
-        self._strike = strike
         self._say = say
 
-    async def conduct(self, strikes: Sequence[Strike]) -> None:
-        """Returns at the run's end. `progress` may raise to end it early."""
-        async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(self._perform(strike)) for strike in strikes]
-            try:
+    async def conduct(self, strikes: Sequence[Strike] = (), perform: Perform | None = None) -> None:
+        """Returns at the run's end. A `StokerError` from a callback ends it early, as invalid."""
+        try:
+            async with asyncio.TaskGroup() as group:
+                tasks = [group.create_task(self._perform(s, perform)) for s in strikes if perform]
                 await self._watch()
-            finally:
-                self._course.ended_at = self._wall()
-            for task in tasks:
-                task.cancel()
+                for task in tasks:
+                    task.cancel()
+        except* StokerError as failures:
+            self._course.invalid += map(str, failures.exceptions)
+        self._course.ended_at = self._wall()
 
-    async def _perform(self, strike: Strike) -> None:
+    async def _perform(self, strike: Strike, perform: Perform) -> None:
         course, fault = self._course, strike.fault
         await asyncio.sleep(course.wall_at(fault.at_s) - self._wall())
         self._say(f"{fault.at_s:7.0f} s  {fault.do} {fault.target or ''} {' '.join(strike.names)}")
-        struck = Struck(fault, strike.names, self._wall(), inf)
+        struck = Struck(fault.do, self._wall(), inf, fault.target, strike.names)
         course.struck.append(struck)
         for_s = None if fault.for_s is None else fault.for_s / course.job.speed
         try:
-            struck.victims = await self._strike(strike, for_s)
+            struck.victims = await perform(strike, for_s)
         finally:
             struck.ended_at = min(self._wall(), struck.began_at + (inf if for_s is None else for_s))
 

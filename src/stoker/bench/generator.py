@@ -8,7 +8,8 @@ import asyncio
 import contextlib
 import gc
 import sys
-from collections.abc import AsyncIterator
+import time
+from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
 from statistics import quantiles
 from subprocess import PIPE
@@ -19,15 +20,19 @@ import uvloop
 from msgspec import Struct
 
 from stoker.bench.kit import Kit, Setup
+from stoker.bench.layout import generator_name
 from stoker.bench.load import Crowd, Progress, Service, Users
 from stoker.bench.plan import Plan
-from stoker.bench.runs import Job
+from stoker.bench.runs import Course, Job
 from stoker.bench.service import StokerService
 from stoker.client import AsyncClient
 from stoker.cluster.local import Launch
+from stoker.config import TlsConfig
 from stoker.errors import Unavailable
+from stoker.net.tls import client_context
 
 _TICK_S = 0.1
+_HEAD_START_S = 0.2
 _LINE_BYTES_MAX = 1 << 26
 
 
@@ -37,7 +42,8 @@ class Charge(Struct):
     crowd: Crowd
     urls: list[str]
     """Of the hosts, or of a peer's router."""
-    prefix: str = "s"
+    tls: TlsConfig | None = None
+    token: str | None = None
 
 
 class Bulletin(Struct):
@@ -102,6 +108,40 @@ class Generator:
             self._ready.set()
 
 
+class Generators(list[Generator]):
+    def begin(self, course: Course) -> None:
+        course.epoch_at = time.time() + _HEAD_START_S
+        for generator in self:
+            generator.tell(course.epoch_at)
+
+    def progress(self) -> list[Progress]:
+        return [generator.progress() for generator in self]
+
+    async def finish(self, course: Course) -> None:
+        if not course.invalid:
+            await asyncio.gather(*(generator.finish() for generator in self))
+        course.generator_lag_s = max(generator.bulletin.lag_s for generator in self)
+        course.errors = [error for each in self for error in each.bulletin.progress.errors]
+
+
+@contextlib.asynccontextmanager
+async def generating(
+    charges: Sequence[Charge], launch: Callable[[str], Launch], logs: Path
+) -> AsyncIterator[Generators]:
+    """A process for each charge, with its starting sessions open."""
+    generators = Generators()
+    await asyncio.to_thread(logs.mkdir, parents=True, exist_ok=True)
+    try:
+        for index, charge in enumerate(charges):
+            name = generator_name(index)
+            generators.append(await Generator.start(charge, launch(name), logs / f"{name}.log"))
+        await asyncio.gather(*(generator.ready() for generator in generators))
+        yield generators
+    finally:
+        for generator in generators:
+            await generator.kill()
+
+
 @contextlib.asynccontextmanager
 async def _service(charge: Charge, kit: Kit) -> AsyncIterator[Service]:
     if charge.job.peer:
@@ -110,8 +150,9 @@ async def _service(charge: Charge, kit: Kit) -> AsyncIterator[Service]:
         async with peer_service(charge.job.peer, charge.urls[0], charge.job.scenario, kit) as peer:
             yield peer
     else:
-        async with AsyncClient(charge.urls, timeout_s=None) as client:
-            yield StokerService(client, kit, charge.prefix)
+        ssl = client_context(charge.tls) if charge.tls else None
+        async with AsyncClient(charge.urls, token=charge.token, timeout_s=None, ssl=ssl) as client:
+            yield StokerService(client, kit)
 
 
 def _post(bulletin: Bulletin) -> None:

@@ -1,27 +1,24 @@
 """One benchmark run from start to finish."""
 
-import os
-import resource
 import shutil
 import tempfile
 import time
 from pathlib import Path
 
+import msgspec
 import uvloop
 
 from stoker.bench.analysis.figures import Figures
 from stoker.bench.analysis.findings import find
-from stoker.bench.analysis.report import passed, write_report
+from stoker.bench.analysis.report import write_report
 from stoker.bench.conductor import Say
-from stoker.bench.layout import lay_out
+from stoker.bench.layout import lay_out, usable_cores
 from stoker.bench.plan import Plan
 from stoker.bench.runs import Course, Job
+from stoker.bench.summary import passed
+from stoker.cluster.runtime import raise_file_limit
 from stoker.errors import ConfigError
 from stoker.policy.registry import load_policy
-
-
-def usable_cores() -> int:
-    return len(os.sched_getaffinity(0))
 
 
 def run_job(job: Job, out: Path, say: Say, keep: bool = False) -> Figures:
@@ -42,10 +39,11 @@ def run_job(job: Job, out: Path, say: Say, keep: bool = False) -> Figures:
         began = time.monotonic()
         course = _play(job, plan, folder, say)
         course.extras["wall_s"] = round(time.monotonic() - began, 1)
+        (folder / "course.json").write_bytes(msgspec.json.encode(course))
         say("checking every answer and promise")
-        report = write_report(course, find(course, folder / "records", usable_cores()), out)
+        report = write_report(course, find(course, folder / "records"), out)
         if not passed(report):
-            kept.add("records")
+            kept |= {"records", "course.json"}
         return report
     finally:
         if not keep:
@@ -81,8 +79,7 @@ def _play(job: Job, plan: Plan, folder: Path, say: Say) -> Course:
     else:
         from stoker.bench.real import Rig
 
-        _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+        raise_file_limit()
         course = uvloop.run(Rig(job, plan, layout, folder, say).run())
     course.extras["processes"] = layout.counts(job)
     return course
@@ -91,7 +88,8 @@ def _play(job: Job, plan: Plan, folder: Path, say: Say) -> Course:
 def _tidy(folder: Path, kept: set[str]) -> None:
     for path in folder.iterdir():
         if path.is_file():
-            path.unlink()
+            if path.name not in kept:
+                path.unlink()
         elif path.name not in kept or not any(path.iterdir()):
             shutil.rmtree(path)
     if not any(folder.iterdir()):

@@ -1,8 +1,11 @@
 """How a scenario's instances and users are dealt out to processes, and whom each fault hits."""
 
-from collections.abc import Iterable, Sequence
+import os
+import sys
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from math import ceil
+from pathlib import Path
 from random import Random
 from typing import Any, NamedTuple
 
@@ -11,7 +14,8 @@ from stoker.bench.load import Crowd
 from stoker.bench.plan import Plan
 from stoker.bench.runs import Job
 from stoker.bench.scenario import LEDGER_MEMBERS, MODEL, Fault
-from stoker.config import InstanceConfig
+from stoker.cluster import layout as cluster_layout
+from stoker.config import SANDBOX_POOL, ClusterConfig, InstanceConfig
 from stoker.standins.spec import ModelSpec
 
 _SAMPLE_SESSIONS = 40
@@ -53,6 +57,22 @@ class Layout:
     def names(self, job: Job) -> list[str]:
         return [f"{stem}-{n}" for stem, count in self.counts(job).items() for n in range(count)]
 
+    def cluster(
+        self, job: Job, app: str, data: Path, urls: Sequence[str], ip_of: Callable[[str], str]
+    ) -> ClusterConfig:
+        """`urls` are those of the model servers."""
+        config = cluster_layout.plan(
+            ClusterConfig(app=app, data=str(data), **self.settings(job)),
+            self.instances(job, urls),
+            hosts=self.hosts,
+            globals=self.globals,
+            ledgers=job.scenario.cluster.ledgers,
+            ip_of=ip_of,
+        )
+        for node in config.nodes:
+            node.workers = self.workers if node.instances else 0
+        return config
+
     def settings(self, job: Job) -> dict[str, Any]:
         """Fields of the cluster's configuration."""
         chosen = job.scenario.cluster
@@ -84,12 +104,24 @@ class Layout:
         ]
 
 
+def usable_cores() -> int:
+    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+
+
 def standins_name(index: int) -> str:
     return f"standins-{index}"
 
 
 def generator_name(index: int) -> str:
     return f"load-{index}"
+
+
+def role_of(name: str, config: ClusterConfig) -> str:
+    """What a process's cost is counted under."""
+    for node in config.nodes:
+        if node.name == name and node.instances:
+            return "sandboxes" if node.instances[0].pool == SANDBOX_POOL else "models"
+    return name.partition("-")[0]
 
 
 def model_specs(plan: Plan, speed: float) -> list[ModelSpec]:

@@ -7,22 +7,19 @@ from collections.abc import Mapping
 from contextlib import AsyncExitStack
 from pathlib import Path
 
+import aiohttp
+
 from stoker.bench.conductor import Conductor, Say
 from stoker.bench.faults import Injector
-from stoker.bench.generator import Charge, Generator
+from stoker.bench.generator import Charge, Generators, generating
 from stoker.bench.kit import Setup
-from stoker.bench.layout import Layout, Strike, generator_name, model_specs, setup_for
+from stoker.bench.layout import Layout, Strike, model_specs, role_of, setup_for
 from stoker.bench.load import Progress
 from stoker.bench.plan import Plan
 from stoker.bench.runs import Course, Job
-from stoker.bench.standins import Standins
+from stoker.bench.standins import Standins, drop_caches, place_standins
 from stoker.bench.usage import Meter, scrape
-from stoker.cluster import layout as cluster_layout
 from stoker.cluster.local import LocalCluster
-from stoker.config import SANDBOX_POOL, ClusterConfig
-from stoker.errors import StokerError
-
-_HEAD_START_S = 0.2
 
 
 def write_app(setup: Setup, path: Path) -> None:
@@ -47,33 +44,24 @@ class Rig:
         self._setup = setup_for(plan, job.speed, str(folder / "records"))
         self._injector = Injector(layout.strikes, layout.names(job), job.scenario.seed, folder)
         self._cluster: LocalCluster | None = None
-        self._generators: list[Generator] = []
+        self._generators = Generators()
 
     async def run(self) -> Course:
-        job, layout, injector = self._job, self._layout, self._injector
+        job, injector = self._job, self._injector
         async with AsyncExitStack() as stack:
             await stack.enter_async_context(injector)
             specs = model_specs(self._plan, job.speed)
-            self._standins = await stack.enter_async_context(
-                Standins(
-                    layout.standin_groups,
-                    specs,
-                    self._setup,
-                    self._folder,
-                    injector.ip_of,
-                    injector.launch,
-                )
-            )
+            fleets, self._urls = place_standins(self._layout.standin_groups, specs, injector.ip_of)
+            self._standins = Standins(fleets, self._setup, self._folder, injector.launch)
+            stack.callback(self._standins.stop)
+            for name in fleets:
+                self._standins.start(name)
+            await self._standins.wait_ready(self._urls)
             urls = await (self._start_peer(stack) if job.peer else self._start_cluster(stack))
-            for index, crowd in enumerate(layout.crowds):
-                name = generator_name(index)
-                generator = await Generator.start(
-                    Charge(job, self._setup, crowd, urls),
-                    injector.launch(name),
-                    self._folder / "logs" / f"{name}.log",
-                )
-                stack.push_async_callback(generator.kill)
-                self._generators.append(generator)
+            charges = [Charge(job, self._setup, crowd, urls) for crowd in self._layout.crowds]
+            self._generators = await stack.enter_async_context(
+                generating(charges, injector.launch, self._folder / "logs")
+            )
             return await self._play()
 
     async def _start_peer(self, stack: AsyncExitStack) -> list[str]:
@@ -81,50 +69,33 @@ class Rig:
 
         job = self._job
         assert job.peer is not None
-        router = routing(job.peer, job.scenario, job.speed, self._standins.urls, self._folder)
+        router = routing(job.peer, job.scenario, job.speed, self._urls, self._folder)
         return [await stack.enter_async_context(router)]
 
     async def _start_cluster(self, stack: AsyncExitStack) -> list[str]:
         job, layout, app = self._job, self._layout, self._folder / "workload.py"
         write_app(self._setup, app)
-        config = cluster_layout.plan(
-            ClusterConfig(app=str(app), data=str(self._folder), **layout.settings(job)),
-            layout.instances(job, self._standins.urls),
-            hosts=layout.hosts,
-            globals=layout.globals,
-            ledgers=job.scenario.cluster.ledgers,
-            ip_of=self._injector.ip_of,
-        )
-        for node in config.nodes:
-            node.workers = layout.workers if node.instances else 0
+        config = layout.cluster(job, str(app), self._folder, self._urls, self._injector.ip_of)
         launches = {name: self._injector.launch(name) for name in layout.names(job)}
         self._cluster = await stack.enter_async_context(LocalCluster(config, launches=launches))
         return self._cluster.urls
 
     async def _play(self) -> Course:
-        generators, cluster = self._generators, self._cluster
-        await asyncio.gather(*(generator.ready() for generator in generators))
+        course, cluster, meter = Course(job=self._job), self._cluster, Meter(self._roles)
         if cluster:
             await self._injector.begin(cluster)
-        course = Course(job=self._job, epoch_at=time.time() + _HEAD_START_S)
-        meter = Meter(self._roles)
+        course.samples = meter.samples
         metering = asyncio.create_task(meter.run())
-        for generator in generators:
-            generator.tell(course.epoch_at)
-        conductor = Conductor(course, time.time, self._progress, self._strike, self._say)
+        self._generators.begin(course)
         try:
-            await conductor.conduct(self._layout.strikes)
-        except* StokerError as failures:
-            course.invalid += map(str, failures.exceptions)
+            conductor = Conductor(course, time.time, self._progress, self._say)
+            await conductor.conduct(self._layout.strikes, self._strike)
         finally:
             metering.cancel()
-        course.samples = meter.samples
         if cluster:
-            course.extras |= await scrape({name: cluster.url(name) for name in cluster.nodes})
-        if not course.invalid:
-            await asyncio.gather(*(generator.finish() for generator in generators))
-        course.generator_lag_s = max(generator.bulletin.lag_s for generator in generators)
-        course.errors = [error for each in generators for error in each.bulletin.progress.errors]
+            async with aiohttp.ClientSession() as http:
+                course.extras |= await scrape(http, {n: cluster.url(n) for n in cluster.nodes})
+        await self._generators.finish(course)
         return course
 
     def _progress(self) -> list[Progress]:
@@ -132,11 +103,11 @@ class Rig:
         self._standins.check()
         if self._cluster:
             self._cluster.check()
-        return [generator.progress() for generator in self._generators]
+        return self._generators.progress()
 
     async def _strike(self, strike: Strike, for_s: float | None) -> list[str]:
         if strike.fault.do == "drop-cache":
-            await self._standins.drop_caches(strike.models)
+            await drop_caches(self._urls[n] for n in strike.models)
             return []
         assert self._cluster is not None
         return await self._injector.strike(strike, self._cluster, self._standins, for_s)
@@ -147,8 +118,5 @@ class Rig:
         roles |= {generator.process.pid: "load" for generator in self._generators}
         if not self._cluster:
             return roles | {os.getpid(): "router"}
-        pools = {n.name: n.instances[0].pool for n in self._cluster.config.nodes if n.instances}
-        for name, child in self._cluster.children.items():
-            controllers = "sandboxes" if pools.get(name) == SANDBOX_POOL else "models"
-            roles[child.pid] = controllers if name in pools else name.partition("-")[0]
-        return roles
+        config, children = self._cluster.config, self._cluster.children
+        return roles | {child.pid: role_of(name, config) for name, child in children.items()}

@@ -53,6 +53,10 @@ class Layout(NamedTuple):
     def suffix(self) -> str:
         return f".{self.name}{FORMAT}"
 
+    @property
+    def row(self) -> struct.Struct:
+        return struct.Struct("<" + "".join(self.fields.values()))
+
 
 DELIVERIES = Layout(
     "deliveries", {"step": "q", "value": "q", "incarnation": "q", "waited_s": "f", "at": "d"}
@@ -83,6 +87,8 @@ ENDS = Layout(
 VISITS = Layout("visits", {"step": "q", "value": "q", "event": "i", "at": "d"})
 """What a client saw. `step` names a turn's opening call."""
 
+LAYOUTS = DELIVERIES, STARTS, ENDS, VISITS
+
 
 class Seen(IntEnum):
     ASKED = 1
@@ -101,7 +107,7 @@ class Table:
     """One process's rows of one kind. A file is begun whenever a row needs one."""
 
     def __init__(self, folder: Path, layout: Layout) -> None:
-        row = struct.Struct("<" + "".join(layout.fields.values()))
+        row = layout.row
         self._folder, self._suffix = folder, layout.suffix
         self._pack, self._row_bytes = row.pack_into, row.size
         self._chunk_bytes = row.size * _CHUNK_ROWS

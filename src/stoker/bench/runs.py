@@ -1,10 +1,11 @@
 """What was asked of a run, and what happened in it besides the records."""
 
+from collections.abc import Sequence
 from typing import Any
 
 from msgspec import Struct
 
-from stoker.bench.scenario import Fault, Scenario
+from stoker.bench.scenario import Scenario, read_scenario, scale_scenario, scaled
 
 
 class Job(Struct, kw_only=True):
@@ -17,15 +18,44 @@ class Job(Struct, kw_only=True):
     peer: str | None = None
     cap: int | None = None
     sim: bool = False
+    asked: dict[str, Any] = {}
+    """The sessions and the cap before scaling, and the other overrides."""
+
+
+def make_job(
+    scenario: str,
+    sets: Sequence[str] = (),
+    scale: float = 1.0,
+    speed: float = 1.0,
+    seed: int | None = None,
+    policy: str | None = None,
+    peer: str | None = None,
+    cap: int | None = None,
+    sim: bool = False,
+) -> Job:
+    """From the command's options."""
+    whole = read_scenario(scenario, sets, seed=seed)
+    others = [each for each in sets if not each.startswith("load.sessions")]
+    return Job(
+        scenario=scale_scenario(whole, scale),
+        scale=scale,
+        speed=speed,
+        policy=policy or "aware",
+        peer=peer,
+        cap=cap and scaled(cap, scale),
+        sim=sim,
+        asked={"sessions": whole.load.sessions, "cap": cap, "sets": others},
+    )
 
 
 class Struck(Struct):
     """A fault as it happened, in wall time."""
 
-    fault: Fault
-    victims: list[str]
+    do: str
     began_at: float
     ended_at: float
+    target: str | None = None
+    victims: list[str] = []
 
 
 class Sample(Struct):
@@ -46,6 +76,10 @@ class Course(Struct, kw_only=True):
     admitted_sessions: int = 0
     generator_lag_s: float = 0.0
     """The 99th percentile of how late the slowest load generator woke, in real seconds."""
+    skew_s: float = 0.0
+    """The most that two machines' clocks may differ by."""
+    records_lost_at: list[float] = []
+    """When machines were last heard from, whose later records are gone."""
     struck: list[Struck] = []
     samples: list[Sample] = []
     errors: list[str] = []

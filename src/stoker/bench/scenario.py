@@ -184,6 +184,8 @@ class Cluster(_Table, kw_only=True):
     standins: Count | None = None
     generators: Count | None = None
     policy_options: dict[str, float] = {}
+    peer_options: dict[str, Any] = {}
+    """Overrides of a peer's tuned settings."""
 
 
 class Scenario(_Table, kw_only=True):
@@ -233,7 +235,7 @@ def read_scenario(
         scenario.seed = seed
     if scenario.load.trace is not None:
         scenario.load.trace = str((path.parent / scenario.load.trace).resolve())
-    return scenario if scale == 1 else _scale(scenario, scale)
+    return scale_scenario(scenario, scale)
 
 
 def _locate(path: Path) -> Path:
@@ -267,7 +269,9 @@ def _assign(document: dict[str, Any], assignment: str) -> None:
         ) from None
 
 
-def _scale(scenario: Scenario, scale: float) -> Scenario:
+def scale_scenario(scenario: Scenario, scale: float) -> Scenario:
+    if scale == 1:
+        return scenario
     models, sandboxes, load = scenario.models, scenario.sandboxes, scenario.load
     return structs.replace(
         scenario,

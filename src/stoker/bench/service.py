@@ -10,18 +10,15 @@ from stoker.errors import NotFound
 
 
 class StokerService:
-    """`prefix` keeps the sessions of one run apart from those of others on the same cluster."""
-
-    def __init__(self, client: AsyncClient, kit: Kit, prefix: str) -> None:
+    def __init__(self, client: AsyncClient, kit: Kit) -> None:
         self.client = client
         self.kit = kit
-        self._prefix = prefix
 
     async def open(self, session: Session, first: Turn | None, ticket: str) -> Visit:
         handle = await self.client.open(
             ROOT_AGENT,
             {"session": session, "turn": first},
-            id=f"{self._prefix}{session.number}",
+            id=f"session-{session.number}",
             tenant=f"tenant-{session.tenant}",
             wait=False,
             ticket=ticket,

@@ -59,13 +59,13 @@ async def simulate(job: Job, plan: Plan, layout: Layout, records: Path, say: Say
         for index, crowd in enumerate(layout.crowds):
             client = cluster.client(generator_name(index), timeout_s=None)
             await stack.enter_async_context(client)
-            crowds.append(Users(plan, kit, StokerService(client, kit, "s"), crowd))
+            crowds.append(Users(plan, kit, StokerService(client, kit), crowd))
             await crowds[-1].prepare()
         course = Course(job=job, epoch_at=kit.wall())
-        conductor = Conductor(course, kit.wall, lambda: [c.progress() for c in crowds], strike, say)
+        conductor = Conductor(course, kit.wall, lambda: [c.progress() for c in crowds], say)
         async with asyncio.TaskGroup() as group:
             playing = [group.create_task(users.play(course.epoch_at)) for users in crowds]
-            await conductor.conduct(layout.strikes)
+            await conductor.conduct(layout.strikes, strike)
             for task in playing:
                 task.cancel()
         for users in crowds:

@@ -5,7 +5,6 @@ import gc
 import sys
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
-from typing import Self
 
 import aiohttp
 import msgspec
@@ -29,41 +28,41 @@ class Posting(Struct):
     setup: Setup
 
 
-class Standins:
-    """`async with` starts them, waits until they answer, and stops them at the end."""
+def place_standins(
+    groups: Sequence[Sequence[int]],
+    specs: Sequence[ModelSpec],
+    ip_of: Callable[[str], str],
+    port_of: Callable[[str], int] = lambda name: free_port(),
+) -> tuple[dict[str, Fleet], list[str]]:
+    """Each process's servers, by its name, and each model server's URL."""
+    fleets, urls = {}, [""] * len(specs)
+    for index, group in enumerate(groups):
+        name = standins_name(index)
+        servers = [Served(model_name(n), port_of(name), specs[n]) for n in group]
+        fleets[name] = Fleet(servers=servers, host=ip_of(name))
+        for n, served in zip(group, servers, strict=True):
+            urls[n] = f"http://{ip_of(name)}:{served.port}"
+    return fleets, urls
 
+
+async def drop_caches(urls: Iterable[str]) -> None:
+    """A server that another fault has taken down has nothing to drop."""
+    async with aiohttp.ClientSession() as http:
+        posts = (http.post(f"{url}/reset_prefix_cache") for url in urls)
+        await asyncio.gather(*posts, return_exceptions=True)
+
+
+class Standins:
     def __init__(
-        self,
-        groups: Sequence[Sequence[int]],
-        specs: Sequence[ModelSpec],
-        setup: Setup,
-        folder: Path,
-        ip_of: Callable[[str], str],
-        launch: Callable[[str], Launch],
+        self, fleets: dict[str, Fleet], setup: Setup, folder: Path, launch: Callable[[str], Launch]
     ) -> None:
-        self.urls = [""] * len(specs)
         self.children: dict[str, Child] = {}
         self._folder = folder
         self._launch = launch
-        self._names = [standins_name(n) for n in range(len(groups))]
-        for name, group in zip(self._names, groups, strict=True):
-            servers = [Served(model_name(n), free_port(), specs[n]) for n in group]
-            for n, served in zip(group, servers, strict=True):
-                self.urls[n] = f"http://{ip_of(name)}:{served.port}"
-            posting = Posting(Fleet(servers=servers, host=ip_of(name)), setup)
-            (folder / f"{name}.json").write_bytes(msgspec.json.encode(posting))
+        for name, fleet in fleets.items():
+            (folder / f"{name}.json").write_bytes(msgspec.json.encode(Posting(fleet, setup)))
 
-    async def __aenter__(self) -> Self:
-        try:
-            for name in self._names:
-                self.start(name)
-            await self._wait_ready()
-        except BaseException:
-            await self.__aexit__()
-            raise
-        return self
-
-    async def __aexit__(self, *exception: object) -> None:
+    def stop(self) -> None:
         for name in list(self.children):
             self.kill(name)
 
@@ -84,14 +83,8 @@ class Standins:
             if child.exit_code is not None:
                 raise Unavailable(f"{name} exited with {child.exit_code}:\n{child.log_tail()}")
 
-    async def drop_caches(self, models: Iterable[int]) -> None:
-        """A server that another fault has taken down has nothing to drop."""
-        async with aiohttp.ClientSession() as http:
-            posts = (http.post(f"{self.urls[n]}/reset_prefix_cache") for n in models)
-            await asyncio.gather(*posts, return_exceptions=True)
-
-    async def _wait_ready(self) -> None:
-        waiting = list(self.urls)
+    async def wait_ready(self, urls: Iterable[str]) -> None:
+        waiting = list(urls)
         async with aiohttp.ClientSession(raise_for_status=True) as http:
             while waiting:
                 try:

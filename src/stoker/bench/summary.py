@@ -4,6 +4,10 @@ from collections.abc import Mapping
 from typing import Any
 
 
+def passed(report: Mapping[str, Any]) -> bool:
+    return bool(report["valid"]) and not any(report["violations"].values())
+
+
 def _number(value: float | None) -> str:
     if value is None:
         return "-"

@@ -57,14 +57,21 @@ class Meter:
         return Sample(time.time(), cpu_s, memory_mb)
 
 
-async def scrape(urls: Mapping[str, str]) -> dict[str, Any]:
+async def scrape(
+    http: aiohttp.ClientSession, urls: Mapping[str, str], token: str = ""
+) -> dict[str, Any]:
     """Each node's longest event-loop pause, and the events that all of them counted."""
     pauses: dict[str, float] = {}
     events: Counter[str] = Counter()
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
 
-    async def read(http: aiohttp.ClientSession, name: str) -> None:
+    async def read(name: str) -> None:
         with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-            async with http.get(f"{urls[name]}/metrics", raise_for_status=True) as response:
+            async with (
+                asyncio.timeout(5),
+                http.get(f"{urls[name]}/metrics", headers=headers) as response,
+            ):
+                response.raise_for_status()
                 families = text_string_to_metric_families(await response.text())
             for sample in (sample for family in families for sample in family.samples):
                 if sample.name == "stoker_loop_pause_max_seconds":
@@ -72,6 +79,5 @@ async def scrape(urls: Mapping[str, str]) -> dict[str, Any]:
                 elif sample.name == "stoker_events_total":
                     events[sample.labels["event"]] += int(sample.value)
 
-    async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=5)) as http:
-        await asyncio.gather(*(read(http, name) for name in urls))
+    await asyncio.gather(*map(read, urls))
     return {"loop_pause_ms": dict(sorted(pauses.items())), "events": dict(sorted(events.items()))}

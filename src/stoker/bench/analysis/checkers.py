@@ -11,6 +11,8 @@ from stoker.bench.analysis.evidence import Array, Evidence, count_of, first_of, 
 from stoker.bench.analysis.expectations import Expectations
 from stoker.bench.records import SESSION_SHIFT, Seen
 
+_BLIND_S = 30.0
+
 
 def lost_value(evidence: Evidence, expected: Expectations) -> Array:
     """A client misses what was confirmed to it, or an agent had to wait for a step to run again
@@ -19,7 +21,9 @@ def lost_value(evidence: Evidence, expected: Expectations) -> Array:
     Only waiting shows a loss: a cut-off instance may run a settled step late, to no effect.
     """
     deliveries, finishes = evidence.deliveries, evidence.finishes
-    reruns = finishes[finishes["started_at"] > evidence.resolved_at(finishes["step"])]
+    reruns = finishes[
+        finishes["started_at"] - evidence.skew_s > evidence.resolved_at(finishes["step"])
+    ]
     by_agent = deliveries[np.lexsort((deliveries["at"], deliveries["incarnation"]))]
     previous, then = by_agent[:-1], by_agent[1:]
     same = previous["incarnation"] == then["incarnation"]
@@ -53,7 +57,10 @@ def double_delivery(evidence: Evidence, expected: Expectations) -> Array:
 def early_start(evidence: Evidence, expected: Expectations) -> Array:
     """A step's body began before one of its dependencies had been delivered."""
     started_at = first_of(evidence.starts, "at", expected.consumers, np.inf)
-    return np.unique(expected.consumers[started_at < evidence.resolved_at(expected.dependencies)])
+    early = started_at + evidence.skew_s < evidence.resolved_at(expected.dependencies)
+    for lost_at in evidence.lost_at:  # The delivery may be among the records that were lost.
+        early &= (started_at < lost_at - evidence.skew_s) | (started_at > lost_at + _BLIND_S)
+    return np.unique(expected.consumers[early])
 
 
 def two_holders(evidence: Evidence, expected: Expectations) -> Array:
@@ -78,7 +85,7 @@ def two_holders(evidence: Evidence, expected: Expectations) -> Array:
                 own = (rows["holder"] == holder["holder"]) & (
                     rows["instance"] == holder["instance"]
                 )
-                found.append(rows["step"][own & (rows["at"] > ousted_at)])
+                found.append(rows["step"][own & (rows["at"] > ousted_at + evidence.skew_s)])
     return np.concatenate(found)
 
 

@@ -1,5 +1,6 @@
 """The records of some of a run's sessions, as arrays sorted by step and then by time."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -8,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stoker.bench.records import DELIVERIES, ENDS, SESSION_SHIFT, STARTS, VISITS, Layout, Seen
+from stoker.bench.runs import Course
 
 Array = NDArray[Any]
 
@@ -25,11 +27,16 @@ class Evidence:
     starts: Array
     ends: Array
     visits: Array
+    skew_s: float = 0.0
+    """Times from different processes that are closer than this prove no order."""
+    lost_at: Sequence[float] = ()
+    """When a machine was lost together with its last records."""
 
     def __post_init__(self) -> None:
-        for name in self.__slots__:
-            rows = getattr(self, name)
-            setattr(self, name, rows[np.lexsort((rows["at"], rows["step"]))])
+        self.deliveries, self.starts, self.ends, self.visits = (
+            rows[np.lexsort((rows["at"], rows["step"]))]
+            for rows in (self.deliveries, self.starts, self.ends, self.visits)
+        )
 
     def seen(self, event: Seen) -> Array:
         rows: Array = self.visits[self.visits["event"] == event]
@@ -45,7 +52,7 @@ class Evidence:
         return rows
 
 
-def read_evidence(folder: Path, part: int = 0, parts: int = 1) -> Evidence:
+def read_evidence(course: Course, folder: Path, part: int = 0, parts: int = 1) -> Evidence:
     """Of the sessions whose number leaves the remainder `part`, from the files under `folder`."""
 
     def read(layout: Layout) -> Array:
@@ -56,7 +63,14 @@ def read_evidence(folder: Path, part: int = 0, parts: int = 1) -> Evidence:
             found.append(rows[mine & (rows["at"] > _WRITTEN)])
         return np.concatenate(found)
 
-    return Evidence(read(DELIVERIES), read(STARTS), read(ENDS), read(VISITS))
+    return Evidence(
+        read(DELIVERIES),
+        read(STARTS),
+        read(ENDS),
+        read(VISITS),
+        course.skew_s,
+        course.records_lost_at,
+    )
 
 
 def first_of(rows: Array, field: str, steps: Array, default: float) -> Array:

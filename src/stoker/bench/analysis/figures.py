@@ -156,8 +156,8 @@ def _during(struck: Struck, course: Course, findings: Findings) -> Figures:
         turns["stalled_at_s"] - turns["stall_s"] < ends_s
     )
     return {
-        "do": struck.fault.do,
-        "target": struck.fault.target,
+        "do": struck.do,
+        "target": struck.target,
         "victims": struck.victims,
         "at_s": rounded(begins_s),
         "for_s": rounded(undone_s - begins_s),

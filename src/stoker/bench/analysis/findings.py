@@ -13,6 +13,7 @@ from stoker.bench.analysis.checkers import CHECKERS, repeated_runs
 from stoker.bench.analysis.evidence import Array, Evidence, read_evidence
 from stoker.bench.analysis.expectations import expect
 from stoker.bench.analysis.timings import Clock, step_times, turn_times
+from stoker.bench.layout import usable_cores
 from stoker.bench.plan import Plan
 from stoker.bench.records import AGENT_SHIFT, TURN_SHIFT, WHOLE, Seen
 from stoker.bench.runs import Course
@@ -34,11 +35,12 @@ class Findings:
     standin_lags_s: Array
 
 
-def find(course: Course, records: Path, cores: int) -> Findings:
+def find(course: Course, records: Path) -> Findings:
+    cores = usable_cores()
     size = sum(path.stat().st_blocks * 512 for path in records.rglob("*"))
     parts = ceil(size / _PART_BYTES)
     if parts <= 1:
-        return examine(course, read_evidence(records))
+        return examine(course, read_evidence(course, records))
     parts = min(parts, 3 * cores) | 1  # Seats come in round numbers; an odd stride mixes them.
     with ProcessPoolExecutor(min(parts, cores), get_context("spawn")) as pool:
         found = list(pool.map(partial(_examine_part, course, records, parts), range(parts)))
@@ -53,18 +55,19 @@ def find(course: Course, records: Path, cores: int) -> Findings:
 
 
 def _examine_part(course: Course, records: Path, parts: int, part: int) -> Findings:
-    return examine(course, read_evidence(records, part, parts))
+    return examine(course, read_evidence(course, records, part, parts))
 
 
 def examine(course: Course, evidence: Evidence) -> Findings:
     run, clock = course.job.scenario.run, Clock(course)
     expected = expect(Plan(course.job.scenario), np.unique(evidence.seen(Seen.ASKED)["step"]))
-    turns, steps = turn_times(evidence, expected, clock), step_times(evidence, expected, clock)
+    turns = turn_times(evidence, expected, clock)
+    steps = step_times(evidence, expected, clock, turns)
 
     firsts = (expected.steps & WHOLE == 0) & (expected.steps % (1 << TURN_SHIFT) >> AGENT_SHIFT > 0)
     returned_s = clock.at_s(evidence.resolved_at(expected.steps[firsts] | WHOLE))
     issued_s = np.concatenate([steps["issued_s"], steps["issued_s"][firsts]])
-    resolved_s = np.concatenate([steps["resolved_s"], returned_s])
+    resolved_s = np.maximum(issued_s, np.concatenate([steps["resolved_s"], returned_s]))
     moments = np.linspace(run.warmup_s, run.window_end_s, _MOMENTS)
     issued, resolved = (np.searchsorted(np.sort(at), moments) for at in (issued_s, resolved_s))
 

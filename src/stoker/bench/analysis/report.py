@@ -37,6 +37,7 @@ def write_report(course: Course, findings: Findings, out: Path) -> Figures:
         "speed": job.speed,
         "seed": job.scenario.seed,
         "cap": job.cap,
+        "asked": job.asked,
         "valid": not invalid,
         "invalid": invalid,
         **figures(course, findings),
@@ -47,15 +48,13 @@ def write_report(course: Course, findings: Findings, out: Path) -> Figures:
         },
         "errors": course.errors,
         "lag_ms": {who: rounded(lag_s * 1000) for who, lag_s in lags_s.items()},
+        "clock_skew_ms": rounded(course.skew_s * 1000),
+        "machines_lost_with_records": len(course.records_lost_at),
         **course.extras,
     }
     (out / "report.json").write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
     (out / "turns.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(_lines(course, findings)))
     return report
-
-
-def passed(report: Figures) -> bool:
-    return bool(report["valid"]) and not any(report["violations"].values())
 
 
 def _lines(course: Course, findings: Findings) -> list[Figures]:

@@ -66,13 +66,15 @@ def _outages(course: Course) -> list[tuple[float, float]]:
     return found
 
 
-def step_times(evidence: Evidence, expected: Expectations, clock: Clock) -> Array:
-    """A row for each planned step. One that was never issued has an infinite `issued_s`."""
+def step_times(evidence: Evidence, expected: Expectations, clock: Clock, turns: Array) -> Array:
+    """A row for each planned step. One that was never issued has an infinite `issued_s`. So has
+    one that is unresolved in a finished turn: the turn failed, or the step's records were lost."""
     steps, speed = expected.steps, clock.speed
     issued_at = np.full(len(steps), -np.inf)
     consumers = np.searchsorted(steps, expected.consumers)
     np.maximum.at(issued_at, consumers, evidence.resolved_at(expected.dependencies))
     issued_s, resolved_s = clock.at_s(issued_at), clock.at_s(evidence.resolved_at(steps))
+    issued_s[np.isinf(resolved_s) & np.isfinite(turns["done_s"])[expected.turn_of]] = np.inf
     won = _winners(evidence)
     served = np.isfinite(resolved_s) & (count_of(won, steps) > 0)
     time_s = np.maximum(0, clock.live_s(resolved_s) - clock.live_s(issued_s))
@@ -94,7 +96,9 @@ def step_times(evidence: Evidence, expected: Expectations, clock: Clock) -> Arra
 def _winners(evidence: Evidence) -> Array:
     """For each step, the last attempt to finish before the step was resolved."""
     finishes = evidence.finishes
-    in_time = finishes[finishes["at"] <= evidence.resolved_at(finishes["step"]) + 1e-4]
+    in_time = finishes[
+        finishes["at"] <= evidence.resolved_at(finishes["step"]) + evidence.skew_s + 1e-4
+    ]
     last: Array = in_time[np.diff(in_time["step"], append=-1) != 0]
     return last
 
@@ -162,7 +166,7 @@ def _service(
     kills = [
         struck.began_at
         for struck in clock.course.struck
-        if struck.fault.do != "drop-cache" and struck.fault.target in ("model", "sandbox", None)
+        if struck.do != "drop-cache" and struck.target in ("model", "sandbox", None)
     ]
     killed_at = np.array([*sorted(kills), np.inf])[np.searchsorted(sorted(kills), open_["at"])]
     open_until = np.minimum(open_["at"] + expected.warm_s[index] / clock.speed, killed_at)

@@ -1,0 +1,1 @@
+"""Many runs: load sweeps, the search for capacity, and the chart of their results."""

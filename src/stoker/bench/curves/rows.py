@@ -1,0 +1,91 @@
+"""One run's result in a line, small enough to keep under version control."""
+
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from stoker.bench.summary import passed
+from stoker.errors import ConfigError
+
+SLOWDOWN_MAX = 1.2
+SHORT_STEPS_MAX = 3.0
+
+
+class Point(Struct, frozen=True, kw_only=True):
+    """What was run. `sessions` and `cap` are before scaling."""
+
+    scenario: str
+    mode: str
+    policy: str
+    """A policy's name, or a peer's."""
+    cap: int | None
+    sessions: int
+    scale: float
+    speed: float
+    seed: int
+    sets: tuple[str, ...] = ()
+    """Every `--set` but that of the sessions."""
+
+
+class Row(Struct, kw_only=True):
+    """`turns_per_hour` is divided by the scale. `sound`: valid, and with no violation."""
+
+    point: Point
+    sound: bool
+    unfinished: int
+    refusals: int
+    slowdown_p50: float | None
+    slowdown_p99: float | None
+    slowdown_p999: float | None
+    short_p99: float | None
+    short_p99_warm: float | None
+    turns_per_hour: float
+    cache_hit_rate: float | None
+
+    @property
+    def within_capacity(self) -> bool:
+        return (
+            self.sound
+            and (self.slowdown_p99 or 0) <= SLOWDOWN_MAX
+            and (self.short_p99_warm or 0) <= SHORT_STEPS_MAX
+        )
+
+
+def row_of(report: Mapping[str, Any]) -> Row:
+    slowdown, short = report["slowdown"], report["short_steps"]
+    return Row(
+        point=msgspec.convert({**report, "scenario": report["name"], **report["asked"]}, Point),
+        sound=passed(report),
+        unfinished=report["turns"]["unfinished"],
+        refusals=report["turns"]["refusals"],
+        slowdown_p50=slowdown["p50"],
+        slowdown_p99=slowdown["p99"],
+        slowdown_p999=slowdown["p999"],
+        short_p99=short["p99"],
+        short_p99_warm=short["p99_warm"],
+        turns_per_hour=round(report["turns_per_hour"] / report["scale"]),
+        cache_hit_rate=report["cache_hit_rate"],
+    )
+
+
+def read_rows(paths: Iterable[Path]) -> list[Row]:
+    """Each path is a file of rows, or a run's `report.json`."""
+    rows = []
+    for path in paths:
+        try:
+            if path.suffix == ".json":
+                rows.append(row_of(msgspec.json.decode(path.read_bytes())))
+            else:
+                rows += msgspec.json.Decoder(Row).decode_lines(path.read_bytes())
+        except (OSError, KeyError, TypeError, msgspec.DecodeError) as error:
+            raise ConfigError(f"{path} does not hold results: {error}") from None
+    return rows
+
+
+def append_rows(path: Path, rows: Iterable[Row]) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with path.open("ab") as file:
+        file.write(msgspec.json.Encoder().encode_lines(rows))

@@ -1,0 +1,124 @@
+"""The plan of a run on many machines. Every machine gets a copy of its folder."""
+
+import os
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from itertools import count, cycle
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct, structs
+
+from stoker.bench.layout import Layout, lay_out, model_specs
+from stoker.bench.plan import Plan
+from stoker.bench.runs import Job
+from stoker.bench.standins import place_standins
+from stoker.cluster.credentials import authority_key_path, secure, tls_files
+from stoker.cluster.validation import validate
+from stoker.config import ClusterConfig
+from stoker.errors import ConfigError
+from stoker.standins.server import Fleet
+
+_FILE = "charter.json"
+_GLOBALS = 2
+
+
+class Charter(Struct, kw_only=True):
+    format: int = 1
+    job: Job
+    layout: Layout
+    config: ClusterConfig
+    standins: dict[str, Fleet]
+    machines: dict[str, list[str]]
+    """The names of each machine's processes."""
+    port: int
+    """Where each machine hands out its records. Its processes listen on the ports above."""
+    token: str
+
+
+def write_charter(
+    job: Job, ledger: Sequence[str], others: Sequence[str], port: int, folder: Path
+) -> Charter:
+    """Ledger members go round `ledger`. Other processes go round `others`, each stand-in beside
+    its controllers. Unless the scenario says otherwise, there is one for every machine."""
+    if not (ledger and others):
+        raise ConfigError("name at least one machine for the ledger, and one for the rest")
+    if folder.exists() and any(folder.iterdir()):
+        raise ConfigError(f"{folder} is not empty")
+    job = _sized(job, len(others))
+    plan = Plan(job.scenario)
+    layout = lay_out(job, plan, len(others))
+    machine_of: dict[str, str] = {}
+    on_ledger, on_others = cycle(ledger), cycle(others)
+    for name in layout.names(job):
+        stem, _, number = name.rpartition("-")
+        if stem == "standins":
+            machine_of[name] = machine_of[f"instances-{number}"]
+        elif stem != "load":
+            machine_of[name] = next(on_ledger if stem.startswith("ledger") else on_others)
+    ports: defaultdict[str, Iterator[int]] = defaultdict(lambda: count(port + 1))
+
+    def port_of(name: str) -> int:
+        return next(ports[machine_of[name]])
+
+    specs = model_specs(plan, job.speed)
+    standins, urls = place_standins(layout.standin_groups, specs, machine_of.__getitem__, port_of)
+    config = layout.cluster(job, "workload.py", folder, urls, machine_of.__getitem__)
+    for node in config.nodes:
+        node.address, node.http = (f"{machine_of[node.name]}:{port_of(node.name)}" for _ in "ab")
+    for member in (member for each in config.ledgers for member in each.members):
+        member.client, member.peer, member.supervisor = (
+            f"{machine_of[member.name]}:{port_of(member.name)}" for _ in range(3)
+        )
+    token = secure(config)
+    validate(config)
+    assert config.tls is not None
+    authority_key_path(config.tls).unlink()
+    machines: dict[str, list[str]] = {}
+    for name, machine in machine_of.items():
+        machines.setdefault(machine, []).append(name)
+    charter = Charter(
+        job=job,
+        layout=layout,
+        config=config,
+        standins=standins,
+        machines=machines,
+        port=port,
+        token=token,
+    )
+    with open(os.open(folder / _FILE, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+        file.write(msgspec.json.encode(charter))
+    return charter
+
+
+def read_charter(folder: Path) -> Charter:
+    try:
+        charter = msgspec.json.decode((folder / _FILE).read_bytes(), type=Charter)
+    except (OSError, msgspec.DecodeError) as error:
+        raise ConfigError(
+            f"{folder} is not a folder from `stoker remote-bench plan`: {error}"
+        ) from None
+    charter.config.tls = tls_files(folder.resolve() / "tls")
+    return charter
+
+
+def _sized(job: Job, machines: int) -> Job:
+    scenario, chosen = job.scenario, job.scenario.cluster
+    if scenario.faults:
+        raise ConfigError(
+            "a remote run's faults are made from outside, and given to its `report` command. "
+            "Pass --set 'faults=[]'"
+        )
+    spare = machines - _GLOBALS
+    hosts = chosen.hosts or max(2, spare // 4)
+    sandbox_nodes = chosen.sandbox_nodes or max(1, min(scenario.sandboxes.instances, spare // 4))
+    model_nodes = chosen.model_nodes or max(1, spare - hosts - sandbox_nodes)
+    cluster = structs.replace(
+        chosen,
+        hosts=hosts,
+        globals=chosen.globals or _GLOBALS,
+        sandbox_nodes=sandbox_nodes,
+        model_nodes=model_nodes,
+        standins=model_nodes,
+    )
+    return structs.replace(job, scenario=structs.replace(scenario, cluster=cluster))

@@ -1,0 +1,165 @@
+"""Plays a scenario against machines that are already serving, and gathers their records."""
+
+import asyncio
+import contextlib
+import time
+from collections import Counter
+from collections.abc import Sequence
+from math import inf
+from pathlib import Path
+
+import aiohttp
+import msgspec
+import uvloop
+
+from stoker.bench.analysis.figures import Figures
+from stoker.bench.analysis.findings import find
+from stoker.bench.analysis.report import write_report
+from stoker.bench.conductor import Conductor, Say
+from stoker.bench.generator import Charge, generating
+from stoker.bench.layout import setup_for
+from stoker.bench.plan import Plan
+from stoker.bench.remote.charter import Charter
+from stoker.bench.remote.machine import Haul
+from stoker.bench.runs import Course, Sample, Struck
+from stoker.bench.usage import scrape
+from stoker.cluster.local import Launch
+from stoker.cluster.runtime import raise_file_limit
+from stoker.errors import ConfigError, Unavailable
+from stoker.net.tls import client_context
+
+_PULL_S = 0.5
+_TIMEOUT = aiohttp.ClientTimeout(sock_connect=5, sock_read=5)
+_READY_S = 300.0
+
+
+class Collector:
+    """Copies one machine's records as they grow, so that its loss costs only the last moment's."""
+
+    def __init__(self, http: aiohttp.ClientSession, url: str, folder: Path) -> None:
+        self.offsets: dict[str, int] = {}
+        self.samples: dict[float, Sample] = {}
+        """The last from each start of the machine's server."""
+        self.pulled_at = 0.0
+        self.lost_at: list[float] = []
+        self.skew_s = inf
+        """The tightest bound that any pull has put on its clock's difference from ours."""
+        self._http = http
+        self._url = url
+        self._folder = folder
+
+    async def pull(self) -> bool:
+        asked_at = time.time()
+        try:
+            async with self._http.post(self._url, json=self.offsets) as response:
+                haul = msgspec.msgpack.decode(await response.read(), type=Haul)
+        except (aiohttp.ClientError, TimeoutError):
+            return False
+        self.skew_s = min(self.skew_s, max(haul.at - asked_at, time.time() - haul.at))
+        if self.offsets.keys() - haul.rows.keys():
+            self.lost_at.append(self.pulled_at)
+        self.offsets = {name: self.offsets.get(name, 0) + len(r) for name, r in haul.rows.items()}
+        for name, rows in haul.rows.items():
+            if rows:
+                self._folder.mkdir(parents=True, exist_ok=True)
+                with (self._folder / Path(name).name).open("ab") as file:
+                    file.write(rows)
+        if haul.sample:
+            self.samples[haul.started_at] = haul.sample
+        self.pulled_at = asked_at
+        return True
+
+    async def keep_pulling(self) -> None:
+        while True:
+            await self.pull()
+            await asyncio.sleep(_PULL_S)
+
+
+def run_remote(charter: Charter, out: Path, say: Say) -> Figures:
+    if (out / "records").exists():
+        raise ConfigError(f"{out} holds another run's records")
+    raise_file_limit()
+    course = uvloop.run(_drive(charter, out, say))
+    (out / "course.json").write_bytes(msgspec.json.encode(course))
+    say("checking every answer and promise")
+    return report_again(out, None)
+
+
+def report_again(out: Path, faults: Path | None) -> Figures:
+    """`out` holds a run's `course.json` and `records`."""
+    try:
+        course = msgspec.json.decode((out / "course.json").read_bytes(), type=Course)
+        if faults:
+            course.struck = msgspec.json.decode(faults.read_bytes(), type=list[Struck])
+    except (OSError, msgspec.DecodeError) as error:
+        raise ConfigError(f"cannot read the run or its faults: {error}") from None
+    return write_report(course, find(course, out / "records"), out)
+
+
+async def _drive(charter: Charter, out: Path, say: Say) -> Course:
+    job, config = charter.job, charter.config
+    assert config.tls is not None
+    urls = {node.name: f"https://{node.http}" for node in config.nodes}
+    hosts = [urls[node.name] for node in config.nodes if node.role == "host"]
+    setup = setup_for(Plan(job.scenario), job.speed, str(out / "records" / "driver"))
+    charges = [
+        Charge(job, setup, c, hosts, config.tls, charter.token) for c in charter.layout.crowds
+    ]
+    connector = aiohttp.TCPConnector(ssl=client_context(config.tls), limit=0)
+    async with aiohttp.ClientSession(
+        connector=connector, timeout=_TIMEOUT, raise_for_status=True
+    ) as http:
+        collectors = [
+            Collector(http, f"https://{machine}:{charter.port}/records", out / "records" / machine)
+            for machine in charter.machines
+        ]
+        await _wait_ready(http, urls)
+        if not all(await asyncio.gather(*(collector.pull() for collector in collectors))):
+            raise Unavailable("some machines do not hand out their records")
+        if any(collector.offsets for collector in collectors):
+            raise ConfigError("the machines hold an earlier run: serve them again on empty folders")
+        course = Course(job=job)
+        async with (
+            generating(charges, lambda name: Launch(), out / "logs") as generators,
+            asyncio.TaskGroup() as group,
+        ):
+            tasks = [group.create_task(collector.keep_pulling()) for collector in collectors]
+            tasks.append(group.create_task(_keep_sampling(collectors, course.samples)))
+            generators.begin(course)
+            say(f"second 0 is at the Unix time {course.epoch_at:.3f}")
+            await Conductor(course, time.time, generators.progress, say).conduct()
+            await generators.finish(course)
+            for task in tasks:
+                task.cancel()
+        for collector, reached in zip(
+            collectors, await asyncio.gather(*(each.pull() for each in collectors)), strict=True
+        ):
+            course.records_lost_at += collector.lost_at + ([] if reached else [collector.pulled_at])
+        course.skew_s = sum(sorted(collector.skew_s for collector in collectors)[-2:])
+        course.extras |= await scrape(http, urls, charter.token)
+    course.extras |= {"machines": len(collectors), "processes": charter.layout.counts(job)}
+    return course
+
+
+async def _wait_ready(http: aiohttp.ClientSession, urls: dict[str, str]) -> None:
+    waiting, deadline = dict(urls), time.monotonic() + _READY_S
+    while waiting:
+        if time.monotonic() > deadline:
+            raise Unavailable(f"not ready after {_READY_S:.0f} s: {', '.join(waiting)}")
+        name = next(iter(waiting))
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+            async with http.head(f"{waiting[name]}/ready"):
+                del waiting[name]
+                continue
+        await asyncio.sleep(_PULL_S)
+
+
+async def _keep_sampling(collectors: Sequence[Collector], samples: list[Sample]) -> None:
+    while True:
+        cpu_s, memory_mb = Counter[str](), Counter[str]()
+        for starts in (list(collector.samples.values()) for collector in collectors):
+            for sample in starts:
+                cpu_s.update(sample.cpu_s)
+            memory_mb.update(starts[-1].memory_mb if starts else {})
+        samples.append(Sample(time.time(), dict(cpu_s), dict(memory_mb)))
+        await asyncio.sleep(_PULL_S)

@@ -1,0 +1,103 @@
+"""One machine's part of a run: keeps its processes alive, and hands out their records."""
+
+import asyncio
+import time
+from pathlib import Path
+
+import msgspec
+from aiohttp import web
+from msgspec import Struct, structs
+
+from stoker.bench.conductor import Say
+from stoker.bench.layout import role_of, setup_for
+from stoker.bench.plan import Plan
+from stoker.bench.real import write_app
+from stoker.bench.records import LAYOUTS
+from stoker.bench.remote.charter import Charter
+from stoker.bench.runs import Sample
+from stoker.bench.standins import Standins
+from stoker.bench.usage import Meter
+from stoker.cluster.local import Launch, LocalCluster
+from stoker.errors import ConfigError
+from stoker.net.tls import server_context
+
+_RESTART_S = 2.0
+
+
+class Haul(Struct):
+    """The answer to a list of how many bytes of each file the driver has."""
+
+    started_at: float
+    """Tells this start of the machine's server from others."""
+    at: float
+    sample: Sample | None
+    rows: dict[str, bytes]
+    """What follows, for every file that there is."""
+
+
+async def serve(charter: Charter, machine: str, data: Path, records: Path, say: Say) -> None:
+    """Until cancelled. A process that dies is started again, on the same data."""
+    if machine not in charter.machines:
+        raise ConfigError(f"the plan has no machine {machine!r}: {', '.join(charter.machines)}")
+    job, names, app = charter.job, charter.machines[machine], data / "workload.py"
+    for folder in (data, records):
+        folder.mkdir(parents=True, exist_ok=True)
+    setup = setup_for(Plan(job.scenario), job.speed, str(records))
+    write_app(setup, app)
+    cluster = LocalCluster(structs.replace(charter.config, app=str(app), data=str(data)))
+    fleets = {name: fleet for name, fleet in charter.standins.items() if name in names}
+    standins = Standins(fleets, setup, data, lambda name: Launch())
+
+    def roles() -> dict[int, str]:
+        children = cluster.children | standins.children
+        return {child.pid: role_of(name, cluster.config) for name, child in children.items()}
+
+    meter, started_at = Meter(roles), time.time()
+
+    async def haul(request: web.Request) -> web.Response:
+        offsets = msgspec.json.decode(await request.read(), type=dict[str, int])
+        at, sample = time.time(), meter.samples[-1] if meter.samples else None
+        rows = await asyncio.to_thread(new_rows, records, offsets)
+        return web.Response(body=msgspec.msgpack.encode(Haul(started_at, at, sample, rows)))
+
+    server = web.Application()
+    server.router.add_post("/records", haul)
+    runner = web.AppRunner(server, access_log=None)
+    await runner.setup()
+    assert charter.config.tls is not None
+    site = web.TCPSite(
+        runner, machine, charter.port, ssl_context=server_context(charter.config.tls)
+    )
+    try:
+        await site.start()
+    except OSError as error:
+        raise ConfigError(f"cannot listen on {machine}:{charter.port}: {error}") from None
+    metering = asyncio.create_task(meter.run())
+    try:
+        while True:
+            for name in names:
+                owner = standins if name in fleets else cluster
+                if name not in owner.children or owner.children[name].exit_code is not None:
+                    say(f"starting {name}; its log is in {data / 'logs'}")
+                    owner.start(name)
+            await asyncio.sleep(_RESTART_S)
+    finally:
+        metering.cancel()
+        standins.stop()
+        await cluster.stop()
+        await runner.cleanup()
+
+
+def new_rows(records: Path, offsets: dict[str, int]) -> dict[str, bytes]:
+    """Each file's whole rows past its offset. A written row never ends in a zero byte."""
+    found = {}
+    for layout in LAYOUTS:
+        for path in records.glob(f"*{layout.suffix}"):
+            offset = offsets.get(path.name, 0)
+            with path.open("rb", buffering=0) as file:
+                file.seek(offset)
+                size = len(file.readall().rstrip(b"\0"))
+                # The first read may have passed a row just before it was written.
+                file.seek(offset)
+                found[path.name] = file.read(size - size % layout.row.size)
+    return found
