@@ -194,11 +194,12 @@ async def _read_whole(response: aiohttp.ClientResponse) -> bytes:
 async def _read_stream(
     response: aiohttp.ClientResponse, reply: Reply, on_text: Callable[[str], None]
 ) -> None:
-    rest = b""
+    rest, done = b"", False
     async for piece in _pieces(response, STREAM_BYTES_MAX):
         *lines, rest = (rest + piece).split(b"\n")
         chunks = [line[5:].strip() for line in lines if line.startswith(b"data:")]
         if content := "".join([reply.feed(chunk) for chunk in chunks if chunk != b"[DONE]"]):
             on_text(content)
-    if not reply.finished:
+        done = done or b"[DONE]" in chunks
+    if not (done or reply.finished):
         raise EngineError("BrokenStream", "the stream ended before the reply did", Retry.FREE)

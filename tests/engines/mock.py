@@ -1,0 +1,80 @@
+"""A model server that answers as it is told."""
+
+import asyncio
+import json
+from contextlib import asynccontextmanager
+
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+
+def said(content="hello", finish_reason="stop", **message):
+    choice = {"message": {"role": "assistant", "content": content, **message}}
+    usage = {"prompt_tokens": 9, "completion_tokens": 2}
+    return {"choices": [choice | {"finish_reason": finish_reason}], "usage": usage}
+
+
+def delta(finish_reason=None, **fields):
+    return {"choices": [{"index": 0, "delta": fields, "finish_reason": finish_reason}]}
+
+
+def streamed(*chunks, cut=False):
+    """A chunk is JSON, raw bytes, or an event to wait for."""
+
+    async def answer(request):
+        response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
+        await response.prepare(request)
+        for chunk in chunks:
+            if isinstance(chunk, asyncio.Event):
+                await chunk.wait()
+            elif isinstance(chunk, bytes):
+                await response.write(chunk)
+            else:
+                await response.write(f"data: {json.dumps(chunk)}\n\n".encode())
+        if cut:
+            request.transport.close()
+        return response
+
+    return answer
+
+
+async def never(request):
+    await asyncio.Event().wait()
+
+
+class Mock:
+    """`answers` are used in turn, the last for ever: JSON, text, (status, either), or a handler."""
+
+    def __init__(self, answers, pages):
+        self.answers = list(answers)
+        self.pages = {"/v1/models": {"data": []}, "/health": {}} | pages
+        self.chats, self.posts, self.headers, self.aborted = [], [], [], 0
+
+    async def handle(self, request):
+        self.headers.append(request.headers)
+        if request.path == "/v1/chat/completions":
+            self.chats.append(await request.json())
+            answer = self.answers.pop(0) if len(self.answers) > 1 else self.answers[0]
+        else:
+            if request.method == "POST":
+                self.posts.append((request.path, await request.json()))
+            answer = self.pages.get(request.path, (404, "not found"))
+        if callable(answer):
+            try:
+                return await answer(request)
+            except asyncio.CancelledError:
+                self.aborted += 1
+                raise
+        status, body = answer if isinstance(answer, tuple) else (200, answer)
+        if isinstance(body, str):
+            return web.Response(status=status, text=body)
+        return web.json_response(body, status=status)
+
+
+@asynccontextmanager
+async def mocked(*answers, pages=None):
+    mock, app = Mock(answers or [said()], pages or {}), web.Application(client_max_size=1 << 26)
+    app.router.add_route("*", "/{path:.*}", mock.handle)
+    async with TestServer(app) as server:
+        mock.url, mock.close = f"http://127.0.0.1:{server.port}", server.close
+        yield mock

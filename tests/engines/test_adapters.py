@@ -1,0 +1,246 @@
+import asyncio
+import json
+from contextlib import aclosing, asynccontextmanager
+
+import pytest
+from aiohttp import web
+
+from stoker import limits
+from stoker.config import InstanceConfig
+from stoker.control.executors import Completion
+from stoker.engines import open_engine
+from stoker.errors import ConfigError
+from stoker.policy.interface import Evict, Rank
+from stoker.protocol.outcomes import Retry, Status
+from tests.engines.mock import delta, mocked, never, said, streamed
+
+HELLO = {"role": "user", "content": "hello"}
+DONE = b"data: [DONE]\n\n"
+CALL = {"id": "c1", "type": "function", "function": {"name": "f", "arguments": '{"x": 1}'}}
+
+
+@asynccontextmanager
+async def engine_on(*answers, kind="openai", pages=None, **config):
+    async with mocked(*answers, pages=pages) as mock:
+        engine = open_engine(
+            InstanceConfig(name="m", pool="p", url=mock.url, engine=kind, **config)
+        )
+        engine.aclose = engine.close
+        async with aclosing(engine):
+            mock.instance = await engine.describe()
+            yield engine, mock
+
+
+def ask(engine, options=b"{}", **rest):
+    return engine.complete(Completion("chat", [json.dumps(HELLO).encode()], options, **rest))
+
+
+def failure(result):
+    assert result.status is Status.FAILED
+    return json.loads(result.value)["kind"], result.retry
+
+
+async def test_the_generic_adapter_sends_standard_fields_only():
+    async with engine_on(model="big") as (engine, mock):
+        engine.order([Rank("chat", 1), Evict("chat")])
+        result = await ask(engine, b'{"seed":3,"model":"other"}', priority=4, cache_salt="ab")
+    assert mock.chats == [{"seed": 3, "model": "big", "stream": False, "messages": [HELLO]}]
+    assert json.loads(result.value) == {"role": "assistant", "content": "hello"}
+    assert (result.timing.prompt_tokens, result.timing.cached_tokens, mock.posts) == (9, -1, [])
+
+
+async def test_tool_calls_read_the_same_whole_and_streamed():
+    pieces = streamed(
+        b": a comment\r\n\r\n",
+        delta(role="assistant", content="", reasoning_content="hm"),
+        delta(tool_calls=[{"index": 0, "id": "c1", "function": {"name": "f", "arguments": '{"x'}}]),
+        b'data:{"choices":[{"delta":{"tool_calls":[{"index":0,"fun',
+        b'ction":{"arguments":"\\": 1}"}}]}}]}\r\n\r\n',
+        delta("tool_calls"),
+        DONE,
+    )
+    whole = said(None, "tool_calls", tool_calls=[CALL], reasoning_content="hm", annotations=[])
+    async with engine_on(whole, pieces) as (engine, _):
+        results = [await ask(engine), await ask(engine, on_text=pytest.fail)]
+    expected = {"role": "assistant", "content": None, "reasoning_content": "hm"}
+    for result in results:
+        assert json.loads(result.value) == expected | {"tool_calls": [CALL]}
+        assert result.finish_reason == "tool_calls"
+    assert results[1].timing.prompt_tokens > 0, "counts that are left out are estimated"
+
+
+async def test_a_server_that_will_not_stream_is_still_heard():
+    async with engine_on() as (engine, _):
+        heard = []
+        assert (await ask(engine, on_text=heard.append)).status is Status.OK
+    assert heard == ["hello"]
+
+
+def nested(message, **more):
+    return {"error": {"message": message, **more}}
+
+
+def flat(message, code):
+    return {"object": "error", "message": message, "code": code}
+
+
+async def redirect(request):
+    raise web.HTTPTemporaryRedirect("/health")
+
+
+TOO_LONG = ("ContextTooLong", Retry.NEVER)
+BUSY = ("Overloaded", Retry.FREE)
+EMPTY = ("EmptyReply", Retry.COUNTED)
+FAILURES = {
+    "vllm too long": ((400, nested("This model's maximum context length is 9 tokens.")), TOO_LONG),
+    "sglang too long": (
+        (400, flat("The input (9 tokens) is longer than the model's context length (8).", 400)),
+        TOO_LONG,
+    ),
+    "llama.cpp too long": ((400, nested("request exceeds the available context size")), TOO_LONG),
+    "loading": ((503, nested("Loading model", code=503)), BUSY),
+    "queue full": ((503, flat("The request queue is full.", 503)), BUSY),
+    "overloaded": ((529, "overloaded"), BUSY),
+    "rate limit": ((429, nested("slow down")), BUSY),
+    "proxy": ((502, "<html>Bad Gateway</html>"), BUSY),
+    "unknown field": ((422, {"detail": [{"msg": "extra"}]}), ("BadRequest", Retry.NEVER)),
+    "crash": ((500, nested("oops")), ("EngineError", Retry.COUNTED)),
+    "redirect": (redirect, ("EngineError", Retry.COUNTED)),
+    "error in a 200": (flat("The request queue is full.", 503), BUSY),
+    "null": (None, EMPTY),
+    "no body": ("", EMPTY),
+    "no choices": ({"choices": []}, EMPTY),
+    "aborted": (said("hal", "abort"), ("EngineError", Retry.FREE)),
+    "not JSON": ("<html>", ("BadReply", Retry.COUNTED)),
+    "stream ends early": (streamed(delta(content="hal")), ("BrokenStream", Retry.FREE)),
+    "stream is cut": (streamed(delta(content="hal"), cut=True), ("EngineDown", Retry.FREE)),
+    "stream is empty": (streamed(DONE), EMPTY),
+    "error in a stream": (streamed(delta(content="h"), nested("full", code=503), DONE), BUSY),
+}
+
+
+@pytest.mark.parametrize(("answer", "expected"), FAILURES.values(), ids=FAILURES)
+async def test_failures_say_whether_to_try_again(answer, expected):
+    async with engine_on(answer) as (engine, _):
+        assert failure(await ask(engine, on_text=lambda _: None)) == expected
+
+
+async def test_a_model_that_stops_at_once_has_answered():
+    async with engine_on(said(None, "stop")) as (engine, _):
+        assert json.loads((await ask(engine)).value)["content"] == ""
+
+
+async def test_an_endless_reply_is_cut_off(monkeypatch):
+    monkeypatch.setattr(limits, "VALUE_BYTES_MAX", 1000)
+    async with engine_on(said("x" * 2000)) as (engine, _):
+        assert failure(await ask(engine)) == ("TooLarge", Retry.NEVER)
+
+
+async def test_timeouts_and_cancellations_close_the_connection(until):
+    async with engine_on(never) as (engine, mock):
+        asking = asyncio.create_task(ask(engine))
+        await until(lambda: mock.chats)
+        asking.cancel()
+        await until(lambda: mock.aborted == 1)
+        assert failure(await ask(engine, timeout_s=0.2)) == ("Timeout", Retry.COUNTED)
+        await until(lambda: mock.aborted == len(mock.chats))
+
+
+async def test_a_server_is_described_only_while_it_can_serve():
+    pages = {"/health": (503, nested("Loading model"))}
+    async with engine_on(kind="llamacpp", pages=pages) as (engine, mock):
+        assert mock.instance is None
+        props = {"total_slots": 4, "default_generation_settings": {"n_ctx": 2048}}
+        mock.pages |= {"/health": {}, "/props": props}
+        assert (await engine.describe()).cache_tokens == 8192
+        await mock.close()
+        assert await engine.describe() is None
+        assert failure(await ask(engine)) == ("EngineDown", Retry.FREE)
+
+
+async def test_the_key_is_sent_and_never_shown(monkeypatch, caplog):
+    monkeypatch.setenv("KEY", "sk-secret")
+    refusal = (401, nested("Incorrect API key provided: sk-secret"))
+    async with engine_on(refusal, pages={"/v1/models": refusal}, api_key_env="KEY") as (
+        engine,
+        mock,
+    ):
+        result = await ask(engine)
+    assert mock.headers[-1]["Authorization"] == "Bearer sk-secret"
+    assert "Incorrect API key" in caplog.text
+    assert "sk-secret" not in caplog.text + result.value.decode()
+
+
+@pytest.mark.parametrize(
+    ("config", "cause"),
+    [
+        ({"url": "localhost:8000"}, "url"),
+        ({"url": "http://localhost", "engine": "tgi"}, "tgi"),
+        ({"url": "http://localhost", "api_key_env": "NO_SUCH_VARIABLE"}, "NO_SUCH_VARIABLE"),
+    ],
+)
+def test_a_wrong_setting_is_named(config, cause):
+    with pytest.raises(ConfigError, match=cause):
+        open_engine(InstanceConfig(name="m", pool="p", **config))
+
+
+METRICS = {
+    "/metrics": "# TYPE vllm:cache_config_info gauge\n"
+    'vllm:cache_config_info{block_size="16",engine="0",num_gpu_blocks="100",x="a,b"} 1.0\n'
+}
+
+
+@pytest.mark.parametrize(("stated", "tokens"), [(0, 1600), (999, 999)])
+async def test_vllm_tells_its_cache_size_unless_it_is_stated(stated, tokens):
+    async with engine_on(kind="vllm", pages=METRICS, cache_tokens=stated) as (_, mock):
+        assert (mock.instance.cache_tokens, mock.instance.block_tokens) == (tokens, 16)
+        assert not mock.instance.hints
+
+
+async def test_vllm_gets_priorities_until_it_refuses_one():
+    reply = said() | {"usage": {"prompt_tokens": 9, "prompt_tokens_details": {"cached_tokens": 8}}}
+    refusal = (400, nested("Got priority 2 but Priority scheduling is not enabled."))
+    async with engine_on(refusal, reply, kind="vllm") as (engine, mock):
+        results = [await ask(engine, priority=2, cache_salt="ab") for _ in range(2)]
+    assert [result.timing.cached_tokens for result in results] == [8, 8]
+    assert [chat.get("priority") for chat in mock.chats] == [2, None, None]
+    assert mock.chats[-1]["cache_salt"] == "ab"
+
+
+@pytest.mark.parametrize("page", ["/server_info", "/get_server_info"])
+async def test_sglang_uses_what_it_was_started_with(page, until):
+    info = {
+        "max_total_num_tokens": 5000,
+        "page_size": 1,
+        "enable_priority_scheduling": True,
+        "enable_session_radix_cache": True,
+    }
+    async with engine_on(kind="sglang", pages={page: info, "/close_session": ""}) as (engine, mock):
+        await ask(engine, priority=2)
+        engine.order([Rank("other", 1), Evict("chat")])
+        await until(lambda: mock.posts)
+    assert mock.instance.cache_tokens == 5000
+    assert (mock.chats[0]["priority"], mock.chats[0]["session_id"]) == (-2, "chat")
+    assert mock.posts == [("/close_session", {"session_id": "chat"})]
+
+
+async def test_a_plain_sglang_gets_no_extras():
+    async with engine_on(kind="sglang", pages={"/server_info": {}}) as (engine, mock):
+        await ask(engine, priority=2)
+    assert set(mock.chats[0]) == {"model", "stream", "messages"}
+
+
+async def test_llamacpp_counts_come_from_its_timings():
+    async with engine_on(said() | {"timings": {"cache_n": 7}}, kind="llamacpp") as (engine, _):
+        assert (await ask(engine)).timing.cached_tokens == 7
+
+
+async def test_ranks_ride_on_a_request_or_else_go_alone(until):
+    pages = {"/v1/models": {"data": [{"retention_hints": True}]}, "/ranks": ""}
+    async with engine_on(kind="standin", pages=pages) as (engine, mock):
+        engine.order([Rank("a", 1), Rank("b", 2), Evict("a")])
+        await ask(engine)
+        engine.order([Rank("c", 3)])
+        await until(lambda: mock.posts)
+    assert mock.chats[0]["ranks"] == {"a": None, "b": 2}
+    assert mock.posts == [("/ranks", {"c": 3})]

@@ -1,0 +1,235 @@
+"""Unchanged clients, through real hosts and controllers."""
+
+import asyncio
+import json
+from random import Random
+
+import agents
+import openai
+import pytest
+
+from stoker.errors import Refused, Unavailable
+from stoker.gateway import agent, threads
+from stoker.protocol import requests as rq
+from stoker.standins.server import Fleet, Served, serving
+from stoker.standins.spec import ModelSpec
+from stoker.standins.text import Conversation, text
+from tests.engines.mock import delta, mocked, never, said, streamed
+
+CALL = {"id": "c1", "type": "function", "function": {"name": "add", "arguments": '{"a":2,"b":3}'}}
+TOOLS = [{"type": "function", "function": {"name": "add", "description": "TOOL-SCHEMA"}}]
+
+
+def user(content):
+    return {"role": "user", "content": content}
+
+
+def create(client, *messages, key=None, name=None, **options):
+    headers = {"Idempotency-Key": key, "X-Agent-ID": name}
+    headers = {header: value for header, value in headers.items() if value}
+    options.setdefault("model", "coder")
+    messages = list(messages or [user("hello")])
+    return client.chat.completions.create(messages=messages, extra_headers=headers, **options)
+
+
+def expected(messages):
+    reference = Conversation()
+    for message in messages:
+        reference.add(message["content"])
+    return reference.reply(24)
+
+
+def stored(cluster):
+    return b"".join(each.value for each in cluster.requests if isinstance(each, rq.Send)).decode()
+
+
+@pytest.fixture
+async def standin():
+    spec = ModelSpec(block_tokens=16, time_factor=0.01)
+    async with serving(Fleet([Served("m", spec=spec)])) as urls:
+        yield urls["m"]
+
+
+async def test_each_message_is_sent_on_once_whichever_host_is_asked(gateway, standin):
+    async with gateway(standin) as cluster:
+        assert [model.id async for model in cluster.client().models.list()] == ["coder"]
+        chat = []
+        for turn in range(6):
+            chat.append(user(text(turn, 100)))
+            reply = await create(cluster.client("s", turn % 2), *chat, tools=TOOLS)
+            assert reply.choices[0].message.content == expected(chat)
+            chat.append(reply.choices[0].message.model_dump())
+    assert reply.usage.prompt_tokens_details.cached_tokens > 600
+    assert [stored(cluster).count(message["content"]) for message in chat] == [1, 0] * 6
+    assert stored(cluster).count("TOOL-SCHEMA") == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_branches_edits_and_restarts_never_change_a_prompt(
+    gateway, standin, monkeypatch, seed
+):
+    monkeypatch.setattr(threads, "THREADS_MAX", 3)
+    monkeypatch.setattr(agent, "HISTORY_CALLS", 25)
+    rng, chats = Random(seed), [[]]
+
+    async def talk(cluster):
+        chat = [*rng.choice(chats[-6:])]
+        if chat and rng.random() < 0.3:
+            chat = chat[: rng.randrange(len(chat))]
+        if chat and rng.random() < 0.3:
+            at = rng.choice([-1, rng.randrange(len(chat))])
+            chat[at] = chat[at] | {"content": text(rng.random(), 9)}
+        chat.append(user(text(rng.random(), 9)))
+        client, name = cluster.client("s", rng.randrange(2)), rng.choice([None, "a", "b"])
+        reply = await create(client, *chat, name=name, seed=rng.randrange(3))
+        assert reply.choices[0].message.content == expected(chat)
+        chats.append([*chat, {"content": expected(chat), "role": "assistant"}])
+
+    async with gateway(standin) as cluster:
+        made = {host: cluster.client("s", host) for host in (0, 1)}
+        cluster.client = lambda _, host: made[host]
+        for _ in range(20):
+            await asyncio.gather(*(talk(cluster) for _ in range(rng.randint(1, 5))))
+
+
+async def test_concurrent_streams_each_get_their_own_text(gateway, standin):
+    async def read(client, content):
+        usage = {"include_usage": True}
+        stream = await create(client, user(content), stream=True, stream_options=usage)
+        *chunks, last = [chunk async for chunk in stream]
+        assert (last.usage.completion_tokens, chunks[-1].choices[0].finish_reason) == (24, "stop")
+        return "".join(chunk.choices[0].delta.content or "" for chunk in chunks)
+
+    async with gateway(standin) as cluster:
+        client = cluster.client("s")
+        texts = await asyncio.gather(*(read(client, f"number {n}") for n in range(8)))
+    assert texts == [expected([user(f"number {n}")]) for n in range(8)]
+
+
+@pytest.mark.parametrize("retry", ["Hello", "Howdy"])
+async def test_a_stream_goes_on_after_a_retry_only_if_the_text_agrees(gateway, retry):
+    heard = asyncio.Event()
+    answers = streamed(delta(content="Hel"), heard, cut=True), said(retry)
+    async with mocked(*answers) as mock, gateway(mock.url) as cluster:
+        stream = await create(cluster.client("s"), stream=True)
+        assert (await anext(stream)).choices[0].delta.content == "Hel"
+        heard.set()
+        if retry == "Hello":
+            assert [chunk.choices[0].delta.content async for chunk in stream] == ["lo", None]
+        else:
+            with pytest.raises(openai.APIError, match="mid-reply"):
+                await anext(stream)
+
+
+@pytest.mark.parametrize("session", ["s", ""])
+async def test_a_key_makes_one_call_and_one_reply(gateway, until, session):
+    go = asyncio.Event()
+
+    async def slowly(request):
+        await go.wait()
+        return await streamed()(request)
+
+    async with mocked(slowly, said("one"), said("two")) as mock, gateway(mock.url) as cluster:
+        clients = [cluster.client(session, host) for host in (0, 1)]
+        lost = asyncio.create_task(create(clients[0], key="k"))
+        await until(lambda: mock.chats)
+        lost.cancel()
+        waiting = asyncio.create_task(create(clients[1], key="k"))
+        await until(lambda: sum(isinstance(each, rq.Send) for each in cluster.requests) == 2)
+        go.set()
+        first, again = await waiting, await create(clients[0], key="k")
+        assert (first, first.choices[0].message.content, mock.aborted) == (again, "one", 0)
+        stream = await create(clients[1], key="k", stream=True)
+        assert (await anext(stream)).choices[0].delta.content == "one"
+        with pytest.raises(openai.UnprocessableEntityError):
+            await create(clients[0], user("another"), key="k")
+        other = await create(cluster.client(session, tenant="bob"), key="k")
+        assert other.choices[0].message.content == "two"
+
+
+async def test_a_quiet_session_sheds_its_chats_and_keeps_its_keys(gateway, standin, until):
+    async with gateway(standin, speed=3000) as cluster:
+        client = cluster.client("s")
+        first = await create(client, key="k")
+        chat = [user("hello"), first.choices[0].message.model_dump(), user("more")]
+
+        async def sent_whole():
+            reply = await create(client, *chat)
+            assert reply.choices[0].message.content == expected(chat)
+            await asyncio.sleep(0.3)
+            return chat[1]["content"] in stored(cluster)
+
+        await until(sent_whole)
+        assert await create(client, key="k") == first
+
+
+@pytest.mark.parametrize("session", ["s", ""])
+async def test_a_client_that_leaves_aborts_its_call(gateway, until, session):
+    async with mocked(never, said()) as mock, gateway(mock.url) as cluster:
+        asking = asyncio.create_task(create(cluster.client(session)))
+        await until(lambda: mock.chats)
+        asking.cancel()
+        await until(lambda: mock.aborted)
+        assert (await create(cluster.client(session))).choices[0].message.content == "hello"
+
+
+async def test_the_door_refuses_with_a_ticket_and_an_outage_is_waited_out(gateway, standin):
+    troubles = [Refused("full", 7, "ticket"), Unavailable("no majority")]
+
+    def trouble(request):
+        if isinstance(request, rq.Open) and troubles:
+            raise troubles.pop(0)
+
+    async with gateway(standin) as cluster:
+        cluster.trouble = trouble
+        with pytest.raises(openai.RateLimitError) as refusal:
+            await create(cluster.client("s"))
+        assert refusal.value.response.headers["Retry-After"] == "7"
+        await create(cluster.client("s"))
+    opens = [each.ticket for each in cluster.requests if isinstance(each, rq.Open)]
+    assert opens == ["", "ticket", "ticket"]
+
+
+async def test_bad_requests_are_named_and_harm_nothing(gateway):
+    too_long = (400, {"error": {"message": "This model's maximum context length is 8 tokens"}})
+    async with mocked(too_long, too_long, said()) as mock, gateway(mock.url) as cluster:
+        client = cluster.client("a name with spaces/and slashes")
+        for stream in (False, True):
+            with pytest.raises(openai.BadRequestError) as error:
+                await create(client, stream=stream)
+            assert error.value.code == "context_length_exceeded"
+        with pytest.raises(openai.NotFoundError, match="coder"):
+            await create(client, model="gpt")
+        with pytest.raises(openai.BadRequestError, match="role"):
+            await create(client, {"role": ["user"], "content": "x"})
+        with pytest.raises(openai.BadRequestError, match="`n`"):
+            await create(client, n=2)
+        with pytest.raises(openai.BadRequestError, match="self"):
+            await create(client, extra_body={"self": 1})
+        with pytest.raises(openai.AuthenticationError):
+            await create(cluster.client(tenant="nobody"))
+        await create(client, temperature=0.5, extra_body={"priority": -9, "cache_salt": "x"})
+    assert set(mock.chats[-1]) & {"priority", "cache_salt", "temperature"} == {"temperature"}
+
+
+@pytest.mark.parametrize("streams", [False, True])
+async def test_the_agents_sdk_runs_a_tool_loop(gateway, streams):
+    @agents.function_tool
+    def add(a: int, b: int) -> int:
+        return a + b
+
+    answers = said(None, "tool_calls", tool_calls=[CALL]), said("It is 5.")
+    async with mocked(*answers) as mock, gateway(mock.url) as cluster:
+        model = agents.OpenAIChatCompletionsModel("coder", cluster.client("s"))
+        adder = agents.Agent(name="adder", instructions="ADD-THINGS", model=model, tools=[add])
+        config = agents.RunConfig(tracing_disabled=True)
+        if streams:
+            run = agents.Runner.run_streamed(adder, "2 + 3?", run_config=config)
+            assert [event async for event in run.stream_events()]
+        else:
+            run = await agents.Runner.run(adder, "2 + 3?", run_config=config)
+    assert run.final_output == "It is 5."
+    *_, asked, told = mock.chats[1]["messages"]
+    assert (asked["tool_calls"], json.loads(told["content"])) == ([CALL], 5)
+    assert stored(cluster).count("ADD-THINGS") == 1
+    assert "tool_calls" not in stored(cluster)
