@@ -34,10 +34,10 @@ from stoker.protocol.transcript import Transcript
 PENDING = (1_000, 4_000, 16_000, 64_000, 131_000, 300_000)
 HOSTS, NODES, SHARDS = 8, 16, 64
 HOP_S, TICK_S = 0.0001, 0.25
-RAMP_S, WARM_S, END_S = 8.0, 10.0, 16.0
+RAMP_S = 8.0
 LOOP = ("model", "docs", "model", "tests")
 LOG_NORMAL = {"model": (1.8, 1.1), "docs": (0.4, 0.9), "tests": (14.0, 0.6)}
-SYSTEM, TEXT, REPLY = bytes(4000), bytes(700), bytes(250)
+SYSTEM, TEXT, REPLY = (b'{"content":"%s"}' % (b"x" * size) for size in (4000, 700, 250))
 
 encode, decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(Message).decode
 
@@ -65,7 +65,9 @@ class Agent:
         name = self.name
         step = self.step = StepInfo(self.info, "model" if name == "model" else "sandbox", name, now)
         if name == "model":
-            self.transcript = self.transcript or Transcript([SYSTEM, b"%d" % self.number])
+            self.transcript = self.transcript or Transcript(
+                [SYSTEM, b'{"content":"%d"}' % self.number]
+            )
             self.transcript.append(TEXT)
             step.chat, step.transcript, step.home = f"c{self.number}", self.transcript, self.home
         return step
@@ -92,6 +94,8 @@ class Plant:
 
     def __init__(self, pending):
         self.rng, self.now = Random(pending), 0.0
+        self.window_s = min(max(300_000 / pending, 6.0), 100.0)
+        self.warm_s = max(self.window_s, RAMP_S + 4)
         self.costs_s, self.delays_s = defaultdict(list), []
         self.busy_s = Counter()
         self._events, self._order, self._free_s = [], count(), defaultdict(float)
@@ -108,7 +112,7 @@ class Plant:
         value = function(*args)
         cost_s = thread_time() - began
         done_s = self._free_s[process] = max(self._free_s[process], self.now) + cost_s
-        if self.now >= WARM_S:
+        if self.now >= self.warm_s:
             self.costs_s[kind].append(cost_s)
             self.busy_s[process] += cost_s
         return done_s, value
@@ -121,7 +125,7 @@ class Plant:
         return 0.012 * (1 + seconds // 0.012) + 0.006 if agent.name == "model" else seconds
 
     def resolved(self, agent):
-        if self.now >= WARM_S:
+        if self.now >= self.warm_s:
             self.delays_s.append(agent.delay_s)
         agent.position, agent.delay_s = agent.position + 1, 0.0
 
@@ -129,10 +133,10 @@ class Plant:
         gc.disable()
         for agent in self.agents:
             self.at(RAMP_S * self.rng.random(), control.ready, agent)
-        while self.now < END_S:
+        while self.now < self.warm_s + self.window_s:
             self.now, _, function, args = heappop(self._events)
             function(*args)
-        window_s = END_S - WARM_S
+        window_s = self.window_s
         return {
             "pending": len(self.agents),
             "steps_per_s": len(self.delays_s) / window_s,
@@ -325,7 +329,7 @@ class TwoLevel:
 def two_level(pending, policy="aware"):
     plant = Plant(pending)
     figures = plant.play(TwoLevel(plant, load_policy(policy)))
-    figures["costs_ms"]["global round"] = 1000 * TICK_S * plant.busy_s["global"] / (END_S - WARM_S)
+    figures["costs_ms"]["global round"] = 1000 * TICK_S * plant.busy_s["global"] / plant.window_s
     return figures
 
 
