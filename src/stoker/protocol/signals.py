@@ -68,6 +68,8 @@ class Summary(Struct):
     waiting_sessions: int = 0
     """Refused at the door, and expected back."""
     admissions_per_s: float | None = None
+    share: float = 0.0
+    """Of the shards."""
 
 
 class Directive(Struct):
@@ -76,7 +78,6 @@ class Directive(Struct):
     running_agents_max: float | None = None
     admissions_per_s: float | None = None
     running_agents: int = 0
-    working_turns: int = 0
     pressure: float = 0.0
     """The busiest pool's load over what it can bear."""
     extra: dict[str, float] = {}

@@ -54,7 +54,8 @@ class AwareDispatcher(StickyDispatcher):
         admission.tick(share, now * self._speed)
         self._router.review(now * self._speed)
         running, held = self._gate.running, len(self._gate.held)
-        return Summary(self.setting.node, running, held, admission.turns, door.waiting, door.rate)
+        node, turns = self.setting.node, admission.turns
+        return Summary(node, running, held, turns, door.waiting, door.rate, share)
 
     def admit(self, tenant: str, waited_s: float, now: float) -> float:
         speed = self._speed

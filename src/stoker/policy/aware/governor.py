@@ -66,7 +66,9 @@ class AwarePlanner:
         last: Directive | None,
         now: float,
     ) -> Directive:
-        running = sum(summary.running_agents for summary in summaries)
+        # A host that has fallen silent is assumed to be like the others.
+        heard = sum(summary.share for summary in summaries) or 1.0
+        running = round(sum(summary.running_agents for summary in summaries) / heard)
         held = sum(summary.gated_agents for summary in summaries)
         rates = [s.admissions_per_s for s in summaries if s.admissions_per_s is not None]
         shut = any(summary.waiting_sessions for summary in summaries)
@@ -75,6 +77,5 @@ class AwarePlanner:
             running_agents_max=self._governor.budget(load, running, held, now * self._speed),
             admissions_per_s=sum(rates) if rates else None,
             running_agents=running,
-            working_turns=sum(summary.working_turns for summary in summaries),
             pressure=load,
         )

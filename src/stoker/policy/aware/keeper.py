@@ -7,6 +7,7 @@ the same end: a valuable context is touched just before its turn to go.
 from __future__ import annotations
 
 from collections import OrderedDict
+from collections.abc import Iterable
 from math import inf
 
 from stoker.policy.aware.estimates import Mean
@@ -137,6 +138,16 @@ class Keeper:
             if context.rank > self.price * self._tuning.rewarm_ratio:
                 return context
         return None
+
+    def check_invariants(self, busy: Iterable[Context]) -> None:
+        live = self.contexts.values()
+        self.mirror.check_invariants([*live, *busy])
+        assert all(context.transcript is not None for context in live)
+        assert {*self._lost, *self._changes} <= set(live)
+        assert not any(context.jobs or context.warming for context in self._lost)
+        assert {*self._unreviewed, *self._doomed} <= set(self.mirror.idle)
+        assert self._doomed_tokens == sum(self._doomed.values())
+        assert abs(self.weight - sum(context.weight for context in live)) < 1e-6
 
     def _follow(self, context: Context) -> None:
         ranks, at = context.ranks, context.ranks_at

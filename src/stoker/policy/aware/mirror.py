@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from math import inf
 
@@ -113,6 +114,15 @@ class Mirror:
         step = min(abs(error) * CORRECTION, self._stated / 500)
         self.capacity += step if error > 0 else -step
         self.capacity = max(self._stated / 4, min(self.capacity, self._stated * 4))
+
+    def check_invariants(self, contexts: Iterable[Context]) -> None:
+        holders = Counter(
+            segment for context in {*contexts, *self.idle} for segment in context.chain
+        )
+        assert all(segment.holders == count for segment, count in holders.items())
+        assert self.used == sum(segment.size for segment in holders)
+        assert set(self._shared.values()) == {s for s in holders if s.digest is not None}
+        assert not any(context.jobs or context.warming for context in self.idle)
 
     def _link(self, context: Context, tokens: int) -> None:
         assert context.transcript is not None

@@ -54,7 +54,7 @@ class ModelScheduler(BaseScheduler):
         self._cold: KeyedHeap[Job] = KeyedHeap()
         self._behind: dict[Context, list[Job]] = {}
         """Jobs that wait for a warming of their own context."""
-        self._warms: dict[str, Request] = {}
+        self._warms: dict[Warm, Request] = {}
         self._slicing: Request | None = None
         self._waiting_s = 0.0
         self._peers: Mapping[str, Load] = {}
@@ -117,17 +117,19 @@ class ModelScheduler(BaseScheduler):
         self._leave(context, time)
 
     def warmed(self, order: Warm, result: Result, now: float) -> None:
-        request, time = self._warms.pop(order.chat), now * self._speed
+        request, time = self._warms.pop(order), now * self._speed
         context = request.context
-        served = self._ended(request, result, time)
+        # Slices are of use only while each one finds the last in the cache.
+        kept = self._ended(request, result, time) and request.cached < self._mirror.whole(
+            request.tokens
+        )
+        kept = kept and not 0 <= result.timing.cached_tokens < request.cached / 2
         context.warming = False
         if self._slicing is request:
             self._slicing = None
         for job in self._behind.pop(context, ()):
             self._waiting_s -= job.notes.waiting_s
-            job.notes.sliceable &= (
-                served and result.timing.cached_tokens != 0
-            ) or not request.cached
+            job.notes.sliceable &= kept
             self._file(job)
         self._keeper.rest(context, time)
 
@@ -176,6 +178,13 @@ class ModelScheduler(BaseScheduler):
             if peer not in peers:
                 self.enqueue(job, now)
         return [offer for offer in offers if offer[1] in peers]
+
+    def check_invariants(self, running: Sequence[Job]) -> None:
+        waiting = [*self.queue, *self._cold, *(j for jobs in self._behind.values() for j in jobs)]
+        requests = [*self._warms.values(), *(job.notes for job in [*waiting, *running])]
+        self._keeper.check_invariants(request.context for request in requests)
+        assert self.running == len(running) + len(self._warms) <= self.instance.slots
+        assert all(context.warming for context in self._behind)
 
     def _offer(self, job: Job, request: Request, now: float) -> bool:
         """Offer the job to a peer, if it would lose little cache and gain more than that."""
@@ -236,7 +245,7 @@ class ModelScheduler(BaseScheduler):
         if self._cold:
             job = self._cold.pop()
             context, since_s = job.notes.context, time
-            if context.transcript is None:
+            if context.transcript is not job.transcript:
                 self.queue.put(job, time)
                 self.wake_s = time / self._speed
                 return True
@@ -263,11 +272,13 @@ class ModelScheduler(BaseScheduler):
         if tokens < context.tokens():
             count = bisect_left(range(count), tokens, key=context.tokens)
             chars = max(round((tokens - context.tokens(count - 1)) / context.tokens_per_byte), 1)
-        request = self._warms[context.chat] = Request(context, count, tokens)
+        request = Request(context, count, tokens)
         self._keeper.take(context)
         context.warming = True
         priority = self._send(request, since_s, time)
-        self._keeper.orders.append(Warm(context.chat, transcript.prefix(count), priority, chars))
+        order = Warm(context.chat, transcript.prefix(count), priority, chars)
+        self._warms[order] = request
+        self._keeper.orders.append(order)
         return request
 
     def _send(self, request: Request, since_s: float, time: float) -> int:

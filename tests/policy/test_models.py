@@ -1,0 +1,130 @@
+"""A model server's scheduler, against the stand-in's core."""
+
+from random import Random
+
+import pytest
+
+from stoker.protocol.signals import Load
+from tests.policy.rig import Server, chat, message
+
+
+def trained(**options):
+    server = Server(**options)
+    server.train()
+    return server
+
+
+def test_speeds_are_learnt_from_replies():
+    load = trained().load
+    assert load.prefill_s_per_byte == pytest.approx(1 / 80_000, rel=0.2)
+    assert load.pace == pytest.approx(0.012, rel=0.1)
+
+
+@pytest.mark.parametrize(("slicing", "late"), [(1, False), (0, True)])
+def test_a_huge_prompt_in_slices_does_not_delay_a_small_one(slicing, late):
+    server = trained(slicing=slicing)
+    huge = server.ask("huge", chat(("huge", 100_000)))
+    server.wait(0.5)
+    assert (server.answer("small", chat(("small", 100))).service_s > 3 * 0.245) is late
+    server.wait(7)
+    assert server.results[huge].timing.service_s < 6.5
+
+
+def test_slicing_stops_if_the_engine_keeps_nothing():
+    server = trained()
+    job = server.ask("huge", chat(("huge", 100_000)))
+    server.engine.cache.longest_prefix = lambda names, count: server.engine.cache.root
+    server.warms = 0
+    server.wait(8)
+    assert job in server.results
+    assert server.warms <= 2
+
+
+def crowd(server, rank):
+    """Pass twice the cache's size through it."""
+    for n in range(60):
+        other = chat((f"other {n}", 4000))
+        server.answer(f"other {n}", other)
+        server.advise(f"other {n}", other, rank)
+
+
+@pytest.mark.parametrize("hints", [True, False])
+@pytest.mark.parametrize("lifetime", [1, 0])
+def test_a_context_that_is_expected_back_outlives_newer_ones(hints, lifetime):
+    options = {"lifetime": lifetime, "refreshing": lifetime, "rewarming": 0, "slicing": 0}
+    server = trained(hints=hints, cache_tokens=120_000, **options)
+    mine = chat(("mine", 8000))
+    server.answer("mine", mine)
+    server.advise("mine", mine, 0.1)
+    crowd(server, 0.001)
+    mine.append(message("more", 100))
+    assert server.answer("mine", mine).cached_tokens == (7680 if lifetime else 0)
+
+
+@pytest.mark.parametrize("rewarming", [1, 0])
+def test_a_lost_context_is_warmed_before_it_is_needed(rewarming):
+    server = trained(cache_tokens=120_000, rewarming=rewarming, slicing=0)
+    mine = chat(("mine", 8000))
+    server.answer("mine", mine)
+    server.advise("mine", mine, 0.0001)
+    crowd(server, 0.001)
+    server.advise("mine", mine, 0.1)
+    server.wait(3)
+    mine.append(message("more", 100))
+    timing = server.answer("mine", mine)
+    assert timing.cached_tokens == (7680 if rewarming else 0)
+    assert timing.recompute_s == pytest.approx(0 if rewarming else 0.4, abs=0.1)
+
+
+def test_predicted_and_observed_hits_part_when_the_engine_forgets():
+    server, mine = Server(slicing=0), chat(("mine", 8000))
+    for _ in range(10):
+        server.answer("mine", mine)
+        server.engine.drop_cache()
+    assert server.load.hit_rate_predicted > 0.8
+    assert server.load.hit_rate_observed == 0
+
+
+def test_a_full_server_offers_a_cold_job_to_an_idle_peer_and_keeps_it_if_declined():
+    server = trained(slots=2)
+    server.peers = {"idle": Load("idle"), "busy": Load("busy", running=2, queued=5)}
+    for n in range(3):
+        job = server.ask(f"chat {n}", chat((n, 500)), 200)
+    assert server.offered == [(job, "idle")]
+    server.replies[job] = 10
+    server.scheduler.enqueue(job, server.now)
+    server.wait(5)
+    assert job in server.results
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_any_order_of_events_keeps_the_books_and_ends_every_job(seed):
+    rng = Random(seed)
+    server = Server(seed % 2 == 0, 100_000, rng.choice([1, 3, 16]), told=seed % 3 > 0)
+    chats = {}
+    for step in range(400):
+        name, draw = f"chat {rng.randrange(12)}", rng.random()
+        if name not in chats or chats[name].sizes[-1] > 120_000:
+            chats[name] = chat(("system", 1500), (rng.randrange(3), 1200), (step, 300))
+        if draw < 0.45:
+            keep = len(chats[name]) if rng.random() < 0.8 else rng.randint(0, len(chats[name]))
+            chats[name] = chats[name].prefix(keep)
+            chats[name].append(message(step, rng.choice([10, 600, 12_000])))
+            server.ask(name, chats[name], rng.choice([2, 30, 300]))
+        elif draw < 0.6:
+            server.advise(name, chats[name], rng.choice([None, 1e-4, 0.02, 0.5]))
+        elif draw < 0.68 and server.replies:
+            server.cancel(rng.choice(list(server.replies)))
+        elif draw < 0.7:
+            server.engine.drop_cache()
+            server.peers = rng.choice([{}, {"peer": Load("peer")}])
+        else:
+            server.wait(rng.choice([0.01, 0.3, 4]))
+    server.wait(400)
+    assert not server.replies
+    for name in chats:
+        server.advise(name, None)
+    server.wait(5)
+    assert (server.load.running, server.load.queued) == (0, 0)
+    assert server.load.contexts == pytest.approx(0, abs=1e-6)
+    assert server.load.backlog_s == pytest.approx(0, abs=1e-6)
