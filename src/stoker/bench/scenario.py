@@ -174,7 +174,8 @@ class Cluster(_Table, kw_only=True):
     """The number of processes of each role. Those left out are sized to the load and the cores."""
 
     hosts: Count | None = None
-    ledgers: Count = 1
+    ledgers: Annotated[int, Meta(ge=0)] = 1
+    """etcd clusters. 0: every node in one process, on one embedded replica."""
     globals: Count | None = None
     shards: Count | None = None
     model_nodes: Count | None = None
@@ -202,6 +203,8 @@ class Scenario(_Table, kw_only=True):
     def __post_init__(self) -> None:
         if self.load.trace is None and not any(kind.share for kind in self.kinds):
             raise ValueError("give `kinds`, one with a `share` above 0, or else `load.trace`")
+        if self.faults and not self.cluster.ledgers:
+            raise ValueError("faults need a replicated ledger, and `cluster.ledgers` is 0")
         losses = [fault for fault in self.faults if fault.loses_disk]
         for fault in losses:
             lost = sum(

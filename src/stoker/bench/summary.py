@@ -47,6 +47,8 @@ def summarise(report: Mapping[str, Any]) -> str:
     rows["violations"] = _row(report["violations"], *broken) or "none"
     width = max(map(len, rows))
     mode = "simulated" if report["mode"] == "sim" else "real processes"
+    if report["embedded"]:
+        mode += " (embedded, one replica)"
     return "\n".join(
         [
             f"{report['name']}, {report['policy']}, {mode}: {_row(report, 'scale', 'speed')}"

@@ -23,7 +23,7 @@ FILE = click.Path(dir_okay=False, path_type=Path)
 
 
 def _numbers(ctx: click.Context, param: click.Parameter, value: str) -> list[int]:
-    return [click.IntRange(0).convert(part, param, ctx) for part in value.split(",")]
+    return [click.IntRange(0)(part, param, ctx) for part in value.split(",")]
 
 
 def _options(*decorators: Callable[[Command], Command]) -> Callable[[Command], Command]:
