@@ -15,6 +15,7 @@ from stoker.context import NodeContext
 from stoker.control.node import InstanceNode
 from stoker.control.overseer import GlobalNode
 from stoker.engines import open_engine
+from stoker.gateway.agent import app as gateway_app
 from stoker.gateway.routes import mount
 from stoker.host.node import Host
 from stoker.ledger.etcd import EtcdLedger
@@ -62,7 +63,7 @@ def _start(
 ) -> Host | None:
     host = None
     if ctx.node.role == "host":
-        host = Host(ctx, load_app(ctx.cluster.app))
+        host = Host(ctx, load_app(ctx.cluster.app), gateway_app)
         tasks.create_task(host.run())
     elif ctx.node.role == "global":
         tasks.create_task(GlobalNode(ctx).run())
