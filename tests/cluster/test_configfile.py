@@ -5,7 +5,6 @@ from click.testing import CliRunner
 
 from stoker.cli.main import main
 from stoker.cluster.configfile import read_config, write_config
-from stoker.cluster.runtime import FullCollections
 from stoker.errors import ConfigError
 
 GOOD = """\
@@ -130,11 +129,3 @@ def test_init_writes_a_whole_file(tmp_path):
     assert len(config.ledgers[0].members) == 3
     assert sum(node.role == "host" for node in config.nodes) == 4
     assert "exists already" in stoker("init", "pkg.app", *machines, "--out", out).output
-
-
-def test_full_collections_are_rare_once_they_are_slow():
-    full = FullCollections(now=0)
-    assert not full.due(1000, 10_000) and full.due(200_000, 1)
-    full.collected(2_000_000, 1)
-    assert not full.due(2_500_000, 10_000) and not full.due(4_000_000, 60)
-    assert full.due(4_000_000, 10_000) and full.due(20_000_000, 60)

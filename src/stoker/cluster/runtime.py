@@ -1,9 +1,7 @@
-"""How a long-lived process runs: uvloop, open-file limits, garbage collection and signals."""
+"""How a long-lived process runs: uvloop, open-file limits and signals."""
 
 import asyncio
 import contextlib
-import gc
-import logging
 import os
 import resource
 import signal
@@ -15,12 +13,7 @@ import uvloop
 
 from stoker.errors import ConfigError, StokerError
 
-log = logging.getLogger(__name__)
-
 HASH_SEED = {"PYTHONHASHSEED": "0"}
-_YOUNG_PERIOD_S = 0.2
-_YOUNG_OBJECTS_MAX = 20_000
-_NEVER = 1 << 30
 
 
 def run(main: Coroutine[Any, Any, None]) -> None:
@@ -63,49 +56,3 @@ async def _until_signalled(main: Coroutine[Any, Any, None]) -> None:
 
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, stop)
-
-
-class FullCollections:
-    """Decides when to look for cycles among old objects, which pauses for as long as the heap is
-    large. Sizes are in the allocator's blocks, not counting those of start-up."""
-
-    QUICK_BLOCKS = 500_000
-    GROWTH_BLOCKS_MIN = 100_000
-    GROWTH_BLOCKS_MAX = 16_000_000
-    SLOW_GAP_S = 1800.0
-
-    def __init__(self, now: float) -> None:
-        self.collected(0, now)
-
-    def collected(self, blocks: int, now: float) -> None:
-        self._live_blocks, self._at = blocks, now
-
-    def due(self, blocks: int, now: float) -> bool:
-        growth = blocks - self._live_blocks
-        if growth < max(self.GROWTH_BLOCKS_MIN, self._live_blocks // 2):
-            return False
-        overdue = growth >= self.GROWTH_BLOCKS_MAX or now - self._at >= self.SLOW_GAP_S
-        return blocks <= self.QUICK_BLOCKS or overdue
-
-
-async def collect_garbage() -> None:
-    """Replace the collector's own schedule, which stops a large process for seconds.
-
-    The young generations are collected by the clock as well as by count: the count is of
-    allocations less frees, so under steady churn it lets them grow to the whole heap.
-    """
-    clock = asyncio.get_running_loop().time
-    gc.collect()
-    gc.freeze()
-    gc.set_threshold(_YOUNG_OBJECTS_MAX, 1, _NEVER)
-    base, full = sys.getallocatedblocks(), FullCollections(clock())
-    while True:
-        for _ in range(5):
-            await asyncio.sleep(_YOUNG_PERIOD_S)
-            gc.collect(1)
-        if full.due(sys.getallocatedblocks() - base, started := clock()):
-            freed = gc.collect()
-            full.collected(sys.getallocatedblocks() - base, clock())
-            pause_ms = round(1000 * (clock() - started))
-            level = logging.INFO if pause_ms > 50 else logging.DEBUG
-            log.log(level, "full collection", extra={"freed": freed, "pause_ms": pause_ms})
