@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 
+import psutil
 import pytest
 
 from stoker.errors import ConfigError
@@ -134,3 +135,30 @@ async def test_an_app_that_cannot_load_stops_the_node_and_says_why(tmp_path):
     rig = Rig(open_sandboxes, str(tmp_path / "bad.py"), 1)
     with pytest.raises(ConfigError, match="no such setting"):
         await rig.boxes.run(rig)
+
+
+async def test_new_calls_avoid_a_shared_worker_that_is_blocked(started, caplog):
+    async with sandboxes() as rig:
+        rig.call("block", {"started": started})
+        (blocked,) = await pids_in(started)
+        await until(lambda: "block blocks a shared worker" in caplog.text)
+        assert value(await rig.call("pid")) != blocked
+
+
+@pytest.mark.parametrize(
+    ("change", "why"),
+    [("raise OSError('gone')", "gone"), ("app.version = '2'", "lost version 1")],
+)
+async def test_a_node_whose_workers_no_longer_start_stops_serving(change, why, tmp_path, caplog):
+    path, source = tmp_path / "changing.py", "from tests.sandbox.tools_app import app\n"
+    path.write_text(source)
+    async with sandboxes(app=str(path)) as rig:
+        worker = value(await rig.call("pid"))
+        path.write_text(source + change)
+        for child in psutil.Process(worker).parent().children():
+            if str(path) in child.cmdline():
+                child.kill()
+        await until(lambda: why in caplog.text and not rig.boxes.serving)
+        path.write_text(source)
+        assert value(await rig.call("echo", {"text": "back"})) == "back"
+        await until(lambda: rig.boxes.serving)

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import os
 from collections.abc import Callable
 from functools import partial
 
@@ -10,7 +9,7 @@ from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
 from stoker.errors import ConfigError
 from stoker.sandbox.blame import STRIKES_TO_ISOLATE, Suspects, crashed, worker_lost
-from stoker.sandbox.crew import SPARES, Crew
+from stoker.sandbox.crew import CORES, SPARES, Crew
 from stoker.sandbox.fuse import Fuse, fuse_clock
 from stoker.sandbox.jobs import Job, Prepare, RunnerEvents
 from stoker.sandbox.pipe import Begin, Broken, Catalog, Ended, Forget, FromWorker, Gone, Stop
@@ -31,8 +30,7 @@ class WorkerPool:
     def __init__(self, ctx: NodeContext) -> None:
         self._ctx = ctx
         slots = sum(each.slots for each in ctx.node.instances if each.pool == SANDBOX_POOL)
-        cores = os.cpu_count() or 1
-        self._shared_count = ctx.node.workers or min(cores, 4, 1 + slots // SLOTS_PER_WORKER)
+        self._shared_count = ctx.node.workers or min(CORES, 4, 1 + slots // SLOTS_PER_WORKER)
         self._crews = tuple(Crew(partial(self._spawn, kind), slots) for kind in (False, True))
         self._crews[False].shared_wanted = 1
         self._routines: dict[str, dict[str, tuple[bool, bool]]] = {}
@@ -44,7 +42,8 @@ class WorkerPool:
         self._allowed_until = 1.0
         self._running = False
         self._broken = ""
-        """Why the last worker did not start. No more are started until the next round."""
+        """Why the last worker did not start. Until one does, one is tried each round."""
+        self._may_retry = False
 
     @property
     def versions(self) -> tuple[str, ...]:
@@ -52,8 +51,9 @@ class WorkerPool:
 
     @property
     def ready(self) -> bool:
-        """A shared worker that is being replaced does not count: its jobs wait for it."""
-        return bool(self._routines) and not self._broken
+        """Jobs wait for a worker that is being started, but not for one that cannot be."""
+        stranded = self._broken and any(crew.waiting or not crew.ready for crew in self._crews)
+        return bool(self._routines) and not stranded
 
     async def run(self, events: RunnerEvents) -> None:
         self._events, self._running = events, True
@@ -63,11 +63,11 @@ class WorkerPool:
             while True:
                 if self._broken and not self._routines:
                     raise ConfigError(self._broken)
-                self._broken = ""
                 for worker in self._lives:
                     worker.check()
                 for crew in self._crews:
-                    crew.trim(asyncio.get_running_loop().time())
+                    self._may_retry = not crew.starting
+                    crew.tend(asyncio.get_running_loop().time())
                     self._dispatch(crew)
                 await asyncio.sleep(TEND_S)
         finally:
@@ -167,7 +167,7 @@ class WorkerPool:
         self._events.started(job)
 
     def _dispatch(self, crew: Crew) -> None:
-        if crew.waiting_shared and self._routines and crew.ready:
+        if crew.waiting_shared and self._routines and (crew.can_share or not crew.shared_wanted):
             waiting, crew.waiting_shared = crew.waiting_shared, {}
             for job in waiting.values():
                 self.begin(job)
@@ -177,8 +177,9 @@ class WorkerPool:
 
     def _spawn(self, stateful: bool) -> Worker | None:
         unfused = stateful and KERNEL_TETHERS and not (self._fuse and self._fuse.armed)
-        if unfused or self._broken or not self._running:
+        if unfused or (self._broken and not self._may_retry) or not self._running:
             return None
+        self._may_retry = False
         try:
             worker = Worker(self._ctx.cluster.app, stateful, self._receive)
         except OSError as error:
@@ -191,9 +192,10 @@ class WorkerPool:
         return worker
 
     def _cannot_start(self, reason: str) -> None:
-        self._broken = f"a tool worker cannot start: {reason}"
-        if self._routines:
-            log.error("%s", self._broken)
+        reason = f"a tool worker cannot start: {reason}"
+        if self._routines and reason != self._broken:
+            log.error("%s", reason)
+        self._broken = reason
 
     def _receive(self, worker: Worker, message: FromWorker) -> None:
         crew = self._crews[worker.stateful]
@@ -218,7 +220,11 @@ class WorkerPool:
         elif isinstance(message, Broken):
             self._cannot_start(message.reason)
             crew.dismiss(worker)
+        elif lacking := [version for version in self._routines if version not in message.routines]:
+            self._cannot_start(f"the app on disk has lost version {lacking[0]}: restart this node")
+            crew.dismiss(worker)
         else:
+            self._broken = ""
             self._learn(message)
             crew.joined(worker)
             for each in self._crews:

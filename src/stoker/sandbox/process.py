@@ -32,6 +32,9 @@ class Worker:
         self.killed = False
         """By the node, on purpose."""
         self.idle_since = 0.0
+        self.blocked_rounds = 0
+        """For how many checks in a row one job has been found running."""
+        self._last_on_loop = 0
         self.jobs: dict[int, Job] = {}
         self.objects: dict[str, None] = {}
         self.forgetting: set[str] = set()
@@ -67,6 +70,9 @@ class Worker:
         """A forked child can hold a dead worker's socket open, so its closing is not enough."""
         if self._process.poll() is not None:
             self._over.set()
+        number = self._slot[0]
+        self.blocked_rounds = self.blocked_rounds + 1 if 0 < number == self._last_on_loop else 0
+        self._last_on_loop = number
 
     async def live(self) -> int:
         """Serve the pipe until the process is dead, and return its exit code."""
