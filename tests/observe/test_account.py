@@ -81,6 +81,13 @@ def test_an_unfinished_step_is_held_or_under_way():
     assert "has been with box-1 for 29 s" in turn.why
 
 
+def test_a_cancelled_step_is_not_said_to_have_waited():
+    step = span("0.0", 0, 20)
+    step.status = Status.CANCELLED
+    assert account(step).critical.waiting_s == 0
+    assert "a-tool was cancelled after 20 s" in account(step).why
+
+
 def test_a_timeouts_timer_is_not_on_the_path():
     timer = span("0.0", 0, None, kind="sleep")
     assert critical(account(timer, span("0.1", 1, None, instance="box-1"), now=5)) == ["0.1"]

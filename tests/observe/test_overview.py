@@ -3,11 +3,11 @@ from stoker.protocol.signals import Load
 from tests.observe.figures import healthy, ledger
 
 
-def overview(*samples, health=None):
+def overview(*samples, health=None, hosts=("host-0",)):
     window = Window()
     for second, stats in enumerate(samples):
         window.add(stats, second)
-    return summarise(samples[-1], [health or ledger()], window)
+    return summarise(samples[-1], [health or ledger()], window, hosts)
 
 
 def test_a_healthy_cluster_has_no_warning():
@@ -48,7 +48,8 @@ def test_the_ledgers_troubles_are_told_apart():
 def test_what_is_missing_is_named():
     stats = healthy()
     stats.hosts[0].shards, stats.global_controller, stats.instances[3].state = 3, None, "lost"
-    shards, controller, lost = overview(stats).warnings
+    silent, shards, controller, lost = overview(stats, hosts=["host-0", "host-1"]).warnings
+    assert silent == "Hosts that do not answer: host-1."
     assert "1 of 4 shards" in shards
     assert "global controller" in controller
     assert "s-1" in lost

@@ -105,7 +105,7 @@ async def _health(request: web.Request) -> web.StreamResponse:
 
 async def _ready(request: web.Request) -> web.StreamResponse:
     if SESSIONS in request.app and not request.app[SESSIONS].ready:
-        raise Unavailable("this host is starting, draining or cut off from the ledger")
+        raise Unavailable("this host cannot reach the ledger, or a shard has no live owner")
     return await _health(request)
 
 
@@ -150,7 +150,8 @@ def _build(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount])
     if sessions is None:
         return app
     app[SESSIONS] = sessions
-    app[WATCH] = Watch(sessions, ctx.ledgers)
+    host_names = [node.name for node in ctx.cluster.nodes if node.role == "host"]
+    app[WATCH] = Watch(sessions, ctx.ledgers, host_names)
     for route in ROUTES:
         app.router.add_route(route.method, route.path, route.handle)
     app.router.add_get("/metrics/cluster", _cluster_metrics)

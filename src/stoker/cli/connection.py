@@ -78,7 +78,9 @@ def _run_with_hints(command: Callable[..., None], client: Client, options: dict[
     except Unauthorized as error:
         raise Unauthorized(f"{error}\nPut the token in STOKER_TOKEN.") from None
     except Unavailable as error:
-        hint = "Start a cluster with `stoker dev APP`, or name yours with --url or --config."
+        hint = "`stoker status` may say why."
+        if "Cannot connect" in str(error):
+            hint = "Start a cluster with `stoker dev APP`, or name yours with --url or --config."
         raise Unavailable(f"{error}\n{hint}") from None
 
 

@@ -29,8 +29,8 @@ _NO_TIMING = Timing()
 
 
 class Split(Struct, gc=False):
-    """Seconds, in the order that they pass. `under_way_s` is the time of a step that is with an
-    instance and has not finished, so may be queue or service."""
+    """Seconds, in the order that they pass. `under_way_s` is the time of a step that has not
+    finished or was cancelled: no instance has said how much of it was queue or service."""
 
     waiting_s: float = 0.0
     recomputing_s: float = 0.0
@@ -165,9 +165,9 @@ def _split(span: Span, before_s: float, commit_s: float) -> Split:
     if span.kind not in STEP_KINDS:
         return Split(commit_s=before_s + commit_s)
     timing = span.timing or _NO_TIMING
-    if span.finished_at is None and timing.instance:
+    if span.status is Status.CANCELLED or (span.finished_at is None and timing.instance):
         gated_s = min(timing.gated_s, before_s)
-        return Split(waiting_s=gated_s, under_way_s=before_s - gated_s)
+        return Split(waiting_s=gated_s, under_way_s=before_s - gated_s, commit_s=commit_s)
     served_s = min(timing.service_s, before_s)
     recomputing_s = min(timing.recompute_s, served_s)
     return Split(before_s - served_s, recomputing_s, served_s - recomputing_s, 0.0, commit_s)
@@ -210,14 +210,18 @@ def _why(account: Account, path: list[Future]) -> str:
         cost_s, cause = max(_causes(path))
         words.append(f"Its critical path lost {share:.0%} of that, above all {duration(cost_s)}")
         words.append(f"{cause}.")
-    elif total.service_s > 0:
+    elif total.service_s > total.under_way_s:
         name, service_s = _largest((each.name or each.kind, each.split.service_s) for each in path)
         calls = counted(sum((each.name or each.kind) == name for each in path), "call")
         words.append(f"Only {duration(lost_s)} was lost. The rest is its own work,")
         words.append(f"above all {duration(service_s)} in {calls} of {name}.")
-    if step := next((each for each in path if each.split.under_way_s), None):
+    step = max(path, key=lambda future: future.split.under_way_s)
+    if step.split.under_way_s > SLOW_SHARE * account.length_s:
         age = duration(step.split.under_way_s)
-        words.append(f"A call of {step.name} has been with {step.instance} for {age}.")
+        if step.outcome == "pending":
+            words.append(f"A call of {step.name} has been with {step.instance} for {age}.")
+        else:
+            words.append(f"A call of {step.name} was cancelled after {age}.")
     return " ".join(words)
 
 

@@ -147,7 +147,10 @@ class Window:
         return self.growth(counter) / self.length_s if self.length_s else 0.0
 
 
-def summarise(stats: ClusterStats, ledgers: Sequence[Health], window: Window) -> Overview:
+def summarise(
+    stats: ClusterStats, ledgers: Sequence[Health], window: Window, host_names: Sequence[str]
+) -> Overview:
+    """`host_names` are the hosts that the configuration has."""
     sessions, totals = Counter[str](), Counter[str]()
     for host in stats.hosts:
         sessions.update(host.sessions)
@@ -190,7 +193,7 @@ def summarise(stats: ClusterStats, ledgers: Sequence[Health], window: Window) ->
         warnings=[],
     )
     overview.warnings += _of_ledgers(overview.ledgers)
-    overview.warnings += _of_hosts(overview, stats.shards)
+    overview.warnings += _of_hosts(overview, stats.shards, host_names)
     overview.warnings += _of_fleet(overview)
     return overview
 
@@ -269,7 +272,10 @@ def _of_ledgers(ledgers: list[LedgerView]) -> Iterator[str]:
             )
 
 
-def _of_hosts(overview: Overview, shards: int) -> Iterator[str]:
+def _of_hosts(overview: Overview, shards: int, host_names: Sequence[str]) -> Iterator[str]:
+    heard = {host.name for host in overview.hosts}
+    if silent := [name for name in host_names if name not in heard]:
+        yield f"Hosts that do not answer: {some_of(silent)}."
     if (unowned := shards - sum(host.shards for host in overview.hosts)) > 0:
         yield f"{unowned} of {shards} shards have no host that answers. Their sessions are paused."
     if cut_off := [host.name for host in overview.hosts if not host.ledger_reachable]:

@@ -13,9 +13,12 @@ FIRST_WINDOW_S = 0.5
 
 
 class Watch:
-    def __init__(self, sessions: Sessions, ledgers: Sequence[Ledger]) -> None:
+    def __init__(
+        self, sessions: Sessions, ledgers: Sequence[Ledger], host_names: Sequence[str]
+    ) -> None:
         self._sessions = sessions
         self._ledgers = ledgers
+        self._host_names = host_names
         self._window = Window()
         self._gathering = asyncio.Lock()
         self._last: tuple[float, Overview] | None = None
@@ -29,7 +32,7 @@ class Watch:
                     await asyncio.sleep(FIRST_WINDOW_S)
                     stats = await self._sample()
                 ledgers = await asyncio.gather(*map(_health, self._ledgers))
-                self._last = clock(), summarise(stats, ledgers, self._window)
+                self._last = clock(), summarise(stats, ledgers, self._window, self._host_names)
             return self._last[1]
 
     async def _sample(self) -> ClusterStats:
