@@ -77,6 +77,7 @@ class EngineDriver:
         self._flush()
 
     def _on_text(self, run: Run, text: str) -> None:
+        self._answered_s = self._now()
         self._board.controllers[self._name].on_text(run, text)
         self._flush()
 
