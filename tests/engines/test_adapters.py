@@ -43,10 +43,17 @@ def failure(result):
 async def test_the_generic_adapter_sends_standard_fields_only():
     async with engine_on(model="big") as (engine, mock):
         engine.order([Rank("chat", 1), Evict("chat")])
-        result = await ask(engine, b'{"seed":3,"model":"other"}', priority=4, cache_salt="ab")
+        result = await ask(engine, b'{"seed":3,"model":"other"}', priority=4)
     assert mock.chats == [{"seed": 3, "model": "big", "stream": False, "messages": [HELLO]}]
     assert json.loads(result.value) == {"role": "assistant", "content": "hello"}
     assert (result.timing.prompt_tokens, result.timing.cached_tokens, mock.posts) == (9, -1, [])
+
+
+@pytest.mark.parametrize("kind", ["openai", "llamacpp"])
+async def test_a_private_prompt_never_reaches_a_shared_cache(kind):
+    async with engine_on(kind=kind) as (engine, mock):
+        assert failure(await ask(engine, cache_salt="ab")) == ("NoPrivateCache", Retry.NEVER)
+    assert not mock.chats
 
 
 async def test_tool_calls_read_the_same_whole_and_streamed():

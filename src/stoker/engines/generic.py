@@ -43,6 +43,8 @@ class OpenAIEngine:
 
     keepalive_s = 4.0
     """Under the 5 s after which vLLM, SGLang and llama.cpp close an idle connection."""
+    takes_salt = False
+    """Whether `cache_salt` keeps one tenant's cache from another's."""
 
     def __init__(self, config: InstanceConfig) -> None:
         self._config = config
@@ -74,6 +76,9 @@ class OpenAIEngine:
         )
 
     async def complete(self, completion: Completion) -> Result:
+        if completion.cache_salt and not self.takes_salt:
+            message = f"{self._config.name}: this tenant's private cache needs vLLM or SGLang"
+            return failed("NoPrivateCache", message)
         deadline = asyncio.timeout(completion.timeout_s)
         try:
             async with deadline:
@@ -132,6 +137,8 @@ class OpenAIEngine:
     def _body(self, completion: Completion) -> bytes:
         """Joins what is already encoded. Our fields come last, and so win over the options."""
         fields = self._dialect(completion)
+        if completion.cache_salt:
+            fields["cache_salt"] = completion.cache_salt
         fields["model"] = self._model
         fields["stream"] = completion.on_text is not None
         if completion.on_text:

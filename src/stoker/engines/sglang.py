@@ -22,6 +22,8 @@ class _ServerInfo(Struct):
 class SGLangEngine(OpenAIEngine):
     """Uses only what the server says that it was started with."""
 
+    takes_salt = True
+
     def __init__(self, config: InstanceConfig) -> None:
         super().__init__(config)
         self._info = _ServerInfo()
@@ -53,8 +55,6 @@ class SGLangEngine(OpenAIEngine):
             fields["priority"] = sign * completion.priority
         if info.enable_session_radix_cache:
             fields["session_id"] = completion.chat
-        if completion.cache_salt:
-            fields["cache_salt"] = completion.cache_salt
         return fields
 
     async def _close_sessions(self, orders: Orders) -> None:

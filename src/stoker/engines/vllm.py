@@ -11,6 +11,7 @@ _CACHE_INFO = "vllm:cache_config_info"
 
 
 class VllmEngine(OpenAIEngine):
+    takes_salt = True
     _takes_priority = True
 
     async def _check_health(self) -> None:
@@ -32,8 +33,6 @@ class VllmEngine(OpenAIEngine):
         fields: dict[str, object] = {}
         if completion.priority and self._takes_priority:
             fields["priority"] = completion.priority
-        if completion.cache_salt:
-            fields["cache_salt"] = completion.cache_salt
         return fields
 
     async def _exchange(self, completion: Completion) -> Result:
