@@ -149,6 +149,17 @@ async def test_a_reader_that_takes_nothing_is_dropped(rig, http, monkeypatch, un
         await until(dropped)
 
 
+async def test_an_internal_error_is_logged_and_not_told(rig, caplog):
+    async def crash(request, ask):
+        raise KeyError("a-private-detail")
+
+    async with aiohttp.ClientSession(await rig.front(Meddling(rig.host, crash))) as http:
+        status, code, message = await problem(await http.get("/v1/sessions"))
+    assert (status, code) == (500, "internal")
+    assert "a-private-detail" in caplog.text
+    assert "a-private-detail" not in message
+
+
 async def test_ready_follows_the_host_and_health_does_not(rig):
     host = Meddling(rig.host, None)
     async with aiohttp.ClientSession(await rig.front(host)) as http:

@@ -35,6 +35,13 @@ def test_predicted_and_observed_hits_that_part_are_a_warning():
     assert "coder: the policy predicts 90% cache hits and the engines report 0%" in warning
 
 
+def test_a_slow_instance_stands_out_from_its_pool():
+    stats = healthy(models=4)
+    for instance, pace in zip(stats.instances, [0.5, 0.5, 1.5, 0.0], strict=False):
+        instance.load = Load("", pace=pace)
+    assert [each.slowness for each in overview(stats).pools[0].instances] == [1, 1, 3, None]
+
+
 def test_the_ledgers_troubles_are_told_apart():
     def warnings(**state):
         return " ".join(overview(healthy(), health=ledger(**state)).warnings)

@@ -97,6 +97,11 @@ async def _respond(request: web.Request, handler: Handler) -> web.StreamResponse
         return response
     except ConnectionError:
         return web.Response(status=499)  # Nobody is left to read it.
+    except Exception as error:
+        if isinstance(error, web.HTTPException) or request.writer.output_size:
+            raise
+        log.exception("a request failed", extra={"path": request.path})
+        return error_reply(StokerError("an internal error; this host's log has the cause"))
 
 
 async def _health(request: web.Request) -> web.StreamResponse:

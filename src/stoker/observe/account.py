@@ -201,7 +201,7 @@ def _sum(path: list[Future]) -> Split:
 
 def _why(account: Account, path: list[Future]) -> str:
     if not path:
-        return "This turn has made no calls."
+        return "No call of this turn is on record: it made none, or its timeline has been let go."
     total, length = account.critical, duration(account.length_s)
     words = [f"This turn took {length}." if account.finished else f"This turn is {length} old."]
     lost_s = total.waiting_s + total.recomputing_s + total.commit_s

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator, Sequence
-from statistics import fmean
+from statistics import fmean, median
 from typing import Literal
 
 from msgspec import Struct
@@ -36,9 +36,12 @@ class LoadView(Struct, kw_only=True):
 
 
 class InstanceView(LoadView):
+    """`slowness` is its time for a unit of work over the pool's median, once the policy knows."""
+
     name: str
     node: str
     state: Literal["up", "draining", "lost"]
+    slowness: float | None
 
 
 class PoolView(LoadView):
@@ -155,9 +158,9 @@ def summarise(
     for host in stats.hosts:
         sessions.update(host.sessions)
         totals.update(host.counters)
-    by_pool: defaultdict[str, list[InstanceView]] = defaultdict(list)
+    by_pool: defaultdict[str, list[InstanceStats]] = defaultdict(list)
     for instance in stats.instances:
-        by_pool[instance.pool].append(_instance(instance))
+        by_pool[instance.pool].append(instance)
     directive = stats.directive
     overview = Overview(
         app=stats.app,
@@ -198,12 +201,13 @@ def summarise(
     return overview
 
 
-def _instance(stats: InstanceStats) -> InstanceView:
+def _instance(stats: InstanceStats, median_pace: float) -> InstanceView:
     load = stats.load or Load(stats.name)
     return InstanceView(
         name=stats.name,
         node=stats.node,
         state=stats.state,
+        slowness=load.pace / median_pace if load.pace else None,
         slots=stats.slots,
         running=load.running,
         queued=load.queued,
@@ -214,7 +218,9 @@ def _instance(stats: InstanceStats) -> InstanceView:
     )
 
 
-def _pool(name: str, instances: list[InstanceView]) -> PoolView:
+def _pool(name: str, members: list[InstanceStats]) -> PoolView:
+    pace = median([each.load.pace for each in members if each.load and each.load.pace] or [1.0])
+    instances = [_instance(each, pace) for each in members]
     live = [each for each in instances if each.state != "lost"]
     used = [each for each in live if each.hit_rate_predicted or each.hit_rate_observed]
     return PoolView(

@@ -7,6 +7,7 @@ import { card, count, facts, meter, percent, tabs } from "./parts.js";
 const SHADES = {
   slots: ["Slots", (each) => each.running / each.slots, "all slots busy"],
   queue: ["Queue", (each) => each.queued / each.slots, "a step queued for each slot"],
+  pace: ["Pace", (each) => Math.max((each.slowness ?? 1) - 1, 0), "twice as slow as the median"],
   cache: ["Cache", (each) => each.cache_fill, "cache full"],
   prefill: ["Prefill", (each) => each.prefill_busy, "always in prefill"],
   misses: ["Misses", (each) => 4 * shortfall(each), "25 points fewer hits than predicted"],
@@ -17,7 +18,7 @@ const shortfall = (view) => Math.max(view.hit_rate_predicted - view.hit_rate_obs
 export function fleetCards(pools, chosen) {
   if (!pools.length) return card("Fleet", "", h("p.empty", "No instance has joined."));
   return pools.map((pool) => {
-    const offered = pool.serves_models ? Object.keys(SHADES) : ["slots", "queue"];
+    const offered = pool.serves_models ? Object.keys(SHADES) : ["slots", "queue", "pace"];
     const by = offered.includes(chosen) ? chosen : "slots";
     const [, share, meaning] = SHADES[by];
     const size = pool.instances.length > 120 ? "" : pool.instances.length > 30 ? "mid" : "big";
@@ -80,6 +81,7 @@ export function instanceTip(pools, name) {
         ["node", `${found.node}, ${found.state}`],
         ["running", `${found.running} of ${found.slots}`],
         ["queued", count(found.queued)],
+        found.slowness && ["pace", `${found.slowness.toFixed(2)}× the median's time`],
         ...(pool.serves_models ? ofModels : []),
       ]),
     ];
