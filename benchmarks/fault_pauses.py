@@ -1,6 +1,6 @@
 """How long sessions pause under each fault, on real processes and under load.
 
-    python benchmarks/fault_pauses.py OUT [--seeds 1 2 3] [--only "kill host" ...]
+    python benchmarks/fault_pauses.py OUT [--seeds 1 2 3] [--only "kill host" ...] [BENCH OPTIONS]
 
 A pause is the longest time that any working session had no step in service, from the fault until
 well after it is undone. A stateful session's pause includes the scenario's 1 s restore.
@@ -35,12 +35,12 @@ TARGETS_S = {
 }
 
 
-def measure(fault: str, seed: int, out: Path, sets: list[str]) -> str:
+def measure(fault: str, seed: int, out: Path, options: list[str]) -> str:
     do, target = fault.split()
     out = out / f"{do}-{target}-{seed}"
     faults = f'faults=[{{at_s = 9, do = "{do}", target = "{target}", for_s = 10}}]'
     command = [sys.executable, "-m", "stoker", "bench", SCENARIO, f"--seed={seed}", f"--out={out}"]
-    done = subprocess.run([*command, *(f"--set={s}" for s in (faults, *sets))], capture_output=True)
+    done = subprocess.run([*command, f"--set={faults}", *options], capture_output=True)
     if not (out / "report.json").exists():
         return f"crashed: {done.stderr.decode()[-2000:]}"
     report = json.loads((out / "report.json").read_text())
@@ -53,11 +53,10 @@ def main() -> None:
     parser.add_argument("out", type=Path)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     parser.add_argument("--only", nargs="+", default=list(TARGETS_S), metavar="'DO TARGET'")
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
-    options = parser.parse_args()
+    options, for_bench = parser.parse_known_args()
     print("| fault | target, s | longest pause on each seed, s |\n|---|---|---|")
     for fault in options.only:
-        pauses = [measure(fault, seed, options.out, options.set) for seed in options.seeds]
+        pauses = [measure(fault, seed, options.out, for_bench) for seed in options.seeds]
         print(f"| {fault} | {TARGETS_S.get(fault) or ''} | {', '.join(pauses)} |", flush=True)
 
 
