@@ -20,7 +20,7 @@ lint: .venv/.stoker-dev  ## The linter, the formatter, the type checker and the 
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
 	$(BIN)/mypy
-	$(BIN)/lint-imports
+	$(BIN)/lint-imports --no-logo
 
 test-real: .venv/.stoker-dev etcd  ## A workflow and unchanged clients on llama.cpp
 	@$(BIN)/pip install -q --disable-pip-version-check -e '.[real]'

@@ -1,4 +1,5 @@
 import asyncio
+import itertools
 import shutil
 from functools import partial
 
@@ -21,6 +22,7 @@ class Members(LocalCluster):
         super().__init__(config)
         self.client = EtcdLedger(config.ledgers[0], config.tls)
         self.confirmed = {}
+        self._keys = itertools.count()
 
     async def bring_up(self, *names):
         self.start(*names or self.members)
@@ -28,7 +30,7 @@ class Members(LocalCluster):
 
     async def write(self, count, size=10):
         for _ in range(count):
-            put = Put(b"data/%06d" % len(self.confirmed), b"v" * size)
+            put = Put(b"data/%06d" % next(self._keys), b"v" * size)
             await patiently(partial(self.client.txn, [], [put]), 60)
             self.confirmed[put.key] = put.value
 
@@ -95,6 +97,8 @@ async def make_members(etcd, tmp_path):
     for members in made:
         await members.client.close()
         members.crash(*members.children)
+        for log in sorted(members.data.glob("logs/*.log")):  # Shown if the test failed.
+            print(log.name, *(line[:300] for line in log.read_text().splitlines()[-25:]), sep="\n")
         shutil.rmtree(members.data, ignore_errors=True)
 
 

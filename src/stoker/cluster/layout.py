@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
+from stoker.cluster.validation import listeners
 from stoker.config import (
     ClusterConfig,
     InstanceConfig,
@@ -36,14 +37,17 @@ def plan(
     members: int = 3,
     ip_of: Callable[[str], str] = lambda name: LOOPBACK,
 ) -> ClusterConfig:
-    """Fill in `base.nodes` and `base.ledgers`. Each group of instances is one process.
+    """Fill in `base.nodes`, and add to `base.ledgers`. Each group of instances is one process.
 
     The names are `host-N`, `global-N`, `instances-N` (in the order of `groups`) and
     `ledger-CLUSTER-MEMBER`, all from 0. `ip_of` gives each its address.
     """
 
+    taken = {listener.port for listener in listeners(base)}
+    ports = (port for port in iter(free_port, None) if port not in taken)
+
     def address(name: str) -> str:
-        return f"{ip_of(name)}:{free_port()}"
+        return f"{ip_of(name)}:{next(ports)}"
 
     def member(name: str) -> LedgerMember:
         return LedgerMember(
@@ -58,7 +62,8 @@ def plan(
 
     return replace(
         base,
-        ledgers=[
+        ledgers=base.ledgers
+        + [
             LedgerConfig(members=[member(f"ledger-{cluster}-{n}") for n in range(members)])
             for cluster in range(ledgers)
         ],

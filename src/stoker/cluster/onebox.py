@@ -50,8 +50,8 @@ async def up(wishes: Wishes, hosts: int, say: Say) -> None:
     with _locked(wishes.data):
         async with _instances(wishes, say) as (models, sandboxes):
             groups = [*([models] if models else []), *([each] for each in sandboxes)]
-            config = _configure(wishes, groups, hosts=hosts, globals=2, ledgers=1)
-            config.ledgers = _remembered(wishes.data / "ledger-addresses.json", config.ledgers)
+            ledgers = _ledgers(wishes.data / "ledger-addresses.json")
+            config = _configure(wishes, groups, ledgers, hosts=hosts, globals=2)
             cluster = LocalCluster(config)
             say(f"Starting {len(cluster.members)} ledger replicas and {len(cluster.nodes)} nodes.")
             say(f"Logs are in {cluster.data / 'logs'}.")
@@ -82,7 +82,7 @@ async def dev(wishes: Wishes, say: Say) -> None:
     with _locked(wishes.data):
         async with _instances(wishes, say) as (models, sandboxes):
             groups = [[*models, *sandboxes]]
-            config = _configure(wishes, groups, hosts=1, globals=1, ledgers=0)
+            config = _configure(wishes, groups, [], hosts=1, globals=1)
             for node in config.nodes[1:]:
                 node.http = ""
             write_config(config, wishes.data / "cluster.toml")
@@ -97,15 +97,20 @@ async def dev(wishes: Wishes, say: Say) -> None:
 
 
 def _configure(
-    wishes: Wishes, groups: list[list[InstanceConfig]], hosts: int, globals: int, ledgers: int
+    wishes: Wishes,
+    groups: list[list[InstanceConfig]],
+    ledgers: list[LedgerConfig],
+    hosts: int,
+    globals: int,
 ) -> ClusterConfig:
     load_policy(wishes.policy)
     base = ClusterConfig(
         app=absolute_app(wishes.app, Path.cwd()),
         data=str(wishes.data.resolve()),
         policy=wishes.policy,
+        ledgers=ledgers,
     )
-    config = plan(base, groups, hosts=hosts, globals=globals, ledgers=ledgers)
+    config = plan(base, groups, hosts=hosts, globals=globals, ledgers=0)
     if wishes.port:
         try:
             socket.create_server((LOOPBACK, wishes.port)).close()
@@ -154,10 +159,12 @@ async def _check_models(models: Sequence[InstanceConfig], pools: list[str]) -> N
             raise ConfigError(f"the app's pool {pool!r} has no server: add --model {pool}=URL")
 
 
-def _remembered(path: Path, fresh: list[LedgerConfig]) -> list[LedgerConfig]:
+def _ledgers(path: Path) -> list[LedgerConfig]:
     """etcd's members know each other by address, so these are chosen only once."""
     if not path.exists():
-        path.write_bytes(msgspec.json.encode(fresh))
+        path.write_bytes(
+            msgspec.json.encode(plan(ClusterConfig(app=""), hosts=0, globals=0).ledgers)
+        )
     return msgspec.json.decode(path.read_bytes(), type=list[LedgerConfig])
 
 

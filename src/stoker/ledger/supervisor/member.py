@@ -1,11 +1,13 @@
 """One member's folder, and the command line of its etcd."""
 
 import contextlib
+import errno
 import logging
 import os
 import platform
 import shutil
 import socket
+import tempfile
 import time
 from collections.abc import Mapping
 from pathlib import Path
@@ -52,6 +54,14 @@ class Folder:
         self.learner_mark = path / "learner"
         """There from before the member gives up its seat until it is promoted."""
         self._override = path / "force-start"
+
+    def prepare(self) -> None:
+        try:
+            self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+            tempfile.TemporaryFile(dir=self.path).close()
+        except OSError as error:
+            if error.errno != errno.ENOSPC:  # The supervisor waits for room.
+                raise ConfigError(f"cannot keep data in {self.path}: {error.strerror}") from None
 
     def leave_override(self, start: Start) -> None:
         draft = self._override.with_suffix(".draft")

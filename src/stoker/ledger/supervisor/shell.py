@@ -7,6 +7,7 @@ import shutil
 from pathlib import Path
 
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig
+from stoker.errors import ConfigError
 from stoker.ledger.binary import find_etcd
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.leash import leashed
@@ -39,6 +40,7 @@ _UPKEEP_S = 1.0
 _COMPLAINT_GAP_S = 5.0
 _DISTRUST_S = 10.0
 _STOP_GRACE_S = 1.5
+_EXIT_WAIT_S = 3.0
 
 
 class Supervisor:
@@ -60,15 +62,23 @@ class Supervisor:
         """Keep the member in the cluster until cancelled."""
         find_etcd()
         coarsen_timers()
-        self._folder.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._folder.prepare()
         async with reports.serving(self._member, self._tls, self._report):
             while True:
+                await self._outlast_earlier_etcd()
                 self._log = await asyncio.to_thread(read_log, self._folder.data)
                 self._log_known = True
-                check_ports(self._member)
                 membership = Membership(self._ledger, self._member, self._tls)
                 async with contextlib.aclosing(membership):
                     await self._run_etcd(await self._admitted(membership), membership)
+
+    async def _outlast_earlier_etcd(self) -> None:
+        """One that was killed with its supervisor may take a moment to go."""
+        for _ in range(round(_EXIT_WAIT_S / _POLL_S)):
+            with contextlib.suppress(ConfigError):
+                return check_ports(self._member)
+            await asyncio.sleep(_POLL_S)
+        check_ports(self._member)
 
     def _report(self) -> Report | None:
         if not self._log_known:

@@ -1,0 +1,72 @@
+# The ledger: etcd, and what a commit costs
+
+## The problem
+
+Every step waits for one durable write, and the whole runtime has about 250 µs of CPU for a no-op step. The store has
+to be linearizable, have guarded transactions, and recover from a lost leader in about a second.
+
+## Which store
+
+Measured before any of Stoker existed, on a shared 32-core machine, with three replicas and 1.5 KB records:
+
+| | commit p99 at 20,000 records/s | stall when the leader is killed or paused |
+|---|---|---|
+| etcd, a key for each batch | 10 ms | 0.7-1.3 s |
+| NATS JetStream, always syncing | 22 ms | 6-9 s |
+| MongoDB, majority writes | 29 ms | 0.75-12.7 s |
+
+A key for each record took 103-182 ms at half that rate, so hosts batch. A consensus of our own was not tried: the
+promises rest on it, and etcd's transactions have had years of outside testing. The interface is two calls, `txn`
+and `read`, so SQLite and a sorted dict stand behind it too. One random test checks all three against a dict.
+
+## The client
+
+The first runs showed the ledger as the largest cost in the system. We had expected 0.3-0.6 ms of client CPU a commit
+and found 1.7 ms on the busy development machine. `experiments/etcd-client/compare.py`, on a quiet 8-core AMD EPYC VM,
+one run each, with the benchmark's own pacing counted in the CPU:
+
+| channel | 200/s of 8 KB: CPU, p50, p99 | back to back, 1 KB: CPU, p50 |
+|---|---|---|
+| grpcio (`grpc.aio`) | 1,047 µs, 2.3 ms, 4.7 ms | 516 µs, 1.1 ms |
+| grpclib, on `h2` | 1,355 µs, 2.7 ms, 4.9 ms | 803 µs, 1.5 ms |
+| our own, on `hpack` | 485 µs, 1.7 ms, 3.6 ms | 294 µs, 1.1 ms |
+
+The guess was that a pure-Python library would be four times cheaper than grpcio, by avoiding its thread hand-offs. It
+was dearer. So we wrote the client's side of HTTP/2 for unary calls, about 200 lines. That goes against our rule
+of using libraries. It is here because it halves the client's cost, and takes a threaded native library out of
+every node. It is tested against `h2`'s strict server and against three etcd builds, with and without TLS.
+Decoding two header blocks was a third of its profile, so blocks that only point into the table are memoised.
+
+A fixed deadline either finds a dead leader slowly or never succeeds on a slow machine. It starts at 300 ms, doubles
+when every member in turn has missed it, and decays. A timeout first takes one more look at the socket, since
+the process that was late may be the caller.
+
+## The server
+
+`perf` put about 56% of etcd's time in system calls, mostly in waking threads, and 15% in Go's monitor thread,
+which sleeps for 20 µs at a time. Applying the transaction was 9%. `benchmarks/ledger_commit.py` on the quiet VM,
+CPU of all three members for one commit, one run each (the client's cost, which should not change, varied by 15% either way):
+
+| etcd 3.4.16 | 8 KB, 4 shards, 200/s | 300 KB, 32 shards, 60/s |
+|---|---|---|
+| backend commit every 25 ms | 5.5 ms | 26.7 ms |
+| every 100 ms | 4.2 ms | 23.7 ms |
+| and `GOMAXPROCS=4` | 5.1 ms | 21.6 ms |
+| or `GOMAXPROCS=2` | 4.5 ms | 20.8 ms |
+| **and 1 ms of timer slack** | **3.6 ms** | **13.6 ms** |
+| the same with `GOMAXPROCS=1` | 3.0 ms | 11.4 ms |
+| the same with 2, every 500 ms | 3.6 ms | 11.8 ms |
+
+One thread is cheaper still, but p99 rose from 3.7 to 5.0 ms and from 16 to 27 ms, and a long read would hold up
+heartbeats. 500 ms doubled the large commits' p99. On the busy machine `GOGC=400` gave nothing, and Debian's
+newer Go gave nothing. The cost is mostly fixed for each commit, so the larger lever is the hosts' pacing.
+
+etcd keeps its log in memory until a snapshot, and 5,000 entries beyond. With `--snapshot-count=10000` and commits of
+several hundred KB the members reached 3.4 GB in 30 s and were still growing. It is now 1,000. The 5,000 cannot be
+changed before 3.6, so memory still follows the mean size of a commit.
+
+## Backups
+
+etcd's own snapshots need a second program to restore, differ by version, and cannot move `stoker dev`'s sessions. So
+a backup is the keys and values at one revision. Compaction every 5 s would take that revision away, so the backup
+keeps rewriting a key that the compactor respects, and which lapses 30 s after the backup dies.
