@@ -64,6 +64,8 @@ class Agents:
     def deliver(self, entry: Entry) -> None:
         """Show a committed entry to its agent."""
         agent = self.live[entry.agent]
+        if agent.run is None:
+            return  # it is yet to be launched, and will find the entry in its journal
         future = self._feed(agent, entry, replaying=False)
         if future is not None:
             future.span.committed_at = self._rt.wall()

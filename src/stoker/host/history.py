@@ -81,7 +81,7 @@ class History(Struct):
             case Finished():
                 for agent in [*self.journals, *self.restarts]:
                     self._forget(agent)
-                self.finished = record
+                self.finished, self.halted = record, ""
                 self.size += weight(record)
                 self.updated_at = record.at
             case Halted(reason):

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from contextlib import suppress
 from functools import partial
 
 from stoker.errors import Unavailable
@@ -10,11 +11,13 @@ from stoker.host.history import History, weight
 from stoker.host.log import Chore
 from stoker.host.records import (
     Finished,
+    Head,
     Opened,
     Record,
     Row,
     chunk_key,
     chunk_prefix,
+    head_key,
     log_key,
     log_prefix,
     row_key,
@@ -82,11 +85,16 @@ class Steward:
     # Recovery
 
     async def _read(self, ranges: Sequence[Range]) -> list[Items]:
+        """Several reads are one snapshot only if no newer owner has written in between."""
+        head = Range.key(head_key(self.shard.number))
         while True:
-            try:
-                return await self._ledger.read(ranges)
-            except LedgerUnavailable:
-                await asyncio.sleep(RETRY_S)
+            with suppress(LedgerUnavailable):
+                found = await self._ledger.read(ranges)
+                (((_, value),),) = await self._ledger.read([head])
+                if stored.decode(value, Head).epoch == self.shard.epoch:
+                    return found
+                self.shard.log.lost()  # which cancels this task
+            await asyncio.sleep(RETRY_S)
 
     async def _breathe(self, size: int) -> None:
         self._sliced_bytes += size
