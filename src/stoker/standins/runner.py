@@ -20,12 +20,15 @@ _EVENTS: dict[Phase, Literal["started", "finished", "aborted"]] = {
 
 
 class Runner:
+    """With no `wall`, `clock` is the wall clock. Two real clocks cannot be read at one instant,
+    and a pause between the readings would date a start before its own request."""
+
     def __init__(
         self,
         name: str,
         spec: ModelSpec,
         clock: Callable[[], float],
-        wall: Callable[[], float],
+        wall: Callable[[], float] | None,
         record: Callable[[Record], None] | None,
     ) -> None:
         self.name = name
@@ -116,7 +119,7 @@ class Runner:
             self.prompt_tokens += generation.prompt_tokens
             self.cached_tokens += generation.cached_tokens
         if self._record:
-            offset = self._wall() - self._clock()
+            offset = self._wall() - self._clock() if self._wall else 0.0
             self._record(
                 Record(
                     _EVENTS[phase],

@@ -39,7 +39,7 @@ async def serving(
     urls = {}
     async with AsyncExitStack() as stack:
         for served in fleet.servers:
-            runner = Runner(served.name, served.spec, time.monotonic, time.time, record)
+            runner = Runner(served.name, served.spec, time.time, None, record)
             http = web.AppRunner(
                 Routes(runner).application(),
                 handler_cancellation=True,
