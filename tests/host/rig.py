@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import inspect
+import time
 from collections import Counter
 from random import Random
 
@@ -129,6 +130,21 @@ def make_app(runs, version="1", previous=()):
     @app.agent
     async def fan(width: int, seconds: float = 0.0) -> list[str]:
         return await asyncio.gather(*(once(str(n), seconds) for n in range(width)))
+
+    @app.agent
+    async def restless(width: int = 0, again: bool = True) -> None:
+        await asyncio.gather(*(restless() for _ in range(width)))
+        if again:
+            stoker.restart(0, False)
+        await asyncio.sleep(3000)
+
+    @app.agent
+    async def blocker() -> str:
+        await work("before")
+        if not runs["fixed"]:
+            runs["blocked"] += 1
+            time.sleep(600)  # noqa: ASYNC251
+        return await work("after")
 
     @app.agent
     async def hoarder(size: int) -> None:

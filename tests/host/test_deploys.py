@@ -33,6 +33,39 @@ async def test_a_session_that_strays_parks_keeps_its_messages_and_resumes(c):
 
 
 @simulated()
+async def test_an_agent_that_blocked_runs_again_only_when_resumed(c):
+    s = await c.user.open("blocker", {})
+    await reach_state(s, "parked")
+    for pause_s in (0, 200):
+        await asyncio.sleep(pause_s)
+        await s.send("does not wake it")
+        await crash_hosts(c)
+        assert "blocked its host" in (await s.status()).error.message
+    assert c.runs["blocked"] == 1
+    c.runs["fixed"] = 1
+    await s.resume()
+    await crash_hosts(c)
+    assert await s.result() == "after@1"
+
+
+@simulated()
+async def test_an_evicted_parked_session_can_be_resumed_or_cancelled(c):
+    sessions = [await c.user.open("fickle", {}) for _ in range(2)]
+    await reach(lambda: c.runs["ended mood 0"] == 2)
+    await asyncio.sleep(1)
+    c.runs["mood"] = 1
+    await crash_hosts(c)
+    await reach(lambda: c.counters()["sessions_evicted"] == 2, within_s=300)
+    assert "strayed" in (await sessions[0].status()).error.message
+    await sessions[1].cancel()
+    await reach_state(sessions[1], "cancelled")
+    c.runs["mood"] = 0
+    await sessions[0].resume()
+    await sessions[0].send("back")
+    assert await sessions[0].result() == ["mood 0@1", "back"]
+
+
+@simulated()
 async def test_a_session_whose_version_is_gone_parks_until_it_is_back(c):
     s, old = await c.user.open("talker", {}), c.app
     await turn(s, "a")

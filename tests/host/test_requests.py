@@ -115,6 +115,17 @@ async def test_a_cancellation_is_not_lost_to_a_restart(c, delay_ms):
     await reach_state(s, "cancelled", within_s=5)
 
 
+@pytest.mark.parametrize("ending", ["cancel", "close"])
+@simulated()
+async def test_a_wide_fan_out_can_be_ended_while_it_is_still_starting(c, monkeypatch, ending):
+    monkeypatch.setattr("stoker.host.agents.LAUNCHES_MAX", 2)
+    for delay_ms in (0, 3, 10, 30, 60):
+        s = await c.user.open("restless", {"width": 150})
+        await asyncio.sleep(delay_ms / 1000)
+        await getattr(s, ending)()
+        await reach_state(s, "cancelled" if ending == "cancel" else "closed")
+
+
 @simulated()
 async def test_closing_runs_no_more_of_the_session_s_code(c):
     s = await c.user.open("tidy", {"depth": 2})

@@ -249,6 +249,27 @@ def test_closing_a_run_leaves_none_of_its_code_to_run_later():
     assert ended == [True] and not d.run.calls
 
 
+def test_a_task_that_cannot_be_ended_never_runs_as_another_agent():
+    testing = True
+
+    async def stubborn():
+        while testing:
+            with contextlib.suppress(asyncio.CancelledError, GeneratorExit):
+                await echo("stubborn")
+
+    async def first():
+        await asyncio.gather(stubborn())
+
+    async def second():
+        gc.collect(1)
+        await other()
+
+    gc.collect()
+    Driver(first).run.close()
+    assert [call.name for call in Driver(second).out.values()] == ["other"]
+    testing = False
+
+
 async def busy():
     chat, box = model.chat("system"), Box()
     try:

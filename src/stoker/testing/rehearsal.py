@@ -39,6 +39,8 @@ class Rehearsal:
         crash: bool = True,
         tenant: str = "default",
     ) -> None:
+        if asyncio._get_running_loop() is not None:
+            raise RuntimeError("a rehearsal has its own event loop, so use a plain `def` test")
         name = agent if isinstance(agent, str) else agent.signature.name
         data = to_json(dict(args or {}), "the arguments")
         app.check_args(name, data)

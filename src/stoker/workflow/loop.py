@@ -22,6 +22,8 @@ from stoker.workflow.watchdog import WATCHDOG, Blocked
 _log = logging.getLogger("stoker.workflow")
 _set_running_loop = asyncio._set_running_loop
 _get_running_loop = asyncio._get_running_loop
+_UNDYING: list[Any] = []
+"""Coroutines that swallow even `GeneratorExit`. Collecting one would run it as some other agent."""
 _ONE_TASK_A_THREAD = sys.version_info >= (3, 14)
 
 
@@ -182,6 +184,8 @@ class AgentLoop(asyncio.AbstractEventLoop):
             coroutine: Any = self.tasks.popitem()[0].get_coro()
             with suppress(BaseException):
                 coroutine.close()
+            if getattr(coroutine, "cr_frame", None) is not None:
+                _UNDYING.append(coroutine)
 
     def forget(self) -> None:
         self._ready.clear()

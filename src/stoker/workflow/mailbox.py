@@ -57,7 +57,7 @@ class Emit(Work):
         return None, b"null"
 
     def cancellable(self) -> bool:
-        return self.waiting > 0
+        return self.waiting > 0 or self.future._run.book.frozen
 
 
 class Receive(Work):
