@@ -66,7 +66,6 @@ def history(world):
         servers = [load for load in loads if load.instance[0] == "m"]
         boxes = [load.running + load.queued for load in loads if load.instance[0] == "s"]
         fills = [load.cache_fill for load in servers]
-        speeds = [1e6 * load.prefill_s_per_byte for load in servers]
         yield (
             f"  {now:5.0f} run={sum(s.running_agents for s in summaries)}"
             f" held={sum(s.gated_agents for s in summaries)}"
@@ -74,7 +73,8 @@ def history(world):
             f" lane={fmean(load.prefill_busy for load in servers):.2f}"
             f" fill={min(fills):.2f}/{fmean(fills):.2f}/{max(fills):.2f}"
             f" slots={fmean(load.running + load.queued for load in servers):.0f}"
-            f" s/MB={min(speeds):.1f}/{max(speeds):.1f}"
+            f" target={directive.extra.get('target', 0) if directive else 0:.2f}"
+            f" line={sum(s.waiting_sessions for s in summaries)}"
             f" box={min(boxes)}/{fmean(boxes):.0f}/{max(boxes)}"
         )
 

@@ -56,6 +56,10 @@ class Load(Struct, array_like=True, gc=False):
     backlog_s: float = 0.0
     """Prefill that is under way or waiting."""
     prefill_s_per_byte: float = 0.0
+    strain: float = 0.0
+    """The load on whatever runs out first there. 1 is all that it can take."""
+    late_per_s: float = 0.0
+    """Short steps that took over three times their warm time."""
 
 
 class Summary(Struct):
@@ -70,6 +74,7 @@ class Summary(Struct):
     admissions_per_s: float | None = None
     share: float = 0.0
     """Of the shards."""
+    short_per_s: float = 0.0
 
 
 class Directive(Struct):

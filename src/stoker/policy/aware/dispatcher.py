@@ -34,7 +34,7 @@ class AwareDispatcher(StickyDispatcher):
         super().__init__(setting)
         self._speed = setting.speed
         self._tuning = Tuning.read(setting.options)
-        self._admission = Admission(self.fleet, self._tuning)
+        self._admission = Admission(setting.node, self.fleet, self._tuning)
         self._gate = self._admission.gate
         self._router = Router(self.fleet, self._tuning)
         self._families = Families()
@@ -50,12 +50,8 @@ class AwareDispatcher(StickyDispatcher):
         self._admission.on_directive(directive, now * self._speed)
 
     def summary(self, share: float, sessions: int, now: float) -> Summary:
-        admission, door = self._admission, self._admission.door
-        admission.tick(share, now * self._speed)
         self._router.review(now * self._speed)
-        running, held = self._gate.running, len(self._gate.held)
-        node, turns = self.setting.node, admission.turns
-        return Summary(node, running, held, turns, door.waiting, door.rate, share)
+        return self._admission.tick(share, now * self._speed)
 
     def admit(self, tenant: str, waited_s: float, now: float) -> float:
         speed = self._speed
@@ -70,8 +66,10 @@ class AwareDispatcher(StickyDispatcher):
 
     def turn_ended(self, turn: TurnInfo, finished: bool, now: float) -> None:
         notes: TurnNotes = turn.notes
-        self._admission.turn_ended(notes.agents)
+        self._admission.turn_ended(notes, finished)
         if finished and notes.session and notes.chat:
+            took_s = max(now * self._speed - notes.began_s - notes.delay_s, 0.0)
+            notes.session.family.turns.ended(took_s, notes.session.turns)
             notes.session.step_s = notes.service_s / max(notes.steps, 1)
             remember(self._idle, turn.session, notes.session, IDLE_SESSIONS_MAX)
             remember(self._idle_by_chat, notes.chat, turn.session, IDLE_SESSIONS_MAX)
@@ -97,6 +95,7 @@ class AwareDispatcher(StickyDispatcher):
             notes.role.ended(agent.steps_done)
         if agent.parent is None:
             notes.turn.chat, notes.turn.home = notes.chat, notes.home
+            notes.turn.delay_s = notes.delay_s
 
     def chat_ended(self, chat: str, home: str, now: float) -> None:
         super().chat_ended(chat, home, now)
@@ -120,7 +119,9 @@ class AwareDispatcher(StickyDispatcher):
             waits.began()
             hint.expected_s = waits.typical_s * waits.factor(turn.session.habits.get(step.name))
             if hint.expected_s > LONG_S:
-                stop = Stop.LONG_TOOL
+                agent.long_tools += 1
+                if stop is not Stop.TURN_START:
+                    stop = Stop.FIRST_LONG_TOOL if agent.long_tools == 1 else Stop.LONG_TOOL
         if step.instance is not None:
             super().step_ready(step, now)
         elif stop and self._gate.holds(step, stop, self._slack_s(agent, time), time):
@@ -170,6 +171,10 @@ class AwareDispatcher(StickyDispatcher):
         agent.delay_s += (now - step.ready_s) * self._speed - ideal_s
         agent.role.step_s.add(ideal_s)
         turn.steps += 1
+        if turn.steps == 2:
+            self._gate.fan_out.add(turn.agents - 1)
+        if ideal_s <= SHORT_S:
+            self._admission.short_steps.add(1)
         turn.service_s += ideal_s
         if step.transcript is not None:
             agent.chat, agent.home = step.chat, timing.instance or step.instance or ""

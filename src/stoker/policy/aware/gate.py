@@ -1,13 +1,13 @@
 """Keeps a host's running agents within its budget.
 
-The cheapest place to stop an agent is before a long tool: no short step is made late, its context
-can be dropped, and the tool's run hides the warming. Only further over the budget does the gate
-hold agents at their start, and last of all whole turns.
+The cheapest place to stop an agent is before its first long tool: no short step is made late, its
+context is still small, and the tool's run hides the warming. Next come turns at their start, which
+makes one step late and stops a whole fan-out. Only far over the budget is any agent held.
 """
 
 from __future__ import annotations
 
-from enum import IntEnum
+from enum import Enum
 from math import inf
 
 from stoker.policy.aware.estimates import Mean
@@ -19,12 +19,13 @@ from stoker.policy.queues import KeyedHeap
 RELEASES_MAX = 256
 
 
-class Stop(IntEnum):
-    """Where an agent may be held. The value is how many margins over the budget that takes."""
+class Stop(Enum):
+    """Where an agent may be held."""
 
-    LONG_TOOL = 1
-    AGENT_START = 2
-    TURN_START = 3
+    FIRST_LONG_TOOL = 1
+    TURN_START = 2
+    AGENT_START = 3
+    LONG_TOOL = 4
 
 
 class Gate:
@@ -32,40 +33,64 @@ class Gate:
         self.budget = inf
         self.running = 0
         """Agents with a step outstanding that is not held."""
+        self.coming = 0.0
+        """Agents that turns in their first step are expected to start."""
+        self.fan_out = Mean(200)
         self.held: KeyedHeap[StepInfo] = KeyedHeap()
+        self._held_turns: set[StepInfo] = set()
         self._tuning = tuning
-        self._slack_s = Mean(500)
         self._stalled: list[TurnNotes] = []
+        self._margins = {
+            Stop.FIRST_LONG_TOOL: (tuning.first_soft, tuning.first_hard),
+            Stop.TURN_START: (tuning.turn_soft, tuning.turn_hard),
+            Stop.AGENT_START: (tuning.agent_hard, tuning.agent_hard),
+            Stop.LONG_TOOL: (tuning.long_soft, tuning.long_hard),
+        }
+
+    @property
+    def waiting(self) -> float:
+        """Held agents, with those that held turns are expected to start."""
+        return len(self.held) + len(self._held_turns) * self.fan_out.value
+
+    @property
+    def excess(self) -> float:
+        return (self.running + self.coming) / self.budget - 1
 
     def holds(self, step: StepInfo, stop: Stop, slack_s: float, now: float) -> bool:
         agent: AgentNotes = step.agent.notes
         if agent.active or (not agent.turn.running and stop is not Stop.TURN_START):
             return False
-        margins = (self.running / self.budget - 1) / self._tuning.over
-        if margins < stop:
-            if stop is not Stop.LONG_TOOL:
-                return False
-            self._slack_s.add(max(slack_s, 0.0))
-            if margins < 0 or slack_s <= self._tuning.picky * self._slack_s.value * (1 - margins):
-                return False
+        soft, hard = self._margins[stop]
+        excess = self.excess + (self._tuning.hyst if self.held else 0.0)
+        if excess < (soft if slack_s > self._tuning.hold_min else hard):
+            return False
         self.held.put(step, now + slack_s)
         agent.turn.held[step] = None
+        if stop is Stop.TURN_START:
+            self._held_turns.add(step)
         return True
 
     def passed(self, agent: AgentNotes) -> None:
+        turn = agent.turn
+        if not turn.steps and not turn.running and not turn.coming:
+            turn.coming = self.fan_out.value
+            self.coming += turn.coming
         agent.active += 1
         if agent.active == 1:
-            agent.turn.running += 1
+            turn.running += 1
             self.running += 1
 
     def step_ended(self, step: StepInfo) -> None:
         agent: AgentNotes = step.agent.notes
-        if agent.turn.held and self.held.discard(step):
-            del agent.turn.held[step]
+        turn = agent.turn
+        if step in turn.held:
+            self._withdraw(step)
             return
+        self.coming -= turn.coming
+        turn.coming = 0.0
         agent.active -= 1
         if not agent.active:
-            agent.turn.running -= 1
+            turn.running -= 1
             self.running -= 1
 
     def agent_ended(self, turn: TurnNotes) -> None:
@@ -73,7 +98,7 @@ class Gate:
             self._stalled.append(turn)
 
     def release(self, now: float) -> list[StepInfo]:
-        """Least slack first. A turn that has nothing else running does not wait."""
+        """Least slack first. A turn that is under way always keeps one agent running."""
         steps: list[StepInfo] = []
         while self._stalled:
             turn = self._stalled.pop()
@@ -81,15 +106,17 @@ class Gate:
                 steps.append(self._let_go(next(iter(turn.held))))
         while self.held and len(steps) < RELEASES_MAX:
             deadline_s, step = self.held.peek()
-            margin = self._tuning.over * 0.9 if deadline_s <= now else -self._tuning.hyst
-            if self.running >= self.budget * (1 + margin):
+            if self.excess >= (self._tuning.over if deadline_s <= now else 0.0):
                 break
             steps.append(self._let_go(step))
         return steps
 
-    def _let_go(self, step: StepInfo) -> StepInfo:
-        agent: AgentNotes = step.agent.notes
+    def _withdraw(self, step: StepInfo) -> None:
         self.held.discard(step)
-        del agent.turn.held[step]
-        self.passed(agent)
+        self._held_turns.discard(step)
+        del step.agent.notes.turn.held[step]
+
+    def _let_go(self, step: StepInfo) -> StepInfo:
+        self._withdraw(step)
+        self.passed(step.agent.notes)
         return step

@@ -22,6 +22,7 @@ from stoker.protocol.transcript import Transcript
 CONTEXTS_MAX = 8192
 UNADVISED: Ranks = ((0.0, RANK_MAX), (8.0, 0.06), (30.0, 0.015), (120.0, 0.002), (900.0, 0.0003))
 """Without word from the host: the longer a chat has been away, the longer it will stay away."""
+REFRESH_GAP_S = 3.0
 SOON_RANK = 0.01
 """A context of this rank or more counts in full as demand for memory."""
 
@@ -41,7 +42,7 @@ class Keeper:
         self._tokens_per_byte = Mean(200, 0.25)
         self._changes: KeyedHeap[Context] = KeyedHeap()
         self._lost: KeyedHeap[Context] = KeyedHeap()
-        self._unreviewed: OrderedDict[Context, None] = OrderedDict()
+        self._unreviewed: OrderedDict[Context, float] = OrderedDict()
         self._doomed: dict[Context, int] = {}
         self._doomed_tokens = 0
         self._priced_s = 0.0
@@ -92,7 +93,7 @@ class Keeper:
         elif context.chain:
             self.mirror.idle.put(context, context.rank if self._ranked else now)
             if not self._ranked:
-                self._unreviewed[context] = None
+                self._unreviewed[context] = now
         self._note_loss(context)
 
     def advise(self, context: Context, ranks: Ranks, now: float) -> None:
@@ -119,12 +120,15 @@ class Keeper:
             self._priced_s = now
             self._set_price()
 
-    def to_refresh(self) -> Context | None:
+    def to_refresh(self, now: float) -> Context | None:
         """The next context that an LRU engine would soon evict, and should not."""
         mirror = self.mirror
         margin = self._tuning.margin * mirror.capacity
         while self._unreviewed and mirror.free + self._doomed_tokens < margin:
-            context = self._unreviewed.popitem(last=False)[0]
+            context, used_s = next(iter(self._unreviewed.items()))
+            if now - used_s < REFRESH_GAP_S:
+                break
+            del self._unreviewed[context]
             if context.rank > self.price and context not in self._lost:
                 return context
             self._doomed[context] = mirror.own(context)

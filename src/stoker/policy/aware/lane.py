@@ -25,6 +25,7 @@ class Lane:
         self._prefill = Least()
         self._decode = Least()
         self._backlog_tokens = 0.0
+        self._in_flight = 0
         self._sent_s = 0.0
         self._tokens = Rate(8.0)
         self._replies = Histogram()
@@ -46,6 +47,12 @@ class Lane:
         self._backlog_tokens = self.backlog_s(now) / self.prefill_s + uncached
         self._sent_s = now
         self._tokens.add(uncached)
+        self._in_flight += uncached
+
+    def ended(self, booked: int, now: float) -> None:
+        self._in_flight -= booked
+        if self.backlog_s(now) > self._in_flight * self.prefill_s:
+            self._backlog_tokens, self._sent_s = self._in_flight, now
 
     def observe(self, booked: int, uncached: int, output: int, seconds: float) -> None:
         self._tokens.add(uncached - booked)
@@ -61,7 +68,7 @@ class Lane:
             if self._prefill.count >= SAMPLES_MIN or self._prefill.value < self.prefill_s:
                 self.prefill_s = self._prefill.value
 
-    def review(self, idle: bool, now: float) -> None:
+    def review(self, now: float) -> None:
         """Once a tick."""
         tokens_per_s = self._tokens.update(now)
         if self._prefill.count >= SAMPLES_MIN:
@@ -70,7 +77,5 @@ class Lane:
             self.brief_decode_s = self._replies.quantile(0.05) * self._decode.value
             mean = self._reply.value
             self.reply_tokens = min(self._reply_squared.value / mean, 4 * mean)
-        if idle:
-            self._backlog_tokens = 0.0
-            if now > self._sent_s + PACE_LIFE_S:
-                self._decode = Least()
+        if now > self._sent_s + PACE_LIFE_S:
+            self._decode = Least()

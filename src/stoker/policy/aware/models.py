@@ -7,12 +7,12 @@ from bisect import bisect_left
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from stoker.policy.aware.estimates import Mean
+from stoker.policy.aware.estimates import Mean, Rate
 from stoker.policy.aware.keeper import UNADVISED, Keeper
 from stoker.policy.aware.lane import Lane
 from stoker.policy.aware.mirror import Context
 from stoker.policy.aware.routing import crowding_s, slowness, usual_pace
-from stoker.policy.aware.tuning import Tuning
+from stoker.policy.aware.tuning import SHORT_S, Tuning
 from stoker.policy.base import BaseScheduler
 from stoker.policy.interface import CacheOrder, Job, Setting, Warm
 from stoker.policy.queues import KeyedHeap
@@ -23,6 +23,9 @@ from stoker.protocol.transcript import Transcript
 PATIENCE = 8.0
 """A prefill lets smaller ones pass for this many times its own length."""
 WARMS_MAX = 4
+JITTER_S = 0.01
+"""In real seconds: what the network and a busy process may add to a request."""
+BACKLOG_SPAN_S = 40.0
 SLICE_MIN_S = 0.05
 
 
@@ -61,6 +64,9 @@ class ModelScheduler(BaseScheduler):
         self._offers: list[tuple[Job, str]] = []
         self._load = Load(instance.name)
         self._predicted, self._observed = Mean(200), Mean(200)
+        self._late = Rate(30.0)
+        self._slots_busy = 0.0
+        self._slowed = Mean(100)
         self._born_s: float | None = None
 
     def on_advice(
@@ -111,6 +117,12 @@ class ModelScheduler(BaseScheduler):
             cached = timing.cached_tokens if timing.cached_tokens >= 0 else request.cached
             lost = max(self._mirror.whole(request.known) - cached, 0)
             timing.recompute_s = min(lost * self._lane.prefill_s / self._speed, timing.service_s)
+            warm_s = (request.tokens - request.known) * self._lane.prefill_s
+            warm_s += timing.output_tokens * self._lane.pace
+            took_s = time - (job.arrived_s + JITTER_S) * self._speed
+            self._slowed.add(took_s > 1.3 * warm_s)
+            if warm_s <= SHORT_S and took_s > 3 * warm_s:
+                self._late.add(1)
             if context.transcript is job.transcript:
                 self._keeper.calibrate(context, request.count, timing.prompt_tokens)
                 self._mirror.fill(context, context.tokens())
@@ -137,11 +149,12 @@ class ModelScheduler(BaseScheduler):
         keeper, time = self._keeper, now * self._speed
         self.wake_s = None
         while self.running < self.instance.slots and len(self._warms) < WARMS_MAX:
-            context = keeper.to_refresh() if self._tuning.refreshing else None
-            if context is not None:
-                self._warm(context, context.tokens(), time, time)
-            elif self._slicing or not self._slice(time):
+            if not self._slicing and self._slice(time):
+                continue
+            context = keeper.to_refresh(time) if self._tuning.refreshing else None
+            if context is None:
                 break
+            self._warm(context, context.tokens(), time, time)
         if not keeper.orders:
             return ()
         orders, keeper.orders = keeper.orders, []
@@ -152,7 +165,15 @@ class ModelScheduler(BaseScheduler):
         keeper.advance(time)
         if self._offers:
             self.offers({}, now)
-        lane.review(not self.running, time)
+        lane.review(time)
+        backlog_s = lane.backlog_s(time) + max(self._waiting_s, 0.0)
+        self._slots_busy += 0.1 * (
+            (self.running + len(self.queue)) / self.instance.slots - self._slots_busy
+        )
+        # The lane's load is only an upper bound. It counts as far as steps are seen to suffer.
+        lane_strain = (lane.busy + backlog_s / BACKLOG_SPAN_S) * min(
+            0.4 + 12 * self._slowed.value, 1
+        )
         self._load = Load(
             self.instance.name,
             running=self.running,
@@ -164,7 +185,9 @@ class ModelScheduler(BaseScheduler):
             pace=lane.pace,
             pace_doubt=lane.pace_doubt,
             contexts=keeper.weight,
-            backlog_s=lane.backlog_s(time) + max(self._waiting_s, 0.0),
+            backlog_s=backlog_s,
+            strain=max(lane_strain, self._slots_busy),
+            late_per_s=self._late.update(time),
             prefill_s_per_byte=lane.prefill_s * keeper.tokens_per_byte,
         )
         return self._load
@@ -303,6 +326,7 @@ class ModelScheduler(BaseScheduler):
     def _ended(self, request: Request, result: Result | None, time: float) -> bool:
         self.running -= 1
         self._reserve()
+        self._lane.ended(request.tokens - request.cached, time)
         if result is None or result.status is not Status.OK:
             return False
         timing = result.timing

@@ -56,6 +56,7 @@ class Family:
     def __init__(self) -> None:
         self.person = Waits()
         self.children = Waits()
+        self.turns = Waits()
         self._tools: OrderedDict[str, Waits] = OrderedDict()
         self._roles: OrderedDict[str, Role] = OrderedDict()
 
@@ -88,6 +89,7 @@ class Families:
 class SessionNotes:
     family: Family
     habits: dict[str, Habit] = field(default_factory=dict)
+    turns: Habit = field(default_factory=Habit)
     step_s: float = 0.0
     """The mean time of a step in its last turn."""
 
@@ -100,12 +102,15 @@ class TurnNotes:
     """Begun so far."""
     live: int = 0
     running: int = 0
+    coming: float = 0.0
     steps: int = 0
     service_s: float = 0.0
     held: dict[StepInfo, None] = field(default_factory=dict)
     chat: str | None = None
     home: str = ""
     """The root agent's last chat, and where it is."""
+    delay_s: float = 0.0
+    """The root agent's."""
 
 
 @dataclass(slots=True, eq=False)
@@ -119,12 +124,16 @@ class AgentNotes:
     chat: str | None = None
     home: str = ""
     children_since_s: float | None = None
+    long_tools: int = 0
 
 
 def floor_s(agent: AgentNotes, now: float, share: float) -> float:
     """A low estimate of the time that the agent's whole turn would take with no waiting."""
     turn, role = agent.turn, agent.role
     assert role and turn.session
+    if not turn.steps:
+        turns = turn.session.family.turns
+        return turns.typical_s * turns.factor(turn.session.turns) * 0.6
     prior_s = turn.session.step_s or role.step_s.value
     step_s = (turn.service_s + PRIOR_STEPS * prior_s) / (turn.steps + PRIOR_STEPS)
     longest_s = step_s * role.longest_steps(max(turn.agents - 1, 1), share)

@@ -124,7 +124,11 @@ class SandboxScheduler(BaseScheduler):
         )
         queued = len(self.queue) + len(self._long)
         pace, doubt = self._pace.read(now * self._speed)
-        return Load(self.instance.name, self.running, queued, pace=pace, pace_doubt=doubt)
+        # A queue of long runs wastes no slot and is ordered by slack, so some of it is welcome.
+        bearable = slots * 0.93 + 0.4 * self._long_running
+        strain = (self.running + queued) / bearable
+        name = self.instance.name
+        return Load(name, self.running, queued, pace=pace, pace_doubt=doubt, strain=strain)
 
     def offers(self, peers: Mapping[str, Load], now: float) -> Sequence[tuple[Job, str]]:
         if not self._unplaced:
