@@ -99,4 +99,6 @@ object and a 1 KB prompt holds 6.9 KB, closes in 40 us, and leaves nothing for t
 | a fan-out of 1,000; cancelling one | 0.18 s; 0.19 s | 94 ms; 159 ms |
 | a fan-out of 10,000; cancelling one | 2.1 s; 1.0 s | 461 ms; 801 ms |
 
-An agent's step cannot be sliced, so the widest fan-out and the longest replay pause a host for over 100 ms.
+With the host starting agents 200 at a time, the last row became 1.7 s and 0.9 s, at 339 ms and 420 ms.
+An agent's own step cannot be sliced, so the widest fan-out, the longest replay and a message of several MB
+of small objects still pause a host for over 100 ms.

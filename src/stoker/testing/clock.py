@@ -47,6 +47,9 @@ class SkippingLoop(asyncio.SelectorEventLoop):
         self._skipper.jobs.append(future.done)
         return future
 
+    async def shutdown_default_executor(self, timeout: float | None = None) -> None:
+        await super().shutdown_default_executor()  # The clock would jump past any timeout.
+
     async def _make_subprocess_transport(self, *args: Any, **options: Any) -> Any:
         transport = await super()._make_subprocess_transport(*args, **options)  # type: ignore[misc]
         self._skipper.jobs.append(lambda: transport.get_returncode() is not None)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import copy
 import dataclasses
+import gc
 import sys
 from collections.abc import Callable
 from functools import lru_cache
@@ -18,6 +19,7 @@ from stoker.limits import VALUE_BYTES_MAX
 HOLE = b"\0"
 """Stands for a value that is not known yet. JSON text never holds this byte."""
 
+_LARGE_BYTES = 1 << 18
 _JSON_TYPES = (str, int, float, bool, list, dict)
 _encode_plain = msgspec.json.Encoder().encode
 _UNENCODABLE = (TypeError, ValueError, OverflowError, RecursionError, msgspec.EncodeError)
@@ -206,10 +208,16 @@ class Codec:
         return data
 
     def decode(self, data: bytes | msgspec.Raw, what: str) -> Any:
+        # The collector would pass over a large value's new containers again and again.
+        if hold_collector := len(data) > _LARGE_BYTES and gc.isenabled():
+            gc.disable()
         try:
             return self._decode(data)
         except Exception as error:  # A type's own validators may raise anything.
             raise BadRequest(f"{what} does not fit its type: {error}") from None
+        finally:
+            if hold_collector:
+                gc.enable()
 
     def schema(self) -> dict[str, Any]:
         """A JSON Schema, with the definitions that it refers to under `$defs`."""
