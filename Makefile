@@ -40,9 +40,10 @@ $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Stoker needs Python 3.11 or newer: make PYTHON=python3.11")'
 	$(PYTHON) -m venv .venv
 
+# Of the `bench` extra, the demo does not need the peers' routers.
 .venv/.stoker: pyproject.toml | $(BIN)/pip
 	@echo "Installing Stoker into .venv ..."
-	@$(BIN)/pip install -q --disable-pip-version-check -e .
+	@$(BIN)/pip install -q --disable-pip-version-check -e . matplotlib numpy
 	@touch $@
 
 .venv/.stoker-dev: pyproject.toml | $(BIN)/pip

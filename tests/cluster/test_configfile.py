@@ -5,6 +5,7 @@ from click.testing import CliRunner
 
 from stoker.cli.main import main
 from stoker.cluster.configfile import read_config, write_config
+from stoker.cluster.preflight import check_machine
 from stoker.errors import ConfigError
 
 GOOD = """\
@@ -117,6 +118,18 @@ def test_leaving_loopback_takes_certificates_and_a_token(path, tmp_path):
     renewed = {name for name, old in files.items() if (tmp_path / "tls" / name).read_bytes() != old}
     assert renewed == {"node.crt", "node.key"}
     assert {stat.S_IMODE(key.stat().st_mode) for key in tmp_path.glob("tls/*.key")} == {0o600}
+
+
+def test_what_would_look_like_a_silent_peer_is_named_at_the_start(path, monkeypatch):
+    stoker("certs", path)
+    stoker("token", path, "acme")
+    path.write_text(path.read_text().replace("127.0.0.1:6", "new.example:6"))
+    assert "would be refused on new.example: Hostname mismatch" in stoker("check", path).output
+    stoker("certs", path)
+    assert stoker("check", path).exit_code == 0
+    monkeypatch.setattr("socket.getaddrinfo", lambda *_: [(0, 0, 0, "", ("127.0.1.1", 0))])
+    with pytest.raises(ConfigError, match="others cannot reach"):
+        check_machine(read_config(path), "models")
 
 
 def test_init_writes_a_whole_file(tmp_path):

@@ -162,9 +162,8 @@ def init(app: str, machines: tuple[str, ...], models: list[InstanceConfig], out:
 def check(config: Path) -> None:
     """Check a configuration, and list what runs on each machine."""
     from stoker.cluster import admin
-    from stoker.cluster.configfile import read_config
 
-    click.echo(admin.describe(read_config(config)))
+    click.echo(admin.check(config))
 
 
 @click.command()

@@ -8,8 +8,10 @@ from pathlib import Path
 
 import msgspec
 
+from stoker.api.checks import check_name
 from stoker.cluster import backup, credentials
-from stoker.cluster.configfile import absolute_app, parse_config, write_config
+from stoker.cluster.configfile import absolute_app, parse_config, read_config, write_config
+from stoker.cluster.preflight import check_certificate
 from stoker.cluster.starter import spread
 from stoker.cluster.validation import listeners, validate
 from stoker.config import ClusterConfig, InstanceConfig, TenantConfig
@@ -17,6 +19,7 @@ from stoker.errors import ConfigError
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Ledger
 from stoker.ledger.sqlite import SqliteLedger
+from stoker.policy.registry import load_policy
 
 _TLS = credentials.tls_files(Path("tls"))
 
@@ -57,16 +60,25 @@ def initialise(
     config.data, config.tls = "data", _TLS
     config.tenants["operator"] = TenantConfig(token_sha256=digest, operator=True)
     validate(config)
-    write_config(config, path)
+    write_config(config, path, editable=True)
     return (
         f"Wrote {path}.\n{certify(path)}\n\n"
         f"On each machine, run `stoker node {path.name} NAME` for each of its names:\n"
-        f"{describe(config)}\n\n"
+        f"{_describe(config)}\n\n"
         f"The operator's token is shown only now:\n  export STOKER_TOKEN={token}"
     )
 
 
-def describe(config: ClusterConfig) -> str:
+def check(path: Path) -> str:
+    config = read_config(path)
+    load_policy(config.policy)
+    for host in dict.fromkeys(each.host for each in listeners(config) if each.key != "http"):
+        if config.tls:
+            check_certificate(config.tls, host)
+    return f"{path} is valid. On each machine:\n{_describe(config)}"
+
+
+def _describe(config: ClusterConfig) -> str:
     machines: dict[str, list[str]] = {}
     for listener in listeners(config):
         if listener.key in ("address", "peer"):
@@ -91,7 +103,7 @@ def certify(path: Path) -> str:
 
 def add_tenant(path: Path, name: str, operator: bool) -> str:
     """Returns the token."""
-    if name in parse_config(path).tenants:
+    if check_name("tenant", name) in parse_config(path).tenants:
         raise ConfigError(
             f"{path} has the tenant {name!r}. For a new token, delete its table first"
         )

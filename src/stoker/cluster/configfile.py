@@ -72,11 +72,12 @@ def _parse(path: Path) -> ClusterConfig:
     return config
 
 
-def write_config(config: ClusterConfig, path: Path) -> None:
+def write_config(config: ClusterConfig, path: Path, editable: bool = False) -> None:
     """Replace the file in one step, since nodes may be reading it."""
     path.parent.mkdir(parents=True, exist_ok=True)
     draft = path.with_suffix(".draft")
-    draft.write_bytes(msgspec.toml.encode(config))
+    note = b"" if editable else b"# Written at every start, so edits are lost.\n"
+    draft.write_bytes(note + msgspec.toml.encode(config))
     draft.replace(path)
 
 

@@ -5,6 +5,7 @@ from pathlib import Path
 from stoker.cluster import runtime
 from stoker.cluster.configfile import read_config
 from stoker.cluster.members import find_member
+from stoker.cluster.preflight import check_machine
 from stoker.ledger.supervisor.shell import Supervisor
 from stoker.observe import logs
 
@@ -13,6 +14,7 @@ def run_named(path: Path, name: str, embedded: bool = False) -> None:
     """An embedded process runs every node."""
     config = read_config(path, embedded)
     logs.configure(name)
+    check_machine(config, name)
     if nodes := [node for node in config.nodes if embedded or node.name == name]:
         from stoker.cluster.node import run_nodes  # A supervisor is spared these imports.
 

@@ -60,8 +60,10 @@ class _Connection(asyncio.Protocol):
 
     async def exchange(self, headers: bytes, body: bytes, timeout_s: float) -> Response:
         """Raises `Broken` or `TimeoutError`."""
+        if self._http.exhausted:
+            self.abort("the connection has used all its streams")
         if not self.open:
-            raise Broken("it closed the connection")
+            raise Broken("the connection has closed")
         loop, arrivals = asyncio.get_running_loop(), self._arrivals
         stream = self._http.request(headers, body)
         answer: asyncio.Future[Response] = loop.create_future()
@@ -115,7 +117,6 @@ class Channel:
         except TimeoutError:
             raise EtcdError(self.address, f"no answer in {timeout_s:.2f} s", True) from None
         except (OSError, Broken) as error:
-            await self.close()
             raise EtcdError(self.address, str(error)) from None
         if response.headers.get("grpc-status") != "0":
             cause = unquote(response.headers.get("grpc-message", "it dropped the call"))

@@ -125,16 +125,13 @@ class Supervisor:
 
     async def _prepare(self, start: Start, membership: Membership) -> list[str]:
         peers = None
-        if start is Start.REJOIN:
+        if start in (Start.REJOIN, Start.TAKE_SEAT):
             self._folder.mark_learner()
-            peers = await membership.reseat()
-        elif start is Start.TAKE_SEAT:
-            peers = await membership.peers()
-        elif start is Start.ALONE:
-            await asyncio.to_thread(commit_whole_log, self._folder.data)
-        if peers:
+            peers = await (membership.reseat() if start is Start.REJOIN else membership.peers())
             self._log = None
             await asyncio.to_thread(self._folder.discard_data)
+        elif start is Start.ALONE:
+            await asyncio.to_thread(commit_whole_log, self._folder.data)
         log.info("starting etcd", extra={"how": start.name.lower()})
         command = etcd_command(self._ledger, self._member, self._folder.data, self._tls, peers)
         return [*command, "--force-new-cluster"] if start is Start.ALONE else command
@@ -151,7 +148,7 @@ class Supervisor:
             await _stop(etcd)
         self._running = self._log_known = False
         log.error("etcd exited", extra={"code": code})
-        if code > 0 and not self._served and not self._short_of_space:
+        if code >= 0 and not self._served and not self._short_of_space:
             self._distrusted_until = asyncio.get_running_loop().time() + _DISTRUST_S
         await asyncio.sleep(_POLL_S if self._served else _UPKEEP_S)
 

@@ -66,6 +66,10 @@ class Http2:
         self._frame(_SETTINGS, 0, 0, b"".join(_SETTING.pack(*each) for each in settings.items()))
         self._frame(_WINDOW, 0, 0, _WORD.pack(_INT31_MAX - _WINDOW_DEFAULT))
 
+    @property
+    def exhausted(self) -> bool:
+        return self._next_stream > _INT31_MAX
+
     def drain(self) -> bytes:
         data = b"".join(self._out)
         self._out.clear()
@@ -74,8 +78,6 @@ class Http2:
     def request(self, headers: bytes, body: bytes) -> int:
         """Open a stream. The body is not empty."""
         number = self._next_stream
-        if number > _INT31_MAX:
-            raise Broken("the connection has used all its streams")
         self._next_stream += 2
         self.streams[number] = _Stream(memoryview(body), self._initial_window)
         self._frame(_HEADERS, _END_HEADERS, number, headers)
