@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import click
 
 if TYPE_CHECKING:
-    from stoker.bench.curves.rows import Point
+    from stoker.bench.curves.rows import Point, Row
     from stoker.bench.runs import Job
 
 Command = Callable[..., None]
@@ -57,9 +57,9 @@ _many_runs = _options(
 )
 
 
-def _need_extra() -> None:
-    if not (find_spec("numpy") and find_spec("matplotlib")):
-        raise click.ClickException('this needs the `bench` extra: install "stoker[bench]"')
+def _need_extra(module: str = "numpy") -> None:
+    if not find_spec(module):
+        raise click.ClickException(f'this needs {module}: install "stoker[bench]"')
 
 
 def _say(line: str) -> None:
@@ -111,6 +111,14 @@ def bench(out: Path, keep: bool, **options: Any) -> None:
     _conclude(run_job(job, out, _say, keep), out)
 
 
+def _draw(rows: Sequence[Row], path: Path) -> None:
+    _need_extra("matplotlib")
+    from stoker.bench.curves.chart import draw
+
+    draw(rows, path)
+    click.echo(f"The chart is in {path}")
+
+
 def _points(
     contenders: Sequence[str], loads: Sequence[int], seeds: Sequence[int], options: dict[str, Any]
 ) -> list[Point]:
@@ -160,14 +168,12 @@ def sweep(
     Points that the results already hold are not run again.
     """
     _need_extra()
-    from stoker.bench.curves.chart import draw
     from stoker.bench.curves.sweep import Sweep
 
     runner = Sweep(options["scenario"], results or out / "results.jsonl", out, jobs, _say)
     rows = runner.run(_points(contenders, sessions, seeds, options))
     out.mkdir(parents=True, exist_ok=True)
-    draw(rows, out / "curves.png")
-    click.echo(f"The chart is in {out / 'curves.png'}")
+    _draw(rows, out / "curves.png")
     raise SystemExit(0 if all(row.sound for row in rows) else 1)
 
 
@@ -216,8 +222,6 @@ def capacity(
 @click.option("--append", type=FILE, help="Add the results to this file of rows.")
 def plot(results: Sequence[Path], out: Path | None, append: Path | None) -> None:
     """Draw the curves of stored results: files of rows, or runs' report.json."""
-    _need_extra()
-    from stoker.bench.curves.chart import draw
     from stoker.bench.curves.rows import append_rows, read_rows
 
     if not (out or append):
@@ -226,7 +230,7 @@ def plot(results: Sequence[Path], out: Path | None, append: Path | None) -> None
     if append:
         append_rows(append, rows)
     if out:
-        draw(rows, out)
+        _draw(rows, out)
 
 
 @click.group("remote-bench")
