@@ -20,6 +20,7 @@ SPEC = ModelSpec(
     slots=2, cache_tokens=4096, block_tokens=8, prefill_tokens_per_s=2000, decode_ms_per_token=40
 )
 EFFECT_EVERY_S = 0.25
+OWN_FAILURES = ("RuntimeError", "Timeout", "Cancelled")
 
 Parts = namedtuple("Parts", "model work box helper")
 
@@ -59,12 +60,15 @@ class Witness:
         self.count += 1
         return f"{self.name}/{kind}{self.count}"
 
-    def watch(self, label, future):
-        future.add_done_callback(partial(self._settled, label))
+    def watch(self, label, future, may_fail=False):
+        future.add_done_callback(partial(self._settled, label, may_fail))
         return future
 
-    def _settled(self, label, future):
+    def _settled(self, label, may_fail, future):
+        """A fault may delay a call, but never fail it."""
         outcome = "cancelled" if future.cancelled() else future.exception() or future.result()
+        if isinstance(outcome, Exception) and not (may_fail and outcome.kind in OWN_FAILURES):
+            self.evidence.expect("spurious_failure", label, outcome, "a value")
         self.saw(label, str(outcome))
 
     def saw(self, label, outcome):
@@ -79,8 +83,8 @@ class Witness:
         future.add_done_callback(lambda _: future.cancelled() or emitted.setdefault(label))
 
 
-def make_app(evidence):
-    app = stoker.App("trial")
+def make_app(evidence, previous=()):
+    app = stoker.App("trial", str(len(previous) + 1), previous)
     model = app.model("model")
 
     def begin(label, inputs, needs=()):
@@ -176,7 +180,8 @@ class Player:
     def call(self, inputs, flaky=False):
         label = self.witness.label("work")
         work = self.work.options(timeout=0.5) if flaky else self.work
-        return label, self.witness.watch(label, work(label, self.seconds(), inputs, flaky))
+        future = work(label, self.seconds(), inputs, flaky)
+        return label, self.witness.watch(label, future, may_fail=flaky or bool(inputs))
 
     async def chain(self):
         sources = dict(self.call({}, flaky=self.rng.random() < 0.3) for _ in range(2))
@@ -200,8 +205,9 @@ class Player:
             question = text(label, self.rng.randint(1, 40)) + instruction(tokens)
             if self.rng.random() < 0.1:
                 self.chat = self.chat.copy()
-            asked = self.chat.ask(question, timeout=self.rng.choice((None, None, 0.8)))
-            reply = await self.witness.watch(label, asked)
+            timeout = self.rng.choice((None, None, 0.8))
+            asked = self.chat.ask(question, timeout=timeout)
+            reply = await self.witness.watch(label, asked, may_fail=bool(timeout))
             self.reference.add(question)
             expected = copy(self.reference).reply(tokens)
             self.expect("wrong_answer", label, reply.partition("~")[0], expected)
@@ -213,10 +219,10 @@ class Player:
         calls = {}
         for _ in range(self.rng.randint(1, 3)):
             label, ticks = self.witness.label("swap"), self.rng.choice((0, 0, 2, 6, 40))
-            needs = list(calls)[-1:]
-            future = self.box.swap(label, ticks, needs, self.rng.random() < 0.15)
+            needs, flaky = list(calls)[-1:], self.rng.random() < 0.15
+            future = self.box.swap(label, ticks, needs, flaky)
             future.add_done_callback(partial(self._swapped, label))
-            calls[label] = self.witness.watch(label, future)
+            calls[label] = self.witness.watch(label, future, may_fail=flaky)
         return str(await asyncio.gather(*calls.values(), return_exceptions=True))
 
     def _swapped(self, label, future):
@@ -237,5 +243,5 @@ class Player:
         for _ in range(self.rng.randint(2, 3)):
             label = self.witness.label("helper")
             inputs = {name: future for name, future in helpers.items() if self.rng.random() < 0.3}
-            helpers[label] = self.witness.watch(label, self.helper(label, inputs))
+            helpers[label] = self.witness.watch(label, self.helper(label, inputs), bool(inputs))
         return "+".join(await asyncio.gather(*helpers.values()))

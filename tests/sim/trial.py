@@ -214,6 +214,19 @@ class Trial:
         await asyncio.sleep(for_s)
         await operator.drain(name, undo=True)
 
+    async def fault_churn(self, for_s):
+        """Hosts stall in turn, so that a takeover meets the next."""
+        for n in range(4):
+            await self.harm("pause", "host", [f"host-{n % 2}"], self.rng.uniform(1, 2.5))
+            await asyncio.sleep(self.rng.uniform(0, for_s / 8))
+
+    async def fault_deploy(self, for_s):
+        if self.cluster.app.version == "1":
+            self.cluster.app = make_app(self.evidence, [self.cluster.app])
+            for name in self.nodes(len(self.cluster.config.nodes)):
+                await self.harm("kill", "deploy", [name], for_s / 8)
+                await asyncio.sleep(for_s / 4)
+
     async def fault_join(self, for_s):
         nodes = self.cluster.config.nodes
         if len(nodes) < 10:
@@ -239,6 +252,7 @@ class Trial:
                 await self._expect_nothing_held()
                 async with asyncio.timeout(60):
                     await self.reread()
+                await self._expect_no_bindings()
 
     async def _finish(self, clients):
         healed_s, pending = self.now(), clients
@@ -265,8 +279,15 @@ class Trial:
                 lost = [label for label in labels if label not in self.evidence.resolved_at]
                 self.evidence.expect("lost_value", name, lost, [])
 
+    # Leaks break no promise, and these are the only checks that look inside.
+
+    async def _expect_no_bindings(self):
+        await asyncio.sleep(8)
+        keys = [key for ledger in self.cluster.ledgers for key in ledger.store.items]
+        left = [key for key in keys if key.startswith((b"binding/", b"revoked/"))]
+        self.evidence.expect("leak", "the ledger", left, [])
+
     async def _expect_nothing_held(self):
-        """Not a promise, and the one check that looks inside: no step may leak."""
         await asyncio.sleep(6)
         for name, up in self.cluster.running.items():
             if isinstance(up.node, InstanceNode):
