@@ -3,8 +3,18 @@
 from __future__ import annotations
 
 from collections.abc import Iterable
+from functools import lru_cache
 
 from xxhash import xxh3_64_intdigest
+
+_OPENING_MESSAGES = 3
+_WORTH_SHARING = range(1 << 10, 1 << 17)
+
+
+@lru_cache(maxsize=1024)
+def _one_copy(message: bytes) -> bytes:
+    """Thousands of chats open with the same system prompt, and need not each hold it."""
+    return message
 
 
 class Transcript:
@@ -27,6 +37,8 @@ class Transcript:
         return len(self.messages)
 
     def append(self, message: bytes) -> None:
+        if len(self.messages) < _OPENING_MESSAGES and len(message) in _WORTH_SHARING:
+            message = _one_copy(message)
         self.messages.append(message)
         self.digests.append(xxh3_64_intdigest(message, self.digests[-1]))
         self.sizes.append(self.sizes[-1] + len(message))
