@@ -1,4 +1,7 @@
-"""The JSON that crosses the HTTP API, in both directions. Users' values pass through as `Raw`."""
+"""The JSON that crosses the HTTP API, in both directions. Users' values pass through as `Raw`.
+
+Clients and hosts are upgraded apart, so a field that is added to a reply needs a default.
+"""
 
 from __future__ import annotations
 

@@ -41,7 +41,7 @@ class InstanceView(LoadView):
     name: str
     node: str
     state: Literal["up", "draining", "lost"]
-    slowness: float | None
+    slowness: float | None = None
 
 
 class PoolView(LoadView):
