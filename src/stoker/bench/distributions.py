@@ -3,7 +3,7 @@
 from bisect import bisect
 from collections.abc import Callable, Sequence
 from itertools import accumulate
-from math import ceil, floor, inf, isfinite, log
+from math import ceil, exp, floor, inf, isfinite, log
 from random import Random
 
 from msgspec import Struct, structs
@@ -11,6 +11,9 @@ from msgspec import Struct, structs
 Sampler = Callable[[Random], float]
 Counter = Callable[[Random], int]
 
+TOKENS_MAX = 4_000_000
+
+_EXPONENT_MAX = 50.0
 _FORMS = "{ min, max }, { mean }, { median, sigma } or { alpha, min }"
 
 
@@ -45,8 +48,13 @@ class Table(Struct, forbid_unknown_fields=True, omit_defaults=True):
 Distribution = float | Table | list[Table]
 
 
-def check(key: str, distribution: Distribution) -> None:
+def check(key: str, distribution: Distribution, most: float = inf) -> None:
     """Raise `ValueError` for what the types alone let through."""
+    parts = distribution if isinstance(distribution, list) else [distribution]
+    for part in parts:
+        sizes = (part.min, part.max, part.mean, part.median) if isinstance(part, Table) else [part]
+        if any(size and size > most for size in sizes):
+            raise ValueError(f"`{key}` can be at most {most:,}")
     if isinstance(distribution, list):
         shares = [table.share for table in distribution]
         if None in shares or not any(shares):
@@ -72,10 +80,10 @@ def sampler(distribution: Distribution, whole: bool = False) -> Sampler:
     return lambda rng: distribution
 
 
-def counter(distribution: Distribution, least: int) -> Counter:
+def counter(distribution: Distribution, least: int, most: int = TOKENS_MAX) -> Counter:
     """A sampler of whole numbers, for a key that counts things."""
     draw = sampler(distribution, whole=True)
-    return lambda rng: max(least, int(draw(rng) + 0.5))
+    return lambda rng: max(least, int(min(most, draw(rng)) + 0.5))
 
 
 def _table_sampler(table: Table, whole: bool) -> Sampler:
@@ -86,9 +94,11 @@ def _table_sampler(table: Table, whole: bool) -> Sampler:
         return lambda rng: min(high, max(low, mean * rng.expovariate(1.0)))
     if median is not None and sigma is not None:
         mu = log(median)
-        return lambda rng: min(high, max(low, rng.lognormvariate(mu, sigma)))
+        return lambda rng: min(
+            high, max(low, exp(min(_EXPONENT_MAX, rng.normalvariate(mu, sigma))))
+        )
     if alpha is not None:
-        return lambda rng: min(high, low * rng.paretovariate(alpha))
+        return lambda rng: min(high, low * exp(min(_EXPONENT_MAX, rng.expovariate(alpha))))
     if whole:
         first = ceil(low)
         last = max(first, floor(high))

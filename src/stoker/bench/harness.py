@@ -12,7 +12,7 @@ from stoker.bench.analysis.figures import Figures
 from stoker.bench.analysis.findings import find
 from stoker.bench.analysis.report import write_report
 from stoker.bench.conductor import Say
-from stoker.bench.layout import lay_out, usable_cores
+from stoker.bench.layout import Layout, lay_out, usable_cores
 from stoker.bench.plan import Plan
 from stoker.bench.runs import Course, Job
 from stoker.bench.summary import passed
@@ -26,6 +26,7 @@ def run_job(job: Job, out: Path, say: Say, keep: bool = False) -> Figures:
     but for `keep`, and the records of a run that failed."""
     _check(job)
     plan = Plan(job.scenario)
+    layout = lay_out(job, plan, usable_cores())
     try:
         out.mkdir(parents=True, exist_ok=True)
         folder = Path(tempfile.mkdtemp(prefix="run-", dir=out)).resolve()
@@ -37,7 +38,7 @@ def run_job(job: Job, out: Path, say: Say, keep: bool = False) -> Figures:
     kept = {"logs"}
     try:
         began = time.monotonic()
-        course = _play(job, plan, folder, say)
+        course = _play(job, plan, layout, folder, say)
         course.extras["wall_s"] = round(time.monotonic() - began, 1)
         (folder / "course.json").write_bytes(msgspec.json.encode(course))
         say("checking every answer and promise")
@@ -64,8 +65,7 @@ def _check(job: Job) -> None:
         raise ConfigError("a peer is a real router: it runs without --sim, and without faults")
 
 
-def _play(job: Job, plan: Plan, folder: Path, say: Say) -> Course:
-    layout = lay_out(job, plan, usable_cores())
+def _play(job: Job, plan: Plan, layout: Layout, folder: Path, say: Say) -> Course:
     models, sandboxes = job.scenario.models, job.scenario.sandboxes
     say(
         f"{job.scenario.name}: {job.scenario.load.sessions:,} sessions, {models.instances} model "

@@ -4,6 +4,7 @@ import os
 import sys
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from itertools import islice
 from math import ceil
 from pathlib import Path
 from random import Random
@@ -14,11 +15,13 @@ from stoker.bench.load import Crowd
 from stoker.bench.plan import Plan
 from stoker.bench.runs import Job
 from stoker.bench.scenario import LEDGER_MEMBERS, MODEL, Fault
+from stoker.bench.work import Turn
 from stoker.cluster import layout as cluster_layout
 from stoker.config import SANDBOX_POOL, ClusterConfig, InstanceConfig
+from stoker.errors import ConfigError
 from stoker.standins.spec import ModelSpec
 
-_SAMPLE_SESSIONS = 40
+_SAMPLE_SESSIONS, _SAMPLE_TURNS = 40, 10
 _STEP_OVERHEAD_S = 0.005
 _SEATS_PER_GENERATOR = 10_000
 
@@ -137,23 +140,40 @@ def setup_for(plan: Plan, speed: float, records: str) -> Setup:
     return Setup(plan.tools(), bytes_per_token, speed, restore_s, slow, records)
 
 
+def _sample(plan: Plan) -> list[Turn]:
+    """Some turns. Raises `ConfigError` if a model server could never serve one of them."""
+    scenario, turns = plan.scenario, list[Turn]()
+    for number in range(min(_SAMPLE_SESSIONS, 2 * scenario.load.sessions)):
+        turns += islice(plan.session(number)[1], _SAMPLE_TURNS)
+    steps = (step for turn in turns for agent in turn.agents for step in agent.steps)
+    longest = max((s.prompt_tokens + s.tokens for s in steps if s.name == MODEL), default=0)
+    if longest > scenario.models.cache_tokens:
+        raise ConfigError(f"a chat reaches {longest:,} tokens, which is over models.cache_tokens")
+    return turns
+
+
 def step_rates(plan: Plan, speed: float) -> tuple[float, float]:
-    """A rough guess at the model steps and the tool steps in a real second."""
+    """A rough guess at the model steps and the tool steps in a real second.
+
+    Zeros if only the runtime's own speed limits them: then no number of processes is enough, and
+    the fewest do the most work for their CPU.
+    """
     scenario = plan.scenario
     model_steps = tool_steps = 0
-    life_s = model_s = tool_s = 0.0
-    for number in range(_SAMPLE_SESSIONS):
-        for turn in plan.session(number)[1]:
-            depth = max(len(agent.steps) for agent in turn.agents)
-            life_s += turn.floor_s + turn.think_s + depth * _STEP_OVERHEAD_S * speed
-            for step in (step for agent in turn.agents for step in agent.steps):
-                if step.name == MODEL:
-                    model_steps, model_s = model_steps + 1, model_s + step.warm_s
-                else:
-                    tool_steps, tool_s = tool_steps + 1, tool_s + step.warm_s
+    life_s = overhead_s = model_s = tool_s = 0.0
+    for turn in _sample(plan):
+        life_s += turn.floor_s + turn.think_s
+        overhead_s += max(len(agent.steps) for agent in turn.agents) * _STEP_OVERHEAD_S * speed
+        for step in (step for agent in turn.agents for step in agent.steps):
+            if step.name == MODEL:
+                model_steps, model_s = model_steps + 1, model_s + step.warm_s
+            else:
+                tool_steps, tool_s = tool_steps + 1, tool_s + step.warm_s
+    if life_s < overhead_s:
+        return 0.0, 0.0
     models, sandboxes = scenario.models, scenario.sandboxes
     bottleneck_s = max(
-        life_s / scenario.load.sessions,
+        (life_s + overhead_s) / scenario.load.sessions,
         model_s / (models.instances * models.slots),
         tool_s / (sandboxes.instances * sandboxes.slots),
     )
@@ -169,7 +189,7 @@ def lay_out(job: Job, plan: Plan, cores: int) -> Layout:
         return max(1, min(ceil(rate / per_process), int(cores * share_of_cores)))
 
     hosts = chosen.hosts or max(
-        3 if scenario.faults else 2, sized(model_rate + tool_rate, 1200, 0.35)
+        3 if scenario.faults else 2, sized(model_rate + tool_rate, 1700, 0.35)
     )
     seats, models, sandboxes = scenario.load.sessions, scenario.models, scenario.sandboxes
     pools = {"host": hosts, "model": models.instances, "sandbox": sandboxes.instances}

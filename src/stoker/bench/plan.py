@@ -9,7 +9,7 @@ from math import ceil, inf, prod
 from random import Random
 
 from stoker.bench.distributions import chooser, counter, sampler
-from stoker.bench.scenario import MODEL, Kind, Scenario, Slow
+from stoker.bench.scenario import MODEL, MOST, Kind, Scenario, Slow
 from stoker.bench.traces import TRACE_KIND, TRACE_TOOL, Recorded, Trace
 from stoker.bench.work import Agent, Session, Step, Turn, price
 
@@ -22,7 +22,7 @@ class Plan:
         self._kinds = [_KindSampler(kind) for kind in scenario.kinds]
         self._choose_kind = chooser([kind.share for kind in scenario.kinds] or [1.0])
         self._choose_tenant = chooser([(n + 1) ** -load.tenant_zipf for n in range(load.tenants)])
-        self._turns = counter(load.turns or 1.0, 1)
+        self._turns = counter(load.turns or 1.0, 1, MOST["turns"])
         self._think = sampler(load.think_s or 0.0)
 
     def kinds(self) -> list[str]:
@@ -132,8 +132,8 @@ class _KindSampler:
         self.kind = kind
         self.brief = counter(kind.brief_tokens, 0)
         self._task = counter(kind.task_tokens, 0)
-        self._agents = counter(kind.agents, 0)
-        self._steps = counter(kind.steps, 1)
+        self._agents = counter(kind.agents, 0, MOST["agents"])
+        self._steps = counter(kind.steps, 1, MOST["steps"])
         self._output = counter(kind.output_tokens, 1)
         self._tools = {
             name: (counter(tool.result_tokens, 1), sampler(tool.seconds), tool.stateful)

@@ -15,10 +15,12 @@ from xxhash import xxh3_64_intdigest
 
 FORMAT = 1
 
-SESSION_SHIFT, TURN_SHIFT, AGENT_SHIFT = 40, 28, 16
+SESSION_SHIFT, TURN_SHIFT, AGENT_SHIFT = 41, 27, 15
 TURNS_MAX, AGENTS_MAX = 1 << SESSION_SHIFT - TURN_SHIFT, 1 << TURN_SHIFT - AGENT_SHIFT
 WHOLE = (1 << AGENT_SHIFT) - 1
 """In place of a step's position: an agent's result, or for the planner the user's request."""
+BIRTH = WHOLE - 1
+"""Likewise: the start of an incarnation of the agent."""
 
 _CHUNK_ROWS = 1 << 16
 

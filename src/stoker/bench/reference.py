@@ -20,6 +20,9 @@ class Reference(Actor):
             return str(finished.value)
         raise AssertionError("nothing in a sequential run waits")
 
+    def child(self) -> "Reference":
+        return Reference(self.session, self._bytes_per_token)
+
     async def ask(self, step: int, messages: list[str], reset: bool) -> str:
         if reset:
             self._chat = Conversation(self._bytes_per_token)
@@ -38,6 +41,6 @@ class Reference(Actor):
     async def delegate(self, tasks: list[Task]) -> list[str]:
         results: dict[int | None, str] = {}
         for task in tasks:
-            actor = Reference(self.session, self._bytes_per_token)
-            results[task.index] = await actor.develop(task, results.get(task.agent.depends_on))
+            sibling = results.get(task.agent.depends_on)
+            results[task.index] = await self.child().develop(task, sibling)
         return list(results.values())

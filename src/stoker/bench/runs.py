@@ -6,6 +6,7 @@ from typing import Any
 from msgspec import Struct
 
 from stoker.bench.scenario import Scenario, read_scenario, scale_scenario, scaled
+from stoker.errors import ConfigError
 
 
 class Job(Struct, kw_only=True):
@@ -34,6 +35,8 @@ def make_job(
     sim: bool = False,
 ) -> Job:
     """From the command's options."""
+    if not (scale > 0 and speed > 0):
+        raise ConfigError("--scale and --speed must be above 0")
     whole = read_scenario(scenario, sets, seed=seed)
     others = [each for each in sets if not each.startswith("load.sessions")]
     return Job(
@@ -64,6 +67,8 @@ class Sample(Struct):
     at: float
     cpu_s: dict[str, float]
     memory_mb: dict[str, float]
+    anon_mb: dict[str, float] = {}
+    """Resident memory less that of mapped files, such as the ledger's database."""
 
 
 class Course(Struct, kw_only=True):

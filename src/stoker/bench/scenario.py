@@ -4,6 +4,7 @@ import re
 import tomllib
 from collections.abc import Sequence
 from decimal import ROUND_HALF_UP, Decimal
+from difflib import get_close_matches
 from importlib import resources
 from math import ceil, inf
 from pathlib import Path
@@ -12,14 +13,18 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta, Struct, structs
 
-from stoker.bench.distributions import Distribution, check
+from stoker.bench.distributions import TOKENS_MAX, Distribution, Table, check
+from stoker.bench.records import AGENTS_MAX, BIRTH, TURNS_MAX
 from stoker.errors import ConfigError
 
 MODEL = "model"
 LEDGER_MEMBERS = 3
+MOST = {"turns": TURNS_MAX, "agents": AGENTS_MAX - 1, "steps": BIRTH}
+"""What a step's number has room for."""
 
 Count = Annotated[int, Meta(ge=1)]
-Tokens = Annotated[int, Meta(ge=0)]
+Tokens = Annotated[int, Meta(ge=0, le=TOKENS_MAX)]
+Crowded = Annotated[int, Meta(ge=1, le=1_000_000)]
 Amount = Annotated[float, Meta(ge=0, le=1e15)]
 Positive = Annotated[float, Meta(gt=0, le=1e15)]
 Share = Annotated[float, Meta(ge=0, le=1)]
@@ -29,7 +34,9 @@ class _Table(Struct, forbid_unknown_fields=True, kw_only=True, omit_defaults=Tru
     def _check_distributions(self, *keys: str) -> None:
         for key in keys:
             if (distribution := getattr(self, key)) is not None:
-                check(key, distribution)
+                check(
+                    key, distribution, TOKENS_MAX if key.endswith("tokens") else MOST.get(key, inf)
+                )
 
 
 class Run(_Table, kw_only=True):
@@ -48,7 +55,7 @@ class Slow(_Table, kw_only=True):
 
 
 class Models(_Table, kw_only=True):
-    instances: Count
+    instances: Crowded
     slots: Count
     cache_tokens: Count
     block_tokens: Count
@@ -65,7 +72,7 @@ class Models(_Table, kw_only=True):
 
 
 class Sandboxes(_Table, kw_only=True):
-    instances: Count
+    instances: Crowded
     slots: Count
     restore_s: Amount = 1.0
     slow: Slow | None = None
@@ -78,12 +85,12 @@ class Burst(_Table, kw_only=True):
 
 
 class Load(_Table, kw_only=True):
-    sessions: Count
+    sessions: Crowded
     turns: Distribution | None = None
     think_s: Distribution | None = None
     ramp_s: Amount = 0.0
     bursts: list[Burst] = []
-    tenants: Count = 1
+    tenants: Crowded = 1
     tenant_zipf: Amount = 0.0
     trace: str | None = None
     trace_token_scale: Positive = 1.0
@@ -97,7 +104,7 @@ class Load(_Table, kw_only=True):
 class Tool(_Table, kw_only=True):
     seconds: Distribution
     result_tokens: Distribution
-    session_sigma: Amount = 0.0
+    session_sigma: Annotated[float, Meta(ge=0, le=20)] = 0.0
     stateful: bool = False
 
     def __post_init__(self) -> None:
@@ -232,13 +239,35 @@ def read_scenario(
         for assignment in sets:
             _assign(document, assignment)
         scenario = msgspec.convert(document, Scenario)
-    except (OSError, ValueError, RecursionError, msgspec.ValidationError) as error:
-        raise ConfigError(f"{path}: {error}".replace("`$.", "`")) from None
+    except msgspec.ValidationError as error:
+        raise ConfigError(f"{path}: {_explain(str(error))}") from None
+    except UnicodeDecodeError:
+        raise ConfigError(f"{path}: save it as UTF-8 text") from None
+    except (OSError, ValueError, RecursionError) as error:
+        raise ConfigError(f"{path}: {error}") from None
     if seed is not None:
         scenario.seed = seed
     if scenario.load.trace is not None:
         scenario.load.trace = str((path.parent / scenario.load.trace).resolve())
     return scale_scenario(scenario, scale)
+
+
+def _explain(message: str) -> str:
+    problem, _, place = message.removesuffix("`").partition(" - at `$.")
+    if unknown := re.match(r"Object contains unknown field `([^`]*)", problem):
+        tables: list[type[Struct]] = [Table, *_Table.__subclasses__()]
+        keys = [key for table in tables for key in table.__struct_fields__]
+        near = get_close_matches(unknown[1].lower(), keys, 1)
+        hint = (
+            "It belongs in another table"
+            if unknown[1] in keys
+            else near and f"Did you mean `{near[0]}`?"
+        )
+        problem = f"unknown key `{unknown[1]}`. {hint or ''}".strip()
+    elif not place:
+        problem = message
+    problem = problem.replace("Object missing required field", "missing key")
+    return f"in {place}: {problem}" if place else problem
 
 
 def _locate(path: Path) -> Path:

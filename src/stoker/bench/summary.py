@@ -35,7 +35,9 @@ def summarise(report: Mapping[str, Any]) -> str:
         "progress": _row(report, "longest_stall_s", "repeated_runs"),
     }
     if cost:
-        rows["cost"] = f"{_row(report, 'steps_per_cpu_s')}  {_row(cost, 'cores', 'memory_mb')}"
+        rows["cost"] = (
+            f"{_row(report, 'steps_per_cpu_s')}  {_row(cost, 'cores', 'memory_mb', 'anon_mb')}"
+        )
         cores = {role: used["cores"] for role, used in cost["by_role"].items()}
         rows["  cores"] = _row(cores, *cores)
     for fault in report["faults"]:

@@ -45,16 +45,19 @@ class Meter:
 
     def _sample(self) -> Sample:
         memory_mb: dict[str, float] = dict.fromkeys(self._live.values(), 0.0)
+        anon_mb = dict(memory_mb)
         for process, role in list(self._live.items()):
             try:
                 self._cpu_s[process, role] = sum(process.cpu_times()[:2])
-                memory_mb[role] += process.memory_info().rss / 1e6
+                memory = process.memory_info()
+                memory_mb[role] += memory.rss / 1e6
+                anon_mb[role] += (memory.rss - getattr(memory, "shared", 0)) / 1e6
             except psutil.Error:
                 del self._live[process]
         cpu_s: dict[str, float] = {}
         for (_, role), seconds in self._cpu_s.items():
             cpu_s[role] = cpu_s.get(role, 0.0) + seconds
-        return Sample(time.time(), cpu_s, memory_mb)
+        return Sample(time.time(), cpu_s, memory_mb, anon_mb)
 
 
 async def scrape(

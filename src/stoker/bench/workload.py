@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import stoker
 from stoker.bench.kit import MODEL_POOL, ROOT_AGENT, Kit
-from stoker.bench.records import WHOLE, digest, step_id
+from stoker.bench.records import BIRTH, WHOLE, digest, step_id
 from stoker.bench.script import Actor, Task
 from stoker.bench.tools import Order, Outcome, run_tool
 from stoker.bench.work import Session, Turn
@@ -34,7 +34,9 @@ class Workload:
 
         @app.agent
         async def developer(task: Task, sibling: str | None) -> str:
-            return await _Agent(self, task.session).develop(task, sibling)
+            agent = _Agent(self, task.session)
+            agent.note(step_id(task.session.number, task.turn, task.index, BIRTH), 0)
+            return await agent.develop(task, sibling)
 
         @app.agent(name=ROOT_AGENT)
         async def assistant(session: Session, turn: Turn | None) -> None:

@@ -27,7 +27,7 @@ def lost_value(evidence: Evidence, expected: Expectations) -> Array:
     by_agent = deliveries[np.lexsort((deliveries["at"], deliveries["incarnation"]))]
     previous, then = by_agent[:-1], by_agent[1:]
     same = previous["incarnation"] == then["incarnation"]
-    since = np.concatenate([[-np.inf], np.where(same, previous["at"], -np.inf)])[: len(by_agent)]
+    since = np.concatenate([[np.inf], np.where(same, previous["at"], np.inf)])[: len(by_agent)]
     suspect = np.isin(by_agent["step"], reruns["step"])
     lost = set()
     for delivery, waited_from in zip(by_agent[suspect], since[suspect], strict=True):

@@ -118,14 +118,17 @@ def _cost(course: Course, *between_s: float) -> Figures:
     for role in sorted(course.samples[-1].cpu_s):
         totals = [sample.cpu_s.get(role, 0.0) for sample in course.samples]
         cpu_s = float(np.diff(np.interp([begins, ends], times, totals))[0])
-        memory_mb = max(sample.memory_mb.get(role, 0.0) for sample in near)
-        roles[role] = {"cores": rounded(cpu_s / (ends - begins)), "memory_mb": round(memory_mb)}
+        roles[role] = {
+            "cores": rounded(cpu_s / (ends - begins)),
+            "memory_mb": round(max(sample.memory_mb.get(role, 0) for sample in near)),
+            "anon_mb": round(max(sample.anon_mb.get(role, 0) for sample in near)),
+        }
     own = [used for role, used in roles.items() if role not in HARNESS_ROLES]
     cores = sum(used["cores"] for used in own)
     return {
         "cpu_s": rounded(cores * (ends - begins)),
         "cores": rounded(cores),
-        "memory_mb": sum(used["memory_mb"] for used in own),
+        **{key: sum(used[key] for used in own) for key in ("memory_mb", "anon_mb")},
         "by_role": roles,
     }
 
@@ -140,8 +143,7 @@ def _slice(course: Course, findings: Findings, begins_s: float, ends_s: float) -
         "short_steps_p99_warm": _short(issued)["p99_warm"],
         "overhead_ms_p99": _overhead(issued, course)["p99"],
         **_throughput(findings.turns, resolved, begins_s, ends_s),
-        "cores": cost.get("cores"),
-        "memory_mb": cost.get("memory_mb"),
+        **{key: cost.get(key) for key in ("cores", "memory_mb", "anon_mb")},
     }
 
 

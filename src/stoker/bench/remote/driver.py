@@ -156,10 +156,12 @@ async def _wait_ready(http: aiohttp.ClientSession, urls: dict[str, str]) -> None
 
 async def _keep_sampling(collectors: Sequence[Collector], samples: list[Sample]) -> None:
     while True:
-        cpu_s, memory_mb = Counter[str](), Counter[str]()
+        cpu_s, memory_mb, anon_mb = (Counter[str]() for _ in range(3))
         for starts in (list(collector.samples.values()) for collector in collectors):
             for sample in starts:
                 cpu_s.update(sample.cpu_s)
-            memory_mb.update(starts[-1].memory_mb if starts else {})
-        samples.append(Sample(time.time(), dict(cpu_s), dict(memory_mb)))
+            for sample in starts[-1:]:
+                memory_mb.update(sample.memory_mb)
+                anon_mb.update(sample.anon_mb)
+        samples.append(Sample(time.time(), dict(cpu_s), dict(memory_mb), dict(anon_mb)))
         await asyncio.sleep(_PULL_S)

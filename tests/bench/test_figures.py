@@ -1,0 +1,191 @@
+import json
+
+import pytest
+from pytest import approx
+
+from stoker.bench.analysis.report import write_report
+from stoker.bench.records import WHOLE, Seen, step_id
+from stoker.bench.runs import Sample, Struck
+from stoker.bench.summary import passed, summarise
+from tests.bench.tiny import Story
+
+
+def test_a_turn_with_no_waiting_is_at_its_floor(tmp_path):
+    story = Story(tmp_path)
+    story.turn(0, 10)
+    report = story.report()
+    assert report["turns"] == {
+        "asked": 1,
+        "finished": 1,
+        "unfinished": 0,
+        "wrong": 0,
+        "refusals": 0,
+    }
+    assert report["floor_s"]["p50"] == report["turn_s"]["max"] == approx(6.2)
+    assert report["slowdown"]["p99"] == report["slowdown"]["by_kind"]["small"]["p99"] == approx(1)
+    assert report["short_steps"]["count"] == 4
+    assert report["short_steps"]["by_step"]["tests"]["count"] == 0
+    assert report["short_steps"]["p99"] == report["short_steps"]["p99_warm"] == approx(1)
+    assert report["longest_stall_s"] == approx(0, abs=1e-6)
+    assert report["turns_per_hour"] == 36
+    assert report["steps_per_s"] == 0.06
+    assert report["pending_futures"] == 4
+
+
+@pytest.mark.parametrize("speed", [1, 10])
+def test_figures_are_scenario_seconds_but_for_milliseconds(tmp_path, speed):
+    story = Story(tmp_path, speed=speed)
+    story.turn(0, 10, gap_s=0.5)
+    report = story.report()
+    assert report["turn_s"]["max"] == approx(8.2)
+    assert report["slowdown"]["max"] == approx(8.2 / 6.2, 1e-5)
+    assert report["first_step_s"]["p99"] == approx(0.5)
+    assert report["short_steps"]["p50"] == approx(1.5)
+    assert report["overhead_ms"]["p50"] == approx(500 / speed, 1e-4)
+    assert report["longest_stall_s"] == approx(0.5, 1e-4)
+
+
+def test_refusals_count_in_the_turn_and_not_in_its_steps(tmp_path):
+    story = Story(tmp_path)
+    story.turn(0, 40, asked_s=9)
+    for at_s in (9, 20):
+        story.see(Seen.REFUSED, step_id(0, 0), at_s)
+    report = story.report()
+    assert report["turns"]["refusals"] == 2
+    assert report["slowdown"]["max"] == approx(6)
+    assert report["first_step_s"]["p99"] == approx(31)
+    assert report["short_steps"]["p99"] == approx(1)
+    assert report["longest_stall_s"] == approx(0, abs=1e-6)
+
+
+def test_every_turn_that_touches_the_window_is_measured(tmp_path):
+    story = Story(tmp_path, "run.warmup_s=20")
+    for session, at_s in enumerate([1, 17, 118, 121]):
+        story.turn(session, at_s)
+    report = story.report()
+    assert report["turns"]["asked"] == 2
+    assert report["turns_per_hour"] == 36
+    assert report["short_steps"]["count"] == 1 + 3
+
+
+def test_a_parked_turn_counts_with_the_time_that_it_reached(tmp_path):
+    story = Story(tmp_path, "run.warmup_s=20")
+    story.see(Seen.ASKED, step_id(0, 0), 14)
+    story.see(Seen.ASKED, step_id(1, 0), 50)
+    story.deliver(step_id(1, 0, 0, WHOLE), 50)
+    report = story.report()
+    assert report["turns"]["unfinished"] == 2
+    assert report["slowdown"]["max"] == approx(30)
+    assert (
+        report["short_steps"] | {"count": 1, "p99": 100, "p99_warm": 100} == report["short_steps"]
+    )
+    assert report["longest_stall_s"] == approx(150)
+
+
+def test_service_is_the_winning_attempts_and_waits_are_not_overhead(tmp_path):
+    story, opening = Story(tmp_path), step_id(0, 0)
+    story.see(Seen.ASKED, opening, 0)
+    story.deliver(opening | WHOLE, 0)
+    story.run(opening, 0, 0.2, finished=0)
+    story.run(opening, 2, 3.0, waited_s=1.0)
+    story.run(opening, 4, 9.0, instance=1)
+    story.deliver(opening, 6, waited_s=0.5)
+    story.course.ended_at = story.wall(6)
+    report = story.report()
+    steps = story.findings().steps
+    assert (steps["time_s"][0], steps["service_s"][0]) == (6, 3)
+    assert report["overhead_ms"]["max"] == 1500
+    assert report["overhead_ms"]["p99_with_waits"] == 3000
+    assert report["longest_stall_s"] == approx(1.8)
+    assert report["repeated_runs"] == 1
+
+
+def test_an_agents_first_step_is_issued_when_its_dependency_resolves(tmp_path):
+    story, opening = Story(tmp_path, "kinds.0.depends_share=1"), step_id(0, 0)
+    story.see(Seen.ASKED, opening, 0)
+    story.deliver(opening | WHOLE, 0)
+    story.deliver(opening, 2)
+    story.deliver(step_id(0, 0, 1, WHOLE), 30)
+    assert story.findings().steps["issued_s"].tolist() == [0, 2, 30]
+
+
+def test_the_hit_rate_is_over_what_the_chat_had_seen(tmp_path):
+    story = Story(tmp_path)
+    story.turn(0, 0, cached=775)
+    assert story.report()["cache_hit_rate"] == 775 / (300 + 200 + 1000 + 50)
+
+
+@pytest.mark.parametrize(
+    ("victims", "stall_s"), [(["ledger-0-0"], 20), (["ledger-0-0", "ledger-0-2"], 5)]
+)
+def test_only_time_without_a_majority_is_left_out(tmp_path, victims, stall_s):
+    story, opening = Story(tmp_path, ended_s=31.5), step_id(0, 0)
+    story.course.struck = [Struck("kill", story.wall(12), story.wall(27), "ledger", victims)]
+    story.see(Seen.ASKED, opening, 10)
+    story.deliver(opening | WHOLE, 10)
+    story.run(opening, 30, 1.5)
+    story.deliver(opening, 31.5)
+    report = story.report()
+    assert report["longest_stall_s"] == report["faults"][0]["longest_stall_s"] == approx(stall_s)
+    assert report["overhead_ms"]["max"] == approx(stall_s * 1000)
+    assert report["turn_s"]["max"] == approx(21.5)
+
+
+def test_a_killed_attempt_is_in_service_only_until_the_kill(tmp_path):
+    story, opening = Story(tmp_path, ended_s=10), step_id(0, 0)
+    story.course.struck = [Struck("kill", story.wall(1), story.wall(2), "model")]
+    story.see(Seen.ASKED, opening, 0)
+    story.deliver(opening | WHOLE, 0)
+    story.start(opening, 0)
+    assert story.report()["longest_stall_s"] == approx(9)
+
+
+def test_cost_leaves_out_the_harness(tmp_path):
+    story = Story(tmp_path)
+    story.turn(0, 10)
+    story.course.samples = [
+        Sample(
+            story.wall(at_s), {"host": at_s / 50, "ledger": at_s / 100, "load": at_s}, {"host": 9}
+        )
+        for at_s in (0, 200)
+    ]
+    report = story.report()
+    assert report["steps_per_cpu_s"] == 6 / 3
+    assert (report["cost"]["cores"], report["cost"]["memory_mb"]) == (0.03, 9)
+
+
+def test_a_run_with_no_turns_has_null_figures(tmp_path):
+    story = Story(tmp_path)
+    report = write_report(story.course, story.findings(), tmp_path)
+    assert report["slowdown"]["p99"] is None
+    assert "finished 0" in summarise(report)
+
+
+def test_turns_jsonl_has_a_line_for_each_measured_turn(tmp_path):
+    story = Story(tmp_path)
+    story.turn(0, 10)
+    story.see(Seen.ASKED, step_id(0, 1), 90)
+    assert passed(write_report(story.course, story.findings(), tmp_path))
+    done, waiting = map(json.loads, (tmp_path / "turns.jsonl").read_text().splitlines())
+    answer = f"{story.answer(0, 0):016x}"
+    assert done == {
+        "session": 0,
+        "turn": 0,
+        "kind": "small",
+        "tenant": 0,
+        "refusals": 0,
+        "asked_s": 10,
+        "done_s": approx(16.2),
+        "floor_s": approx(6.2),
+        "answer": answer,
+        "expected": answer,
+    }
+    assert (waiting["turn"], waiting["done_s"], waiting["answer"]) == (1, None, None)
+
+
+def test_a_generator_that_fell_behind_makes_the_run_invalid(tmp_path):
+    story = Story(tmp_path, speed=10)
+    story.course.generator_lag_s = 0.2
+    report = write_report(story.course, story.findings(), tmp_path)
+    assert not passed(report)
+    assert "INVALID RUN: the load generator fell behind" in summarise(report)

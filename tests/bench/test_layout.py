@@ -1,0 +1,64 @@
+import subprocess
+import sys
+
+from stoker.bench.analysis.evidence import read_evidence
+from stoker.bench.layout import lay_out
+from stoker.bench.plan import Plan
+from stoker.bench.records import Recorder
+from stoker.bench.remote.machine import new_rows
+from stoker.bench.runs import Course, make_job
+
+
+def layout_of(name, *sets, **options):
+    job = make_job(name, sets, **options)
+    return lay_out(job, Plan(job.scenario), 32)
+
+
+def test_every_instance_and_seat_has_one_process():
+    layout = layout_of("chaos", scale=0.1)
+    seats = [crowd.seats for crowd in layout.crowds]
+    for groups, size in ((layout.model_groups, 40), (layout.sandbox_groups, 25), (seats, 3200)):
+        assert sorted(member for group in groups for member in group) == list(range(size))
+
+
+def test_a_fault_hits_its_victims_and_nobody_else():
+    layout = layout_of("chaos", scale=0.1)
+    strikes = {(strike.fault.do, strike.fault.target): strike for strike in layout.strikes}
+
+    def members(strike, stem, groups):
+        hit = [int(name.rpartition("-")[2]) for name in strike.names if name.startswith(stem)]
+        return sorted(member for n in hit if n < len(groups) for member in groups[n])
+
+    kill, split = strikes["kill", "model"], strikes["split", None]
+    assert len(kill.models) == 2
+    assert members(kill, "instances", layout.model_groups) == kill.models
+    assert members(kill, "standins", layout.standin_groups) == kill.models
+    assert len(members(split, "load", [crowd.seats for crowd in layout.crowds])) == 640
+    assert layout.strikes == layout_of("chaos", scale=0.1).strikes
+    assert layout.strikes != layout_of("chaos", scale=0.1, seed=2).strikes
+
+
+def test_processes_follow_the_load():
+    assert layout_of("smoke").hosts == layout_of("no-op").hosts == 2
+    assert 2 < layout_of("peak").hosts < layout_of("all-busy").hosts
+    assert layout_of("smoke", "cluster.hosts=5").hosts == 5
+
+
+def test_records_survive_sigkill(tmp_path):
+    program = (
+        "import os, sys; from stoker.bench.records import Recorder; r = Recorder(sys.argv[1])\n"
+        "for n in range(70_000): r.starts.add(n, 1, 0, 1e9)\n"
+        "os.kill(os.getpid(), 9)"
+    )
+    assert subprocess.run([sys.executable, "-c", program, tmp_path]).returncode == -9
+    starts = read_evidence(Course(job=make_job("smoke")), tmp_path).starts
+    assert starts["step"].tolist() == list(range(70_000))
+
+
+def test_a_machine_hands_out_each_row_once(tmp_path):
+    recorder = Recorder(tmp_path)
+    recorder.starts.add(1, 0, 0, 1e9)
+    ((name, first),) = new_rows(tmp_path, {}).items()
+    recorder.starts.add(2, 0, 0, 1e9)
+    second = new_rows(tmp_path, {name: len(first)})[name]
+    assert (len(first), len(second), first[0], second[0]) == (24, 24, 1, 2)

@@ -1,0 +1,177 @@
+"""The whole command."""
+
+import json
+import os
+import subprocess
+import sys
+from random import Random
+
+import psutil
+import pytest
+from click.testing import CliRunner
+
+from stoker.bench.analysis import findings
+from stoker.bench.harness import run_job
+from stoker.bench.remote.driver import report_again
+from stoker.bench.runs import make_job
+from stoker.bench.summary import passed
+from stoker.cli.main import main
+from stoker.standins import engine
+from tests.bench.tiny import write_tiny
+
+STOKER = [sys.executable, "-m", "stoker"]
+
+
+def simulate(folder, *sets, keep=False, **options):
+    job = make_job(write_tiny(folder), ["run.measure_s=40", *sets], sim=True, **options)
+    return run_job(job, folder / "out", lambda line: None, keep)
+
+
+def answers(out):
+    turns = map(json.loads, (out / "turns.jsonl").read_text().splitlines())
+    return {(turn["session"], turn["turn"]): turn["answer"] for turn in turns}
+
+
+def assert_clean(out):
+    report = json.loads((out / "report.json").read_text())
+    assert passed(report)
+    assert report["turns"]["finished"] == report["turns"]["asked"] > 0
+    return report
+
+
+@pytest.mark.timeout(900)
+def test_smoke_gives_the_same_answers_under_every_policy(tmp_path, etcd):
+    found = []
+    for policy in ("aware", "sticky", "blind"):
+        out = tmp_path / policy
+        subprocess.run([*STOKER, "bench", "smoke", "--policy", policy, "--out", out], check=True)
+        assert assert_clean(out)["mode"] == "real"
+        found.append(answers(out))
+    shared = found[0].keys() & found[1].keys() & found[2].keys()
+    assert len(shared) >= 10
+    assert all(found[0][turn] == found[1][turn] == found[2][turn] for turn in shared)
+    left = [p for p in psutil.process_iter(["cmdline"]) if str(tmp_path) in str(p.info["cmdline"])]
+    assert left == []
+
+
+def test_a_cluster_on_other_addresses_is_driven_and_reported_again(tmp_path, etcd):
+    rng = Random(os.getpid())
+    first, second = (f"127.{rng.randint(2, 250)}.{rng.randint(0, 250)}.{n}" for n in (1, 2))
+    remote, plan, out = [*STOKER, "remote-bench"], tmp_path / "plan", tmp_path / "out"
+    sets = ["--set=run.measure_s=2", "--set=load.think_s=0"]
+    places = [f"--ledger={first}", f"--machines={first},{second}", f"--out={plan}"]
+    subprocess.run([*remote, "plan", write_tiny(tmp_path), *sets, *places], check=True)
+    servers = [
+        subprocess.Popen(
+            [
+                *remote,
+                "serve",
+                plan,
+                name,
+                "--data",
+                tmp_path / name,
+                "--records",
+                tmp_path / f"r{name}",
+            ]
+        )
+        for name in (first, second)
+    ]
+    try:
+        subprocess.run([*remote, "drive", plan, "--out", out], check=True)
+    finally:
+        for server in servers:
+            server.terminate()
+        for server in servers:
+            server.wait(60)
+    assert assert_clean(out)["cost"]["by_role"]["ledger"]["cores"] > 0
+    epoch_at = json.loads((out / "course.json").read_text())["epoch_at"]
+    faults = [{"do": "power", "began_at": epoch_at + 1, "ended_at": epoch_at + 2}]
+    (tmp_path / "faults.json").write_text(json.dumps(faults))
+    assert report_again(out, tmp_path / "faults.json")["faults"][0]["short_steps"]["count"] > 0
+
+
+def test_a_simulation_repeats_itself(tmp_path):
+    first, second = (simulate(tmp_path, "load.think_s={ mean = 5 }") for _ in range(2))
+    assert first | {"wall_s": 0} == second | {"wall_s": 0}
+    assert assert_clean(tmp_path / "out")["repeated_runs"] == 0
+    assert sorted(path.name for path in (tmp_path / "out").iterdir()) == [
+        "report.json",
+        "turns.jsonl",
+    ]
+
+
+def test_a_lone_session_runs_at_its_floor_unless_instances_are_slow(tmp_path):
+    alone = (
+        "load.sessions=1",
+        "kinds.0.agents=1",
+        "kinds.0.system_tokens=0",
+        "kinds.0.brief_tokens=16",
+    )
+    alone += ("kinds.0.tenant_tokens=0",)
+    assert simulate(tmp_path, *alone)["slowdown"]["max"] == pytest.approx(1, abs=0.04)
+    slow = [f"{pool}.slow={{ share = 1, factor = 2 }}" for pool in ("models", "sandboxes")]
+    report = simulate(tmp_path, *alone, *slow)
+    assert report["slowdown"]["max"] == pytest.approx(2, abs=0.08)
+    assert report["short_steps"]["p50"] == pytest.approx(1, abs=0.05)
+
+
+def test_a_wrong_reply_fails_the_run_and_keeps_its_records(tmp_path, monkeypatch):
+    complete = engine.StandinEngine.complete
+
+    async def spoil(self, completion):
+        result = await complete(self, completion)
+        result.value = result.value.replace(b" ", b"_", 1)
+        return result
+
+    monkeypatch.setattr(engine.StandinEngine, "complete", spoil)
+    report = simulate(tmp_path)
+    assert not passed(report)
+    assert report["turns"]["wrong"] == report["turns"]["finished"] > 0
+    assert list((tmp_path / "out").glob("run-*/records/*"))
+
+
+FAULTS = [
+    "do = 'kill', target = 'host'",
+    "do = 'kill', target = 'sandbox', count = 0.5",
+    "do = 'drop-cache', target = 'model'",
+    "do = 'pause', target = 'model'",
+    "do = 'split', count = 0.2",
+    "do = 'kill', target = 'ledger', count = 2",
+]
+
+
+def test_faults_cost_time_and_nothing_else(tmp_path):
+    faults = ", ".join(f"{{ at_s = {13 + 12 * n}, for_s = 8, {f} }}" for n, f in enumerate(FAULTS))
+    report = simulate(
+        tmp_path, "run.measure_s=90", "kinds.0.steps=8", "load.sessions=8", f"faults=[{faults}]"
+    )
+    assert_clean(tmp_path / "out")
+    assert len(report["faults"]) == len(FAULTS)
+    assert len(report["faults"][-1]["victims"]) == 2
+    assert report["repeated_runs"] > 0
+
+
+def test_analysing_in_parts_changes_no_figure(tmp_path, monkeypatch):
+    whole = simulate(tmp_path, keep=True)
+    (folder,) = (tmp_path / "out").glob("run-*")
+    monkeypatch.setattr(findings, "_PART_BYTES", 6000)
+    assert report_again(folder, None) == whole
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (["--policy=nope"], "nope"),
+        (["--peer=nope"], "there is no peer"),
+        (["--peer=sglang", "--sim"], "without --sim"),
+        (["--peer=sglang", "--policy=aware"], "not both"),
+        (["--speed=0"], "--speed"),
+        (["--speed=nan"], "--speed"),
+        (["--set=models.cache_tokens=1024"], "models.cache_tokens"),
+    ],
+)
+def test_a_bad_command_starts_nothing(tmp_path, options, message):
+    done = CliRunner().invoke(main, ["bench", "smoke", *options, f"--out={tmp_path}"])
+    assert done.exit_code != 0
+    assert message in done.output
+    assert not any(tmp_path.iterdir())
