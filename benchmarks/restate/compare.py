@@ -80,9 +80,9 @@ async def run_restate(options: argparse.Namespace, folder: Path) -> dict[str, An
             shared = {"folder": folder, "peers": peers, "partitions": options.partitions}
             path.write_text(NODE.format(index=index, first=first, **shared, **own))
             children[Child([options.server, "-c", str(path)], path.with_suffix(".log"))] = "server"
-        granian = [sys.executable, "-m", "granian", "--interface=asginl", "--http=2", "--loop=uvloop"]
+        granian = [sys.executable, "-m", "granian", "--interface=asginl", "--http=2"]
         granian += [f"--port={service_port}", f"--workers={options.workers}", "--backlog=4096"]
-        granian += [f"--working-dir={HERE}", "service:app"]
+        granian += ["--loop=uvloop", f"--working-dir={HERE}", "service:app"]
         children[Child(granian, folder / "service.log")] = "service"
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http:
             admin = f"http://127.0.0.1:{ports[0]['admin']}/deployments"

@@ -8,7 +8,7 @@ from difflib import get_close_matches
 from importlib import resources
 from math import ceil, inf
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, get_args
 
 import msgspec
 from msgspec import Meta, Struct, structs
@@ -238,7 +238,7 @@ def read_scenario(
         document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
         for assignment in sets:
             _assign(document, assignment)
-        scenario = msgspec.convert(document, Scenario)
+        scenario = msgspec.convert(document, Scenario, strict=False)
     except msgspec.ValidationError as error:
         raise ConfigError(f"{path}: {_explain(str(error))}") from None
     except UnicodeDecodeError:
@@ -264,6 +264,8 @@ def _explain(message: str) -> str:
             else near and f"Did you mean `{near[0]}`?"
         )
         problem = f"unknown key `{unknown[1]}`. {hint or ''}".strip()
+    elif problem.startswith("Invalid enum value"):
+        problem += f". Use {', '.join(get_args(Action if place.endswith('do') else Target))}"
     elif not place:
         problem = message
     problem = problem.replace("Object missing required field", "missing key")

@@ -48,7 +48,9 @@ class Trace:
     def __init__(self, path: str, token_scale: float) -> None:
         try:
             lines = Path(path).read_text(encoding="utf-8-sig")
-            self.sessions: list[Recorded] = msgspec.json.Decoder(Recorded).decode_lines(lines)
+            self.sessions: list[Recorded] = msgspec.json.Decoder(
+                Recorded, strict=False
+            ).decode_lines(lines)
         except (OSError, ValueError, msgspec.DecodeError) as error:
             raise ConfigError(f"load.trace: {path}: {error}") from None
         if not self.sessions:
