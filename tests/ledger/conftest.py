@@ -59,7 +59,8 @@ class Members(LocalCluster):
         (self.data / f"{name}.saved").rename(self.data / name)
 
     def wipe(self, name):
-        shutil.rmtree(self.data / name)
+        if (self.data / name).exists():
+            shutil.rmtree(self.data / name)
 
     async def reports(self):
         return await reports.gather(self.config.ledgers[0], self.config.tls)
