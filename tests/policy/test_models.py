@@ -37,7 +37,7 @@ def test_slicing_stops_if_the_engine_keeps_nothing():
     server.warms = 0
     server.wait(8)
     assert job in server.results
-    assert server.warms <= 2
+    assert server.warms <= 5
 
 
 def crowd(server, rank):

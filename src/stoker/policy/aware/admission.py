@@ -89,8 +89,10 @@ class Admission:
         if not tuning.door or self._turns < TURNS_MIN * share:
             return None
         wanting = gate.running + gate.coming + gate.waiting
-        inside = tuning.door_keep * self._woken.value
-        inside *= min(self._turn_steps.value / LONG_TURN_STEPS, 1.0)
+        length = min(self._turn_steps.value / LONG_TURN_STEPS, 1.0) ** 2
+        inside = self._woken.value * (
+            length * tuning.door_keep + (1 - length) * tuning.short_inside
+        )
         if not self.door.waiting and wanting < budget * (1 + inside + tuning.door_held):
             return None
         room = min(budget * (1 + inside), 2.0 * wanting + AGENTS_MIN) - wanting

@@ -25,6 +25,7 @@ from stoker.protocol.outcomes import Result, Status
 from stoker.protocol.signals import Advice, Directive, Hint, Load, Summary
 
 IDLE_SESSIONS_MAX = 65_536
+SMALL_TURN_S = 60.0
 LONG_S = 2 * SHORT_S
 HELD_RANKS: Ranks = ((0.0, 0.004),)
 
@@ -74,7 +75,11 @@ class AwareDispatcher(StickyDispatcher):
             remember(self._idle, turn.session, notes.session, IDLE_SESSIONS_MAX)
             remember(self._idle_by_chat, notes.chat, turn.session, IDLE_SESSIONS_MAX)
             notes.session.family.person.began()
-            self._advise(notes.home, notes.chat, notes.session.family.person.ranks)
+            turns = notes.session.family.turns
+            next_s = turns.typical_s * turns.factor(notes.session.turns) or SMALL_TURN_S
+            worth = max(0.3, min((SMALL_TURN_S / next_s) ** self._tuning.small_w, 3.0))
+            ranks = tuple([(age, rank * worth) for age, rank in notes.session.family.person.ranks])
+            self._advise(notes.home, notes.chat, ranks)
 
     def agent_began(self, agent: AgentInfo, now: float) -> None:
         turn: TurnNotes = agent.turn.notes

@@ -122,6 +122,8 @@ class Keeper:
 
     def to_refresh(self, now: float) -> Context | None:
         """The next context that an LRU engine would soon evict, and should not."""
+        if not self._unreviewed or not self._tuning.refreshing:
+            return None
         mirror = self.mirror
         margin = self._tuning.margin * mirror.capacity
         while self._unreviewed and mirror.free + self._doomed_tokens < margin:
@@ -189,7 +191,7 @@ class Keeper:
             if not context.chain and context not in self._changes:
                 del self.contexts[context.chat]
                 self._forget(context)
-        elif mirror.cached(context) < context.tokens() * 0.98 - 2 * mirror.block:
+        elif context.misses < 2 and mirror.cached(context) < context.tokens() - 2 * mirror.block:
             self._lost.put(context, -context.rank)
 
     def _forget(self, context: Context) -> None:

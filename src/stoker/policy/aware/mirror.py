@@ -39,7 +39,12 @@ class Context:
     digest: int = 0
     """Of the messages that the chain was made from."""
     jobs: int = 0
-    warming: bool = False
+    warming: int = 0
+    """Its steps that are here, and its warmings in flight."""
+    misses: int = 0
+    """Warmings since its last step that were of no use."""
+    priority: int = 0
+    """Of its last request."""
     rank: float = inf
     sent_rank: float = inf
     ranks: Ranks = ()

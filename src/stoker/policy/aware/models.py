@@ -7,12 +7,12 @@ from bisect import bisect_left
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from stoker.policy.aware.estimates import Mean, Rate
+from stoker.policy.aware.gauges import Gauges
 from stoker.policy.aware.keeper import UNADVISED, Keeper
 from stoker.policy.aware.lane import Lane
 from stoker.policy.aware.mirror import Context
-from stoker.policy.aware.routing import crowding_s, slowness, usual_pace
-from stoker.policy.aware.tuning import SHORT_S, Tuning
+from stoker.policy.aware.routing import better_peer
+from stoker.policy.aware.tuning import Tuning
 from stoker.policy.base import BaseScheduler
 from stoker.policy.interface import CacheOrder, Job, Setting, Warm
 from stoker.policy.queues import KeyedHeap
@@ -22,11 +22,11 @@ from stoker.protocol.transcript import Transcript
 
 PATIENCE = 8.0
 """A prefill lets smaller ones pass for this many times its own length."""
-WARMS_MAX = 4
+SLICE_MIN_S = 0.05
+SLICES_MAX = 2
+REFRESHES_MAX = 4
 JITTER_S = 0.01
 """In real seconds: what the network and a busy process may add to a request."""
-BACKLOG_SPAN_S = 40.0
-SLICE_MIN_S = 0.05
 
 
 @dataclass(slots=True, eq=False)
@@ -36,14 +36,13 @@ class Request:
     context: Context
     count: int
     tokens: int
-    cached: int = 0
-    sent_s: float = 0.0
+    known: int = 0
+    """Tokens that the engine should have had already."""
     waiting_s: float = 0.0
     """Its part of the backlog, until it is sent."""
-    last_piece: float = 0.0
-    sliceable: bool = True
-    known: int = 0
-    """Tokens that the engine had before, or should have had."""
+    cached: int = 0
+    """Predicted, when it is sent."""
+    sent_s: float = 0.0
 
 
 class ModelScheduler(BaseScheduler):
@@ -54,19 +53,14 @@ class ModelScheduler(BaseScheduler):
         self._lane = Lane()
         self._keeper = Keeper(instance, self._tuning)
         self._mirror = self._keeper.mirror
+        self._gauges = Gauges(instance, self._lane, self._keeper)
         self._cold: KeyedHeap[Job] = KeyedHeap()
-        self._behind: dict[Context, list[Job]] = {}
-        """Jobs that wait for a warming of their own context."""
-        self._warms: dict[Warm, Request] = {}
-        self._slicing: Request | None = None
+        """Jobs that are being warmed in slices, or are to be."""
+        self._slices: dict[Warm, Request] = {}
+        self._refreshes: dict[Warm, Request] = {}
         self._waiting_s = 0.0
         self._peers: Mapping[str, Load] = {}
-        self._offers: list[tuple[Job, str]] = []
-        self._load = Load(instance.name)
-        self._predicted, self._observed = Mean(200), Mean(200)
-        self._late = Rate(30.0)
-        self._slots_busy = 0.0
-        self._slowed = Mean(100)
+        self._offers: dict[Job, str] = {}
         self._born_s: float | None = None
 
     def on_advice(
@@ -80,215 +74,180 @@ class ModelScheduler(BaseScheduler):
 
     def enqueue(self, job: Job, now: float) -> None:
         assert job.chat is not None and job.transcript is not None
-        context = self._keeper.find(job.chat, job.transcript)
-        count, tokens = len(job.transcript), context.tokens()
-        request = Request(context, count, tokens, known=context.tokens(max(count - 1, 0)))
-        if job.movable and not job.moves and job.notes is None and self._offer(job, request, now):
-            job.notes = request
+        context, count = self._keeper.find(job.chat, job.transcript), len(job.transcript)
+        settled = job.moves or job.notes or not self._tuning.migration
+        request = job.notes = Request(context, count, context.tokens())
+        request.known = context.tokens(max(count - 1, 0))
+        if not settled and (peer := self._better_peer(request, now * self._speed)):
+            self._offers[job] = peer
+            self._keeper.release(job.chat)
             return
-        job.notes = request
-        request.last_piece = (tokens - self._mirror.cached(context)) * self._tuning.keep_share
         self._keeper.claim(context)
-        self._file(job)
+        key = self._count_waiting(job)
+        (self._cold if self._needs_slice(job) else self.queue).put(job, key)
 
     def remove(self, job: Job, now: float) -> None:
-        request: Request = job.notes
-        if any(job is offered for offered, _ in self._offers):
-            self._offers = [offer for offer in self._offers if offer[0] is not job]
-            return
-        if not (self.queue.discard(job) or self._cold.discard(job)):
-            self._behind[request.context].remove(job)
-        self._waiting_s -= request.waiting_s
-        self._leave(request.context, now * self._speed)
+        if self.queue.discard(job) or self._cold.discard(job):
+            self._waiting_s -= job.notes.waiting_s
+            self._leave(job.notes.context, now * self._speed)
+        else:
+            del self._offers[job]
 
     def next_job(self, now: float) -> Job | None:
-        if not self.queue or self.running >= self.instance.slots:
+        time, free = now * self._speed, self.instance.slots - self.running
+        while self._cold and free > 0 and self._slice_due(time):
+            key, job = self._cold.peek()
+            if free == 1 and self.queue and self.queue.peek()[0] < key:
+                break
+            if self._needs_slice(job):
+                self._slice(job.notes.context, time)
+                self._cold.put(job, self._count_waiting(job))
+                free -= 1
+            else:
+                self.queue.put(self._cold.pop(), key)
+                break
+        if not self.queue or free <= 0:
             return None
         job = self.queue.pop()
         self._waiting_s -= job.notes.waiting_s
-        job.engine_priority = self._send(job.notes, job.arrived_s * self._speed, now * self._speed)
+        job.engine_priority = self._send(job.notes, job.arrived_s * self._speed, time)
         return job
 
     def finished(self, job: Job, result: Result | None, now: float) -> None:
         request: Request = job.notes
-        context, time = request.context, now * self._speed
+        context, lane, time = request.context, self._lane, now * self._speed
         if self._ended(request, result, time) and result:
             timing = result.timing
             cached = timing.cached_tokens if timing.cached_tokens >= 0 else request.cached
             lost = max(self._mirror.whole(request.known) - cached, 0)
-            timing.recompute_s = min(lost * self._lane.prefill_s / self._speed, timing.service_s)
-            warm_s = (request.tokens - request.known) * self._lane.prefill_s
-            warm_s += timing.output_tokens * self._lane.pace
-            took_s = time - (job.arrived_s + JITTER_S) * self._speed
-            self._slowed.add(took_s > 1.3 * warm_s)
-            if warm_s <= SHORT_S and took_s > 3 * warm_s:
-                self._late.add(1)
+            timing.recompute_s = min(lost * lane.prefill_s / self._speed, timing.service_s)
+            warm_s = (request.tokens - request.known) * lane.prefill_s
+            warm_s += timing.output_tokens * lane.pace
+            self._gauges.step_took(time - (job.arrived_s + JITTER_S) * self._speed, warm_s)
             if context.transcript is job.transcript:
                 self._keeper.calibrate(context, request.count, timing.prompt_tokens)
                 self._mirror.fill(context, context.tokens())
         self._leave(context, time)
 
     def warmed(self, order: Warm, result: Result, now: float) -> None:
-        request, time = self._warms.pop(order), now * self._speed
-        context = request.context
-        # Slices are of use only while each one finds the last in the cache.
-        kept = self._ended(request, result, time) and request.cached < self._mirror.whole(
-            request.tokens
-        )
-        kept = kept and not 0 <= result.timing.cached_tokens < request.cached / 2
-        context.warming = False
-        if self._slicing is request:
-            self._slicing = None
-        for job in self._behind.pop(context, ()):
-            self._waiting_s -= job.notes.waiting_s
-            job.notes.sliceable &= kept
-            self._file(job)
+        request = self._slices.pop(order, None) or self._refreshes.pop(order)
+        context, time = request.context, now * self._speed
+        # Warming is of use only while each request finds the last one's work in the cache.
+        served = self._ended(request, result, time)
+        if not served or 0 <= result.timing.cached_tokens < request.cached / 2:
+            context.misses += 1
+        context.warming -= 1
         self._keeper.rest(context, time)
 
     def orders(self, now: float) -> Sequence[CacheOrder]:
-        keeper, time = self._keeper, now * self._speed
+        keeper, time, slots = self._keeper, now * self._speed, self.instance.slots
         self.wake_s = None
-        while self.running < self.instance.slots and len(self._warms) < WARMS_MAX:
-            if not self._slicing and self._slice(time):
-                continue
-            context = keeper.to_refresh(time) if self._tuning.refreshing else None
-            if context is None:
+        if self._cold:
+            if self.running < slots and len(self._slices) < SLICES_MAX:
+                self._wake_at_backlog(self._lead_s(), time)
+        elif not self._slices and self.running < slots and (lost := self._to_rewarm()):
+            if self._lane.backlog_s(time) > 0:
+                self._wake_at_backlog(0.0, time)
+            else:
+                self._slice(lost, time)
+        while self.running < slots and len(self._refreshes) < REFRESHES_MAX:
+            if not (context := keeper.to_refresh(time)):
                 break
-            self._warm(context, context.tokens(), time, time)
+            self._warm(self._refreshes, context, context.tokens(), time)
         if not keeper.orders:
             return ()
         orders, keeper.orders = keeper.orders, []
         return orders
 
     def load(self, now: float) -> Load:
-        time, lane, keeper = now * self._speed, self._lane, self._keeper
-        keeper.advance(time)
+        time = now * self._speed
         if self._offers:
             self.offers({}, now)
-        lane.review(time)
-        backlog_s = lane.backlog_s(time) + max(self._waiting_s, 0.0)
-        self._slots_busy += 0.1 * (
-            (self.running + len(self.queue)) / self.instance.slots - self._slots_busy
-        )
-        # The lane's load is only an upper bound. It counts as far as steps are seen to suffer.
-        lane_strain = (lane.busy + backlog_s / BACKLOG_SPAN_S) * min(
-            0.4 + 12 * self._slowed.value, 1
-        )
-        self._load = Load(
-            self.instance.name,
-            running=self.running,
-            queued=len(self.queue) + len(self._cold),
-            cache_fill=keeper.demand / self._mirror.capacity,
-            prefill_busy=lane.busy,
-            hit_rate_predicted=self._predicted.value,
-            hit_rate_observed=self._observed.value,
-            pace=lane.pace,
-            pace_doubt=lane.pace_doubt,
-            contexts=keeper.weight,
-            backlog_s=backlog_s,
-            strain=max(lane_strain, self._slots_busy),
-            late_per_s=self._late.update(time),
-            prefill_s_per_byte=lane.prefill_s * keeper.tokens_per_byte,
-        )
-        return self._load
+        self._keeper.advance(time)
+        self._lane.review(time)
+        queued = len(self.queue) + len(self._cold)
+        return self._gauges.read(self.running, queued, self._waiting_s, time)
 
     def offers(self, peers: Mapping[str, Load], now: float) -> Sequence[tuple[Job, str]]:
         self._peers = peers
         if not self._offers:
             return ()
-        offers, self._offers = self._offers, []
-        for job, peer in offers:
+        offers, self._offers = self._offers, {}
+        for job, peer in offers.items():
             if peer not in peers:
                 self.enqueue(job, now)
-        return [offer for offer in offers if offer[1] in peers]
+        return [(job, peer) for job, peer in offers.items() if peer in peers]
 
     def check_invariants(self, running: Sequence[Job]) -> None:
-        waiting = [*self.queue, *self._cold, *(j for jobs in self._behind.values() for j in jobs)]
-        requests = [*self._warms.values(), *(job.notes for job in [*waiting, *running])]
+        warms = [*self._slices.values(), *self._refreshes.values()]
+        requests = [*warms, *(job.notes for job in [*self.queue, *self._cold, *running])]
         self._keeper.check_invariants(request.context for request in requests)
-        assert self.running == len(running) + len(self._warms) <= self.instance.slots
-        assert all(context.warming for context in self._behind)
+        assert self.running == len(running) + len(warms) <= self.instance.slots
 
-    def _offer(self, job: Job, request: Request, now: float) -> bool:
-        """Offer the job to a peer, if it would lose little cache and gain more than that."""
-        context, tuning, lane = request.context, self._tuning, self._lane
-        cached, slots = self._mirror.cached(context), self.instance.slots
-        ahead = self.running + len(self.queue) - slots
-        if not tuning.migration or context.jobs or context.warming:
-            return False
+    def _better_peer(self, request: Request, time: float) -> str | None:
+        """Only a job that finds no slot, or much to prefill, is worth moving."""
+        context, lane = request.context, self._lane
+        steps, cached = self.running + len(self.queue), self._mirror.cached(context)
         lost = request.count > 4 and cached < request.known * 0.8
-        if ahead < 0 and not lost and (request.tokens - cached) * lane.prefill_s < 1.0:
+        huge = (request.tokens - cached) * lane.prefill_s > 1.0
+        if context.jobs or context.warming or not (lost or huge or steps >= self.instance.slots):
+            return None
+        common = context.chain[0].size if len(context.chain) > 1 else 0
+        kept_s = (cached - common if context.chain else 0) * lane.prefill_s
+        staying_s = lane.backlog_s(time) + self._waiting_s - 2 * kept_s
+        mine, peers = self._gauges.last, self._peers.values()
+        return better_peer(mine, steps, self.instance.slots, staying_s, peers, self._tuning)
+
+    def _count_waiting(self, job: Job) -> float:
+        """Bring the job's part of the backlog up to date, and return its place in the order."""
+        request: Request = job.notes
+        self._waiting_s -= request.waiting_s
+        request.waiting_s = self._cold_tokens(job) * self._lane.prefill_s
+        self._waiting_s += request.waiting_s
+        return job.arrived_s * self._speed + request.waiting_s * PATIENCE * self._tuning.priority
+
+    def _cold_tokens(self, job: Job) -> int:
+        context: Context = job.notes.context
+        if context.transcript is not job.transcript:
+            return 0
+        return max(context.tokens() - self._mirror.cached(context), 0)
+
+    def _needs_slice(self, job: Job) -> bool:
+        if not self._tuning.slicing or job.notes.context.misses > 1:
             return False
-        mine, shared = self._load, context.chain[0].size if len(context.chain) > 1 else 0
-        unit = mine.cache_fill / max(mine.contexts, 1.0)
-        usual = usual_pace([mine, *self._peers.values()])
-        slow = slowness(mine, usual)
-        best, best_s = None, lane.backlog_s(now * self._speed) + self._waiting_s - tuning.move_s
-        best_s += crowding_s(mine, (ahead + slots) / slots, slow, -1, unit, tuning)
-        best_s -= 2 * (cached - shared if context.chain else 0) * lane.prefill_s
-        for load in self._peers.values():
-            busy, slow = (load.running + load.queued) / slots, slowness(load, usual)
-            cost_s = load.backlog_s + crowding_s(load, busy, slow, 0, unit, tuning)
-            if cost_s < best_s:
-                best, best_s = load.instance, cost_s
-        if best is not None:
-            self._offers.append((job, best))
-            self._keeper.release(context.chat)
-        return best is not None
+        return self._cold_tokens(job) > 1.5 * self._slice_tokens()
 
     def _slice_tokens(self) -> float:
-        lane = self._lane
-        slice_s = max(lane.brief_decode_s * self._tuning.slice_k, SLICE_MIN_S)
-        return max(slice_s / lane.prefill_s, 4 * self._mirror.block)
+        """So few that even the shortest steps can wait for them."""
+        slice_s = max(self._lane.brief_decode_s * self._tuning.slice_k, SLICE_MIN_S)
+        return max(slice_s / self._lane.prefill_s, 4 * self._mirror.block, 256)
 
-    def _file(self, job: Job) -> None:
-        request: Request = job.notes
-        context = request.context
-        cold = max(request.tokens - self._mirror.cached(context), 0) if context.transcript else 0
-        request.waiting_s = cold * self._lane.prefill_s
-        self._waiting_s += request.waiting_s
-        key = (
-            job.arrived_s * self._speed
-            + request.waiting_s * self._tuning.patience * self._tuning.priority
-        )
-        if context.warming:
-            self._behind.setdefault(context, []).append(job)
-        elif (
-            cold > max(1.5 * self._slice_tokens(), request.last_piece)
-            and request.sliceable
-            and context.jobs == 1
-            and self._tuning.slicing
-        ):
-            self._cold.put(job, key)
-        else:
-            self.queue.put(job, key)
+    def _lead_s(self) -> float:
+        return self._tuning.lead * self._slice_tokens() * self._lane.prefill_s
 
-    def _slice(self, time: float) -> bool:
-        """Warm the next piece of a waiting job or, if the lane is idle, of a lost context."""
-        if self._cold:
-            job = self._cold.pop()
-            context, since_s = job.notes.context, time
-            if context.transcript is not job.transcript:
-                self.queue.put(job, time)
-                self.wake_s = time / self._speed
-                return True
-            self._behind.setdefault(context, []).append(job)
-        else:
-            context, since_s = self._keeper.to_rewarm(), time
-            if context is None or not self._tuning.rewarming or self.queue:
-                return False
-            if self._lane.busy > self._tuning.rewarm_busy:
-                return False
-            if (backlog_s := self._lane.backlog_s(time)) > 1e-3:
-                self.wake_s = (time + backlog_s) / self._speed
-                return False
+    def _slice_due(self, time: float) -> bool:
+        """The next slice goes just before the lane runs dry, without waiting for the last reply."""
+        if not self._slices:
+            return True
+        return len(self._slices) < SLICES_MAX and self._lane.backlog_s(time) <= self._lead_s()
+
+    def _wake_at_backlog(self, backlog_s: float, time: float) -> None:
+        self.wake_s = (time + max(self._lane.backlog_s(time) - backlog_s, 0) + 1e-3) / self._speed
+
+    def _to_rewarm(self) -> Context | None:
+        spare = self._lane.busy < self._tuning.rewarm_busy
+        return self._keeper.to_rewarm() if spare and self._tuning.rewarming else None
+
+    def _slice(self, context: Context, time: float) -> None:
         mirror = self._mirror
+        cached = mirror.cached(context)
         # Ending just past a block's edge wastes least, since only whole blocks are kept.
-        end = mirror.whole(int(mirror.cached(context) + self._slice_tokens())) + mirror.block // 8
-        self._slicing = self._warm(context, min(end, context.tokens()), since_s, time)
-        return True
+        end = mirror.whole(int(cached + self._slice_tokens())) + mirror.block // 8
+        self._warm(self._slices, context, min(end, context.tokens()), time)
+        if mirror.cached(context) <= cached:
+            context.misses += 1
 
-    def _warm(self, context: Context, tokens: int, since_s: float, time: float) -> Request:
+    def _warm(self, book: dict[Warm, Request], context: Context, tokens: int, time: float) -> None:
         transcript, chars = context.transcript, None
         assert transcript is not None
         count = len(transcript)
@@ -297,18 +256,15 @@ class ModelScheduler(BaseScheduler):
             chars = max(round((tokens - context.tokens(count - 1)) / context.tokens_per_byte), 1)
         request = Request(context, count, tokens)
         self._keeper.take(context)
-        context.warming = True
-        priority = self._send(request, since_s, time)
-        order = Warm(context.chat, transcript.prefix(count), priority, chars)
-        self._warms[order] = request
+        order = Warm(context.chat, transcript.prefix(count), self._send(request, time, time), chars)
+        context.warming += 1
+        book[order] = request
         self._keeper.orders.append(order)
-        return request
 
     def _send(self, request: Request, since_s: float, time: float) -> int:
         """Book a slot, the lane and memory. Returns the request's priority in the engine."""
         mirror, lane, context = self._mirror, self._lane, request.context
-        self.running += 1
-        self._reserve()
+        self._occupy(1)
         if context.transcript is not None:
             request.cached = min(mirror.cached(context), mirror.whole(request.tokens))
             mirror.fill(context, request.tokens)
@@ -316,17 +272,16 @@ class ModelScheduler(BaseScheduler):
         lane.send(request.tokens - request.cached, time)
         if self._born_s is None:
             self._born_s = time
-        due_s = (
-            since_s
-            - self._born_s
-            + (request.tokens - request.cached) * lane.prefill_s * self._tuning.patience
-        )
-        return int(due_s * 100) if self._tuning.priority else 0
+        patience_s = (request.tokens - request.cached) * lane.prefill_s * PATIENCE
+        priority = int((since_s - self._born_s + patience_s) * 100)
+        # A request must not overtake the warming that it builds on.
+        context.priority = max(priority, context.priority + 1) if context.warming else priority
+        return context.priority if self._tuning.priority else 0
 
     def _ended(self, request: Request, result: Result | None, time: float) -> bool:
-        self.running -= 1
-        self._reserve()
-        self._lane.ended(request.tokens - request.cached, time)
+        booked = request.tokens - request.cached
+        self._occupy(-1)
+        self._lane.ended(booked, time)
         if result is None or result.status is not Status.OK:
             return False
         timing = result.timing
@@ -334,17 +289,18 @@ class ModelScheduler(BaseScheduler):
         if cached < 0:
             cached = min(request.cached, prompt)
         else:
-            self._predicted.add(request.cached / max(request.tokens, 1))
-            self._observed.add(cached / max(prompt, 1))
+            self._gauges.predicted_hits.add(request.cached / max(request.tokens, 1))
+            self._gauges.observed_hits.add(cached / max(prompt, 1))
             self._mirror.correct(request.cached, cached)
-        booked, seconds = request.tokens - request.cached, time - request.sent_s
-        self._lane.observe(booked, prompt - cached, timing.output_tokens, seconds)
+        self._lane.observe(booked, prompt - cached, timing.output_tokens, time - request.sent_s)
         return True
 
-    def _reserve(self) -> None:
+    def _occupy(self, slots: int) -> None:
+        self.running += slots
         self._mirror.reserved = self.running * (self._lane.reply_tokens + self._mirror.block)
 
     def _leave(self, context: Context, time: float) -> None:
         context.jobs -= 1
+        context.misses = 0
         self._keeper.advise(context, UNADVISED, time)
         self._keeper.rest(context, time)

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import OrderedDict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from math import exp
 
 from stoker.policy.aware.progress import remember
@@ -43,6 +43,21 @@ def crowding_s(load: Load, busy: float, slow: float, added: float, unit: float, 
     """
     fill = (1 - t.count_w) * load.cache_fill + (t.count_w * load.contexts + added) * unit
     return t.mem_w * (fill + 8 * max(busy - 0.75, 0.0) ** 2 + min((slow - 1) * 4, 1.1))
+
+
+def better_peer(
+    mine: Load, steps: int, slots: int, staying_s: float, peers: Collection[Load], t: Tuning
+) -> str | None:
+    """The peer where a chat costs clearly less than here, with `staying_s` added, if any."""
+    unit, usual = mine.cache_fill / max(mine.contexts, 1.0), usual_pace([mine, *peers])
+    best, best_s = None, staying_s - t.move_s
+    best_s += crowding_s(mine, steps / slots, slowness(mine, usual), -1, unit, t)
+    for load in peers:
+        busy = (load.running + load.queued) / slots
+        cost_s = load.backlog_s + crowding_s(load, busy, slowness(load, usual), 0, unit, t)
+        if cost_s < best_s:
+            best, best_s = load.instance, cost_s
+    return best
 
 
 class Router:

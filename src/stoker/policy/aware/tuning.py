@@ -9,6 +9,8 @@ from stoker.errors import ConfigError
 
 SHORT_S = 2.0
 """A step of at most this long is short."""
+LATE = 3.0
+"""A short step that takes more than this many times as long as it needs is late."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,9 +34,9 @@ class Tuning:
     kp: float = 0.1
     over: float = 0.04
     hyst: float = 0.01
-    first_soft: float = 0.0
+    first_soft: float = 0.1
     first_hard: float = 0.1
-    turn_soft: float = 0.02
+    turn_soft: float = 0.0
     turn_hard: float = 0.04
     agent_hard: float = 0.2
     long_soft: float = 0.1
@@ -59,7 +61,9 @@ class Tuning:
     size_pow: float = -0.4
     reserve_z: float = 1.5
     fresh_s: float = 20.0
-    patience: float = 8.0
+    lead: float = 0.4
+    small_w: float = 1.0
+    short_inside: float = -0.1
     box_tau: float = 8.0
 
     @classmethod

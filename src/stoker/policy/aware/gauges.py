@@ -1,0 +1,57 @@
+"""What a model server's controller reports about it."""
+
+from __future__ import annotations
+
+from stoker.policy.aware.estimates import Mean, Rate
+from stoker.policy.aware.keeper import Keeper
+from stoker.policy.aware.lane import Lane
+from stoker.policy.aware.tuning import LATE, SHORT_S
+from stoker.protocol.signals import Instance, Load
+
+BACKLOG_SPAN_S = 40.0
+"""A backlog counts as load that is to be served within this time."""
+SLOWED = 1.3
+
+
+class Gauges:
+    def __init__(self, instance: Instance, lane: Lane, keeper: Keeper) -> None:
+        self.last = Load(instance.name)
+        self.predicted_hits = Mean(200)
+        self.observed_hits = Mean(200)
+        self._instance = instance
+        self._lane = lane
+        self._keeper = keeper
+        self._late = Rate(30.0)
+        self._slowed = Mean(100)
+        self._slots_busy = Mean(10)
+
+    def step_took(self, seconds: float, warm_s: float) -> None:
+        self._slowed.add(seconds > SLOWED * warm_s)
+        if warm_s <= SHORT_S and seconds > LATE * warm_s:
+            self._late.add(1)
+
+    def read(self, running: int, queued: int, waiting_s: float, now: float) -> Load:
+        lane, keeper = self._lane, self._keeper
+        backlog_s = lane.backlog_s(now) + max(waiting_s, 0.0)
+        self._slots_busy.add((running + queued) / self._instance.slots)
+        # The lane's load is only an upper bound. It counts as far as steps are seen to suffer.
+        credence = min(0.4 + 12 * self._slowed.value, 1.0)
+        self.last = Load(
+            self._instance.name,
+            running=running,
+            queued=queued,
+            cache_fill=keeper.demand / keeper.mirror.capacity,
+            prefill_busy=lane.busy,
+            hit_rate_predicted=self.predicted_hits.value,
+            hit_rate_observed=self.observed_hits.value,
+            pace=lane.pace,
+            pace_doubt=lane.pace_doubt,
+            contexts=keeper.weight,
+            backlog_s=backlog_s,
+            prefill_s_per_byte=lane.prefill_s * keeper.tokens_per_byte,
+            strain=max(
+                (lane.busy + backlog_s / BACKLOG_SPAN_S) * credence, 0.95 * self._slots_busy.value
+            ),
+            late_per_s=self._late.update(now),
+        )
+        return self.last
