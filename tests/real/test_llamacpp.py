@@ -106,9 +106,9 @@ async def test_a_fan_out_hits_the_cache_and_survives_a_server(real, until):
     session = await real.client.open("essays", {"count": 4}, stream=True)
     real.servers.pop((await until(real.busy))[0]).kill()
     assert all(await session.result(list[str]))
-    timings = [span.timing for span in (await session.timeline()).spans if span.timing]
-    assert {(each.instance, each.output_tokens) for each in timings} == {(*real.servers, 96)}
-    assert any(each.attempts > 1 for each in timings)
+    calls = (await session.timeline()).turn.futures
+    assert {call.instance for call in calls if call.kind == "model"} == set(real.servers)
+    assert any(call.attempts > 1 for call in calls)
 
 
 async def test_unchanged_clients(real, until):

@@ -3,18 +3,16 @@
 import asyncio
 import logging
 import os
-from collections.abc import AsyncIterator, Callable, Sequence
-from functools import cached_property
+from collections.abc import Sequence
 from typing import NamedTuple, TypeVar
 
-import aiohttp
 import msgspec
 from yarl import URL
 
-from stoker import limits
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
 from stoker.engines.failures import MESSAGE_CHARS_MAX, EngineError, from_status
+from stoker.engines.http import HttpClient, ReplyTooLarge, Response
 from stoker.engines.replies import Reply
 from stoker.errors import ConfigError
 from stoker.policy.interface import Evict, Rank
@@ -22,9 +20,6 @@ from stoker.protocol.outcomes import Result, Retry, failed
 from stoker.protocol.signals import Instance
 
 PROBE_TIMEOUT_S = 5.0
-CONNECT_TIMEOUT_S = 5.0
-STREAM_BYTES_MAX = 8 * limits.VALUE_BYTES_MAX
-"""A stream wraps each token in some 200 bytes."""
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -48,12 +43,13 @@ class OpenAIEngine:
 
     def __init__(self, config: InstanceConfig) -> None:
         self._config = config
-        self._base = _base_url(config)
-        self._chat_url = self._base / "v1/chat/completions"
         self._model = config.model or config.pool
         self._key = os.environ.get(config.api_key_env, "").strip()
         if config.api_key_env and not self._key:
             raise ConfigError(f"{config.name}: the variable {config.api_key_env} is not set")
+        if not (self._key.isascii() and self._key.isprintable()):
+            raise ConfigError(f"{config.name}: {config.api_key_env} is not one line of ASCII")
+        self._http = HttpClient(_base_url(config), self._key, self.keepalive_s)
         self._cache: Cache | None = None
         self._trouble = ""
 
@@ -63,7 +59,7 @@ class OpenAIEngine:
             async with asyncio.timeout(PROBE_TIMEOUT_S):
                 await self._check_health()
                 cache = self._cache = self._cache or await self._read_cache()
-        except (EngineError, aiohttp.ClientError, OSError) as error:
+        except (EngineError, ReplyTooLarge, OSError) as error:
             self._cache = None
             if (trouble := self._explain(error)) != self._trouble:
                 log.warning("model server cannot serve: %s", trouble)
@@ -85,7 +81,9 @@ class OpenAIEngine:
                 return await self._exchange(completion)
         except EngineError as error:
             return failed(error.kind, self._explain(error), error.retry)
-        except (aiohttp.ClientError, OSError) as error:
+        except ReplyTooLarge as error:
+            return failed("TooLarge", self._explain(error))
+        except OSError as error:
             if deadline.expired():
                 message = f"{self._config.name}: no reply within {completion.timeout_s:g} s"
                 return failed("Timeout", message, Retry.COUNTED)
@@ -95,7 +93,7 @@ class OpenAIEngine:
         """The standard API has no say over the cache."""
 
     async def close(self) -> None:
-        await self._http.close()
+        self._http.close()
 
     async def _check_health(self) -> None:
         await self._call("v1/models")
@@ -108,24 +106,10 @@ class OpenAIEngine:
         """The request's fields that only this kind of engine knows."""
         return {}
 
-    @cached_property
-    def _http(self) -> aiohttp.ClientSession:
-        headers = {"Content-Type": "application/json"}
-        if self._key:
-            headers["Authorization"] = f"Bearer {self._key}"
-        return aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=self.keepalive_s),
-            timeout=aiohttp.ClientTimeout(total=None, sock_connect=CONNECT_TIMEOUT_S),
-            cookie_jar=aiohttp.DummyCookieJar(),
-            headers=headers,
-        )
-
     async def _call(self, path: str, body: object = None) -> bytes:
         """A GET, or with a body a POST. Raises `EngineError` unless it succeeds."""
-        method, data = ("GET", None) if body is None else ("POST", msgspec.json.encode(body))
-        url = self._base / path
-        async with self._http.request(method, url, data=data, allow_redirects=False) as response:
-            return await _read_whole(response)
+        pieces = () if body is None else [msgspec.json.encode(body)]
+        return _success(await self._http.request(path.encode(), pieces))
 
     async def _ask(self, path: str, kind: type[T]) -> T | None:
         """Read a page that this version or set-up of the engine may not have."""
@@ -134,7 +118,7 @@ class OpenAIEngine:
         except (EngineError, msgspec.DecodeError):
             return None
 
-    def _body(self, completion: Completion) -> bytes:
+    def _body(self, completion: Completion) -> list[bytes]:
         """Joins what is already encoded. Our fields come last, and so win over the options."""
         fields = self._dialect(completion)
         if completion.cache_salt:
@@ -144,28 +128,23 @@ class OpenAIEngine:
         if completion.on_text:
             fields["stream_options"] = {"include_usage": True}
         options = completion.options.strip()[1:-1].strip()
-        return b'{%b%b,"messages":[%b]}' % (
-            options + b"," if options else b"",
-            msgspec.json.encode(fields)[1:-1],
-            b",".join(completion.messages),
-        )
+        ours = msgspec.json.encode(fields)[1:-1]
+        opening = b'{%b%b,"messages":[' % (options + b"," if options else b"", ours)
+        return [opening, b",".join(completion.messages), b"]}"]
 
     async def _exchange(self, completion: Completion) -> Result:
-        """Leaving early closes the connection, which is how engines are told to abort."""
-        body, reply = self._body(completion), Reply()
-        async with self._http.post(self._chat_url, data=body, allow_redirects=False) as response:
-            on_text = completion.on_text
-            if on_text and response.status == 200 and response.content_type == "text/event-stream":
-                await _read_stream(response, reply, on_text)
-            else:
-                content = reply.feed(await _read_whole(response) or b"null")
-                if on_text and content:
-                    on_text(content)
-        return reply.result(len(body))
+        body, reply = self._body(completion), Reply(completion.on_text)
+        listener = reply.feed_events if completion.on_text else None
+        response = await self._http.request(b"v1/chat/completions", body, listener)
+        if response.body is None:
+            reply.end_events()
+        else:
+            reply.feed_whole(_success(response))
+        return reply.result(len(body[1]))
 
     def _explain(self, error: Exception) -> str:
-        """aiohttp's messages can quote the URL, and an engine's can quote the key."""
-        said = str(error) if isinstance(error, EngineError) else type(error).__name__
+        """An engine's message can quote the key."""
+        said = str(error) or type(error).__name__
         if self._key:
             said = said.replace(self._key, "[key]")
         return f"{self._config.name}: {said[:MESSAGE_CHARS_MAX]}"
@@ -178,35 +157,12 @@ def _base_url(config: InstanceConfig) -> URL:
         url = URL()
     if url.scheme not in ("http", "https") or not url.host:
         raise ConfigError(f"{config.name}: url must be like http://HOST:PORT")
+    if url.raw_user or url.raw_password or url.query_string:
+        raise ConfigError(f"{config.name}: url takes no password or query; use api_key_env")
     return url
 
 
-async def _pieces(response: aiohttp.ClientResponse, bytes_max: int) -> AsyncIterator[bytes]:
-    size = 0
-    while piece := await response.content.readany():
-        size += len(piece)
-        if size > bytes_max:
-            message = f"the reply passed the limit of {bytes_max // limits.MIB} MiB"
-            raise EngineError("TooLarge", message, Retry.NEVER)
-        yield piece
-
-
-async def _read_whole(response: aiohttp.ClientResponse) -> bytes:
-    body = b"".join([piece async for piece in _pieces(response, limits.VALUE_BYTES_MAX)])
+def _success(response: Response) -> bytes:
     if response.status != 200:
-        raise from_status(response.status, body)
-    return body
-
-
-async def _read_stream(
-    response: aiohttp.ClientResponse, reply: Reply, on_text: Callable[[str], None]
-) -> None:
-    rest, done = b"", False
-    async for piece in _pieces(response, STREAM_BYTES_MAX):
-        *lines, rest = (rest + piece).split(b"\n")
-        chunks = [line[5:].strip() for line in lines if line.startswith(b"data:")]
-        if content := "".join([reply.feed(chunk) for chunk in chunks if chunk != b"[DONE]"]):
-            on_text(content)
-        done = done or b"[DONE]" in chunks
-    if not (done or reply.finished):
-        raise EngineError("BrokenStream", "the stream ended before the reply did", Retry.FREE)
+        raise from_status(response.status, response.body or b"")
+    return response.body or b""

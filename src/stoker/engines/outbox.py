@@ -4,9 +4,8 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-import aiohttp
-
 from stoker.engines.failures import EngineError
+from stoker.engines.http import ReplyTooLarge
 
 ORDERS_MAX = 10_000
 SEND_TIMEOUT_S = 5.0
@@ -46,7 +45,7 @@ class Outbox:
             batches = self._batches
             await asyncio.sleep(self._linger_s)
             if batches == self._batches:
-                with suppress(EngineError, aiohttp.ClientError, OSError):
+                with suppress(EngineError, ReplyTooLarge, OSError):
                     async with asyncio.timeout(SEND_TIMEOUT_S):
                         await self._send(self.take())
         self._task = None

@@ -13,7 +13,7 @@ from stoker.engines.outbox import Outbox
 from stoker.engines.vllm import VllmEngine
 from stoker.policy.interface import Evict, Rank
 
-LINGER_S = 0.25
+LINGER_S = 2.0
 _RANK_MAX = sys.float_info.max
 
 

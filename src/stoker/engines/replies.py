@@ -1,5 +1,6 @@
 """Reads the OpenAI chat API's replies, whole or streamed, into one assistant message."""
 
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -67,22 +68,40 @@ _decode_body = msgspec.json.Decoder(_Body | None).decode
 
 
 class Reply:
-    """Fed a whole response, or each chunk of a stream."""
+    """Fed a whole response, or a stream in any pieces. Each method may raise `EngineError`."""
 
-    __slots__ = ("_calls", "_finish_reason", "_texts", "_timing")
+    __slots__ = ("_calls", "_done", "_finish_reason", "_on_text", "_rest", "_texts", "_timing")
 
-    def __init__(self) -> None:
+    def __init__(self, on_text: Callable[[str], None] | None) -> None:
+        self._on_text = on_text
+        self._rest = b""
+        self._done = False
         self._texts: dict[str, list[str]] = {}
         self._calls: dict[int, tuple[str, str, list[str]]] = {}
         self._finish_reason = ""
         self._timing = Timing()
 
-    @property
-    def finished(self) -> bool:
-        return bool(self._finish_reason)
+    def feed_whole(self, body: bytes) -> None:
+        self._tell(self._read(body or b"null"))
 
-    def feed(self, encoded: bytes) -> str:
-        """Returns the content that is new. Raises `EngineError`."""
+    def feed_events(self, piece: bytes) -> None:
+        *lines, self._rest = (self._rest + piece).split(b"\n")
+        chunks = [line[5:].strip() for line in lines if line.startswith(b"data:")]
+        self._done = self._done or b"[DONE]" in chunks
+        self._tell(
+            "".join([self._read(chunk) for chunk in chunks if chunk not in (b"", b"[DONE]")])
+        )
+
+    def end_events(self) -> None:
+        if not (self._done or self._finish_reason):
+            raise EngineError("BrokenStream", "the stream ended before the reply did", Retry.FREE)
+
+    def _tell(self, content: str) -> None:
+        if content and self._on_text:
+            self._on_text(content)
+
+    def _read(self, encoded: bytes) -> str:
+        """Returns the content that is new."""
         try:
             body = _decode_body(encoded) or _Body()
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -103,7 +122,7 @@ class Reply:
         return message.content or ""
 
     def result(self, prompt_bytes: int) -> Result:
-        """Counts that the engine left out are estimated. Raises `EngineError`."""
+        """Counts that the engine left out are estimated."""
         if self._finish_reason in ("abort", "error"):
             retry = Retry.FREE if self._finish_reason == "abort" else Retry.COUNTED
             raise EngineError("EngineError", f"the reply ended with {self._finish_reason}", retry)

@@ -1,0 +1,88 @@
+"""The HTTP client, against servers that write raw bytes."""
+
+import asyncio
+import ssl
+from contextlib import asynccontextmanager, closing
+
+import pytest
+from yarl import URL
+
+from stoker.cluster.credentials import issue_certificates, tls_files
+from stoker.engines import http
+from stoker.engines.http import HttpClient
+
+OK = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
+CLOSE = None
+
+
+@asynccontextmanager
+async def talking(*script, keepalive_s=60, tls=None):
+    """Each request is answered with the whole script."""
+    heads, writers = [], []
+
+    async def serve(reader, writer):
+        writers.append(writer)
+        with closing(writer):
+            while head := await reader.read(65536):
+                heads.append(head)
+                for piece in script:
+                    if piece is CLOSE:
+                        return
+                    writer.write(piece)
+                    await asyncio.sleep(0)
+
+    async with await asyncio.start_server(serve, "127.0.0.1", 0, ssl=tls) as server:
+        url = f"{'https' if tls else 'http'}://127.0.0.1:{server.sockets[0].getsockname()[1]}/a b"
+        with closing(HttpClient(URL(url), "", keepalive_s)) as client:
+            yield client, heads, writers
+
+
+@pytest.mark.parametrize(
+    ("script", "connections"),
+    [
+        ([OK], 1),
+        ([bytes([byte]) for byte in OK], 1),
+        ([b"HTTP/1.1 100 Continue\r\n\r\n", OK], 1),
+        (
+            [b"HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n1\r\no\r\n1\r\nk\r\n0\r\n\r\n"],
+            1,
+        ),
+        ([OK.replace(b"OK\r\n", b"OK\r\nConnection: close\r\n")], 2),
+        ([b"HTTP/1.0 200 OK\r\n\r\no", b"k", CLOSE], 2),
+    ],
+)
+async def test_each_framing_is_read_and_connections_are_reused(script, connections):
+    async with talking(*script) as (client, heads, writers):
+        assert [await client.request(b"x") for _ in range(2)] == [(200, b"ok")] * 2
+    assert heads[0].startswith(b"GET /a%20b/x HTTP/1.1\r\n")
+    assert len(writers) == connections
+
+
+@pytest.mark.parametrize("script", [[CLOSE], [OK[:-1], CLOSE], [b"SSH-2.0\r\n"], [OK + OK]])
+async def test_a_reply_that_is_cut_short_or_not_one_reply_is_an_error(script):
+    async with talking(*script) as (client, _, _):
+        with pytest.raises(ConnectionError):
+            await client.request(b"x")
+
+
+async def test_a_connection_is_not_reused_once_stale_or_spoken_on(until):
+    async with talking(OK, keepalive_s=-1) as (client, _, writers):
+        await client.request(b"x")
+        await client.request(b"x")
+        assert len(writers) == 2
+    async with talking(OK) as (client, _, writers):
+        await client.request(b"x")
+        writers[0].write(b"HTTP/1.1 408 Timeout\r\nContent-Length: 0\r\n\r\n")
+        await until(writers[0].is_closing)
+        assert await client.request(b"x") == (200, b"ok")
+
+
+async def test_https_checks_the_certificate(tmp_path, monkeypatch):
+    files, tls = tls_files(tmp_path), ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    issue_certificates(files, ["127.0.0.1"])
+    tls.load_cert_chain(files.cert, files.key)
+    async with talking(OK, tls=tls) as (client, _, _):
+        with pytest.raises(ssl.SSLCertVerificationError):
+            await client.request(b"x")
+        monkeypatch.setattr(http, "_trust", lambda: ssl.create_default_context(cafile=files.ca))
+        assert await client.request(b"x") == (200, b"ok")
