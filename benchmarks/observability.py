@@ -2,8 +2,8 @@
 
     python benchmarks/observability.py [--idle 40000] [--steps-per-s 3000] [--rounds 3]
 
-A steady load of turns runs beside many idle sessions. Each round starts a cluster with traces off
-and one with them on, and measures the hosts' CPU time a step, first unwatched and then watched.
+A steady load of turns runs beside many idle sessions. Each round runs two clusters side by side,
+one with traces on, and measures the hosts' CPU time a step, unwatched and watched by turns.
 Watched is one open page, and a scrape of every node every 5 s.
 """
 
@@ -29,6 +29,7 @@ from stoker.config import ClusterConfig, InstanceConfig
 app = stoker.App("observability")
 HOSTS = 3
 AGENTS, STEPS = 8, 30
+WINDOW_S = 9.9
 
 
 @app.tool
@@ -100,30 +101,35 @@ async def measure(options, env):
             period_s = AGENTS * STEPS / options.steps_per_s
             load = asyncio.create_task(every(period_s, lambda: client.open("turn")))
             await asyncio.sleep(options.settle_s)
-            unwatched = await cpu_us_a_step(cluster, client, options.window_s)
-            watching = asyncio.create_task(watch(cluster))
-            watched = await cpu_us_a_step(cluster, client, options.window_s)
-            assert not load.done() and not watching.done()
+            windows = {False: [], True: []}
+            for watched in [False, True] * options.windows:
+                watching = asyncio.create_task(
+                    watch(cluster) if watched else asyncio.Event().wait()
+                )
+                windows[watched].append(await cpu_us_a_step(cluster, client, WINDOW_S))
+                assert not load.done() and not watching.done()
+                watching.cancel()
             load.cancel()
-            watching.cancel()
-            return unwatched, watched
+            return statistics.fmean(windows[False]), statistics.fmean(windows[True])
 
 
 async def main(options):
     async def collect(request):
-        await request.read()
+        received.append(len(await request.read()))
         return web.Response()
 
+    received = []
     collector, found = web.Application(client_max_size=0), defaultdict(list)
     collector.router.add_post("/v1/traces", collect)
     async with TestServer(collector) as server:
         tracing = {"OTEL_EXPORTER_OTLP_ENDPOINT": str(server.make_url("")), "NO_PROXY": "127.0.0.1"}
         for _ in range(options.rounds):
-            for name, env in (("no traces", {}), ("traces", tracing)):
-                unwatched, watched = await measure(options, env)
+            pair = await asyncio.gather(measure(options, {}), measure(options, tracing))
+            for name, (unwatched, watched) in zip(("no traces", "traces"), pair, strict=True):
                 print(f"{name}: {unwatched:.0f} us, and watched {watched:.0f} us", flush=True)
                 found[f"{name}, unwatched"].append(unwatched)
                 found[f"{name}, watched"].append(watched)
+    assert received, "no trace arrived: install the `otel` extra"
     base = statistics.median(found["no traces, unwatched"])
     for name, costs in found.items():
         median = statistics.median(costs)
@@ -139,5 +145,5 @@ if __name__ == "__main__":
     parser.add_argument(
         "--settle-s", type=float, default=110, help="until idle sessions leave memory"
     )
-    parser.add_argument("--window-s", type=float, default=40, help="one period of folding")
+    parser.add_argument("--windows", type=int, default=5, help="of each kind, in a round")
     uvloop.run(main(parser.parse_args()))

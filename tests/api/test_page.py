@@ -92,7 +92,7 @@ async def test_a_full_fleet_its_warning_and_a_host_that_goes_away(rig, page):
     async def meddle(request, ask):
         return stats if isinstance(request, requests.ReadStats) else await ask(request)
 
-    await page.goto(await rig.front(Meddling(rig.host, meddle)))
+    await page.goto(await rig.front(Meddling(rig.host, meddle), nodes=[]))
     await expect(page.locator(".squares .square")).to_have_count(650)
     await expect(page.get_by_role("alert")).to_contain_text("predicts 90% cache hits")
     await page.get_by_role("link", name="Misses").click()

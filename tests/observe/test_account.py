@@ -76,6 +76,8 @@ def test_a_slow_commit_is_not_counted_again_as_the_next_steps_wait():
 
 def test_an_unfinished_step_is_held_or_under_way():
     assert "30 s held at the gate" in account(span("0.0", 0, None), now=30).why
+    unplaced = account(span("0.0", 0, None, instance=""), now=30)
+    assert "30 s waiting for an instance that can serve a-tool" in unplaced.why
     turn = account(span("0.0", 0, None, instance="box-1", gated_s=1), now=30)
     assert (turn.critical.waiting_s, turn.critical.under_way_s) == (1, 29)
     assert "has been with box-1 for 29 s" in turn.why

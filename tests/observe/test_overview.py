@@ -1,13 +1,14 @@
+from stoker.config import InstanceConfig, NodeConfig
 from stoker.observe.overview import WINDOW_S, Window, summarise
 from stoker.protocol.signals import Load
 from tests.observe.figures import healthy, ledger
 
 
-def overview(*samples, health=None, hosts=("host-0",)):
+def overview(*samples, health=None, nodes=()):
     window = Window()
     for second, stats in enumerate(samples):
         window.add(stats, second)
-    return summarise(samples[-1], [health or ledger()], window, hosts)
+    return summarise(samples[-1], [health or ledger()], window, nodes)
 
 
 def test_a_healthy_cluster_has_no_warning():
@@ -55,7 +56,11 @@ def test_the_ledgers_troubles_are_told_apart():
 def test_what_is_missing_is_named():
     stats = healthy()
     stats.hosts[0].shards, stats.global_controller, stats.instances[3].state = 3, None, "lost"
-    silent, shards, controller, lost = overview(stats, hosts=["host-0", "host-1"]).warnings
+    never_up = InstanceConfig(name="big-0", pool="big")
+    nodes = [NodeConfig(name=f"host-{n}", role="host", address="") for n in range(2)]
+    nodes.append(NodeConfig(name="node", role="instances", address="", instances=[never_up]))
+    silent, shards, controller, absent, lost = overview(stats, nodes=nodes).warnings
+    assert absent == "Instances of big that are not serving: big-0."
     assert silent == "Hosts that do not answer: host-1."
     assert "1 of 4 shards" in shards
     assert "global controller" in controller

@@ -155,8 +155,7 @@ def _build(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount])
     if sessions is None:
         return app
     app[SESSIONS] = sessions
-    host_names = [node.name for node in ctx.cluster.nodes if node.role == "host"]
-    app[WATCH] = Watch(sessions, ctx.ledgers, host_names)
+    app[WATCH] = Watch(sessions, ctx.ledgers, ctx.cluster.nodes)
     for route in ROUTES:
         app.router.add_route(route.method, route.path, route.handle)
     app.router.add_get("/metrics/cluster", _cluster_metrics)

@@ -63,7 +63,7 @@ class DirectLink:
         return streams.follow(self._sessions, request)
 
     async def overview(self) -> Overview:
-        return await Watch(self._sessions, ledgers=[], host_names=[]).overview()
+        return await Watch(self._sessions, ledgers=[], nodes=[]).overview()
 
     async def probe(self) -> bool:
         if not self._sessions.ready:

@@ -134,7 +134,7 @@ def _futures(spans: list[Span], began: float, now: float) -> list[Future]:
 
 def _future(span: Span, after: list[str], start_s: float, end_s: float, split: Split) -> Future:
     timing = span.timing or _NO_TIMING
-    held = span.kind in STEP_KINDS and span.status is None and not timing.instance
+    held = span.kind in STEP_KINDS and span.status is None and span.timing is None
     gated_s = split.waiting_s if held else min(timing.gated_s, split.waiting_s)
     return Future(
         id=f"{span.agent}.{span.index}",
@@ -229,6 +229,8 @@ def _causes(path: list[Future]) -> list[tuple[float, str]]:
     """Each way to lose time, with its cost in seconds."""
     instance, queued_s = _largest((each.instance, each.queued_s) for each in path)
     rest = [(each, each.split.waiting_s - each.gated_s - each.queued_s) for each in path]
+    unplaced = [(each.name, rest_s) for each, rest_s in rest if each.outcome == "pending"]
+    rest = [(each, rest_s) for each, rest_s in rest if each.outcome != "pending"]
     retried = [(each.name, rest_s) for each, rest_s in rest if each.attempts > 1]
     retries = counted(sum(each.attempts - 1 for each in path), "failed attempt")
     redone = [each for each in path if each.split.recomputing_s]
@@ -237,11 +239,15 @@ def _causes(path: list[Future]) -> list[tuple[float, str]]:
     return [
         (
             sum(each.gated_s for each in path),
-            "held at the gate, because the fleet had no room for more work",
+            "held at the gate, until the fleet had room for more work",
         ),
         (
             sum(each.queued_s for each in path),
             f"in queues, the most on {instance} ({duration(queued_s)})",
+        ),
+        (
+            sum(rest_s for _, rest_s in unplaced),
+            f"waiting for an instance that can serve {_largest(unplaced)[0]}",
         ),
         (sum(rest_s for _, rest_s in retried), f"on {retries}, most of {_largest(retried)[0]}"),
         (

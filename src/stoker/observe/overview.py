@@ -9,7 +9,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from stoker.config import SANDBOX_POOL
+from stoker.config import SANDBOX_POOL, NodeConfig
 from stoker.ledger.interface import Health
 from stoker.observe.wording import some_of
 from stoker.protocol.requests import ClusterStats, InstanceStats
@@ -151,15 +151,20 @@ class Window:
 
 
 def summarise(
-    stats: ClusterStats, ledgers: Sequence[Health], window: Window, host_names: Sequence[str]
+    stats: ClusterStats, ledgers: Sequence[Health], window: Window, nodes: Sequence[NodeConfig]
 ) -> Overview:
-    """`host_names` are the hosts that the configuration has."""
+    """`nodes` are those of the configuration, so that what is absent from `stats` is missed."""
     sessions, totals = Counter[str](), Counter[str]()
     for host in stats.hosts:
         sessions.update(host.sessions)
         totals.update(host.counters)
     by_pool: defaultdict[str, list[InstanceStats]] = defaultdict(list)
-    for instance in stats.instances:
+    expected = {
+        each.name: InstanceStats(each.name, node.name, each.pool, each.slots, "lost", None)
+        for node in nodes
+        for each in node.instances
+    }
+    for instance in (expected | {each.name: each for each in stats.instances}).values():
         by_pool[instance.pool].append(instance)
     directive = stats.directive
     overview = Overview(
@@ -196,7 +201,7 @@ def summarise(
         warnings=[],
     )
     overview.warnings += _of_ledgers(overview.ledgers)
-    overview.warnings += _of_hosts(overview, stats.shards, host_names)
+    overview.warnings += _of_hosts(overview, stats.shards, nodes)
     overview.warnings += _of_fleet(overview)
     return overview
 
@@ -278,9 +283,9 @@ def _of_ledgers(ledgers: list[LedgerView]) -> Iterator[str]:
             )
 
 
-def _of_hosts(overview: Overview, shards: int, host_names: Sequence[str]) -> Iterator[str]:
+def _of_hosts(overview: Overview, shards: int, nodes: Sequence[NodeConfig]) -> Iterator[str]:
     heard = {host.name for host in overview.hosts}
-    if silent := [name for name in host_names if name not in heard]:
+    if silent := [node.name for node in nodes if node.role == "host" and node.name not in heard]:
         yield f"Hosts that do not answer: {some_of(silent)}."
     if (unowned := shards - sum(host.shards for host in overview.hosts)) > 0:
         yield f"{unowned} of {shards} shards have no host that answers. Their sessions are paused."
@@ -301,7 +306,7 @@ def _of_fleet(overview: Overview) -> Iterator[str]:
         )
     for pool in overview.pools:
         if lost := [each.name for each in pool.instances if each.state == "lost"]:
-            yield f"Instances of {pool.name} that are lost: {some_of(lost)}."
+            yield f"Instances of {pool.name} that are not serving: {some_of(lost)}."
         predicted, observed = pool.hit_rate_predicted, pool.hit_rate_observed
         if predicted and abs(predicted - observed) > HIT_RATE_GAP_MAX:
             yield (

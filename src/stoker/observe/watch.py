@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 
+from stoker.config import NodeConfig
 from stoker.errors import Unavailable
 from stoker.ledger.interface import Health, Ledger
 from stoker.observe.overview import Overview, Window, summarise
@@ -14,11 +15,11 @@ FIRST_WINDOW_S = 0.5
 
 class Watch:
     def __init__(
-        self, sessions: Sessions, ledgers: Sequence[Ledger], host_names: Sequence[str]
+        self, sessions: Sessions, ledgers: Sequence[Ledger], nodes: Sequence[NodeConfig]
     ) -> None:
         self._sessions = sessions
         self._ledgers = ledgers
-        self._host_names = host_names
+        self._nodes = nodes
         self._window = Window()
         self._gathering = asyncio.Lock()
         self._last: tuple[float, Overview] | None = None
@@ -32,7 +33,7 @@ class Watch:
                     await asyncio.sleep(FIRST_WINDOW_S)
                     stats = await self._sample()
                 ledgers = await asyncio.gather(*map(_health, self._ledgers))
-                self._last = clock(), summarise(stats, ledgers, self._window, self._host_names)
+                self._last = clock(), summarise(stats, ledgers, self._window, self._nodes)
             return self._last[1]
 
     async def _sample(self) -> ClusterStats:
