@@ -185,12 +185,6 @@ def test_chats_are_bounded_by_bytes():
     assert chats.bytes <= 16 * MIB
 
 
-def test_chats_share_the_memory_of_a_common_opening():
-    chats = Chats(Instance("a", "pool", 1))
-    one, two = (chats.extend(prompt([], bytes(999), n.encode(), chat=n), False) for n in "12")
-    assert one.messages[0] is two.messages[0] and two.messages[1] == b"2"
-
-
 def test_warming_keeps_the_chats_salt_and_tools_and_asks_for_one_token(rig):
     message = b'{"role":"user","content":"0123456789"}'
     options = b'{"tools":[1],"max_completion_tokens":9}'

@@ -2,7 +2,6 @@
 
 from collections import OrderedDict
 from dataclasses import dataclass
-from itertools import islice
 
 import msgspec
 
@@ -16,7 +15,6 @@ _BYTES_MIN = 16 * MIB
 _BYTES_PER_CACHE_TOKEN = 16
 """About four times the text that the engine can cache."""
 _ENTRY_BYTES = 512
-_OPENINGS_COMPARED = 4
 _REPLY_OPTIONS = ("max_completion_tokens", "min_tokens", "n", "response_format")
 
 
@@ -60,8 +58,6 @@ class Chats:
             transcript = chat.transcript
         for message in prompt.messages:
             transcript.append(message)
-        if prompt.base_count == 0:
-            self._share_opening(transcript.messages)
         if chat is None:
             chat = self._chats[prompt.chat] = _Chat(transcript)
         chat.transcript, chat.lent, chat.cache_salt = transcript, lend, prompt.cache_salt
@@ -100,16 +96,6 @@ class Chats:
             options.pop(option, None)
         options["max_tokens"] = 1
         return Prompt(order.chat, 0, 0, messages, msgspec.json.encode(options), chat.cache_salt)
-
-    def _share_opening(self, messages: list[bytes]) -> None:
-        """Keep one copy of a system prompt, however many chats begin with it."""
-        for chat in islice(reversed(self._chats.values()), _OPENINGS_COMPARED):
-            for n, (ours, theirs) in enumerate(
-                zip(messages, chat.transcript.messages, strict=False)
-            ):
-                if ours != theirs:
-                    break
-                messages[n] = theirs
 
     def _charge(self, name: str, chat: _Chat) -> None:
         size = chat.transcript.sizes[-1] + len(chat.options) + _ENTRY_BYTES
