@@ -88,7 +88,7 @@ class Driver:
 
 
 def cpu_s():
-    return time.process_time(), sum(sum(p.cpu_times()[:2]) for p in psutil.Process().children())
+    return time.process_time(), sum(sum(p.cpu_times()[:2]) for p in psutil.Process().children(True))
 
 
 async def main():

@@ -20,6 +20,13 @@ def started(tmp_path):
     return str(tmp_path / "started")
 
 
+async def until_settled(rig, run):
+    """As a host does, try again for as long as the failure is the sandbox's."""
+    while (result := await rig.start(run)).retry is Retry.FREE:
+        pass
+    return result
+
+
 async def test_async_tools_share_a_worker_and_sync_ones_do_not():
     async with sandboxes() as rig:
         assert rig.boxes.versions == ("1",)
@@ -101,16 +108,11 @@ async def test_a_crash_fails_the_culprit_and_frees_its_neighbours(how, started):
 
 
 async def test_a_crash_with_no_known_cause_is_traced_by_running_suspects_alone(tmp_path, started):
-    async def until_settled(run):
-        while (result := await rig.start(run)).retry is Retry.FREE:
-            pass
-        return result
-
     async with sandboxes() as rig:
         waits = {"path": str(tmp_path / "go"), "started": started}
-        innocent = asyncio.create_task(until_settled(step("wait_for", waits)))
+        innocent = asyncio.create_task(until_settled(rig, step("wait_for", waits)))
         await pids_in(started)
-        culprit = await until_settled(step("crash", {"how": "thread"}))
+        culprit = await until_settled(rig, step("crash", {"how": "thread"}))
         (tmp_path / "go").touch()
         assert (failure(culprit).kind, culprit.retry) == ("Crashed", Retry.COUNTED)
         assert (await innocent).status is Status.OK
@@ -156,9 +158,27 @@ async def test_a_node_whose_workers_no_longer_start_stops_serving(change, why, t
         worker = value(await rig.call("pid"))
         path.write_text(source + change)
         for child in psutil.Process(worker).parent().children():
-            if str(path) in child.cmdline():
-                child.kill()
+            child.kill()
         await until(lambda: why in caplog.text and not rig.boxes.serving)
         path.write_text(source)
-        assert value(await rig.call("echo", {"text": "back"})) == "back"
+        assert value(await until_settled(rig, step("echo", {"text": "back"}))) == "back"
         await until(lambda: rig.boxes.serving)
+
+
+async def test_calls_run_again_for_free_if_the_forker_is_killed(started):
+    async with sandboxes() as rig:
+        answer = rig.call("spin", {"started": started})
+        (worker,) = await pids_in(started)
+        psutil.Process(worker).parent().kill()
+        assert (await answer).retry is Retry.FREE
+        await until(lambda: not alive(worker))
+        assert value(await rig.call("sync_pid")) != worker
+
+
+async def test_a_burst_of_sync_calls_all_run_at_once(tmp_path, started):
+    async with sandboxes(slots=40) as rig:
+        waits = {"path": str(tmp_path / "go"), "started": started}
+        answers = [rig.call("sync_wait_for", waits) for _ in range(40)]
+        await pids_in(started, 40)
+        (tmp_path / "go").touch()
+        assert len({value(await each) for each in answers}) == 40

@@ -55,6 +55,14 @@ async def wait_for(path: str, started: str) -> int:
 
 
 @app.tool
+def sync_wait_for(path: str, started: str) -> int:
+    note(started)
+    while not os.path.exists(path):
+        time.sleep(0.01)
+    return os.getpid()
+
+
+@app.tool
 def sync_pid() -> int:
     return os.getpid()
 

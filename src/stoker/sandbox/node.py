@@ -68,7 +68,8 @@ class SandboxNode:
         duties = (self._runner.run(self), self._renew(), self._read_bindings(), self._sweep())
         tasks = [asyncio.create_task(duty) for duty in duties]
         try:
-            await asyncio.gather(*tasks)
+            ended, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            ended.pop().result()
         finally:
             self._listener = None
             for timer in (self._lease_timer, *(timer for timer, _ in self._due.values())):

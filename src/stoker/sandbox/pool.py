@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from contextlib import closing
 from functools import partial
 
 from stoker.config import SANDBOX_POOL
@@ -10,6 +11,7 @@ from stoker.context import NodeContext
 from stoker.errors import ConfigError
 from stoker.sandbox.blame import STRIKES_TO_ISOLATE, Suspects, crashed, worker_lost
 from stoker.sandbox.crew import CORES, SPARES, Crew
+from stoker.sandbox.forker import Forker
 from stoker.sandbox.fuse import Fuse, fuse_clock
 from stoker.sandbox.jobs import Job, Prepare, RunnerEvents
 from stoker.sandbox.pipe import Begin, Broken, Catalog, Ended, Forget, FromWorker, Gone, Stop
@@ -37,6 +39,7 @@ class WorkerPool:
         self._placed: dict[int, Worker] = {}
         self._homes: dict[str, Worker] = {}
         self._lives: dict[Worker, asyncio.Task[int]] = {}
+        self._forker = Forker(ctx.cluster.app)
         self._suspects = Suspects()
         self._fuse: Fuse | None = None
         self._allowed_until = 1.0
@@ -75,7 +78,8 @@ class WorkerPool:
             self.lapse()
             for worker in self._lives:
                 worker.kill()
-            await asyncio.gather(*self._lives.values())
+            with closing(self._forker):
+                await asyncio.gather(*self._lives.values())
 
     def clock(self) -> float:
         return fuse_clock() if KERNEL_TETHERS else 0.0
@@ -181,13 +185,11 @@ class WorkerPool:
             return None
         self._may_retry = False
         try:
-            worker = Worker(self._ctx.cluster.app, stateful, self._receive)
+            worker = Worker(self._forker, stateful, self._receive)
         except OSError as error:
             self._cannot_start(str(error))
             return None
-        if stateful and self._fuse:
-            self._fuse.hold(worker.tether)
-        self._lives[worker] = asyncio.create_task(worker.live())
+        self._lives[worker] = asyncio.create_task(worker.live(self._fuse if stateful else None))
         self._lives[worker].add_done_callback(partial(self._died, worker))
         return worker
 

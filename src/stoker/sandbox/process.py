@@ -3,13 +3,15 @@
 import asyncio
 import mmap
 import os
+import signal
 import socket
-import subprocess
-import sys
 import tempfile
 from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from functools import partial
 
+from stoker.sandbox.forker import Forker
+from stoker.sandbox.fuse import Fuse
 from stoker.sandbox.jobs import Job
 from stoker.sandbox.pipe import FromWorker, Pipe
 from stoker.sandbox.tether import Tether, kill_tree
@@ -24,7 +26,7 @@ def _shared_file() -> int:
 
 class Worker:
     def __init__(
-        self, spec: str, stateful: bool, receive: Callable[["Worker", FromWorker], None]
+        self, forker: Forker, stateful: bool, receive: Callable[["Worker", FromWorker], None]
     ) -> None:
         self.stateful = stateful
         self.solo = False
@@ -38,24 +40,20 @@ class Worker:
         self.jobs: dict[int, Job] = {}
         self.objects: dict[str, None] = {}
         self.forgetting: set[str] = set()
-        self._over = asyncio.Event()
-        ours, theirs = socket.socketpair()
-        self.pipe: Pipe[FromWorker] = Pipe(ours, FromWorker, partial(receive, self), self._over.set)
-        shared = _shared_file()
-        try:
-            os.ftruncate(shared, 8)
-            self._slot = memoryview(mmap.mmap(shared, 8)).cast("Q")
-            handed = (theirs.fileno(), shared)
-            self._process = subprocess.Popen(
-                [sys.executable, "-u", "-m", "stoker.sandbox.worker", spec, *map(str, handed)],
-                stdin=subprocess.DEVNULL,
-                pass_fds=handed,
-                start_new_session=True,
-            )
-        finally:
-            os.close(shared)
-            theirs.close()
-        self.tether = Tether(self._process.pid)
+        self._ending = asyncio.Event()
+        with ExitStack() as theirs:
+            pipe, their_pipe = socket.socketpair()
+            self._fate, their_fate = socket.socketpair()
+            theirs.enter_context(their_pipe)
+            theirs.enter_context(their_fate)
+            slot = _shared_file()
+            theirs.callback(os.close, slot)
+            os.ftruncate(slot, 8)
+            self._slot = memoryview(mmap.mmap(slot, 8)).cast("Q")
+            forker.fork(their_pipe.fileno(), slot, their_fate.fileno())
+        self.pipe: Pipe[FromWorker] = Pipe(
+            pipe, FromWorker, partial(receive, self), self._ending.set
+        )
 
     @property
     def on_loop(self) -> Job | None:
@@ -64,33 +62,42 @@ class Worker:
 
     def kill(self) -> None:
         self.killed = True
-        self._over.set()
+        self._ending.set()
 
     def check(self) -> None:
-        """A forked child can hold a dead worker's socket open, so its closing is not enough."""
-        if self._process.poll() is not None:
-            self._over.set()
         number = self._slot[0]
         self.blocked_rounds = self.blocked_rounds + 1 if 0 < number == self._last_on_loop else 0
         self._last_on_loop = number
 
-    async def live(self) -> int:
+    async def live(self, fuse: Fuse | None) -> int:
         """Serve the pipe until the process is dead, and return its exit code."""
-        try:
+        with ExitStack() as stack:
+            stack.callback(self.pipe.close)
+            fate, writer = await asyncio.open_unix_connection(sock=self._fate)
+            stack.callback(writer.close)
+            if not (line := await _read_line(fate)).startswith(b"pid"):
+                return _exit_code(line)
+            pid = int(line.split()[1])
+            stack.callback((tether := Tether(pid)).cut)
+            if fuse:
+                fuse.hold(tether)
+            death = asyncio.create_task(_read_line(fate))
+            death.add_done_callback(lambda _: self._ending.set())
+            stack.callback(death.cancel)
             await self.pipe.open()
-            await self._over.wait()
-            if self.killed and self._process.poll() is None:
-                await asyncio.to_thread(kill_tree, self._process.pid)
-            self.tether.cut()
-            while self._process.poll() is None:  # noqa: ASYNC110
-                await asyncio.sleep(0.002)
-            return self._process.returncode
-        finally:
-            self.close()
+            await self._ending.wait()
+            if self.killed and not death.done():
+                await asyncio.to_thread(kill_tree, pid)
+            tether.cut()
+            return _exit_code(await death)
 
-    def close(self) -> None:
-        if self._process.poll() is None:
-            kill_tree(self._process.pid)
-        self.tether.cut()
-        self._process.wait()
-        self.pipe.close()
+
+async def _read_line(fate: asyncio.StreamReader) -> bytes:
+    with suppress(ConnectionError):
+        return await fate.readline()
+    return b""
+
+
+def _exit_code(line: bytes) -> int:
+    """With no line, the forker has died, and its worker is killed."""
+    return int(line.split()[1]) if line else -signal.SIGKILL

@@ -50,7 +50,7 @@ class Tether:
 
 
 def kill_tree(pid: int) -> None:
-    """Kill one of our own children and all below it, whatever groups they have moved to. Slow."""
+    """Kill one of our own processes and all below it, whatever groups they have moved to. Slow."""
     found: dict[int, psutil.Process] = {}
     with contextlib.suppress(psutil.Error):
         fresh = [root := psutil.Process(pid)]

@@ -3,11 +3,11 @@
 import asyncio
 import faulthandler
 import gc
+import importlib
 import mmap
 import os
 import signal
 import socket
-import sys
 from contextvars import copy_context
 from typing import Any, NoReturn
 
@@ -115,8 +115,8 @@ async def _serve(app: App | ConfigError, node: socket.socket, slot: memoryview) 
     await asyncio.Event().wait()
 
 
-def main() -> None:
-    spec, node_fd, slot_fd = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
+def serve(spec: str, node_fd: int, slot_fd: int) -> None:
+    """Be a worker for the rest of this process's life."""
     # The node decides when its workers stop. A handler, unlike SIG_IGN, is not inherited.
     signal.signal(signal.SIGTERM, lambda *_: None)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
@@ -126,6 +126,7 @@ def main() -> None:
     node.set_inheritable(False)
     slot = memoryview(mmap.mmap(slot_fd, 8)).cast("Q")
     os.close(slot_fd)
+    importlib.invalidate_caches()
     app: App | ConfigError
     try:
         app = load_app(spec)
@@ -133,12 +134,7 @@ def main() -> None:
         app = error
     gc.freeze()
     gc.set_threshold(*_GC_THRESHOLDS)
-    try:
-        # The standard loop starts processes through `subprocess`, where they can be tethered.
-        asyncio.SelectorEventLoop().run_until_complete(_serve(app, node, slot))
-    finally:
-        os._exit(1)
-
-
-if __name__ == "__main__":
-    main()
+    # The standard loop starts processes through `subprocess`, where they can be tethered.
+    loop = asyncio.SelectorEventLoop()
+    asyncio.set_event_loop(loop)
+    loop.run_until_complete(_serve(app, node, slot))

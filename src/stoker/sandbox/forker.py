@@ -1,0 +1,42 @@
+"""Starts workers by forking a process that has already imported the runtime."""
+
+import socket
+import subprocess
+import sys
+
+from stoker.sandbox.tether import Tether
+
+
+class Forker:
+    """Its process is started on first use, and again if it has died."""
+
+    def __init__(self, app: str) -> None:
+        self._app = app
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def fork(self, pipe: int, slot: int, fate: int) -> None:
+        """The caller closes its copies of the descriptors. Raises `OSError`."""
+        if self._process is None or self._process.poll() is not None:
+            self.close()
+            self._start()
+        socket.send_fds(self._socket, [b"w"], [pipe, slot, fate])
+
+    def close(self) -> None:
+        if self._process is not None:
+            self._socket.close()
+            self._tether.cut()
+            self._process.wait()
+            self._process = None
+
+    def _start(self) -> None:
+        self._socket, theirs = socket.socketpair()
+        self._socket.setblocking(False)
+        module = "stoker.sandbox.forker_main"
+        with theirs:
+            self._process = subprocess.Popen(
+                [sys.executable, "-u", "-m", module, self._app, str(theirs.fileno())],
+                stdin=subprocess.DEVNULL,
+                pass_fds=[theirs.fileno()],
+                start_new_session=True,
+            )
+        self._tether = Tether(self._process.pid)
