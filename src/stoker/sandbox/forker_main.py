@@ -28,7 +28,7 @@ def main() -> None:
     fates: dict[int, int] = {}
     gc.freeze()
     while True:
-        if node not in select.select([node, woken], [], [])[0]:
+        if woken in select.select([node.fileno(), woken], [], [])[0]:
             os.read(woken, 4096)
             _report_deaths(fates)
             continue
