@@ -7,12 +7,12 @@ flood from one tenant cannot starve the others, each waiting tenant is sure of h
 from __future__ import annotations
 
 from bisect import bisect_left, insort
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from heapq import heappop, heappush
 
 LINE_MAX = 100_000
 RETRY_MIN_S, RETRY_MAX_S = 1.0, 60.0
-BURST_S = 4.0
+BURST_S = 3.0
 """Unused admissions keep this long, to wait for those who are called."""
 SURE_SHARE = 0.5
 
@@ -20,7 +20,7 @@ SURE_SHARE = 0.5
 @dataclass(slots=True)
 class _Tenant:
     served_s: float
-    waiting: int = 0
+    line: list[float] = field(default_factory=list)
 
 
 class Door:
@@ -44,21 +44,27 @@ class Door:
         tenant = self._tenants.get(name) or _Tenant(now - waited_s)
         self.advance(now)
         rate = max(self.rate, 1e-3)
-        ahead = bisect_left(self._line, now - waited_s)
-        by_ticket_s = (ahead + 1 - self._credit) / rate - BURST_S
-        by_share_s = tenant.served_s + (len(self._tenants) + 1) / rate / SURE_SHARE - now
+        ticket = now - waited_s
+        ahead = bisect_left(self._line, ticket)
+        by_ticket_s = (ahead + 1 - self._credit) / rate
+        gap_s = (len(self._tenants) + 1) / rate / SURE_SHARE
+        by_share_s = max(tenant.served_s + gap_s - now, 0.0) + gap_s * bisect_left(
+            tenant.line, ticket
+        )
         wait_s = min(by_ticket_s, by_share_s)
-        if wait_s <= 0 and self._credit >= 1:
+        # Rather than let credit lapse, pass over those who have been told to come back later.
+        lapsing = self._credit > 1 + rate * BURST_S and wait_s < RETRY_MAX_S / 2
+        if wait_s <= 0 or lapsing:
             self._credit -= 1
             tenant.served_s = now
             return 0.0
         # Coming back early costs a request. Coming back late leaves the fleet idle.
         retry_s = max(RETRY_MIN_S, min(0.6 * wait_s, RETRY_MAX_S))
         if len(self._line) < LINE_MAX:
-            tenant.waiting += 1
             self._tenants[name] = tenant
-            insort(self._line, now - waited_s)
-            heappush(self._due, (now + retry_s, now - waited_s, name))
+            insort(tenant.line, ticket)
+            insort(self._line, ticket)
+            heappush(self._due, (now + retry_s, ticket, name))
         return retry_s
 
     def advance(self, now: float) -> None:
@@ -68,7 +74,7 @@ class Door:
         self._credited_s = now
         while self._due and self._due[0][0] <= now:
             _, ticket, name = heappop(self._due)
-            del self._line[bisect_left(self._line, ticket)]
-            self._tenants[name].waiting -= 1
-            if not self._tenants[name].waiting:
+            for line in (self._line, self._tenants[name].line):
+                del line[bisect_left(line, ticket)]
+            if not self._tenants[name].line:
                 del self._tenants[name]

@@ -1,0 +1,92 @@
+from collections import Counter
+
+import pytest
+
+from stoker.errors import ConfigError
+from stoker.policy.registry import load_policy
+from stoker.protocol.signals import Load
+from tests.policy.rig import Host, chat
+
+POLICIES = ["aware", "sticky", "blind"]
+
+
+def report(host, **changes):
+    """Every instance reports an ordinary load, but for the changes, by name."""
+    usual = {"pace": 1.0, "prefill_s_per_byte": 1 / 80_000, "cache_fill": 0.5, "contexts": 40}
+    for instance in host.instances:
+        host.dispatcher.on_load(Load(instance.name, **usual | changes.get(instance.name, {})), 0.0)
+    host.now += 2
+    host.tick()
+
+
+@pytest.mark.parametrize("name", POLICIES)
+def test_tools_are_spread_over_the_pool(name):
+    host = Host(load_policy(name))
+    counts = Counter(host.call(host.agent(), "tool").instance for _ in range(64))
+    assert sorted(counts) == ["s0", "s1", "s2", "s3"]
+    assert max(counts.values()) <= 17
+
+
+@pytest.mark.parametrize("name", POLICIES)
+@pytest.mark.parametrize("tool", ["tool", None])
+def test_a_step_avoids_where_it_failed_and_what_is_down(name, tool):
+    host = Host(load_policy(name), models=2, sandboxes=2)
+    step = host.call(host.agent(), tool, home=None if tool else "m0")
+    failed = step.instance
+    host.send(step)
+    other = step.instance
+    assert other != failed
+    host.dispatcher.instance_down(failed, 0.0)
+    host.send(step)
+    assert step.instance == other
+    host.dispatcher.instance_down(other, 0.0)
+    assert host.dispatcher.place(step, 0.0) is None
+
+
+@pytest.mark.parametrize(
+    ("name", "running", "stays"),
+    [("aware", 200, True), ("sticky", 60, True), ("sticky", 200, False), ("blind", 60, False)],
+)
+def test_whether_a_chat_stays_on_a_busy_server(name, running, stays):
+    host = Host(load_policy(name))
+    report(host, m0={"running": running})
+    assert (host.call(host.agent(), home="m0").instance == "m0") is stays
+
+
+def test_a_new_chat_goes_where_memory_is_free():
+    host = Host()
+    report(host, m2={"cache_fill": 0.2, "contexts": 16})
+    assert host.call(host.agent()).instance == "m2"
+
+
+def test_siblings_with_a_long_common_prefix_run_together():
+    host = Host(models=40)
+    report(host)
+    prompts = [chat(("system", 3000), ("brief", 20_000), (n, 500)) for n in range(6)]
+    assert len({host.call(host.agent(), transcript=each).instance for each in prompts}) == 1
+
+
+def test_slow_instances_are_shunned_and_a_chat_leaves_one():
+    host = Host()
+    report(host, m0={"pace": 2.0, "cache_fill": 0.0, "contexts": 0}, s0={"pace": 2.0})
+    assert host.call(host.agent(), home="m0").instance != "m0"
+    [advising] = host.dispatcher.advice(host.now)
+    assert (advising.instance, advising.advice.release) == ("m0", True)
+    assert "s0" not in {host.call(host.agent(), "tool", stateful=True).instance for _ in range(20)}
+
+
+def test_an_instance_is_not_called_slow_on_little_evidence():
+    host = Host()
+    report(host, m0={"pace": 2.0, "pace_doubt": 3.0})
+    assert host.call(host.agent(), home="m0").instance == "m0"
+
+
+@pytest.mark.parametrize("name", ["fastest", "no.such.module:policy", "math:pi", "math:nothing"])
+def test_a_wrong_policy_name_is_a_clear_error(name):
+    with pytest.raises(ConfigError, match=name):
+        load_policy(name)
+
+
+def test_a_wrong_option_is_a_clear_error():
+    with pytest.raises(ConfigError, match="gaet"):
+        Host(gaet=0)
