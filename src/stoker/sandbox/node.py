@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
-from math import ceil
+from math import ceil, inf
 
 from stoker.context import NodeContext
 from stoker.control.executors import Sandboxes, SandboxListener
@@ -185,11 +185,17 @@ class SandboxNode:
         if self._lease_timer:
             self._lease_timer.cancel()
         until = self.keeper.work_until
-        self._lease_timer = self._loop.call_at(until, self._check_lease, until)
+        self._lease_timer = self._loop.call_at(until, self._lease_due, until)
         self._flush_soon()
 
-    def _check_lease(self, at: float | None = None) -> None:
-        if self.keeper.check_lease(self._now() if at is None else at):
+    def _lease_due(self, at: float) -> None:
+        """If the revoked work that brought it forward has died, the lease itself is next."""
+        self._check_lease(at)
+        if self.keeper.lease_until > -inf:
+            self._watch_lease()
+
+    def _check_lease(self, at: float = -inf) -> None:
+        if self.keeper.check_lease(max(at, self._now())):
             self._ctx.counters["sandbox_lease_lapses"] += 1
             log.warning("the lease has lapsed: stateful work is stopped until it is renewed")
             self._flush_soon()
