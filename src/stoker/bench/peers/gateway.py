@@ -5,8 +5,7 @@ from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Any, ClassVar
 
-from stoker.bench.harness import usable_cores
-from stoker.bench.layout import lay_out
+from stoker.bench.layout import lay_out, usable_cores
 from stoker.bench.peers.peer import Caller, Peer
 from stoker.bench.plan import Plan
 from stoker.bench.runs import Job
