@@ -120,7 +120,7 @@ class Bench:
         await self.time("open, send, and start a stream", begin, count, AT_ONCE)
         await self.time(f"send and read among {count:,} streams", deliver, count, AT_ONCE)
         waiting = [asyncio.ensure_future(anext(stream)) for stream in streams]
-        await self.time(f"a second of {count:,} quiet streams", lambda n: asyncio.sleep(1), 15)
+        await self.time(f"a second of {count:,} quiet streams", lambda n: asyncio.sleep(1), 30)
         for task in waiting:
             task.cancel()
         await asyncio.wait(waiting)

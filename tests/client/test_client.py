@@ -1,6 +1,8 @@
 """The client against a real host, over HTTP and with no sockets."""
 
 import asyncio
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
@@ -188,3 +190,10 @@ def test_the_blocking_client_may_be_shared_between_threads():
         assert len(client.list(state="done")) == 8
     with pytest.raises(RuntimeError, match="closed"):
         client.list()
+
+
+def test_a_script_that_never_closes_its_client_ends_quietly():
+    script = "import stoker, sys; print(stoker.Client(sys.argv[1]).open('same').result())"
+    with running_aside() as rig:
+        ended = subprocess.run([sys.executable, "-c", script, rig.url], capture_output=True)
+    assert (ended.stdout, ended.stderr) == (b"None\n", b"")

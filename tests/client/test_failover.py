@@ -6,6 +6,7 @@ import itertools
 import pytest
 
 from stoker.client import AsyncClient
+from stoker.client.errors import Unreachable
 from stoker.client.failover import Failover
 from stoker.cluster.layout import free_port
 from stoker.errors import Refused, Unavailable
@@ -170,6 +171,29 @@ def test_silence_is_noticed_within_two_seconds(pauses_at_s):
     moved_at, probes = run_virtual(main())
     assert pauses_at_s < min(moved_at) <= max(moved_at) <= pauses_at_s + 2
     assert probes < 10
+
+
+def test_a_host_that_refuses_connections_is_not_tried_again_until_it_is_back():
+    async def main():
+        dead, tries = ScriptedLink(pauses_at_s=0), []
+        failover = Failover([dead, ScriptedLink()], None, First())
+
+        async def ask(link):
+            tries.append(link is dead)
+            if link.pauses_at_s == 0:
+                raise Unreachable("connection refused")
+
+        for second in range(20):
+            if second == 10:
+                dead.pauses_at_s = float("inf")
+            await failover.call(ask)
+            await asyncio.sleep(1)
+        await failover.close()
+        return tries
+
+    tries = run_virtual(main())
+    assert tries[:11] == [True] + [False] * 10
+    assert tries[-1]
 
 
 def test_a_long_wait_on_a_live_host_is_left_alone():

@@ -73,13 +73,15 @@ def connected(command: Callable[..., None]) -> Callable[..., None]:
 
 
 def _run_with_hints(command: Callable[..., None], client: Client, options: dict[str, Any]) -> None:
+    from stoker.client.errors import Unreachable
+
     try:
         command(client, **options)
     except Unauthorized as error:
         raise Unauthorized(f"{error}\nPut the token in STOKER_TOKEN.") from None
     except Unavailable as error:
         hint = "`stoker status` may say why."
-        if "Cannot connect" in str(error):
+        if isinstance(error, Unreachable):
             hint = "Start a cluster with `stoker dev APP`, or name yours with --url or --config."
         raise Unavailable(f"{error}\n{hint}") from None
 

@@ -6,6 +6,7 @@ A `Client` may be shared between threads. Each method is documented on its async
 from __future__ import annotations
 
 import asyncio
+import atexit
 import threading
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Sequence
 from functools import wraps
@@ -145,6 +146,7 @@ class Client(_Blocking):
     ) -> None:
         self._twin = AsyncClient(hosts, token=token, tenant=tenant, timeout_s=timeout_s, ssl=ssl)
         self._thread = _Thread()
+        atexit.register(self.close)
 
     def __enter__(self) -> Self:
         return self
@@ -153,6 +155,7 @@ class Client(_Blocking):
         self.close()
 
     def close(self) -> None:
+        atexit.unregister(self.close)
         if not self._thread.stopped:
             self._thread.run(self._twin.close())
             self._thread.stop()

@@ -1,7 +1,11 @@
-"""What a client raises when a session will not give what was waited for."""
+"""The errors that arise in a client, and never cross the wire."""
 
 from stoker.api.bodies import Status
-from stoker.errors import StokerError
+from stoker.errors import StokerError, Unavailable
+
+
+class Unreachable(Unavailable):
+    """The host itself gave no answer."""
 
 
 class SessionEnded(StokerError):

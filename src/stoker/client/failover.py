@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from stoker.api.bodies import Emitted, Status, StreamItem
 from stoker.api.streams import HEARTBEAT_S
+from stoker.client.errors import Unreachable
 from stoker.client.links import Link
 from stoker.errors import StokerError, Unavailable
 from stoker.protocol.requests import ReadEvents
@@ -21,6 +22,7 @@ from stoker.protocol.requests import ReadEvents
 # Silence is counted in ticks, so that a stall of this process is not blamed on the hosts.
 TICK_S = 0.25
 PROBE_TICKS = 2
+SHUN_TICKS = 4
 SILENT_TICKS = 6
 SILENT_TICKS_ALONE = 20
 """With no other host to go to, a slow one is given longer."""
@@ -35,6 +37,9 @@ class _Host:
     def __init__(self, link: Link) -> None:
         self.link = link
         self.usable = True
+        """Whether new requests should come here. A probe that finds it ready restores this."""
+        self.lost = False
+        """It could not be reached, or fell silent, and has not answered a probe since."""
         self.quiet_ticks = 0
         self.attempts: dict[asyncio.Timeout, None] = {}
         self.probe: asyncio.Task[None] | None = None
@@ -46,7 +51,10 @@ class _Host:
                 self.attempts[deadline] = None
                 answer = await trying
         except TimeoutError:
-            raise Unavailable("it did not answer") from None
+            raise Unreachable("it did not answer") from None
+        except Unreachable:
+            self.usable, self.lost = False, True
+            raise
         finally:
             del self.attempts[deadline]
         self.quiet_ticks = 0
@@ -58,9 +66,11 @@ class _Host:
             return
         self.quiet_ticks += 1
         if self.quiet_ticks >= silent_ticks:
-            self.usable, self.quiet_ticks = False, 0
+            self.usable, self.lost, self.quiet_ticks = False, True, 0
             self.abandon()
             return
+        if self.quiet_ticks >= SHUN_TICKS:
+            self.usable = False
         due = self.quiet_ticks >= PROBE_TICKS or not self.usable
         if due and (self.probe is None or self.probe.done()):
             self.probe = asyncio.create_task(self._probe())
@@ -75,7 +85,7 @@ class _Host:
     async def _probe(self) -> None:
         with suppress(StokerError):
             self.usable = await self.link.probe()
-            self.quiet_ticks = 0
+            self.lost, self.quiet_ticks = False, 0
 
 
 class _Outage:
@@ -90,7 +100,7 @@ class _Outage:
     async def back_off(self, host: _Host, error: Unavailable) -> None:
         lasted_s = asyncio.get_running_loop().time() - self._since
         if self._timeout_s is not None and lasted_s >= self._timeout_s:
-            raise Unavailable(
+            raise type(error)(
                 f"no host served the request for {lasted_s:.0f} s; last, {host.link.name}: {error}"
             )
         self._failures += 1
@@ -143,9 +153,11 @@ class Failover:
         self._watch()
         others = [host for host in self._hosts if host is not instead_of]
         usable = [host for host in others if host.usable]
-        if not usable and instead_of is not None and instead_of.usable:
-            return instead_of
-        return self._rng.choice(usable or others or self._hosts)
+        if usable:
+            return self._rng.choice(usable)
+        # No other host is ready, as in a takeover. One that answers is better than a silent one.
+        heard = [host for host in self._hosts if not host.lost and host.quiet_ticks < SHUN_TICKS]
+        return self._rng.choice(heard or others or self._hosts)
 
     def _watch(self) -> None:
         if self._closed:
@@ -156,9 +168,10 @@ class Failover:
     async def _tick_while_busy(self) -> None:
         while True:
             await asyncio.sleep(TICK_S)
-            usable = sum(host.usable for host in self._hosts)
+            alive = sum(not host.lost for host in self._hosts)
             for host in self._hosts:
-                host.tick(SILENT_TICKS if usable > host.usable else SILENT_TICKS_ALONE)
+                alone = alive == (not host.lost)
+                host.tick(SILENT_TICKS_ALONE if alone else SILENT_TICKS)
             if not any(host.attempts for host in self._hosts):
                 return
 

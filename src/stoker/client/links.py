@@ -13,6 +13,7 @@ from yarl import URL
 from stoker.api import bodies, streams
 from stoker.api.bodies import Body, StreamItem
 from stoker.api.checks import DEFAULT_TENANT, check_value
+from stoker.client.errors import Unreachable
 from stoker.errors import ConfigError, Refused, StokerError, Unavailable, error_for
 from stoker.observe.overview import Overview
 from stoker.observe.watch import Watch
@@ -67,7 +68,7 @@ class DirectLink:
 
     async def probe(self) -> bool:
         if not self._sessions.ready:
-            raise Unavailable("it is not ready")
+            raise Unreachable("it is not ready")
         return True
 
     async def close(self) -> None:
@@ -167,7 +168,7 @@ class HttpLink:
             cause = error.certificate_error
             raise ConfigError(f"{self.name} is not trusted; give its CA: {cause}") from None
         except (aiohttp.ClientError, OSError) as error:
-            raise Unavailable(str(error) or type(error).__name__) from None
+            raise Unreachable(str(error) or type(error).__name__) from None
         except msgspec.DecodeError as error:
             raise StokerError(f"{self.name} does not answer as a Stoker host: {error}") from None
 
