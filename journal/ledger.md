@@ -63,7 +63,10 @@ newer Go gave nothing. The cost is mostly fixed for each commit, so the larger l
 
 etcd keeps its log in memory until a snapshot, and 5,000 entries beyond. With `--snapshot-count=10000` and commits of
 several hundred KB the members reached 3.4 GB in 30 s and were still growing. It is now 1,000. The 5,000 cannot be
-changed before 3.6, so memory still follows the mean size of a commit.
+changed before 3.6, and with full batches they are 5 GB a member, doubled by Go's collector. Smaller batches would cost
+far more CPU. So when a 64 MB segment of the log holds under 1,000 entries, the leader's supervisor pads it with
+deletes of an absent key, in bursts that share a sync. With `--rate 60 --bytes 300000 --shards 8 --seconds 100`, side
+by side on the busy machine, the three members ended at 2.6 GB padded and 8.9 GB not, for 16.9 and 16.6 ms of CPU a commit.
 
 ## Backups
 

@@ -15,6 +15,7 @@ from stoker.ledger.supervisor.admission import (
     after_barrier,
     without_majority,
 )
+from stoker.ledger.supervisor.upkeep import Padding
 
 CLUSTER, ME = 7, 1
 
@@ -88,6 +89,16 @@ def test_no_election_can_lose_a_confirmed_entry(data, count):
     assert len(voting) >= majority
     for voters in combinations(voting, majority):
         assert max(reports[name].log.index for name in voters) >= 10
+
+
+@pytest.mark.parametrize(("entry_bytes", "padded"), [(50_000, False), (900_000, True)])
+def test_only_a_log_of_large_entries_is_padded(entry_bytes, padded):
+    padding, padded_in_all, commits = Padding(), 0, 0
+    for commits in range(0, 30_000, 50):
+        segments = commits * entry_bytes // 64_000_000
+        padded_in_all += padding.owed(commits + padded_in_all, segments)
+    assert bool(padded_in_all) == padded
+    assert 45_000 < commits * entry_bytes / (commits + padded_in_all) < 65_000
 
 
 def test_steering_moves_on_once_and_learns_patience():

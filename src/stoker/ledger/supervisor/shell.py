@@ -153,7 +153,7 @@ class Supervisor:
         await asyncio.sleep(_POLL_S if self._served else _UPKEEP_S)
 
     async def _tend(self, membership: Membership) -> None:
-        upkeep = Upkeep(self._ledger, membership.ledger, membership.own)
+        upkeep = Upkeep(self._ledger, membership.ledger, membership.own, self._folder.data)
         while True:
             # etcd answers only once it has committed its own arrival.
             status = await membership.own.status()

@@ -1,12 +1,15 @@
-"""Keeps etcd's file small: compaction, and recovery when the quota is hit."""
+"""Keeps etcd's file and memory small, and recovers when the quota is hit."""
 
+import asyncio
 import logging
+from pathlib import Path
 
 from stoker.config import LedgerConfig
 from stoker.ledger.channel import Channel
 from stoker.ledger.etcd import EtcdLedger
-from stoker.ledger.snapshot import HOLD_KEY
+from stoker.ledger.snapshot import HOLD_KEY, OWN_PREFIX
 from stoker.ledger.supervisor.member import hard_quota_bytes
+from stoker.ledger.supervisor.wal import segments_written
 from stoker.ledger.wire import etcd_pb2 as pb
 
 log = logging.getLogger(__name__)
@@ -15,16 +18,41 @@ _HOLD_S = 30.0
 _COMPACTION_GAP_S = 5.0
 _TIMEOUT_S = 5.0
 _DEFRAGMENT_TIMEOUT_S = 600.0
+_PADDING_AT_ONCE = 64
+
+
+class Padding:
+    """Counts the empty entries that keep the log's mean entry under 64 KB.
+
+    etcd holds its last 5,000 entries in memory whatever their size, and only 3.6 lets that be
+    changed. Of full batches that is 5 GB; padded, it is 320 MB.
+    """
+
+    ENTRIES_A_SEGMENT = 1000
+
+    def __init__(self) -> None:
+        self._balance = self.ENTRIES_A_SEGMENT
+        self._seen: int | None = None
+
+    def owed(self, index: int, segments: int) -> int:
+        limit = self.ENTRIES_A_SEGMENT
+        ahead = index - limit * segments
+        if self._seen is not None:
+            self._balance = max(-2 * limit, min(self._balance + ahead - self._seen, limit))
+        self._seen = ahead
+        return max(0, -self._balance)
 
 
 class Upkeep:
     """Each member shrinks its own file. The leader's supervisor does what is done only once."""
 
-    def __init__(self, config: LedgerConfig, ledger: EtcdLedger, own: Channel) -> None:
+    def __init__(self, config: LedgerConfig, ledger: EtcdLedger, own: Channel, data: Path) -> None:
         self._quota_bytes = config.quota_bytes
         self._roomy_bytes = hard_quota_bytes(config) * 19 // 20
         self._ledger = ledger
         self._own = own
+        self._data = data
+        self._padding = Padding()
         self._compacted_revision = 0
         self._compacted_at = 0.0
         self._hold = (0, 0.0)
@@ -44,6 +72,17 @@ class Upkeep:
             )
         if full and leading:
             await self._disarm()
+        owed = self._padding.owed(status.raft_index, segments_written(self._data))
+        for _ in range(0, owed if leading else 0, _PADDING_AT_ONCE):
+            await self._pad()
+
+    async def _pad(self) -> None:
+        nothing = pb.DeleteRequest(key=OWN_PREFIX + b"absent")
+        calls = (
+            self._own.call("KV/DeleteRange", nothing, pb.Ack, _TIMEOUT_S)
+            for _ in range(_PADDING_AT_ONCE)
+        )
+        await asyncio.gather(*calls)
 
     async def _compact(self, now: float, despite_hold: bool) -> None:
         request = pb.RangeRequest(key=HOLD_KEY)

@@ -66,6 +66,11 @@ def commit_whole_log(data_dir: Path) -> None:
         os.fsync(file.fileno())
 
 
+def segments_written(data_dir: Path) -> int:
+    """How many segments of 64 MB have been filled. This one is safe while the member runs."""
+    return max((int(path.name.partition("-")[0], 16) for path in _segments(data_dir)), default=0)
+
+
 def _segments(data_dir: Path) -> list[Path]:
     return sorted((data_dir / "member" / "wal").glob("*.wal"))
 
