@@ -28,6 +28,7 @@ from stoker.protocol.signals import Summary
 from stoker.workflow.calls import Program
 
 LEDGER_HEALTH_S = 5.0
+RETURNING_S = 60.0
 TICK_MAX_S = 0.1
 _SECRET = b"door/secret"
 
@@ -49,6 +50,8 @@ class Host:
         self._publisher = ""
         self._published_s = 0.0
         self._poke_due = False
+        self._heard_s: dict[str, float] = {}
+        """When each member's incarnation was last known to be alive."""
 
         self._rt = rt = Runtime(ctx, program, asyncio.get_running_loop())
         rt.programs |= builtin.versions() if builtin else {}
@@ -144,6 +147,7 @@ class Host:
         match message:
             case steps.Report():
                 self._rt.fleet.on_report(address, message, self._rt.now())
+                self._heard_s[message.incarnation] = self._rt.now()
             case steps.Holding():
                 self._holdings.on_holding(address, message)
             case steps.Publish():
@@ -208,6 +212,8 @@ class Host:
             directory, rt = self._directory, self._rt
             rt.fleet.on_directory(directory.members, directory.draining, rt.now())
             rt.review_bindings()
+            incarnations = (member.incarnation for member in directory.members.values())
+            self._heard_s = {name: self._heard_s.get(name, rt.now()) for name in incarnations}
 
     def _program_for(self, agent: str) -> Program:
         if self._builtin is not None and agent in self._builtin.agent_names():
@@ -215,12 +221,11 @@ class Host:
         return self._newest_common_program()
 
     def _newest_common_program(self) -> Program:
-        """During a rolling deploy, new sessions wait for the last live node to have the code."""
-        live = [
-            m for m in self._directory.members.values() if m.incarnation in self._ownership.hosts
-        ]
-        nodes = self._rt.fleet.nodes.values()
-        live += [node.member for node in nodes if any(not s.lost for s in node.servers)]
+        """During a rolling deploy, new sessions wait for the last node to have the code. A node
+        that has only just gone silent may come back as it was, so it still counts."""
+        since_s, heard = self._rt.now() - RETURNING_S, self._heard_s
+        members = self._directory.members.values()
+        live = [m for m in members if heard.get(m.incarnation, since_s) > since_s]
         for version, program in self._program.versions().items():
             if all(version in member.versions for member in live if member.versions):
                 return program
@@ -256,6 +261,7 @@ class Host:
             now = rt.now()
             if max(now - slept_s, self._ownership.silent_s) > SILENCE_S / 2:
                 rt.fleet.excuse(now)
+            self._heard_s.update(dict.fromkeys(self._ownership.hosts, now))
             rt.tick()
             if now - summarised_s > self._ctx.tick_s - period_s / 2:
                 summarised_s = now
