@@ -3,20 +3,14 @@
 These tests are about safety and progress. How long the pauses are is for `benchmarks/`.
 """
 
-import json
-import os
-import subprocess
-import sys
-from pathlib import Path
+from functools import partial
 
 import pytest
 
 from stoker.bench.faults.privacy import namespace_prefix
 from stoker.errors import ConfigError
-
-SCENARIO = Path(__file__).with_name("short.toml")
-EVERY = 99
-AFTER_LAST_S = 4
+from tests.faults import playing, storm
+from tests.faults.playing import EVERY, fault
 
 
 @pytest.fixture(scope="session")
@@ -27,43 +21,9 @@ def namespaces():
         pytest.skip(str(error))
 
 
-def fault(at_s, do, target=None, for_s=3, count=1):
-    keys = {"at_s": at_s, "do": do, "target": target, "for_s": for_s, "count": count}
-    return {key: value for key, value in keys.items() if value is not None}
-
-
-def inline_table(table):
-    return "{" + ", ".join(f"{key} = {json.dumps(value)}" for key, value in table.items()) + "}"
-
-
 @pytest.fixture
 def play(etcd, tmp_path):
-    """Turns go on being asked after the last fault is undone, and every one must be answered."""
-
-    def run(*faults, sets=()):
-        measure_s = max(each["at_s"] + each["for_s"] for each in faults) + AFTER_LAST_S
-        sets = [
-            f"faults=[{', '.join(map(inline_table, faults))}]",
-            f"run.measure_s={measure_s}",
-            *sets,
-        ]
-        command = [sys.executable, "-m", "stoker", "bench", SCENARIO, "--out", tmp_path]
-        command += [f"--seed={os.environ.get('STOKER_FAULT_SEED', 1)}"]
-        done = subprocess.run([*command, *(f"--set={each}" for each in sets)], capture_output=True)
-        assert (tmp_path / "report.json").exists(), done.stderr.decode()
-        report = json.loads((tmp_path / "report.json").read_text())
-        assert not any(report["violations"].values()), report["violation_examples"]
-        assert report["errors"] == []
-        assert [why for why in report["invalid"] if "behind the clock" not in why] == []
-        assert report["turns"]["finished"] == report["turns"]["asked"] > 0
-        assert report["turns"]["wrong"] == 0
-        struck = [each["do"] for each in report["faults"] if each["victims"]]
-        assert struck == [each["do"] for each in faults if each["do"] != "drop-cache"]
-        report["log"] = "".join(path.read_text() for path in tmp_path.glob("run-*/logs/*.log"))
-        assert "Traceback" not in report["log"]
-        return report
-
-    return run
+    return partial(playing.play, tmp_path)
 
 
 def test_nodes_are_killed_and_paused(play):
@@ -137,3 +97,7 @@ def test_disks_fill_up_and_are_freed(play, namespaces, members):
     sets = ["kinds.0.tools.docs.result_tokens=20000"]
     report = play(fault(2, "fill-disk", "ledger", count=members, for_s=12), sets=sets)
     assert "no space left on device" in report["log"].lower()
+
+
+def test_faults_overlap_at_random(play, namespaces):
+    play(*storm.draw(seed=1))
