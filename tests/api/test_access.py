@@ -1,5 +1,6 @@
 """Tokens, tenants, other origins and HTTPS."""
 
+import asyncio
 import dataclasses
 import ssl
 
@@ -11,6 +12,7 @@ from stoker.api.routes import ROUTES
 from stoker.api.server import serve
 from stoker.client import AsyncClient
 from stoker.cluster.credentials import issue_certificates, tls_files
+from stoker.config import split_address
 from stoker.errors import ConfigError, Conflict, Forbidden, Unauthorized
 from tests.api.rig import TENANTS, TOKENS
 
@@ -39,6 +41,15 @@ async def test_nothing_of_the_cluster_is_told_without_a_token(url, header):
             assert "wrong-secret" not in await response.text()
         for path in ("/health", "/ready", "/", "/openapi.json"):
             assert (await http.get(path)).status == 200
+
+
+async def test_a_token_in_a_malformed_request_is_not_logged(url, caplog):
+    caplog.set_level("DEBUG")
+    reader, writer = await asyncio.open_connection(*split_address(url.removeprefix("http://")))
+    writer.write(b"GET /v1/stats HTTP/1.1\r\nAuthorization: the-secret\x00\r\n\r\n")
+    assert b" 400 " in await reader.readline()
+    writer.close()
+    assert "the-secret" not in caplog.text
 
 
 async def test_a_tenant_can_neither_see_nor_touch_anothers_session(url):

@@ -76,7 +76,8 @@ def _parameters(route: Route) -> list[dict[str, Any]]:
         parameters.append({"name": name, "in": "path", "required": True, "schema": schema})
     query = msgspec.json.schema(route.query)["$defs"][route.query.__name__]
     for name, schema in query["properties"].items():
-        parameters.append({"name": name, "in": "query", "schema": schema})
+        given = schema.get("anyOf", [schema])[0]  # A query has no null; it leaves the name out.
+        parameters.append({"name": name, "in": "query", "schema": given})
     if route.reply is None:
         cursor = {"type": "integer", "minimum": 0}
         parameters.append({"name": "Last-Event-ID", "in": "header", "schema": cursor})

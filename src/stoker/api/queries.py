@@ -6,11 +6,14 @@ import msgspec
 from aiohttp import web
 from msgspec import Meta, Struct
 
-from stoker.api.checks import PAGE_SESSIONS_MAX, WAIT_MAX_S
+from stoker.api.checks import NAME_PATTERN, PAGE_SESSIONS_MAX, WAIT_MAX_S
 from stoker.errors import BadRequest
 from stoker.protocol.requests import State
 
 Cursor = Annotated[int, Meta(ge=0, le=2**53, description="The last `seq` already seen.")]
+Tenant = Annotated[
+    str, Meta(description="For operators: act as this tenant.", pattern=f"^{NAME_PATTERN}$")
+]
 Wait = Annotated[float, Meta(ge=0, le=WAIT_MAX_S, description="How long to wait for news.")]
 
 
@@ -19,7 +22,7 @@ class Query(Struct, forbid_unknown_fields=True, gc=False):
 
 
 class Scoped(Query):
-    tenant: Annotated[str, Meta(description="For operators: act as this tenant.")] | None = None
+    tenant: Tenant | None = None
 
 
 class Writing(Scoped):
@@ -27,12 +30,22 @@ class Writing(Scoped):
 
 
 class Describing(Scoped):
-    wait_s: Wait = 0.0
+    wait_s: Tenant = Annotated[
+        str, Meta(description="For operators: act as this tenant.", pattern=f"^{NAME_PATTERN}$")
+    ]
+
+
+Wait = 0.0
 
 
 class Polling(Scoped):
     after: Cursor = 0
-    wait_s: Wait = 0.0
+    wait_s: Tenant = Annotated[
+        str, Meta(description="For operators: act as this tenant.", pattern=f"^{NAME_PATTERN}$")
+    ]
+
+
+Wait = 0.0
 
 
 class Following(Scoped):

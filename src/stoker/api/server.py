@@ -14,6 +14,7 @@ from importlib.resources import files
 from typing import TYPE_CHECKING
 
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from stoker.api import openapi
@@ -31,7 +32,14 @@ from stoker.protocol.requests import Sessions, Timeline
 if TYPE_CHECKING:
     from stoker.observe.traces import Traces
 
+
+def _is_our_fault(record: logging.LogRecord) -> bool:
+    """aiohttp logs each request that is not valid HTTP, and quotes it, token and all."""
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
+
+
 log = logging.getLogger(__name__)
+log.addFilter(_is_our_fault)
 
 IDLE_CONNECTION_S = 75.0
 
@@ -220,6 +228,7 @@ async def serve(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mo
         )
     runner = web.AppRunner(
         app,
+        logger=log,
         access_log=None,
         handler_cancellation=True,
         keepalive_timeout=IDLE_CONNECTION_S,
