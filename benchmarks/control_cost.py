@@ -1,6 +1,6 @@
 """What control costs as pending futures grow, on 400 model servers and 250 sandboxes.
 
-python -m benchmarks.control_cost [--policy aware] [PENDING]...
+python -m benchmarks.control_cost [--policy aware] [--fleet 1] [PENDING]...
 
 The production controllers, policy and codec handle every event, and the CPU time of each is
 measured. The rest is a model: steps take the times of `all-busy.toml` on a virtual clock, caches
@@ -10,6 +10,7 @@ always hit, and each process is a queue that serves events at their measured cos
 import gc
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from heapq import heappop, heappush
 from itertools import count
 from random import Random
@@ -32,7 +33,7 @@ from stoker.protocol.signals import Hint, Instance
 from stoker.protocol.transcript import Transcript
 
 PENDING = (1_000, 4_000, 16_000, 64_000, 131_000, 300_000)
-HOSTS, NODES, SHARDS = 8, 16, 64
+HOSTS, NODES = 8, 16
 HOP_S, TICK_S = 0.0001, 0.25
 RAMP_S = 8.0
 LOOP = ("model", "docs", "model", "tests")
@@ -42,9 +43,12 @@ SYSTEM, TEXT, REPLY = (b'{"content":"%s"}' % (b"x" * size) for size in (4000, 70
 encode, decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(Message).decode
 
 
-def fleet(scale=1):
-    models = [Instance(f"m{n:03}", "model", 384 * scale, 9_830_400, 512, True) for n in range(400)]
-    return models + [Instance(f"s{n:03}", "sandbox", 800 * scale) for n in range(250)]
+def fleet(scale=1, times=1):
+    """`scale` multiplies the slots, and `times` the instances."""
+    models = [
+        Instance(f"m{n:03}", "model", 384 * scale, 9_830_400, 512, True) for n in range(400 * times)
+    ]
+    return models + [Instance(f"s{n:03}", "sandbox", 800 * scale) for n in range(250 * times)]
 
 
 class Agent:
@@ -154,17 +158,22 @@ def percentiles_ms(seconds):
 class TwoLevel:
     """Hosts place steps, local controllers order and start them, and a global one looks on."""
 
-    def __init__(self, plant, policy):
+    def __init__(self, plant, policy, times):
+        self.host_count, node_count = HOSTS * times, NODES * times
         self.plant, self.turns, self.running = plant, {}, {}
-        setting, instances = Setting("", plant.rng, 1.0, {}), fleet()
-        self.hosts = [policy.dispatcher(Setting(f"h{n}", plant.rng, 1.0, {})) for n in range(HOSTS)]
+        setting, instances = Setting("", plant.rng, 1.0, {}), fleet(times=times)
+        self.hosts = [
+            policy.dispatcher(Setting(f"h{n}", plant.rng, 1.0, {})) for n in range(self.host_count)
+        ]
         self.planner, self.overview = policy.planner(setting), Overview()
         self.boards, self.node_of = {}, {}
-        members = [Member(f"h{n}", "host", f"h{n}", "") for n in range(HOSTS)]
+        members = [Member(f"h{n}", "host", f"h{n}", "") for n in range(self.host_count)]
         members.append(Member("global", "global", "global", ""))
-        for n in range(NODES):
-            name, carried = f"n{n}", tuple(instances[n::NODES])
-            board = Switchboard(name, "", SHARDS, lambda i: policy.scheduler(i, setting), Counter())
+        for n in range(node_count):
+            name, carried = f"n{n}", tuple(instances[n::node_count])
+            board = Switchboard(
+                name, "", self.host_count, lambda i: policy.scheduler(i, setting), Counter()
+            )
             for instance in carried:
                 board.equip(instance, 0.0).serving = True
                 self.node_of[instance.name] = name
@@ -172,11 +181,11 @@ class TwoLevel:
                     host.instance_up(instance, 0.0)
             self.boards[name] = board
             members.append(Member(name, "instances", name, "", carried))
-            plant.at(TICK_S * n / NODES, self.tick_node, name)
+            plant.at(TICK_S * n / node_count, self.tick_node, name)
         for listener in (self.overview, *self.boards.values()):
             listener.on_membership(members, ())
-        for n in range(HOSTS):
-            plant.at(TICK_S * n / HOSTS, self.tick_host, n, 0)
+        for n in range(self.host_count):
+            plant.at(TICK_S * n / self.host_count, self.tick_host, n, 0)
         plant.at(TICK_S, self.tick_global)
 
     def work(self, process, kind, agent, function, *args):
@@ -208,7 +217,7 @@ class TwoLevel:
     # Hosts
 
     def ready(self, agent):
-        host = agent.number // 8 % HOSTS
+        host = agent.number // 8 % self.host_count
         self.work(f"h{host}", "host place", agent, self.place, host, agent)
 
     def place(self, host, agent):
@@ -260,8 +269,8 @@ class TwoLevel:
 
     def tick_host(self, host, ticks):
         def tick():
-            sessions = len(self.turns) // HOSTS
-            summary = self.hosts[host].summary(1 / HOSTS, sessions, self.plant.now)
+            sessions = len(self.turns) // self.host_count
+            summary = self.hosts[host].summary(1 / self.host_count, sessions, self.plant.now)
             syncs = (
                 [] if ticks % 4 else [(n, encode(steps.Sync(0, {host: 1}))) for n in self.boards]
             )
@@ -319,16 +328,17 @@ class TwoLevel:
         def plan():
             publish = self.overview.plan(self.planner, 1, self.plant.now)
             return [
-                (to, encode(publish)) for to in (*self.boards, *(f"h{n}" for n in range(HOSTS)))
+                (to, encode(publish))
+                for to in (*self.boards, *(f"h{n}" for n in range(self.host_count)))
             ]
 
         self.work("global", "global plan", None, plan)
         self.plant.at(self.plant.now + TICK_S, self.tick_global)
 
 
-def two_level(pending, policy="aware"):
+def two_level(pending, policy="aware", times=1):
     plant = Plant(pending)
-    figures = plant.play(TwoLevel(plant, load_policy(policy)))
+    figures = plant.play(TwoLevel(plant, load_policy(policy), times))
     figures["costs_ms"]["global round"] = 1000 * TICK_S * plant.busy_s["global"] / plant.window_s
     return figures
 
@@ -352,22 +362,25 @@ def hot_path_us(policy, rounds=20_000):
 
 @click.command()
 @click.option("--policy", default="aware")
+@click.option("--fleet", "times", default=1, help="Multiplies instances, nodes and hosts.")
 @click.option("--jobs", default=2)
 @click.argument("sizes", type=int, nargs=-1)
-def main(policy, jobs, sizes):
+def main(policy, times, jobs, sizes):
     kinds = ("local Run", "local finish", "local Drop", "host place", "node tick", "local Sync")
     print(f"A whole tool step in a hot controller: {hot_path_us(policy):.1f} us")
     print("CPU time of one event in microseconds, p50/p99, codec included")
-    print(f"{'pending':>8} {'steps/s':>8}", *(f"{kind:>13}" for kind in kinds), " global round")
+    print(
+        f"{'pending':>8} {'steps/s':>8}", *(f"{kind:>13}" for kind in kinds), " global round  cores"
+    )
     sizes = sizes or PENDING
     with ProcessPoolExecutor(jobs, max_tasks_per_child=1) as pool:
-        for row in pool.map(two_level, sizes, [policy] * len(sizes)):
+        for row in pool.map(partial(two_level, policy=policy, times=times), sizes):
             costs = row["costs_ms"]
             cells = ("{:.0f}/{:.0f}".format(*(1000 * ms for ms in costs[kind])) for kind in kinds)
             print(
                 f"{row['pending']:8} {row['steps_per_s']:8.0f}",
                 *(f"{cell:>13}" for cell in cells),
-                f"{costs['global round']:10.2f} ms",
+                f"{costs['global round']:10.2f} ms {row['cores']:6.2f}",
                 flush=True,
             )
 
