@@ -30,22 +30,12 @@ class Writing(Scoped):
 
 
 class Describing(Scoped):
-    wait_s: Tenant = Annotated[
-        str, Meta(description="For operators: act as this tenant.", pattern=f"^{NAME_PATTERN}$")
-    ]
-
-
-Wait = 0.0
+    wait_s: Wait = 0.0
 
 
 class Polling(Scoped):
     after: Cursor = 0
-    wait_s: Tenant = Annotated[
-        str, Meta(description="For operators: act as this tenant.", pattern=f"^{NAME_PATTERN}$")
-    ]
-
-
-Wait = 0.0
+    wait_s: Wait = 0.0
 
 
 class Following(Scoped):
