@@ -73,6 +73,14 @@ def gateway(until):
         for ctx, host in zip(on_hosts, hosts, strict=True):
             work += [host.run(), serve(ctx, Watched(host, cluster), [mount])]
         tasks = [asyncio.create_task(each) for each in work]
+
+        async def lose_first_host():
+            for task in tasks[1:3]:
+                task.cancel()
+            await asyncio.wait(tasks[1:3])
+            await on_hosts[0].endpoint.close()
+
+        cluster.lose_first_host = lose_first_host
         try:
             await until(lambda: all(host.ready for host in hosts))
             yield cluster

@@ -7,9 +7,11 @@ from random import Random
 import agents
 import openai
 import pytest
+from aiohttp import web
 
 from stoker.errors import Refused, Unavailable
 from stoker.gateway import agent, threads
+from stoker.host import session as host_session
 from stoker.protocol import requests as rq
 from stoker.standins.server import Fleet, Served, serving
 from stoker.standins.spec import ModelSpec
@@ -69,7 +71,7 @@ async def test_branches_edits_and_restarts_never_change_a_prompt(
     gateway, standin, monkeypatch, seed
 ):
     monkeypatch.setattr(threads, "THREADS_MAX", 3)
-    monkeypatch.setattr(agent, "HISTORY_CALLS", 25)
+    monkeypatch.setattr(agent, "HISTORY_CALLS", [25, 6, 1][seed])
     rng, chats = Random(seed), [[]]
 
     async def talk(cluster):
@@ -145,6 +147,36 @@ async def test_a_key_makes_one_call_and_one_reply(gateway, until, session):
             await create(clients[0], user("another"), key="k")
         other = await create(cluster.client(session, tenant="bob"), key="k")
         assert other.choices[0].message.content == "two"
+
+
+async def test_calls_outlive_their_host(gateway, until):
+    go = asyncio.Event()
+
+    async def slowly(request):
+        await go.wait()
+        return web.json_response(said((await request.json())["messages"][-1]["content"]))
+
+    async with mocked(said("first")) as mock, gateway(mock.url) as cluster:
+        names = [f"s{n}" for n in range(12)]
+        clients = [cluster.client(name, host=1) for name in names]
+        await asyncio.gather(*map(create, clients))
+        mock.answers = [slowly]
+        earlier = user("hello"), {"role": "assistant", "content": "first"}
+        calls = [create(c, *earlier, user(name)) for c, name in zip(clients, names, strict=True)]
+        replies = asyncio.gather(*calls)
+        await until(lambda: len(mock.chats) == 24)
+        assert cluster.host.stats().sessions
+        await cluster.lose_first_host()
+        go.set()
+        assert [reply.choices[0].message.content for reply in await replies] == names
+    assert len(mock.chats) == 24
+
+
+async def test_a_full_session_fails_its_requests_at_once(gateway, monkeypatch):
+    monkeypatch.setattr(host_session, "SESSION_BYTES_MAX", 15_000)
+    async with mocked(said("x" * 10_000)) as mock, gateway(mock.url) as cluster:
+        with pytest.raises(openai.ConflictError, match="failed"):
+            await create(cluster.client("s"))
 
 
 async def test_a_quiet_session_sheds_its_chats_and_keeps_its_keys(gateway, standin, until):

@@ -17,6 +17,8 @@ OPTIONS_MAX = 64
 HISTORY_BYTES = 32 * MIB
 HISTORY_CALLS = 2048
 """Past either of these the agent sheds its history, as soon as no call is under way."""
+OVERDUE = 4
+"""At this many times as much, new requests wait until it has."""
 
 app = stoker.App("gateway", version=orders.VERSION)
 
@@ -34,11 +36,17 @@ class _Desk:
         self.memory = memory
         self.calls: dict[str, stoker.Future[stoker.Reply]] = {}
         self.taken = 0
-        self.taken_bytes = 0
+        self.full: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        """Fails if a notice cannot be stored. The agent then ends, so that no client waits on."""
+        self._taken_bytes = 0
         self._threads = Threads()
         self._options: dict[str, dict[str, Any]] = {}
         self._awaited: dict[str, list[Ask]] = {}
         """For each key whose call is under way, the requests that wait for it."""
+
+    @property
+    def weight(self) -> float:
+        return max(self.taken / HISTORY_CALLS, self._taken_bytes / HISTORY_BYTES)
 
     def take(self, order: Ask | Abort) -> None:
         self.taken += 1
@@ -46,7 +54,7 @@ class _Desk:
             if call := self.calls.get(order.id):
                 call.cancel()
             return
-        self.taken_bytes += len(msgspec.json.encode(order))
+        self._taken_bytes += len(msgspec.json.encode(order))
         if order.options is not None:
             _remember(self._options, order.options_digest, order.options, OPTIONS_MAX)
         if order.key in self.memory.keys or order.key in self._awaited:
@@ -106,9 +114,13 @@ class _Desk:
             self._tell(Repeated(each.id, seq))
 
     def _tell(self, notice: Notice) -> int:
-        stoker.emit(notice)
+        stoker.emit(notice).add_done_callback(self._told)
         self.memory.events += 1
         return self.memory.events
+
+    def _told(self, emit: asyncio.Future[None]) -> None:
+        if not (emit.cancelled() or self.full.done()) and (error := emit.exception()):
+            self.full.set_exception(error)
 
 
 def _remember(table: dict[str, Any], key: str, value: object, most: int) -> None:
@@ -122,21 +134,23 @@ async def serve(quiet_s: float, memory: Memory | None = None) -> None:
     """After `quiet_s` to twice that with no request, drop the chats and release their caches."""
     desk = _Desk(memory or Memory())
     alarm: asyncio.Task[None] | None = None
-    order: stoker.Future[Ask | Abort] = stoker.receive(orders.Order)
+    order: stoker.Future[Ask | Abort] | None = None
     taken = 0
-    while True:
-        heavy = desk.taken > HISTORY_CALLS or desk.taken_bytes > HISTORY_BYTES
-        if heavy and not desk.calls:
-            break
-        watched: list[asyncio.Future[Any]] = [order, *(desk.calls.values() if heavy else ())]
-        await asyncio.wait([*watched, alarm] if alarm else watched, return_when="FIRST_COMPLETED")
-        if order.done():
+    while desk.calls or desk.weight < 1:
+        if order is None and desk.weight < OVERDUE:
+            order = stoker.receive(orders.Order)
+        watched = [desk.full, order, alarm, *(desk.calls.values() if desk.weight >= 1 else ())]
+        await asyncio.wait([each for each in watched if each], return_when="FIRST_COMPLETED")
+        if desk.full.done():
+            desk.full.result()
+        if order and order.done():
             if order.exception() is None:
                 desk.take(order.result())
-            order = stoker.receive(orders.Order)
+            order = None
         if alarm and alarm.done() and taken == desk.taken and not desk.calls:
             break
         if alarm is None or alarm.done():
             alarm, taken = asyncio.create_task(asyncio.sleep(quiet_s)), desk.taken
-    order.cancel()
+    if order:
+        order.cancel()
     stoker.restart(quiet_s, desk.memory)

@@ -12,11 +12,10 @@ from typing import NamedTuple
 import msgspec
 
 from stoker.api.checks import check_name
-from stoker.errors import Conflict, NotFound, Refused, StokerError
+from stoker.errors import BadRequest, Conflict, NotFound, Refused, StokerError
 from stoker.gateway.bodies import ChatRequest
 from stoker.gateway.followers import Follower, Waiter, decode_notice, patiently
 from stoker.gateway.orders import AGENT, Abort, Answered, Ask, Failed, Missing, Notice, Repeated
-from stoker.limits import NAME_CHARS_MAX
 from stoker.protocol import requests as rq
 
 QUIET_S = 300.0
@@ -45,12 +44,11 @@ def _digest(text: str) -> str:
 
 def session_id(who: Identity) -> str:
     """Each tenant has its own names. One that cannot be a session's id is hashed."""
-    if not who.session:
-        return f"chat:{_digest(f'{who.tenant}/{who.key}') if who.key else secrets.token_hex(16)}"
-    with suppress(StokerError):
-        if ":" not in who.tenant and len(who.session) < NAME_CHARS_MAX:
+    if who.session and ":" not in who.tenant:
+        with suppress(BadRequest):
             return check_name("session", f"chat:{who.tenant}:{who.session}")
-    return f"chat:{_digest(f'{who.tenant} {who.session}')}"
+    key = "" if who.session else who.key or secrets.token_hex(16)
+    return f"chat:{_digest(repr((who.tenant, who.session, key)))}"
 
 
 class Relay:

@@ -1,0 +1,31 @@
+from importlib.util import find_spec
+
+import pytest
+
+from stoker.bench.harness import run_job
+from stoker.bench.peers import NAMES
+from stoker.bench.runs import make_job
+from stoker.errors import ConfigError
+from tests.bench.tiny import write_tiny
+
+PACKAGES = {"sglang": "sglang_router", "vllm": "vllm_router", "gateway": "stoker"}
+
+
+def play(folder, peer, *sets):
+    sets = ["run.measure_s=4", "load.think_s=0.5", "kinds.0.depends_share=0.5", *sets]
+    job = make_job(write_tiny(folder), sets, peer=peer, speed=2)
+    return run_job(job, folder / "out", lambda line: None, False)
+
+
+@pytest.mark.parametrize("peer", NAMES)
+def test_a_peer_gives_the_right_answers(tmp_path, etcd, peer):
+    if not find_spec(PACKAGES[peer.partition("-")[0]]):
+        pytest.skip("needs the `bench` extra")
+    report = play(tmp_path, peer)
+    assert report["turns"]["finished"] == report["turns"]["asked"] >= 4
+    assert not any(report["violations"].values())
+
+
+def test_an_unknown_option_is_named(tmp_path):
+    with pytest.raises(ConfigError, match="no colour"):
+        play(tmp_path, "sglang", "cluster.peer_options.colour=1")

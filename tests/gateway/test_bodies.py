@@ -1,0 +1,41 @@
+import json
+from contextlib import suppress
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from stoker.api.checks import check_name
+from stoker.errors import StokerError
+from stoker.gateway.bodies import read_request
+from stoker.gateway.relay import Identity, session_id
+
+VALUES = st.recursive(
+    st.none() | st.booleans() | st.integers() | st.floats() | st.text(st.characters()),
+    lambda inner: st.lists(inner, max_size=3) | st.dictionaries(st.text(), inner, max_size=3),
+    max_leaves=6,
+)
+ROLES = st.sampled_from(["user", "assistant"]) | VALUES
+BODIES = st.fixed_dictionaries(
+    {
+        "model": st.just("coder") | VALUES,
+        "messages": st.lists(st.fixed_dictionaries({"role": ROLES, "content": VALUES}), max_size=4),
+    },
+    optional=dict.fromkeys(["stream", "stream_options", "n", "tools", "seed"], VALUES),
+)
+
+
+@settings(deadline=None)
+@given(BODIES.map(lambda body: json.dumps(body).encode()) | st.binary())
+def test_any_body_is_read_or_refused(body):
+    with suppress(StokerError):
+        bases = read_request(body, ["coder"]).bases()
+        assert bases == sorted(set(bases), reverse=True) and bases[-1] == 0
+
+
+NAMES = st.text("ab:/ é", min_size=1, max_size=4) | st.just("a" * 200)
+
+
+@given(st.lists(st.tuples(st.sampled_from(["a", "a:b", "a b", "a/b"]), NAMES, st.booleans())))
+def test_no_two_callers_share_a_session(callers):
+    identities = {Identity(t, "" if key else n, "", n if key else "") for t, n, key in callers}
+    assert len({check_name("session", session_id(who)) for who in identities}) == len(identities)
