@@ -182,3 +182,26 @@ async def test_a_burst_of_sync_calls_all_run_at_once(tmp_path, started):
         await pids_in(started, 40)
         (tmp_path / "go").touch()
         assert len({value(await each) for each in answers}) == 40
+
+
+async def test_a_sync_tool_runs_as_in_a_script():
+    async with sandboxes() as rig:
+        assert value(await rig.call("like_a_script", key="first")) == "first"
+        assert "StopIteration" in failure(await rig.call("sync_raise")).traceback
+        assert value(await rig.call("like_a_script", key="second")) == "second"
+
+
+async def test_stopping_a_call_spares_a_client_that_it_started_for_all(started):
+    async with sandboxes() as rig:
+        assert failure(await rig.call("shared_client", {"started": started}, timeout_s=0.5))
+        await pids_in(started)
+        assert value(await rig.call("shared_client")) is True
+
+
+async def test_a_tool_that_will_not_stop_costs_its_neighbours_only_once(started):
+    async with sandboxes() as rig:
+        await rig.call("threaded", {"started": started}, timeout_s=0.5)
+        shared = value(await rig.call("pid"))
+        result = await rig.call("threaded", {"started": started}, timeout_s=0.5)
+        assert failure(result).kind == "Timeout"
+        assert value(await rig.call("pid")) == shared

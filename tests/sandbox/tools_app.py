@@ -4,6 +4,7 @@ import asyncio
 import ctypes
 import multiprocessing
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -60,6 +61,31 @@ def sync_wait_for(path: str, started: str) -> int:
     while not os.path.exists(path):
         time.sleep(0.01)
     return os.getpid()
+
+
+@app.tool
+def like_a_script() -> str:
+    signal.signal(signal.SIGALRM, signal.SIG_IGN)
+    return asyncio.run(asyncio.sleep(0, stoker.step().key))
+
+
+@app.tool
+def sync_raise() -> None:
+    next(iter(()))
+
+
+_client = []
+
+
+@app.tool
+async def shared_client(started: str = "") -> bool:
+    """The first call starts a task that all later ones rely on, as a connection pool would."""
+    if not _client:
+        _client.append(asyncio.create_task(asyncio.sleep(600)))
+    if started:
+        note(started)
+        await asyncio.sleep(600)
+    return not _client[0].done()
 
 
 @app.tool

@@ -16,6 +16,8 @@ class Suspects:
 
     def __init__(self) -> None:
         self._strikes: dict[str, int] = {}
+        self.unstoppable: set[str] = set()
+        """Routines that a shared worker was once killed for. It should not happen again."""
 
     def must_run_alone(self, job: Job) -> bool:
         return self._strikes.get(job.run.key, 0) >= STRIKES_TO_ISOLATE

@@ -8,7 +8,7 @@ gets the line `pid N` and later `exit N`.
 import contextlib
 import gc
 import os
-import select
+import selectors
 import signal
 import socket
 import sys
@@ -26,9 +26,12 @@ def main() -> None:
     signal.set_wakeup_fd(wake, warn_on_full_buffer=False)
     signal.signal(signal.SIGCHLD, lambda *_: None)
     fates: dict[int, int] = {}
+    selector = selectors.PollSelector()
+    for source in (node.fileno(), woken):
+        selector.register(source, selectors.EVENT_READ)
     gc.freeze()
     while True:
-        if woken in select.select([node.fileno(), woken], [], [])[0]:
+        if any(key.fd == woken for key, _ in selector.select()):
             os.read(woken, 4096)
             _report_deaths(fates)
             continue

@@ -23,6 +23,8 @@ GRACE_S = 2.0
 GRACE_STEPS = 4
 """The grace is counted in steps, so that a pause of the whole node uses up only one."""
 TEND_S = 0.5
+UNASKED_SOLO_MAX = 256
+"""Past this many workers, a routine that was found to need its own shares one after all."""
 SLOTS_PER_WORKER = 2048
 
 log = logging.getLogger(__name__)
@@ -106,7 +108,8 @@ class WorkerPool:
 
     def begin(self, job: Job) -> None:
         target = job.invoke.target
-        alone = self._suspects.must_run_alone(job) or self._is_isolated(job)
+        crew = self._crews[target is not None]
+        alone = self._runs_alone(job, crew)
         if target and (home := self._homes.get(target.object)):
             if home.killed:
                 return self._soon(self._events.ended, job, worker_lost())
@@ -114,7 +117,6 @@ class WorkerPool:
                 return self._hand(job, home)
             del home.objects[target.object], self._homes[target.object]
             home.pipe.send(Forget(target.object))
-        crew = self._crews[target is not None]
         if not alone and (worker := crew.take_shared()):
             return self._hand(job, worker)
         alone = alone or (bool(self._routines) and not crew.shared_wanted)
@@ -131,7 +133,7 @@ class WorkerPool:
             crew.dismiss(worker)
         else:
             worker.pipe.send(Stop(job.number))
-            self._insist(worker, lambda: job.number in worker.jobs, GRACE_STEPS)
+            self._insist(worker, lambda: job.number in worker.jobs, job)
 
     def forget(self, object_id: str) -> None:
         worker = self._homes.get(object_id)
@@ -140,26 +142,34 @@ class WorkerPool:
         else:
             worker.forgetting.add(object_id)
             worker.pipe.send(Forget(object_id))
-            self._insist(worker, lambda: object_id in worker.forgetting, GRACE_STEPS)
+            self._insist(worker, lambda: object_id in worker.forgetting, None)
 
     def _soon(self, event: Callable[..., None], *args: object) -> None:
         asyncio.get_running_loop().call_soon(event, *args)
 
-    def _insist(self, worker: Worker, pending: Callable[[], bool], steps: int) -> None:
+    def _insist(
+        self, worker: Worker, pending: Callable[[], bool], job: Job | None, steps: int = GRACE_STEPS
+    ) -> None:
         if worker.killed or not pending():
             return
         if steps:
             loop = asyncio.get_running_loop()
-            loop.call_later(GRACE_S / GRACE_STEPS, self._insist, worker, pending, steps - 1)
+            loop.call_later(GRACE_S / GRACE_STEPS, self._insist, worker, pending, job, steps - 1)
             return
-        if blocker := worker.on_loop:
-            self._suspects.strike(blocker, STRIKES_TO_ISOLATE)
-        why = f"{blocker.invoke.name} blocks its loop" if blocker else "a call would not stop"
-        log.warning("killing a shared worker: %s (such a tool needs isolated=True)", why)
+        if culprit := (worker.blocked_rounds and worker.on_loop) or job:
+            self._suspects.strike(culprit, STRIKES_TO_ISOLATE)
+            self._suspects.unstoppable.add(culprit.invoke.name)
+        name = culprit.invoke.name if culprit else "what an object left running"
+        log.warning("killing a shared worker to stop %s: it needs isolated=True", name)
         self._ctx.counters["sandbox_workers_killed"] += 1
         self._crews[worker.stateful].dismiss(worker)
 
-    def _is_isolated(self, job: Job) -> bool:
+    def _runs_alone(self, job: Job, crew: Crew) -> bool:
+        if self._suspects.must_run_alone(job):
+            return True
+        unstoppable = job.invoke.name in self._suspects.unstoppable
+        if unstoppable and len(crew.workers) + len(crew.waiting_solo) < UNASKED_SOLO_MAX:
+            return True
         routines = self._routines.get(job.invoke.version)
         return routines is not None and routines.get(job.invoke.name, (False, False))[1]
 

@@ -71,7 +71,8 @@ class Worker:
 
     async def live(self, fuse: Fuse | None) -> int:
         """Serve the pipe until the process is dead, and return its exit code."""
-        with ExitStack() as stack:
+        # Out of descriptors, it cannot be tethered. It ends by itself when its pipe closes.
+        with suppress(OSError), ExitStack() as stack:
             stack.callback(self.pipe.close)
             fate, writer = await asyncio.open_unix_connection(sock=self._fate)
             stack.callback(writer.close)
@@ -90,6 +91,7 @@ class Worker:
                 await asyncio.to_thread(kill_tree, pid)
             tether.cut()
             return _exit_code(await death)
+        return -signal.SIGKILL
 
 
 async def _read_line(fate: asyncio.StreamReader) -> bytes:

@@ -25,6 +25,9 @@ class Scope:
     stopping = False
     cancellable = False
     """True while the tool's own code runs, and not the worker's clean-up around it."""
+    ended = False
+    owns_tasks = False
+    """A stateless call's tasks may be a shared client's, so asyncio's own rules apply to them."""
     keeps_children = False
     """False once nothing will end this scope, so that late children belong to the worker."""
 
@@ -51,6 +54,8 @@ async def end(scopes: list[Scope]) -> None:
         if spawners:
             await kill_all(spawners)
         await asyncio.sleep(_POLL_S)
+    for scope in scopes:
+        scope.ended = True
 
 
 CURRENT: ContextVar[Scope | None] = ContextVar("stoker.scope", default=None)
@@ -107,11 +112,14 @@ def install(slot: memoryview, unowned: list[Child]) -> None:
         task: asyncio.Task[Any] = asyncio.Task(
             Watched(inner, slot, scope.number), loop=loop, **options
         )
-        scope.track(task)
+        if scope.owns_tasks:
+            scope.track(task)
         return task
 
     def spawn_tethered(process: "subprocess.Popen[Any]", *args: Any, **options: Any) -> None:
         scope = CURRENT.get() or Scope(0)
+        if scope.ended:
+            raise asyncio.CancelledError("the call that started this task has been stopped")
         forked = scope.forked
         child = spawn(process, scope.number, args, options)
         scope.spawned, scope.forked = True, forked or child is None

@@ -17,6 +17,7 @@ from stoker.protocol.steps import Invoke
 from stoker.sandbox import children, scopes
 from stoker.sandbox.children import Child
 from stoker.sandbox.execution import execute
+from stoker.sandbox.offloop import OffLoop
 from stoker.sandbox.pipe import Begin, Broken, Catalog, Ended, Gone, Pipe, Stop, ToWorker
 from stoker.sandbox.scopes import Scope, Watched
 from stoker.workflow.app import App
@@ -60,6 +61,7 @@ class _Worker:
         work = begin.run.work
         assert isinstance(work, Invoke)
         owner = work.target.object if work.target else None
+        scope.owns_tasks = owner is not None
         if owner and begin.prepare:
             await self._end_leftovers(owner)
         if scope.stopping:
@@ -70,19 +72,17 @@ class _Worker:
             scope.cancellable = False
         if scope.stopping:
             await scopes.end([scope])
+        elif owner is None:
+            scope.keeps_children = False
+            if scope.children:
+                self._unowned += scope.children
+                children.prune(self._unowned)
         elif scope.work or scope.spawned:
-            self._keep(owner, scope)
+            children.prune(scope.children)
+            self._leftovers.setdefault(owner, []).append(scope)
         scope.task = None
         del self._scopes[begin.number]
         self.pipe.send(Ended(begin.number, result))
-
-    def _keep(self, owner: str | None, scope: Scope) -> None:
-        if owner is None:
-            scope.keeps_children = False
-            self._unowned += scope.children
-            return children.prune(self._unowned)
-        children.prune(scope.children)
-        self._leftovers.setdefault(owner, []).append(scope)
 
     async def _end_leftovers(self, object_id: str) -> None:
         await scopes.end(self._leftovers.pop(object_id, []))
@@ -135,6 +135,7 @@ def serve(spec: str, node_fd: int, slot_fd: int) -> None:
     gc.freeze()
     gc.set_threshold(*_GC_THRESHOLDS)
     # The standard loop starts processes through `subprocess`, where they can be tethered.
-    loop = asyncio.SelectorEventLoop()
-    asyncio.set_event_loop(loop)
-    loop.run_until_complete(_serve(app, node, slot))
+    runner = OffLoop(asyncio.SelectorEventLoop())
+    if isinstance(app, App):
+        runner.adopt(app)
+    runner.run(_serve(app, node, slot))

@@ -1,0 +1,50 @@
+"""Runs synchronous tools on the worker's main thread, with its loop stopped.
+
+They find things as in a plain script: `asyncio.run` and signal handlers both work.
+"""
+
+import asyncio
+import inspect
+from collections import deque
+from collections.abc import Callable, Coroutine
+from contextvars import copy_context
+from dataclasses import replace
+from functools import partial
+from typing import Any
+
+from stoker.workflow.app import App
+
+
+class OffLoop:
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._loop = loop
+        self._waiting: deque[tuple[Callable[[], Any], asyncio.Future[Any]]] = deque()
+
+    def adopt(self, app: App) -> None:
+        for code in app.versions().values():
+            for name, routine in code.routines.items():
+                if not inspect.iscoroutinefunction(routine.function):
+                    wrapped = partial(self._call, routine.function)
+                    code.routines[name] = replace(routine, function=wrapped)
+
+    def run(self, main: Coroutine[Any, Any, None]) -> None:
+        task = self._loop.create_task(main)
+        task.add_done_callback(lambda _: self._loop.stop())
+        while not task.done():
+            self._loop.run_forever()
+            while self._waiting:
+                call, outcome = self._waiting.popleft()
+                try:
+                    outcome.set_result((call(), None))
+                except BaseException as error:
+                    outcome.set_result((None, error))
+        task.result()
+
+    async def _call(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        outcome = self._loop.create_future()
+        self._waiting.append((partial(copy_context().run, function, *args, **kwargs), outcome))
+        self._loop.stop()
+        value, error = await outcome
+        if error is not None:
+            raise error
+        return await value if inspect.isawaitable(value) else value
