@@ -37,6 +37,9 @@ not answer.
 - **`--force-new-cluster` lost a write that the disk held.** It drops entries past the stored commit index, which trails
   the log and is not synced. The test lost key 20 of 20 in both of its runs. The supervisor now appends a record that
   commits the whole log first.
+- **Two members that join at once hang for ever.** Each has bound its port, and asks the other's version with no timeout.
+  It struck a new cluster of five whose last two founders were a little late, and only the random fault test on a busy
+  machine showed it. A late founder now starts as a founder, and etcd admits only one learner at a time.
 - **A crash of all while one is rejoining.** On paper, the learner has a fresh log, is chosen to start, and cannot vote,
   so the others wait for ever. A synced mark now keeps it out of the count, though it may still veto.
 - **Replacing by name flaps.** On paper again: the old machine returns with the old file and evicts its successor. So a

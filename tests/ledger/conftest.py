@@ -8,11 +8,14 @@ import pytest
 
 from stoker.cluster.layout import plan
 from stoker.cluster.local import LocalCluster
+from stoker.cluster.members import find_member
+from stoker.cluster.processes import Child
 from stoker.config import ClusterConfig
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Put, Range
 from stoker.ledger.retry import patiently
 from stoker.ledger.supervisor import reports
+from stoker.ledger.supervisor.member import etcd_command, etcd_environment
 
 
 class Members(LocalCluster):
@@ -27,6 +30,12 @@ class Members(LocalCluster):
     async def bring_up(self, *names):
         self.start(*names or self.members)
         await self.wait_ready()
+
+    def start_bare(self, *names):
+        """Start etcd with no supervisor."""
+        for name in names:
+            command = etcd_command(*find_member(self.config, name), self.data / name / "etcd", None)
+            self.children[name] = Child(command, self.data / "bare.log", etcd_environment())
 
     async def write(self, count, size=10):
         for _ in range(count):

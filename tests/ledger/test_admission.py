@@ -32,13 +32,14 @@ def starters(**reports):
 @pytest.mark.parametrize(
     ("me", "seat", "start"),
     [
-        (Report(log(50)), Seat(ME, taken=True), Start.RESUME),
-        (Report(log(49)), Seat(ME, taken=True), Start.REJOIN),
-        (Report(log(50), unfit=True), Seat(ME, taken=True), Start.REJOIN),
-        (Report(log(50)), Seat(ME + 1, taken=True), Start.REJOIN),
+        (Report(log(50)), Seat(ME, False, taken=True), Start.RESUME),
+        (Report(log(49)), Seat(ME, False, taken=True), Start.REJOIN),
+        (Report(log(50), unfit=True), Seat(ME, False, taken=True), Start.REJOIN),
+        (Report(log(50)), Seat(ME + 1, False, taken=True), Start.REJOIN),
         (Report(log(50)), None, Start.REJOIN),
-        (Report(None), Seat(ME, taken=True), Start.REJOIN),
-        (Report(None), Seat(ME, taken=False), Start.TAKE_SEAT),
+        (Report(None), Seat(ME, False, taken=True), Start.REJOIN),
+        (Report(None), Seat(ME, learner=True, taken=False), Start.TAKE_SEAT),
+        (Report(None), Seat(ME, learner=False, taken=False), Start.FOUND),
     ],
 )
 def test_after_a_barrier_only_an_intact_disk_is_used(me, seat, start):

@@ -13,12 +13,10 @@ import pytest
 from stoker.cluster import credentials, members
 from stoker.cluster.layout import free_port
 from stoker.cluster.local import Launch
-from stoker.cluster.processes import Child
 from stoker.errors import ConfigError
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable, Put, Range
 from stoker.ledger.retry import patiently
-from stoker.ledger.supervisor.member import etcd_command, etcd_environment
 from stoker.ledger.supervisor.wal import read_log
 
 A, B, C = "ledger-0-0", "ledger-0-1", "ledger-0-2"
@@ -86,10 +84,7 @@ async def old_disk_meets_lagging_member(trio, damage):
 async def test_bare_etcd_loses_confirmed_writes_to_an_old_disk(trio):
     """The control: it shows that the next test's fault is a real one."""
     await old_disk_meets_lagging_member(trio, "roll_back")
-    ledger = trio.config.ledgers[0]
-    for member in ledger.members[1:]:
-        command = etcd_command(ledger, member, trio.data / member.name / "etcd", None)
-        trio.children[member.name] = Child(command, trio.data / "bare.log", etcd_environment())
+    trio.start_bare(B, C)
     assert await trio.read() == {}
     with pytest.raises(LedgerUnavailable, match="gone back in time"):
         await patiently(lambda: trio.client.read([Range.key(b"any")]), 2)
@@ -134,6 +129,16 @@ async def test_the_whole_cluster_crashes_under_load_and_restarts_by_itself(
         await cluster.bring_up()
     writing.cancel()
     assert (await cluster.read()).items() >= cluster.confirmed.items()
+
+
+async def test_two_late_founders_start_together(make_members):
+    five = make_members(5)
+    five.start_bare(*five.members[:3])
+    await five.write(5)
+    await five.bring_up(*five.members[3:])
+    five.crash(*five.members[:2])
+    await five.write(5)
+    assert await five.read() == five.confirmed
 
 
 async def test_a_crash_of_all_while_one_is_rejoining(trio):

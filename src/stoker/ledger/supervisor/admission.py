@@ -51,6 +51,7 @@ class Seat(NamedTuple):
     """A place in the running cluster's membership."""
 
     member_id: int
+    learner: bool
     taken: bool
     """Some process has served in it."""
 
@@ -69,7 +70,7 @@ class Start(Enum):
     RESUME = auto()
     """On its disk."""
     TAKE_SEAT = auto()
-    """With no disk, in a seat that was never used."""
+    """With no disk, in a learner's seat that was never used."""
     REJOIN = auto()
     """With no disk, as a new learner."""
     ALONE = auto()
@@ -83,7 +84,10 @@ class Wait(NamedTuple):
 def after_barrier(me: Report, barrier: Barrier) -> Start | Wait:
     log, seat = me.log, barrier.seat
     if log is None:
-        return Start.TAKE_SEAT if seat and not seat.taken else Start.REJOIN
+        if seat is None or seat.taken:
+            return Start.REJOIN
+        # A late founder must not join: two members that join at once wait for each other for ever.
+        return Start.TAKE_SEAT if seat.learner else Start.FOUND
     if log.used and log.cluster_id != barrier.cluster_id:
         return Wait(
             "its disk belongs to another cluster. Move its data folder away to join this one"

@@ -41,7 +41,7 @@ class Membership:
         recorded = max((stored.decode(value, int) for _, value in done.reads[0]), default=0)
         _, listing = await self._members()
         mine = (each for each in listing.members if self._peer_url in each.peer_urls)
-        seat = next((Seat(m.id, bool(m.client_urls)) for m in mine), None)
+        seat = next((Seat(m.id, m.is_learner, bool(m.client_urls)) for m in mine), None)
         return Barrier(listing.header.cluster_id, seat, recorded)
 
     async def peers(self) -> dict[str, str]:
