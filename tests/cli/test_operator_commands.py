@@ -12,6 +12,7 @@ from stoker.cli.main import main
 from stoker.cli.tokens import Floor
 from stoker.client import Provisional
 from stoker.cluster.configfile import write_config
+from stoker.cluster.credentials import issue_certificates, tls_files
 from stoker.cluster.layout import free_port
 from tests.api.rig import TENANTS, TOKENS, running_aside
 
@@ -123,6 +124,17 @@ def test_the_cluster_is_found_from_the_data_folder(stoker, rig, tmp_path, monkey
     write_config(replace(rig.ctx.cluster, nodes=[host]), tmp_path / "stoker-data/cluster.toml")
     monkeypatch.chdir(tmp_path)
     assert "counter" in stoker("status", STOKER_URL=None)
+
+
+def test_the_ca_comes_from_the_configuration_or_an_option(stoker, rig, tmp_path):
+    issue_certificates(tls := tls_files(tmp_path), [])
+    url = rig.call(rig.front(tls=tls))
+    host = replace(rig.ctx.node, http=url.removeprefix("https://"))
+    write_config(replace(rig.ctx.cluster, nodes=[host], tls=tls), path := tmp_path / "c.toml")
+    stoker("list", "--config", str(path), STOKER_URL=f"127.0.0.1:{free_port()}")
+    stoker("list", "--ca", tls.ca, STOKER_URL=url)
+    assert "not trusted" in stoker("list", code=1, STOKER_URL=url)
+    assert "cannot read a certificate" in stoker("list", "--ca", str(path), code=1)
 
 
 def test_help_loads_no_heavy_library():

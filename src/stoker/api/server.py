@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import asyncio
 import logging
 import os
 import resource
@@ -202,7 +201,7 @@ async def _observing_turns(
         yield
     finally:
         if traces:
-            await asyncio.to_thread(traces.close)
+            await traces.close()
 
 
 def _open_traces(ctx: NodeContext) -> Traces | None:

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
+from click.core import ParameterSource
 
 from stoker.config import DEFAULT_PORT
 from stoker.errors import ConfigError, Unauthorized, Unavailable
@@ -58,6 +59,12 @@ def connected(command: Callable[..., None]) -> Callable[..., None]:
     ) -> None:
         from stoker.client import Client
 
+        source = click.get_current_context().get_parameter_source
+        if (source("config"), source("url")) == (
+            ParameterSource.COMMANDLINE,
+            ParameterSource.ENVIRONMENT,
+        ):
+            url = None  # What was typed outranks what the shell remembers.
         if config is None and url is None and DEFAULT_CONFIG.exists():
             config = DEFAULT_CONFIG
         urls, config_ca = _read_hosts(config) if config else (DEFAULT_URL, None)

@@ -3,6 +3,7 @@
 Needs the `otel` extra. The standard `OTEL_*` variables configure it.
 """
 
+import asyncio
 import os
 
 from msgspec.structs import asdict
@@ -19,7 +20,9 @@ from stoker.protocol.requests import Timeline
 
 SHARE_DEFAULT = 0.05
 SPANS_MAX = 1000
-"""Of one turn, the critical path first. More would pause the host."""
+"""Of one turn, the critical path first."""
+TURNS_QUEUED_MAX = 16
+"""More are dropped, and counted as `traces_dropped`."""
 
 
 class Traces:
@@ -30,7 +33,8 @@ class Traces:
             self._share = float(os.environ.get("STOKER_TRACE_SHARE", SHARE_DEFAULT))
         except ValueError:
             raise ConfigError("STOKER_TRACE_SHARE must be a number from 0 to 1") from None
-        self._rng = ctx.rng
+        self._ctx = ctx
+        self._exports: set[asyncio.Task[None]] = set()
         service = os.environ.get("OTEL_SERVICE_NAME", "stoker")
         resource = Resource.create({"service.name": service, "service.instance.id": ctx.node.name})
         self._provider = TracerProvider(resource=resource)
@@ -39,9 +43,17 @@ class Traces:
         self._tracer = self._provider.get_tracer("stoker")
 
     def turn_ended(self, timeline: Timeline) -> None:
-        if self._rng.random() >= self._share:
+        if self._ctx.rng.random() >= self._share:
             return
-        status, account = timeline.status, account_for(timeline)
+        if len(self._exports) >= TURNS_QUEUED_MAX:
+            self._ctx.counters["traces_dropped"] += 1
+            return
+        self._exports.add(export := asyncio.create_task(self._export(timeline)))
+        export.add_done_callback(self._exports.discard)
+
+    async def _export(self, timeline: Timeline) -> None:
+        """A span takes the SDK 0.1 ms, so the loop gets a turn between spans."""
+        status, account = timeline.status, await asyncio.to_thread(account_for, timeline)
         attributes = {"session.id": status.id, "stoker.tenant": status.tenant}
         root = self._tracer.start_span(
             f"turn {status.agent}",
@@ -52,6 +64,7 @@ class Traces:
         kept = sorted(account.futures, key=lambda future: not future.critical)[:SPANS_MAX]
         for future in sorted(kept, key=lambda future: (future.id.count("."), future.start_s)):
             spans[future.id] = self._record(account, future, spans)
+            await asyncio.sleep(0)
         root.end(_ns(account, account.length_s))
 
     def _record(self, account: Account, future: Future, spans: dict[str, Span]) -> Span:
@@ -68,9 +81,10 @@ class Traces:
         span.end(_ns(account, future.end_s))
         return span
 
-    def close(self) -> None:
-        """Send what is still queued. This blocks."""
-        self._provider.shutdown()
+    async def close(self) -> None:
+        """Send what is still queued."""
+        await asyncio.gather(*self._exports)
+        await asyncio.to_thread(self._provider.shutdown)
 
 
 _ATTRIBUTES = (
