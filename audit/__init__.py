@@ -1,0 +1,1 @@
+"""An audit of Stoker's promises, from outside: see README.md."""

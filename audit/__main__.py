@@ -1,0 +1,96 @@
+"""The audit's commands. Each that checks a record exits with 1 if it finds a broken promise."""
+
+import asyncio
+import secrets
+import sys
+from pathlib import Path
+
+import click
+
+from audit import checks, network, record, runs
+from audit.plan import Plan
+from audit.schedule import PROFILES
+
+_folder = click.argument("folder", type=click.Path(path_type=Path, resolve_path=True))
+_start = click.option("--start", type=float, required=True, help="When the load starts: Unix time.")
+
+
+def _planning(command):
+    for option in (
+        click.option("--seed", type=int, help="Default: a fresh one."),
+        click.option("--seconds", default=120.0, help="How long the faults last."),
+        click.option("--users", default=24),
+        click.option("--profile", type=click.Choice(PROFILES), default="storm"),
+        click.option("--members", type=click.Choice([3, 5]), default=3),
+        click.option("--policy", default="aware"),
+        _folder,
+    ):
+        command = option(command)
+    return command
+
+
+def _plan(machines, folder, seed, seconds, users, profile, members, policy):
+    plan = Plan(folder, secrets.randbelow(10**9) if seed is None else seed, seconds, users, profile)
+    plan.lay_out(list(machines), members)
+    plan.write(policy=policy)
+    click.echo(f"seed {plan.seed}, profile {profile}, {members} members")
+    return plan
+
+
+def _judge(folders, skew_s=0.0):
+    report, broken = checks.report(checks.Record(record.load(*folders), skew_s))
+    click.echo(report)
+    sys.exit(int(broken))
+
+
+@click.group()
+def main():
+    """Audit Stoker's promises on real processes."""
+
+
+@main.command()
+@_planning
+@click.option("--no-cuts", is_flag=True, help="Use loopback, where there are no namespaces.")
+def run(no_cuts, **options):
+    """Run a whole audit on this machine, in the new FOLDER."""
+    if not no_cuts:
+        network.enter()
+    plan = _plan(["127.0.0.1"] if no_cuts else [], **options)
+    asyncio.run(runs.on_one_machine(plan, None if no_cuts else network.Network(plan.places)))
+    _judge([plan.folder / "records"])
+
+
+@main.command()
+@_planning
+@click.argument("machines", nargs=-1, required=True)
+def plan(machines, **options):
+    """Write a FOLDER to copy to each of several MACHINES."""
+    _plan(machines, **options)
+
+
+@main.command()
+@_folder
+@click.argument("index", type=int)
+@_start
+def machine(folder, index, start):
+    """Run the nodes and faults of machine number INDEX."""
+    asyncio.run(runs.one_of_several(Plan.read(folder), index, start))
+
+
+@main.command()
+@_folder
+@_start
+def users(folder, start):
+    """Run the load on several machines."""
+    asyncio.run(runs.users_of_several(Plan.read(folder), start))
+
+
+@main.command()
+@click.argument("folders", nargs=-1, required=True)
+@click.option("--skew", default=0.0, help="How far the machines' clocks may differ, in seconds.")
+def check(folders, skew):
+    """Check the records in FOLDERS."""
+    _judge(folders, skew)
+
+
+main()

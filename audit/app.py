@@ -1,0 +1,115 @@
+"""The audited app. `AUDIT_VERSION=2` deploys a version whose agents make different calls."""
+
+import asyncio
+import json
+import os
+import random
+from types import SimpleNamespace
+from typing import Any
+
+import stoker
+from audit.moves import Moves
+from audit.record import note
+from audit.steps import Attempt
+from audit.witness import Talk, Witness
+
+Values = list[str]
+
+
+def _add_steps(app):
+    @app.tool
+    async def work(label: str, inputs: Values, seconds: float, size: int, fail: float) -> str:
+        attempt = Attempt(label, inputs)
+        await attempt.wait(seconds)
+        return attempt.end(size, random.random() < fail)
+
+    @app.tool
+    def grind(label: str, inputs: Values, seconds: float, size: int, fail: float) -> str:
+        attempt = Attempt(label, inputs)
+        attempt.block(seconds)
+        return attempt.end(size, random.random() < fail)
+
+    @app.stateful
+    class Notes:
+        """It changes its state first, so that a failed or cancelled call could leave a trace."""
+
+        def __init__(self) -> None:
+            self.lines: list[str] = []
+
+        async def write(self, label: str, inputs: Values, seconds: float, fail: bool) -> str:
+            attempt = Attempt(label, inputs, self.lines)
+            self.lines.append(attempt.value)
+            await attempt.wait(seconds)
+            return attempt.end(fail=fail)
+
+    @app.stateful
+    class Folder:
+        """The same, with its own worker, its own snapshots and a child process."""
+
+        def __init__(self) -> None:
+            self.lines: list[str] = []
+
+        def write(self, label: str, inputs: Values, seconds: float, fail: bool) -> str:
+            attempt = Attempt(label, inputs, self.lines)
+            self.lines.append(attempt.value)
+            attempt.delegate(seconds)
+            return attempt.end(fail=fail)
+
+        def snapshot(self) -> bytes:
+            return json.dumps(self.lines).encode()
+
+        def restore(self, saved: bytes) -> None:
+            self.lines = json.loads(saved)
+
+    return SimpleNamespace(work=work, grind=grind, Notes=Notes, Folder=Folder)
+
+
+def build(version, previous=()):
+    app = stoker.App("audit", version=version, previous=previous)
+    parts = _add_steps(app)
+    parts.model = app.model("mock", temperature=0.5)
+
+    @app.agent
+    async def helper(name: str, given: str, chat: stoker.Chat, messages: list[Any]) -> str:
+        me = Witness(name)
+        note("given", label=name, inputs=[given])
+        values = await Moves(me, parts, Talk(me, chat, messages)).turn()
+        me.emit(values=values)
+        value = f"{name}#{stoker.uuid().hex[:10]}"
+        note("made", value=value, fail=False, own=True)
+        return value
+
+    parts.helper = helper
+
+    @app.agent
+    async def desk(session: str, rival: int = 0, life: int = 0, heard: int = 0) -> Any:
+        """Answers each message with an event, until one says `bye`. Restarts now and then."""
+        me = Witness(f"{session}/v{version}.{life}")
+        moves = Moves(me, parts)
+        try:
+            for _ in range(me.dice.randint(2, 8)):
+                message = await _receive(me.dice.choice([None, None, 0.3]))
+                heard += 1
+                if message.startswith("bye"):
+                    return {"heard": heard, "rival": rival, "value": await moves.tool(seconds=0)}
+                values = await moves.turn()
+                me.emit(answer=message, heard=heard, rival=rival, values=values, ref=moves.tool())
+        except asyncio.CancelledError:
+            me.emit(farewell=await moves.tool(seconds=0))
+            raise
+        stoker.restart(session, rival, life + 1, heard)
+
+    return app
+
+
+async def _receive(patience_s):
+    for _ in range(3):
+        try:
+            async with asyncio.timeout(patience_s):
+                return await stoker.receive(str)
+        except TimeoutError:
+            pass
+    return await stoker.receive(str)
+
+
+app = build("2", [build("1")]) if os.environ.get("AUDIT_VERSION") == "2" else build("1")

@@ -1,0 +1,34 @@
+"""Checks a record against the promises. A check yields a sentence for each breach."""
+
+from collections import Counter
+
+from audit.checks import clients, futures, holders, progress
+from audit.checks.index import Record
+
+__all__ = ["CHECKS", "Record", "findings", "report"]
+
+CHECKS = [*futures.CHECKS, *holders.CHECKS, *clients.CHECKS, *progress.CHECKS]
+SHOWN = 4
+
+
+def findings(record):
+    found = {check.__name__: list(dict.fromkeys(check(record))) for check in CHECKS}
+    return {name: breaches for name, breaches in found.items() if breaches}
+
+
+def report(record):
+    """Returns the text, and whether any promise broke."""
+    found = findings(record)
+    faults = Counter(fault["do"] for fault in record.of("fault"))
+    attempts = len(record.of("begin", "asked"))
+    lines = [
+        f"{len(record.by('reply', 'session'))} sessions, {len(record.outcomes)} futures, "
+        f"{attempts} attempts, {len(record.of('reply', 'chat'))} replies, "
+        f"{sum(saw['replaying'] for saw in record.of('saw'))} outcomes replayed, "
+        f"{holders.moves(record)} moves of a holder, "
+        f"{sum(end - start for start, end in record.no_majority):.0f} s with no majority",
+        f"faults: {dict(faults)}",
+    ]
+    for name, breaches in found.items():
+        lines += [f"BROKEN {name}: {len(breaches)}", *(f"  {b[:600]}" for b in breaches[:SHOWN])]
+    return "\n".join(lines if found else [*lines, f"all {len(CHECKS)} checks hold"]), bool(found)

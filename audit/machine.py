@@ -1,0 +1,100 @@
+"""Runs one machine's nodes, and does its share of the faults to them."""
+
+import asyncio
+import contextlib
+import time
+
+from audit.processes import Node
+from audit.record import note
+from audit.schedule import FOREVER, Drawing
+
+
+class Machine:
+    def __init__(self, plan, index, wire, network=None):
+        self.plan, self.wire, self.network = plan, wire, network
+        prefixes = network.prefixes if network else {}
+        self.nodes = {
+            place.name: Node(plan, place, prefixes.get(place.name, ()))
+            for place in plan.places
+            if place.machine == index
+        }
+        self._faults = Drawing(plan).draw()
+        self._mend = asyncio.Event()
+
+    async def keep(self):
+        await asyncio.gather(*(node.keep() for node in self.nodes.values()))
+
+    async def harm(self, start):
+        """A machine that comes back in mid-run skips the faults that it missed."""
+        async with asyncio.TaskGroup() as group:
+            for fault in self._faults:
+                wait_s = start + fault.at - time.time()
+                if wait_s > -5:
+                    await asyncio.sleep(wait_s)
+                    group.create_task(self._do(fault))
+                elif fault.do == "deploy" and fault.names[0] in self.nodes:
+                    self.nodes[fault.names[0]].version = "2"
+
+    def mend(self):
+        """End the lasting faults."""
+        self._mend.set()
+
+    @contextlib.asynccontextmanager
+    async def down(self, nodes):
+        async with contextlib.AsyncExitStack() as stack:
+            await asyncio.gather(*(stack.enter_async_context(node.down()) for node in nodes))
+            yield
+
+    async def _do(self, fault):
+        nodes = [self.nodes[name] for name in fault.names if name in self.nodes]
+        if fault.do == "cut" and self.network:
+            note("fault", do="cut", names=fault.names, seconds=fault.seconds, how=fault.how)
+            with self.network.cut(fault.how):
+                await self._last(fault)
+        elif fault.do != "cut" and nodes:
+            names = [node.name for node in nodes]
+            note("fault", do=fault.do, names=names, seconds=fault.seconds, how=fault.how)
+            await asyncio.gather(*(getattr(self, f"_{fault.do}")(node, fault) for node in nodes))
+
+    async def _last(self, fault):
+        await (self._mend.wait() if fault.seconds == FOREVER else asyncio.sleep(fault.seconds))
+
+    async def _kill(self, node, fault):
+        if fault.how == "children":
+            return node.kill_children()
+        gently = fault.how == "gently"
+        async with node.down("main" if gently else fault.how, gently):
+            await self._last(fault)
+
+    async def _pause(self, node, fault):
+        async with node.paused(fault.how):
+            await self._last(fault)
+
+    async def _copy(self, node, fault):
+        await node.copy_disk()
+
+    async def _spoil(self, node, fault):
+        async with node.down():
+            await node.spoil_disk(fault.how)
+            await self._last(fault)
+
+    async def _drain(self, node, fault):
+        async with self._drained(node, fault.seconds):
+            await self._last(fault)
+
+    async def _deploy(self, node, fault):
+        async with self._drained(node, fault.seconds), node.down("main", gently=True):
+            node.version = "2"
+
+    @contextlib.asynccontextmanager
+    async def _drained(self, node, patience_s):
+        """Goes on after `patience_s`, as an operator in a hurry would."""
+        path, deadline = f"/v1/drains/{node.name}", time.time() + patience_s
+        while time.time() < deadline:
+            reply = await self.wire.once("PUT", path, "operator", limit_s=2)
+            if reply.status == 200 and reply.body["remaining"] == 0:
+                note("drained", name=node.name)
+                break
+            await asyncio.sleep(0.2)
+        yield
+        await self.wire.insist("DELETE", path, "operator")

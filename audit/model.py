@@ -1,0 +1,60 @@
+"""A mock OpenAI server. It notes each prompt, never repeats a reply, and sometimes breaks."""
+
+import asyncio
+import json
+import random
+import sys
+
+from aiohttp import web
+
+from audit.record import VALUE, digest, fresh, note
+
+BREAK_SHARE = 0.01
+
+
+async def models(request):
+    return web.json_response({"object": "list", "data": [{"id": "mock", "object": "model"}]})
+
+
+async def complete(request):
+    body = await request.json()
+    messages = body["messages"]
+    if body.get("max_tokens") == 1:  # Stoker warms a cache. Nobody may ever see this reply.
+        return _whole("warming#0")
+    _, label, seconds = messages[-1]["content"].split()
+    value = fresh(label)
+    inputs = [each for message in messages for each in VALUE.findall(message["content"])]
+    note("asked", value=value, digest=digest(messages), inputs=inputs, heat=body.get("temperature"))
+    luck = random.random()
+    if luck < BREAK_SHARE:
+        return web.json_response({"error": {"message": "busy"}}, status=503)
+    if not body.get("stream"):
+        await asyncio.sleep(float(seconds))
+        note("made", value=value, fail=False)
+        return _whole(value)
+    response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
+    await response.prepare(request)
+    await response.write(_chunk(value[:-5]))
+    await asyncio.sleep(float(seconds))
+    if luck > 2 * BREAK_SHARE:
+        note("made", value=value, fail=False)
+        await response.write(_chunk(value[-5:], "stop") + b"data: [DONE]\n\n")
+    return response
+
+
+def _whole(content):
+    choice = {"message": {"role": "assistant", "content": content}, "finish_reason": "stop"}
+    return web.json_response({"choices": [choice]})
+
+
+def _chunk(content, finish=None):
+    choice = {"index": 0, "delta": {"content": content}, "finish_reason": finish}
+    return f"data: {json.dumps({'choices': [choice]})}\n\n".encode()
+
+
+if __name__ == "__main__":
+    server = web.Application(client_max_size=64 << 20)
+    server.add_routes([web.get("/v1/models", models), web.post("/v1/chat/completions", complete)])
+    web.run_app(
+        server, host=sys.argv[1], port=int(sys.argv[2]), handler_cancellation=True, print=None
+    )

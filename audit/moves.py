@@ -1,0 +1,124 @@
+"""What an agent of the audited app does in a turn: a few moves, drawn by its own name."""
+
+import asyncio
+import contextlib
+
+import stoker
+from audit.witness import Talk
+
+CANCEL = ("Cancelled",)
+SYSTEM = "You answer with one word. " * 40
+LARGE = 1_500_000
+
+
+class Moves:
+    def __init__(self, me, parts, talk=None):
+        self.me, self.dice, self.parts = me, me.dice, parts
+        system = [{"role": "system", "content": SYSTEM}]
+        self.talk = talk or Talk(me, parts.model.chat(system=SYSTEM), system)
+        self.depth = me.name.count("/")
+        self._boxes = {}
+
+    async def turn(self):
+        moves = {
+            self.diamond: 4, self.failure: 2, self.race: 2, self.deadline: 2, self.state: 5,
+            self.chat: 5, self.family: 2 * (self.depth < 3), self.chance: 1, self.heavy: 0.15,
+        }  # fmt: skip
+        outcomes = []
+        for move in self.dice.choices([*moves], [*moves.values()], k=self.dice.randint(1, 3)):
+            outcomes += await move()
+        return outcomes
+
+    def seconds(self):
+        return self.dice.choices([0, 0.05, 0.3, 1.0, 7.0], [30, 30, 20, 8, 1])[0]
+
+    def tool(self, after=(), may=(), seconds=None, size=0, fail=0.0, **options):
+        label, parts = self.me.label(), self.parts
+        tool = parts.grind if self.dice.random() < 0.05 else parts.work
+        seconds = self.seconds() if seconds is None else seconds
+        tool = tool.options(**options) if options else tool
+        return self.me.watch(label, tool(label, list(after), seconds, size, fail), after, may)
+
+    async def diamond(self):
+        top = self.tool()
+        sides = [self.tool([top]) for _ in range(self.dice.randint(1, 4))]
+        return await self.me.settle([top, *sides, self.tool(sides)])
+
+    async def failure(self):
+        may = ("ValueError",)
+        first = self.tool(may=may, fail=0.5, retries=self.dice.randint(0, 2))
+        return await self.me.settle([first, self.tool([first], may)])
+
+    async def race(self):
+        runners = [self.tool(may=CANCEL, seconds=0.1) for _ in range(3)]
+        follower = self.tool(runners[:1], CANCEL)
+        await asyncio.wait(runners, return_when=asyncio.FIRST_COMPLETED)
+        for runner in runners:
+            runner.cancel()
+        return await self.me.settle([*runners, follower])
+
+    async def deadline(self):
+        timed = self.tool(may=("Timeout",), seconds=0.2, timeout=0.2)
+        waited = self.tool(may=CANCEL, seconds=0.1)
+        await self._within(0.13, waited)
+        return await self.me.settle([timed, waited])
+
+    async def state(self):
+        parts, dice = self.parts, self.dice
+        kind = dice.choices([parts.Notes, parts.Folder], [12, 1])[0]
+        if kind not in self._boxes:
+            self._boxes[kind] = kind(), []
+        box, earlier = self._boxes[kind]
+        calls, inputs, doomed = [], [self.tool(seconds=0)], None
+        for _ in range(dice.randint(1, 4)):
+            label, fail, timed = self.me.label(), dice.random() < 0.2, dice.random() < 0.1
+            write = box.write.options(timeout=0.3) if timed else box.write
+            call = write(label, inputs, self.seconds(), fail)
+            may = ["ValueError"] * fail + ["Timeout"] * timed
+            if doomed is None and dice.random() < 0.2:
+                doomed, may = call, [*may, *CANCEL]
+            calls.append(self.me.watch(label, call, inputs, may, earlier=[*earlier]))
+            earlier.append(label)
+        if doomed is not None:
+            await self._within(0.2, doomed)
+        return await self.me.settle([*inputs, *calls])
+
+    async def chat(self):
+        talk, dice = self.talk, self.dice
+        talk.ask([self.tool()], seconds=self.seconds())
+        if dice.random() < 0.3:
+            talk.ask(may=("Timeout",), seconds=0.2, timeout=0.2, retries=0)
+        doomed = talk.ask(may=CANCEL, seconds=0.1) if dice.random() < 0.3 else None
+        talk.ask()
+        if doomed is not None:
+            await self._within(dice.uniform(0.1, 0.5), doomed)
+        outcomes = await talk.settle()
+        if dice.random() < 0.1:
+            talk.truncate(dice.randint(1, len(talk.messages)))
+        return outcomes
+
+    async def family(self):
+        given, children = self.tool(), []
+        for _ in range(self.dice.randint(1, 3)):
+            label = self.me.label()
+            child = self.parts.helper(label, given, self.talk.chat, self.talk.messages)
+            children.append(self.me.watch(label, child, [given], CANCEL))
+        if self.dice.random() < 0.25:
+            await self._within(0.5, children[0])
+        return await self.me.settle(children)
+
+    async def chance(self):
+        before, seconds = stoker.now(), self.dice.choice([0.1, 1.0])
+        await asyncio.sleep(seconds)
+        early = (stoker.now() - before).total_seconds() < seconds - 1e-3
+        nonce = f"{stoker.uuid().hex[:8]}_{stoker.now():%M%S%f}"
+        return [self.me.own("!EarlyTimer" if early else nonce)]
+
+    async def heavy(self):
+        big = self.tool(size=LARGE)
+        return await self.me.settle([big, self.tool([big])])
+
+    async def _within(self, seconds, future):
+        with contextlib.suppress(TimeoutError, stoker.CallFailed):
+            async with asyncio.timeout(seconds):
+                await future

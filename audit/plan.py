@@ -1,0 +1,110 @@
+"""A run's folder: which process is where, the cluster's file, its certificates and tokens."""
+
+import json
+import socket
+import subprocess
+import sys
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+
+import tomli_w
+
+STOKER = [sys.executable, "-m", "stoker"]
+TENANTS = ("red", "blue")
+SUBNET = "10.9"
+"""Used only inside the run's own network namespaces."""
+
+
+@dataclass
+class Place:
+    name: str
+    role: str
+    machine: int
+    ip: str
+    ports: list[int]
+
+    def address(self, index=0):
+        return f"{self.ip}:{self.ports[index]}"
+
+
+@dataclass
+class Plan:
+    folder: Path
+    seed: int
+    seconds: float
+    users: int
+    profile: str
+    places: list[Place] = field(default_factory=list)
+    tokens: dict[str, str] = field(default_factory=dict)
+
+    @property
+    def config(self):
+        return self.folder / "cluster.toml"
+
+    def of(self, *roles):
+        return [place for place in self.places if place.role in roles]
+
+    def names(self, *roles):
+        return [place.name for place in self.of(*roles)]
+
+    @classmethod
+    def read(cls, folder):
+        fields = json.loads((folder / "plan.json").read_text())
+        places = [Place(**place) for place in fields.pop("places")]
+        return cls(folder, places=places, **fields)
+
+    def lay_out(self, machines, members):
+        """With no machines, each process gets an address of its own."""
+        counts = {"ledger": members, "host": 3, "global": 2, "sandbox": 3, "models": 2, "mock": 2}
+        roles = [(role, number) for role, count in counts.items() for number in range(count)]
+        local = machines == ["127.0.0.1"]
+        ports = _free_ports(3 * len(roles)) if local else range(7500, 7500 + 3 * len(roles))
+        for index, (role, number) in enumerate(roles):
+            machine = index % len(machines) if machines else 0
+            ip = machines[machine] if machines else f"{SUBNET}.{index + 1}.2"
+            mine = list(ports[3 * index : 3 * index + 3])
+            self.places.append(Place(f"{role}-{number}", role, machine, ip, mine))
+
+    def write(self, **settings):
+        self.folder.mkdir(parents=True)
+        members = [
+            {
+                "name": p.name,
+                "client": p.address(),
+                "peer": p.address(1),
+                "supervisor": p.address(2),
+            }
+            for p in self.of("ledger")
+        ]
+        nodes = [self._node(place) for place in self.of("host", "global", "sandbox", "models")]
+        config = {"app": "audit.app:app", "data": "data", **settings}
+        self.config.write_text(
+            tomli_w.dumps({**config, "ledgers": [{"members": members}], "nodes": nodes})
+        )
+        _stoker("certs", self.config)
+        self.tokens = {tenant: _stoker("token", self.config, tenant) for tenant in TENANTS}
+        self.tokens["operator"] = _stoker("token", self.config, "operator", "--operator")
+        fields = {key: value for key, value in asdict(self).items() if key != "folder"}
+        (self.folder / "plan.json").write_text(json.dumps(fields))
+
+    def _node(self, place):
+        node = {"name": place.name, "role": place.role, "address": place.address(1)}
+        instance = {"name": f"{place.name}-i", "slots": 64}
+        if place.role == "models":
+            mock = self.of("mock")[self.of("models").index(place)]
+            instance |= {"pool": "mock", "url": f"http://{mock.address()}", "cache_tokens": 50_000}
+        if place.role in ("sandbox", "models"):
+            node |= {"role": "instances", "instances": [instance]}
+        return {**node, "http": place.address()}
+
+
+def _stoker(*arguments):
+    return subprocess.check_output([*STOKER, *map(str, arguments)], text=True).strip()
+
+
+def _free_ports(count):
+    sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
+    ports = [each.getsockname()[1] for each in sockets]
+    for each in sockets:
+        each.close()
+    return ports

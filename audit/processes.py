@@ -1,0 +1,148 @@
+"""One node, kept running as a service manager would, and what can be done to it."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import psutil
+
+from audit.plan import STOKER
+from audit.record import note
+
+ROOT = Path(__file__).parents[1]
+STOP_S = 30
+
+
+class Node:
+    def __init__(self, plan, place, prefix=()):
+        self.name, self.role = place.name, place.role
+        self.version = "1"
+        self.disk = plan.folder / "data" / place.name
+        self._old_disk = plan.folder / "data" / f"{place.name}.old"
+        self._log = plan.folder / "records" / f"{place.name}.log"
+        mock = [sys.executable, "-m", "audit.model", place.ip, str(place.ports[0])]
+        node = [*STOKER, "node", str(plan.config), place.name]
+        self._command = [*prefix, *(mock if place.role == "mock" else node)]
+        self._process = None
+        self._holds = 0
+        self._pauses = {}
+        self._disk_lock = asyncio.Lock()
+
+    async def keep(self):
+        try:
+            while True:
+                if self._process and not self._holds and self._process.poll() is not None:
+                    note("exit", name=self.name, code=self._process.returncode)
+                    self._process = None
+                    await asyncio.sleep(1)
+                if self._process is None and not self._holds:
+                    self._start()
+                await asyncio.sleep(0.05)
+        finally:
+            _signal(self._pick("tree"), signal.SIGKILL)
+
+    def _start(self):
+        path = os.pathsep.join(filter(None, [str(ROOT), os.environ.get("PYTHONPATH")]))
+        env = {**os.environ, "AUDIT_VERSION": self.version, "PYTHONPATH": path}
+        with self._log.open("a") as log:
+            self._process = psutil.Popen(
+                self._command, env=env, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
+        note("start", name=self.name, version=self.version, pid=self._process.pid)
+
+    def _pick(self, scope):
+        """`main` is the node's own process, `children` those below it, and `tree` both."""
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if self._process:
+                main, children = [self._process], self._process.children(recursive=True)
+                return {"main": main, "children": children, "tree": main + children}[scope]
+        return []
+
+    def kill_children(self):
+        _signal(self._pick("children"), signal.SIGKILL)
+
+    @contextlib.asynccontextmanager
+    async def down(self, scope="tree", gently=False):
+        self._holds += 1
+        try:
+            victims = self._pick(scope)
+            _signal(victims, signal.SIGTERM if gently else signal.SIGKILL)
+            await _gone(victims, STOP_S if gently else None)
+            _signal(victims, signal.SIGKILL)
+            with self.out(scope == "tree"):
+                yield
+        finally:
+            self._holds -= 1
+            if self._process and self._process.poll() is not None:
+                self._process = None
+
+    @contextlib.asynccontextmanager
+    async def paused(self, scope="tree"):
+        victims, process = self._pick(scope), self._process
+        for each in victims:
+            self._pauses[each] = self._pauses.get(each, 0) + 1
+        _signal(victims, signal.SIGSTOP)
+        try:
+            whole = scope == "tree" and len(victims) > 1
+            with self.out(whole, lambda: process is self._process):
+                yield
+        finally:
+            for each in victims:
+                self._pauses[each] -= 1
+            _signal([each for each in victims if not self._pauses[each]], signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def out(self, certain=True, still=lambda: True):
+        """Notes a span in which this node certainly took no part in anything."""
+        since = time.time()
+        try:
+            yield
+        finally:
+            if certain and still():
+                note("out", name=self.name, since=since)
+
+    async def copy_disk(self):
+        async with self._disk_lock, self.paused():
+            shutil.rmtree(self._old_disk, ignore_errors=True)
+            command = ["cp", "-a", "--sparse=always", self.disk, self._old_disk]
+            copy = await asyncio.create_subprocess_exec(*command, stderr=subprocess.DEVNULL)
+            await copy.wait()
+
+    async def spoil_disk(self, how):
+        """`empty`, `old` (the last copy) or `torn` (noise in the log). The node must be down."""
+        async with self._disk_lock:
+            if how == "torn":
+                for path in sorted(self.disk.rglob("*.wal"))[-1:]:
+                    with path.open("r+b") as file:
+                        file.seek(20_000)
+                        file.write(os.urandom(4096))
+                return
+            shutil.rmtree(self.disk, ignore_errors=True)
+            if how == "old" and self._old_disk.exists():
+                self._old_disk.rename(self.disk)
+
+
+def _signal(processes, number):
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+def _alive(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        zombie = process.status() == psutil.STATUS_ZOMBIE and process.num_threads() <= 1
+        return process.is_running() and not zombie
+    return False
+
+
+async def _gone(processes, limit_s):
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(limit_s):
+            while any(map(_alive, processes)):  # noqa: ASYNC110
+                await asyncio.sleep(0.01)

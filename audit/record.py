@@ -1,0 +1,65 @@
+"""The record: what each witness saw, as lines of JSON, and the values that it is written in.
+
+A value is `label#nonce`. The label names a call, and the nonce is new on every attempt, so a future
+that resolves twice shows two values. A failure is `label#!Kind`.
+"""
+
+import hashlib
+import json
+import os
+import re
+import secrets
+import time
+from functools import cache
+from pathlib import Path
+from random import Random
+
+FOLDER_VARIABLE = "AUDIT_RECORDS"
+VALUE = re.compile(r"[\w/.-]+#!?\w+")
+
+
+@cache
+def _file(folder):
+    path = Path(folder) / f"{os.uname().nodename}.jsonl"
+    return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+
+
+def note(kind, **fields):
+    """One write, so a killed process leaves whole lines. The time is read before it."""
+    line = json.dumps({"kind": kind, "t": time.time(), **fields}) + "\n"
+    os.write(_file(os.environ[FOLDER_VARIABLE]), line.encode())
+
+
+def load(*folders):
+    paths = [path for folder in folders for path in Path(folder).rglob("*.jsonl")]
+    lines = [line for path in paths for line in path.read_text().splitlines()]
+    return sorted(map(json.loads, lines), key=lambda entry: entry["t"])
+
+
+def fresh(label):
+    return f"{label}#{secrets.token_hex(5)}"
+
+
+def label_of(value):
+    return value.partition("#")[0]
+
+
+def failed(value):
+    return "#!" in value
+
+
+def padded(value, size):
+    """The value and `size` characters that compress badly and that follow from it."""
+    return f"{value} {size} {Random(value).randbytes(size // 2).hex()}" if size else value
+
+
+def unpadded(text):
+    """Damaged padding gives a value that nobody made."""
+    value, _, rest = text.partition(" ")
+    intact = not rest or padded(value, int(rest.partition(" ")[0])) == text
+    return value if intact else f"{value}damaged"
+
+
+def digest(messages):
+    pairs = [(message["role"], message["content"]) for message in messages]
+    return hashlib.sha256(json.dumps(pairs).encode()).hexdigest()[:16]

@@ -1,0 +1,74 @@
+"""A run from start to end: load and faults, a time to finish, a blackout, and a last reading."""
+
+import asyncio
+import contextlib
+import os
+import time
+
+from audit.machine import Machine
+from audit.record import FOLDER_VARIABLE, note
+from audit.users import FINISH_S, Users
+from audit.wire import Wire
+
+BOOT_S = 120
+
+
+@contextlib.asynccontextmanager
+async def _beside(coroutine):
+    async with asyncio.TaskGroup() as group:
+        task = group.create_task(coroutine)
+        yield
+        task.cancel()
+
+
+def _open(plan):
+    records = plan.folder / "records"
+    records.mkdir(exist_ok=True)
+    os.environ[FOLDER_VARIABLE] = str(records)
+    return contextlib.aclosing(Wire(plan))
+
+
+async def on_one_machine(plan, network):
+    async with _open(plan) as wire:
+        machine, users = Machine(plan, 0, wire, network), Users(plan, wire)
+        async with _beside(machine.keep()):
+            await asyncio.wait_for(wire.ready(), BOOT_S)
+            start = time.time()
+            note("run", members=plan.names("ledger"), profile=plan.profile)
+            harm = asyncio.create_task(machine.harm(start))
+            await users.work(start)
+            machine.mend()
+            await asyncio.wait_for(harm, FINISH_S)
+            async with machine.down(machine.nodes.values()):
+                note("blackout")
+            await users.read_back()
+
+
+def _blackout_at(plan, start):
+    return start + plan.seconds + FINISH_S + 2
+
+
+async def one_of_several(plan, index, start):
+    """Machines share no channel: the plan and the time `start` are all that they agree on."""
+    async with _open(plan) as wire:
+        machine, blackout = Machine(plan, index, wire), _blackout_at(plan, start)
+        async with _beside(machine.keep()):
+            if time.time() < blackout:
+                async with _beside(machine.harm(start)):
+                    await asyncio.sleep(blackout - 1 - time.time())
+                    machine.mend()
+                    await asyncio.sleep(1)
+                async with machine.down(machine.nodes.values()):
+                    await asyncio.sleep(2)
+            await asyncio.sleep(2 * FINISH_S)
+
+
+async def users_of_several(plan, start):
+    async with _open(plan) as wire:
+        users = Users(plan, wire)
+        await asyncio.sleep(start - time.time())
+        note("run", members=plan.names("ledger"), profile=plan.profile)
+        await users.work(start)
+        await asyncio.sleep(_blackout_at(plan, start) + 1 - time.time())
+        note("blackout")
+        await users.read_back()

@@ -1,0 +1,142 @@
+"""A run's faults, which follow from its seed alone, so that every machine draws the same list.
+
+The promises need a majority of the ledger's disks, so one minority takes all the disk faults.
+"""
+
+from random import Random
+from typing import NamedTuple
+
+NODES = ("ledger", "host", "global", "sandbox", "models")
+FOREVER = 1e6
+PROFILES = ("storm", "ledger", "hosts", "sandboxes", "deploy", "single", "quiet")
+
+
+class Fault(NamedTuple):
+    at: float
+    seconds: float
+    do: str
+    names: list[str]
+    how: object = None
+
+
+class Drawing:
+    def __init__(self, plan):
+        self.plan, self.dice = plan, Random(plan.seed)
+        self.everyone, self.members = plan.names(*NODES), plan.names("ledger")
+        self.fragile = self.dice.sample(self.members, len(self.members) // 2)
+        self.weights = {"ledger": 3, "host": 5, "global": 1, "sandbox": 4, "models": 2, "mock": 1}
+        focus = {"ledger": "ledger", "hosts": "host", "sandboxes": "sandbox"}.get(plan.profile)
+        if focus:
+            self.weights[focus] = 40
+
+    def draw(self):
+        plan, dice = self.plan, self.dice
+        if plan.profile == "quiet":
+            return []
+        if plan.profile == "single":
+            return self.one_at_a_time()
+        disks = 4 if plan.profile == "ledger" else 1
+        kinds = {
+            self.kill: 6, self.pause: 6, self.isolate: 4, self.split: 2, self.links: 2,
+            self.roles: 2, self.drain: 1.5, self.flap: 1, self.majority: 0.5, self.disk: disks,
+            self.trap: disks / 3, self.blackout: 0.15,
+        }  # fmt: skip
+        faults, at, gap = [], 3.0, dice.choice([1.5, 2.5, 4.0])
+        while at < plan.seconds:
+            seconds = dice.choice([0.1, 0.6, 1.3, 2.0, 3.5, 4.5, 6.0, 9.0]) * dice.uniform(0.8, 1.2)
+            faults += dice.choices([*kinds], [*kinds.values()])[0](at, seconds)
+            at += dice.expovariate(1 / gap)
+        if plan.profile == "deploy":
+            faults += self.deploy()
+        return sorted([*faults, *self.lasting()], key=lambda fault: fault.at)
+
+    def victim(self):
+        role = self.dice.choices([*self.weights], [*self.weights.values()])[0]
+        return self.dice.choice(self.plan.names(role))
+
+    def kill(self, at, seconds):
+        how = self.dice.choice(["tree", "tree", "main", "main", "children", "gently"])
+        return [Fault(at, seconds, "kill", [self.victim()], how)]
+
+    def pause(self, at, seconds):
+        how = self.dice.choice(["tree", "tree", "main", "main", "children"])
+        return [Fault(at, seconds, "pause", [self.victim()], how)]
+
+    def isolate(self, at, seconds):
+        how = self.dice.choice(["both", "both", "out", "in"])
+        return [self.cut(at, seconds, [self.victim()], None, how)]
+
+    def cut(self, at, seconds, side, others=None, how="both"):
+        others = others or [place.name for place in self.plan.places]
+        out = [(a, b) for a in side for b in others if b not in side]
+        links = (out if how != "in" else []) + ([(b, a) for a, b in out] if how != "out" else [])
+        return Fault(at, seconds, "cut", side, links)
+
+    def split(self, at, seconds):
+        return [self.cut(at, seconds, self.dice.sample(self.everyone, self.dice.randint(2, 6)))]
+
+    def links(self, at, seconds):
+        pairs = [(a, b) for a in self.everyone for b in self.everyone if a != b]
+        return [Fault(at, seconds, "cut", [], self.dice.sample(pairs, 15))]
+
+    def roles(self, at, seconds):
+        """One node loses all the nodes of one role, and keeps the rest."""
+        others = self.plan.names(self.dice.choice(["ledger", "host", "sandbox"]))
+        return [self.cut(at, seconds, [self.victim()], others)]
+
+    def drain(self, at, seconds):
+        name = self.dice.choice(self.plan.names("host", "sandbox", "models"))
+        return [Fault(at, seconds, "drain", [name])]
+
+    def flap(self, at, seconds):
+        name, beat = self.victim(), self.dice.uniform(0.7, 1.6)
+        return [Fault(at + 1.3 * beat * n, beat, "pause", [name], "tree") for n in range(4)]
+
+    def majority(self, at, seconds):
+        names = self.dice.sample(self.members, len(self.members) // 2 + 1)
+        return [Fault(at, seconds, self.dice.choice(["kill", "pause"]), names, "tree")]
+
+    def blackout(self, at, seconds):
+        return [Fault(at, seconds / 4, "kill", self.everyone, "tree")]
+
+    def disk(self, at, seconds):
+        names, how = [self.dice.choice(self.fragile)], self.dice.choice(["old", "empty", "torn"])
+        copy = Fault(max(at - self.dice.uniform(0.3, 10), 0), 0, "copy", names)
+        return [copy, Fault(at, seconds, "spoil", names, how)]
+
+    def trap(self, at, seconds):
+        """Members that lag and members that forget are left as the only majority."""
+        sound = [name for name in self.members if name not in self.fragile]
+        holder, *lagging = self.dice.sample(sound, len(sound))
+        return [
+            Fault(at, 0, "copy", self.fragile),
+            Fault(at + 1, 4, "pause", lagging, "tree"),
+            self.cut(at + 1, 4, lagging),
+            Fault(at + 4.5, 0.5, "spoil", self.fragile, self.dice.choice(["old", "empty"])),
+            Fault(at + 4.5, 5, self.dice.choice(["kill", "pause"]), [holder], "tree"),
+        ]
+
+    def deploy(self):
+        names = self.plan.names("sandbox") + self.plan.names("host")
+        gap = self.plan.seconds * 0.8 / len(names)
+        return [Fault(5 + gap * n, gap / 3, "deploy", [name]) for n, name in enumerate(names)]
+
+    def lasting(self):
+        """In half the runs, every session must finish while some nodes stay faulty."""
+        if self.dice.random() < 0.5:
+            return []
+        at, plan, faults = self.plan.seconds, self.plan, []
+        for role in ("host", "sandbox", "models"):
+            names, do = (
+                [self.dice.choice(plan.names(role))],
+                self.dice.choice(["kill", "pause", ""]),
+            )
+            cut = self.cut(at, FOREVER, names)
+            faults.append(Fault(at, FOREVER, do, names, "tree") if do else cut)
+        return [*faults, Fault(at, FOREVER, "kill", plan.names("global"), "tree")]
+
+    def one_at_a_time(self):
+        """Each fault lasts long enough that waiting for it to heal would show."""
+        kinds = [self.kill, self.pause, self.isolate, self.roles]
+        starts = range(5, int(self.plan.seconds) - 25, 35)
+        return [fault for at in starts for fault in self.dice.choice(kinds)(at, 25)]

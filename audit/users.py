@@ -1,0 +1,85 @@
+"""The load: users who open sessions, talk, meddle and leave, until the faults are over."""
+
+import asyncio
+import itertools
+import random
+import time
+
+from audit.chats import Chat
+from audit.plan import TENANTS
+from audit.record import note
+from audit.sessions import LIVE, Session
+
+FINISH_S = 90
+"""How long after the last fault began every user must be done."""
+
+
+class Users:
+    def __init__(self, plan, wire):
+        self.plan, self.wire = plan, wire
+        self.sessions, self.chats = [], []
+        self._numbers = itertools.count()
+        self._until = 0.0
+
+    async def work(self, start):
+        self._until = start + self.plan.seconds
+        users = [self._talk() for _ in range(self.plan.users)]
+        users += [self._chat() for _ in range(max(self.plan.users // 6, 1))]
+        await _all("work", [*users, self._list()], self._until + FINISH_S - time.time())
+
+    async def read_back(self):
+        """Wake the sessions that were left waiting, end them, and read everything again."""
+        slots = asyncio.Semaphore(24)
+
+        async def finish(each):
+            async with slots:
+                if isinstance(each, Session) and each.state in LIVE:
+                    await each.send()
+                    await each.catch_up()
+                    await each.end("bye")
+                await each.read_back()
+
+        await _all("read back", [*map(finish, self.sessions + self.chats)], 2 * FINISH_S)
+
+    async def _talk(self):
+        while time.time() < self._until:
+            session = Session(self.wire, f"s{next(self._numbers)}")
+            self.sessions.append(session)
+            await session.open()
+            for _ in range(random.randint(1, 12)):
+                for _ in range(random.choice([1, 1, 1, 3])):
+                    await session.send()
+                await asyncio.gather(session.catch_up(), session.meddle())
+                await session.meddle()
+                if time.time() > self._until or session.state not in LIVE:
+                    break
+            how = random.choice(["bye", "bye", "cancel", "close", "", ""])
+            if how and session.state in LIVE:
+                await session.end(how)
+                await session.meddle()
+
+    async def _chat(self):
+        while time.time() < self._until:
+            chat = Chat(self.wire, f"c{next(self._numbers)}")
+            self.chats.append(chat)
+            for _ in range(random.randint(1, 8)):
+                if time.time() < self._until:
+                    await chat.turn()
+
+    async def _list(self):
+        while time.time() < self._until:
+            tenant = random.choice(TENANTS)
+            reply = await self.wire.insist("GET", "/v1/sessions?limit=5000", tenant)
+            listed = {each["id"]: each["tenant"] for each in reply.body["sessions"]}
+            complete = reply.body["complete"] and len(listed) < 5000
+            note("list", tenant=tenant, listed=listed, complete=complete, since=reply.since)
+            await asyncio.sleep(1)
+
+
+async def _all(phase, coroutines, limit_s):
+    tasks = [asyncio.create_task(each) for each in coroutines]
+    done, stuck = await asyncio.wait(tasks, timeout=limit_s)
+    for task in stuck:
+        task.cancel()
+    errors = [repr(task.exception()) for task in done if task.exception()]
+    note("phase", name=phase, stuck=len(stuck), errors=errors)
