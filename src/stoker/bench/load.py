@@ -159,7 +159,7 @@ class Users:
             raise
         finally:
             progress.awaited -= awaited
-        progress.answered += 1
+            progress.answered += 1
         return turn.think_s
 
     async def _request(self, session: Session, turn: Turn) -> Visit:
