@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from stoker.host import chunks
 from stoker.host.log import PIECE_BYTES, Chore, ShardLog
-from stoker.host.records import Head, Posted, Rebound, head_key, log_prefix
+from stoker.host.records import Head, Posted, Rebound, head_key, log_key, log_prefix
 from stoker.ledger.interface import Put, Range
 from stoker.ledger.memory import MemoryLedger
 from stoker.protocol import stored
@@ -29,8 +29,8 @@ def take(ledger, head, confirmed):
 def commit(ledger, log):
     commit = log.next_commit()
     assert log.next_commit() is commit
-    assert ledger.apply([commit.guard], commit.writes, []).ok
-    assert not ledger.apply([commit.guard], commit.writes, []).ok, "a late copy must do nothing"
+    assert ledger.apply(commit.guards, commit.writes, []).ok
+    assert not ledger.apply(commit.guards, commit.writes, []).ok, "a late copy must do nothing"
     log.committed()
 
 
@@ -44,7 +44,7 @@ def test_the_log_reads_back_as_what_was_confirmed(actions):
         if action == "commit":
             commit(ledger, log)
         elif action == "takeover":
-            log = take(ledger, Head(log.head.epoch + 1, "b", log.head.seq + 1), confirmed)
+            log = take(ledger, log.head.taken_by("b"), confirmed)
         elif action == "bind":
             log.append((id, Rebound(Binding(id, "box", "one", 1), "bound")))
         elif action == "chore":
@@ -79,3 +79,16 @@ def test_a_shard_is_let_go_only_with_its_last_record():
         owners.append(log.head.owner)
     assert owners == ["a", "a", "a", ""]
     assert left == [1]
+
+
+def test_a_late_copy_does_nothing_even_once_its_log_key_is_trimmed():
+    ledger, confirmed = MemoryLedger(), []
+    log = take(ledger, Head(1, "a", 1), confirmed)
+    log.append(("s", Posted("m", b"1")))
+    late = log.next_commit()
+    commit(ledger, log)
+    log.append(("s", Posted("n", b"2")))
+    log.add_chore(Chore([Range(log_prefix(0), log_key(0, late.seq + 1))], 0))
+    commit(ledger, log)
+    assert not ledger.scan(Range.key(log_key(0, late.seq)))
+    assert not ledger.apply(late.guards, late.writes, []).ok

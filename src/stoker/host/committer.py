@@ -58,7 +58,7 @@ class Committer:
             if log.pending:
                 commit = log.next_commit()
                 size += commit.size
-                ops += len(commit.writes)
+                ops += max(len(commit.writes), len(commit.guards))
                 if batch and (size > TXN_BYTES_MAX * 0.9 or ops > TXN_OPS_MAX):
                     return batch, True
                 batch.append((log, commit))
@@ -66,7 +66,7 @@ class Committer:
         return batch, False
 
     async def _commit(self, batch: list[tuple[ShardLog, Commit]]) -> bool:
-        guards = [commit.guard for _, commit in batch]
+        guards = [guard for _, commit in batch for guard in commit.guards]
         writes = [write for _, commit in batch for write in commit.writes]
         try:
             if (await self._ledger.txn(guards, writes)).ok:
@@ -74,18 +74,19 @@ class Committer:
                 for log, _ in batch:
                     log.committed()
                 return True
-            heads = await self._ledger.read([Range.key(guard.key) for guard in guards])
+            found = await self._ledger.read([Range.key(guard.key) for guard in guards])
         except LedgerUnavailable:
-            # If this attempt lands after all, the next one's guard fails and the heads tell.
+            # If this attempt lands after all, the next one's guard fails and its keys tell.
             self._counters["commits_unanswered"] += 1
             await asyncio.sleep(RETRY_S)
             return False
-        for (log, commit), found in zip(batch, heads, strict=True):
-            value = found[0][1] if found else None
-            if value == commit.head_value:
+        values = (items[0][1] if items else None for items in found)
+        for log, commit in batch:
+            fate = commit.fate([next(values) for _ in commit.guards])
+            if fate == "landed":
                 self._counters["commits_landed_late"] += 1
                 log.committed()
-            elif value != commit.guard.value:
+            elif fate == "fenced":
                 self._counters["commits_fenced"] += 1
                 log.lost()
         return False

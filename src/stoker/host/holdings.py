@@ -16,7 +16,7 @@ from stoker.protocol.steps import Holding, Sync
 SYNC_S = 1.0
 CLAIMS_WAIT_S = 0.5
 """How long a new owner waits for live nodes to say which of its steps they hold."""
-PACE_S = 0.012
+PACE_S = 0.01
 PACED_SESSIONS_MIN = 16
 
 Spawn = Callable[[Coroutine[None, None, None]], asyncio.Task[None]]

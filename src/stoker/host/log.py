@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from stoker.host.history import weight
 from stoker.host.packing import pack
@@ -12,7 +12,9 @@ from stoker.protocol import stored
 from stoker.protocol.bindings import binding_key, revocation_key
 
 PIECE_BYTES = 400_000
-"""The most that a shard adds to a transaction in records, and again in chores."""
+"""The most that a shard adds to a transaction in records, and again in one chore."""
+CHORE_BYTES = 64_000
+"""Chores trickle out, since every step of every host waits behind a large transaction."""
 SHARD_OPS_MAX = 24
 
 
@@ -26,15 +28,27 @@ class Chore(NamedTuple):
 
 class Commit(NamedTuple):
     """A shard's part of a transaction. It is sent again, unchanged, until its fate is known: the
-    head lets only one copy land, so it does not matter which."""
+    guards let only one copy land, so it does not matter which.
 
-    guard: Guard
+    The first guard is the head. A commit that only adds to the log leaves the head alone, which
+    halves the keys written, and is guarded by its log key's absence too. That is safe because
+    whatever deletes log keys also advances the head.
+    """
+
+    guards: list[Guard]
+    seq: int
     head: Head
     head_value: bytes
     writes: list[Write]
     size: int
     items: list[Item]
     callbacks: list[Callable[[], None]]
+
+    def fate(self, found: list[bytes | None]) -> Literal["landed", "fenced", "open"]:
+        """From the values that the guards' keys now have."""
+        if found[0] not in (self.guards[0].value, self.head_value):
+            return "fenced"
+        return "open" if found == [guard.value for guard in self.guards] else "landed"
 
 
 def _binding_writes(record: Rebound) -> list[Write]:
@@ -53,7 +67,7 @@ class ShardLog:
     def __init__(self, shard: int, head: Head, wake: Callable[["ShardLog"], None]) -> None:
         self.shard = shard
         self.head = head
-        self.applied = head.seq
+        self._seq = self.applied = head.seq
         """Every record that begins at or before this sequence number has been applied."""
         self.unfolded_bytes = 0
         self.on_items: Callable[[list[Item]], None] = lambda items: None
@@ -104,9 +118,10 @@ class ShardLog:
         commit, self._commit = self._commit, None
         assert commit is not None
         self.head, self._head_value = commit.head, commit.head_value
+        self._seq = commit.seq
         self.gone = self.gone or not commit.head.owner
         if not self._pieces:
-            self.applied = commit.head.seq
+            self.applied = commit.seq
         if commit.items:
             self.on_items(commit.items)
         for callback in commit.callbacks:
@@ -118,7 +133,7 @@ class ShardLog:
             self.on_lost()
 
     def _build(self) -> Commit:
-        seq = self.head.seq + 1
+        seq = self._seq + 1
         writes: list[Write] = []
         callbacks: list[Callable[[], None]] = []
         items: list[Item] = []
@@ -134,12 +149,17 @@ class ShardLog:
                 items, self._large = self._large, []
         while not self._pieces and self._barriers and self._barriers[0][0] <= self._taken:
             callbacks.append(self._barriers.popleft()[1])
-        size += self._take_chores(writes, callbacks)
-        left = self._leaving and not self._queue and not self._pieces
-        head = Head(self.head.epoch, "" if left else self.head.owner, seq)
-        key, value = head_key(self.shard), stored.encode(head)
-        writes.append(Put(key, value))
-        return Commit(Guard(key, self._head_value), head, value, writes, size, items, callbacks)
+        head, value = self.head, self._head_value
+        guards = [Guard(head_key(self.shard), value)]
+        if writes and not self._chores and not self._leaving:
+            guards.append(Guard(log_key(self.shard, seq), None))
+        else:
+            size += self._take_chores(writes, callbacks)
+            left = self._leaving and not self._queue and not self._pieces
+            head = Head(head.epoch, "" if left else head.owner, seq)
+            value = stored.encode(head)
+            writes.append(Put(guards[0].key, value))
+        return Commit(guards, seq, head, value, writes, size, items, callbacks)
 
     def _cut_pieces(self, writes: list[Write]) -> None:
         """Take the next records. A binding's keys must land with its record, so a batch that has
@@ -166,7 +186,7 @@ class ShardLog:
         size = 0
         while self._chores:
             chore = self._chores[0]
-            too_large = size and size + chore.size > PIECE_BYTES
+            too_large = size and size + chore.size > CHORE_BYTES
             if too_large or len(writes) + len(chore.writes) >= SHARD_OPS_MAX:
                 break
             self._chores.popleft()

@@ -162,7 +162,7 @@ class Ownership:
 
     async def _take(self, shard: int) -> None:
         old, key = self.heads[shard], head_key(shard)
-        head = Head(old.epoch + 1, self._ctx.incarnation, old.seq + 1)
+        head = old.taken_by(self._ctx.incarnation)
         value, ledger = stored.encode(head), ledger_of(self._ctx.ledgers, shard)
         with suppress(LedgerUnavailable):
             if (await ledger.txn([Guard(key, self._values[shard])], [Put(key, value)])).ok:

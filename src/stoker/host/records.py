@@ -94,6 +94,11 @@ class Head(Struct, array_like=True, frozen=True):
     owner: str
     """A host's incarnation, or empty once it has let the shard go."""
     seq: int
+    """Of the last commit that wrote the head. The log may have later ones."""
+
+    def taken_by(self, owner: str) -> "Head":
+        """Each epoch numbers its commits above all those of the epochs before."""
+        return Head(self.epoch + 1, owner, first_seq(self.epoch + 1))
 
 
 class Piece(Struct, array_like=True):
@@ -125,6 +130,10 @@ class Row(Struct, array_like=True, gc=False):
     """The sequence number and count of parts of each chunk. The first is a whole history."""
     stored_bytes: int
     """The chunks' size before compression."""
+
+
+def first_seq(epoch: int) -> int:
+    return epoch << 36
 
 
 def head_key(shard: int) -> bytes:

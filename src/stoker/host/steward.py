@@ -4,11 +4,12 @@ import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import pairwise
 
 from stoker.errors import Unavailable
 from stoker.host import chunks
 from stoker.host.history import History, weight
-from stoker.host.log import Chore
+from stoker.host.log import CHORE_BYTES, Chore
 from stoker.host.records import (
     Finished,
     Head,
@@ -33,6 +34,7 @@ from stoker.protocol import stored
 FOLD_EVERY_S = 40.0
 FOLD_BYTES = 6 * MIB
 EVICT_AFTER_S = 60.0
+TRIM_KEYS = 200
 CHUNKS_MAX = 64
 RETRY_S = 0.1
 SLICE_BYTES = 200_000
@@ -53,6 +55,7 @@ class Steward:
         self._ledger = ledger
         self._spawn = spawn
         self._sliced_bytes = 0
+        self._trimmed_seq = shard.log.applied
 
     async def run(self, reconcile: Callable[[], Awaitable[None]]) -> None:
         """Cancelled when the shard is abandoned."""
@@ -163,9 +166,13 @@ class Steward:
                 await self._breathe(self._fold_session(session))
         if changed or had_records:
             done = asyncio.Event()
-            trim = Range(log_prefix(shard.number), log_key(shard.number, through + 1))
-            log.add_chore(Chore([trim], 0, done.set))
+            cuts = [*range(self._trimmed_seq, through, TRIM_KEYS)[1:], through + 1]
+            keys = [log_prefix(shard.number), *(log_key(shard.number, seq) for seq in cuts)]
+            for start, end in pairwise(keys):
+                last = done.set if end is keys[-1] else None
+                log.add_chore(Chore([Range(start, end)], CHORE_BYTES, last))
             await done.wait()
+            self._trimmed_seq = through
             self._rt.counters["folds"] += 1
 
     @staticmethod
