@@ -2,8 +2,9 @@
 
     python experiments/policy_model/run.py "peak n=44000" "peak n=44000 gate=0"
 
-`n`, `scale`, `seed`, `policy`, `hosts`, `drain` and `timeline` are the run's. A key with a dot is
-the scenario's, and any other is a policy option.
+`n`, `scale`, `seed`, `policy`, `hosts`, `drain` and `timeline` are the run's. A key such as
+`gate.OVERDUE_EXCESS` sets a constant of the policy. Any other key with a dot is the scenario's, and
+the rest are policy options.
 """
 
 import gc
@@ -11,6 +12,7 @@ import os
 import sys
 import time
 from concurrent.futures import ProcessPoolExecutor
+from importlib import import_module
 from statistics import fmean
 
 from model import World
@@ -27,6 +29,9 @@ def play(text):
     began = time.process_time()
     name, *words = text.split()
     keys = dict(word.split("=", 1) for word in words)
+    for key in [key for key in keys if key.partition(".")[2].isupper()]:
+        module, _, constant = key.partition(".")
+        setattr(import_module(f"stoker.policy.aware.{module}"), constant, float(keys.pop(key)))
     sets = [f"{key}={keys.pop(key)}" for key in list(keys) if "." in key]
     if "n" in keys:
         sets.append(f"load.sessions={keys.pop('n')}")
@@ -73,7 +78,7 @@ def history(world):
             f" lane={fmean(load.prefill_busy for load in servers):.2f}"
             f" fill={min(fills):.2f}/{fmean(fills):.2f}/{max(fills):.2f}"
             f" slots={fmean(load.running + load.queued for load in servers):.0f}"
-            f" target={directive.extra.get('target', 0) if directive else 0:.2f}"
+            f" pressure={directive.pressure if directive else 0:.2f}"
             f" line={sum(s.waiting_sessions for s in summaries)}"
             f" box={min(boxes)}/{fmean(boxes):.0f}/{max(boxes)}"
         )

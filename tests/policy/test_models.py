@@ -88,7 +88,7 @@ def test_predicted_and_observed_hits_part_when_the_engine_forgets():
 def test_a_full_server_offers_a_cold_job_to_an_idle_peer_and_keeps_it_if_declined():
     server = trained(slots=2)
     server.peers = {"idle": Load("idle"), "busy": Load("busy", running=2, queued=5)}
-    for n in range(3):
+    for n in range(4):
         job = server.ask(f"chat {n}", chat((n, 500)), 200)
     assert server.offered == [(job, "idle")]
     server.replies[job] = 10

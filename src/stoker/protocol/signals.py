@@ -68,13 +68,14 @@ class Summary(Struct):
     host: str
     running_agents: int = 0
     gated_agents: int = 0
-    working_turns: int = 0
     waiting_sessions: int = 0
     """Refused at the door, and expected back."""
     admissions_per_s: float | None = None
     share: float = 0.0
     """Of the shards."""
     short_per_s: float = 0.0
+    gated_short_per_s: float = 0.0
+    """Short steps, and those of them that the gate made late."""
 
 
 class Directive(Struct):
@@ -86,3 +87,4 @@ class Directive(Struct):
     pressure: float = 0.0
     """The busiest pool's load over what it can bear."""
     extra: dict[str, float] = {}
+    """For a user's own policy."""

@@ -2,30 +2,20 @@
 
 from __future__ import annotations
 
-from collections import OrderedDict
 from collections.abc import Sequence
 
+from stoker.policy.aware import SHORT_S
 from stoker.policy.aware.admission import Admission
 from stoker.policy.aware.gate import Stop
-from stoker.policy.aware.progress import (
-    NAMES_MAX,
-    AgentNotes,
-    Families,
-    SessionNotes,
-    TurnNotes,
-    floor_s,
-    remember,
-)
+from stoker.policy.aware.progress import AgentNotes, Sessions, TurnNotes
 from stoker.policy.aware.routing import Router
-from stoker.policy.aware.tuning import SHORT_S, Tuning
-from stoker.policy.aware.waits import Habit, Ranks
+from stoker.policy.aware.switches import Switches
+from stoker.policy.aware.waits import Ranks
 from stoker.policy.baselines import StickyDispatcher
 from stoker.policy.interface import Advising, AgentInfo, Setting, StepInfo, TurnInfo
 from stoker.protocol.outcomes import Result, Status
 from stoker.protocol.signals import Advice, Directive, Hint, Load, Summary
 
-IDLE_SESSIONS_MAX = 65_536
-SMALL_TURN_S = 60.0
 LONG_S = 2 * SHORT_S
 HELD_RANKS: Ranks = ((0.0, 0.004),)
 
@@ -34,13 +24,11 @@ class AwareDispatcher(StickyDispatcher):
     def __init__(self, setting: Setting) -> None:
         super().__init__(setting)
         self._speed = setting.speed
-        self._tuning = Tuning.read(setting.options)
-        self._admission = Admission(setting.node, self.fleet, self._tuning)
+        self._switches = Switches.read(setting.options)
+        self._admission = Admission(setting, self.fleet)
         self._gate = self._admission.gate
-        self._router = Router(self.fleet, self._tuning)
-        self._families = Families()
-        self._idle: OrderedDict[str, SessionNotes] = OrderedDict()
-        self._idle_by_chat: OrderedDict[str, str] = OrderedDict()
+        self._router = Router(self.fleet, self._switches.sharing)
+        self._sessions = Sessions()
 
     def on_load(self, load: Load, now: float) -> None:
         if member := self.fleet.report(load):
@@ -48,20 +36,18 @@ class AwareDispatcher(StickyDispatcher):
             member.lane_free_s = now * self._speed + load.backlog_s
 
     def on_directive(self, directive: Directive, now: float) -> None:
-        self._admission.on_directive(directive, now * self._speed)
+        self._admission.on_directive(directive, now)
 
     def summary(self, share: float, sessions: int, now: float) -> Summary:
         self._router.review(now * self._speed)
-        return self._admission.tick(share, now * self._speed)
+        return self._admission.tick(share, now)
 
     def admit(self, tenant: str, waited_s: float, now: float) -> float:
         speed = self._speed
         return self._admission.door.admit(tenant, waited_s * speed, now * speed) / speed
 
     def turn_began(self, turn: TurnInfo, now: float) -> None:
-        session = self._idle.pop(turn.session, None)
-        if session is not None:
-            session.family.person.ended(turn.idle_s * self._speed)
+        session = self._sessions.wake(turn.session, turn.idle_s * self._speed)
         turn.notes = TurnNotes(turn.began_s * self._speed, session)
         self._admission.turn_began(turn.first)
 
@@ -69,17 +55,8 @@ class AwareDispatcher(StickyDispatcher):
         notes: TurnNotes = turn.notes
         self._admission.turn_ended(notes, finished)
         if finished and notes.session and notes.chat:
-            took_s = max(now * self._speed - notes.began_s - notes.delay_s, 0.0)
-            notes.session.family.turns.ended(took_s, notes.session.turns)
-            notes.session.step_s = notes.service_s / max(notes.steps, 1)
-            remember(self._idle, turn.session, notes.session, IDLE_SESSIONS_MAX)
-            remember(self._idle_by_chat, notes.chat, turn.session, IDLE_SESSIONS_MAX)
-            notes.session.family.person.began()
-            turns = notes.session.family.turns
-            next_s = turns.typical_s * turns.factor(notes.session.turns) or SMALL_TURN_S
-            worth = max(0.3, min((SMALL_TURN_S / next_s) ** self._tuning.small_w, 3.0))
-            ranks = tuple([(age, rank * worth) for age, rank in notes.session.family.person.ranks])
-            self._advise(notes.home, notes.chat, ranks)
+            self._sessions.rest(turn.session, notes, now * self._speed)
+            self._advise(notes.home, notes.chat, notes.session.family.person.ranks)
 
     def agent_began(self, agent: AgentInfo, now: float) -> None:
         turn: TurnNotes = agent.turn.notes
@@ -94,27 +71,27 @@ class AwareDispatcher(StickyDispatcher):
 
     def agent_ended(self, agent: AgentInfo, finished: bool, now: float) -> None:
         notes: AgentNotes = agent.notes
-        notes.turn.live -= 1
-        self._gate.agent_ended(notes.turn)
+        turn = notes.turn
+        turn.live -= 1
         if finished and notes.role:
             notes.role.ended(agent.steps_done)
         if agent.parent is None:
-            notes.turn.chat, notes.turn.home = notes.chat, notes.home
-            notes.turn.delay_s = notes.delay_s
+            turn.chat, turn.home, turn.delay_s = notes.chat, notes.home, notes.delay_s
 
     def chat_ended(self, chat: str, home: str, now: float) -> None:
         super().chat_ended(chat, home, now)
-        self._idle.pop(self._idle_by_chat.pop(chat, ""), None)
+        self._sessions.chat_ended(chat)
 
     def step_ready(self, step: StepInfo, now: float) -> bool:
         agent: AgentNotes = step.agent.notes
-        turn, time = agent.turn, now * self._speed
+        turn, time, stop = agent.turn, now * self._speed, None
         if turn.session is None:
-            turn.session = SessionNotes(self._families.of_new_session(step))
-        family, stop = turn.session.family, None
+            turn.session = self._sessions.meet(step.transcript)
+        family = turn.session.family
         if agent.role is None:
             agent.role = family.role(step.agent.name)
-            stop = Stop.AGENT_START if turn.steps or turn.running else Stop.TURN_START
+            if not step.agent.steps_done and step.instance is None:
+                stop = Stop.AGENT_START if turn.steps or turn.running else Stop.TURN_START
         if agent.children_since_s is not None:
             family.children.ended(time - agent.children_since_s)
             agent.children_since_s = None
@@ -124,22 +101,20 @@ class AwareDispatcher(StickyDispatcher):
             waits.began()
             hint.expected_s = waits.typical_s * waits.factor(turn.session.habits.get(step.name))
             if hint.expected_s > LONG_S:
-                agent.long_tools += 1
-                if stop is not Stop.TURN_START:
-                    stop = Stop.FIRST_LONG_TOOL if agent.long_tools == 1 else Stop.LONG_TOOL
+                stop = stop or Stop.LONG_TOOL
         if step.instance is not None:
-            super().step_ready(step, now)
-        elif stop and self._gate.holds(step, stop, self._slack_s(agent, time), time):
+            self._count_sent(step)
+        elif stop and self._gate.holds(step, stop, time):
             self._advise(agent.home, agent.chat, HELD_RANKS)
             return False
-        self._gate.passed(agent)
+        self._gate.passed(agent, stop is Stop.TURN_START)
         return True
 
     def place(self, step: StepInfo, now: float) -> str | None:
-        if not self._tuning.routing:
+        if not self._switches.routing:
             return super().place(step, now)
         if step.transcript is not None:
-            member = self._router.model(step, now * self._speed)
+            member = self._router.model(step, step.transcript, now * self._speed)
             if member and step.chat and step.home and step.home != member.instance.name:
                 super().chat_ended(step.chat, step.home, now)
         elif step.stateful:
@@ -152,12 +127,12 @@ class AwareDispatcher(StickyDispatcher):
         self._count_sent(step)
         agent: AgentNotes = step.agent.notes
         hint: Hint = step.notes
-        if step.transcript is None and agent.turn.session:
-            waits = agent.turn.session.family.tool(step.name)
+        if hint.expected_s and agent.turn.session:
             if hint.expected_s > SHORT_S:
                 waited_s = (now - step.ready_s) * self._speed
-                hint.priority = self._slack_s(agent, now * self._speed) - waited_s
-            if waits.mean_s > SHORT_S and hint.expected_s:
+                hint.priority = agent.slack_s(now * self._speed) - waited_s
+            waits = agent.turn.session.family.tool(step.name)
+            if waits.mean_s > SHORT_S and agent.chat:
                 factor = hint.expected_s / waits.typical_s * self._slowness(step)
                 ranks = tuple([(age * factor, rank / factor) for age, rank in waits.ranks])
                 self._advise(agent.home, agent.chat, ranks)
@@ -169,31 +144,22 @@ class AwareDispatcher(StickyDispatcher):
         if result is None or result.status is not Status.OK:
             return
         agent: AgentNotes = step.agent.notes
-        turn, timing = agent.turn, result.timing
-        assert turn.session and agent.role
-        ideal_s = max(timing.service_s - timing.recompute_s, 0.0) / self._slowness(step)
-        ideal_s *= self._speed
-        agent.delay_s += (now - step.ready_s) * self._speed - ideal_s
-        agent.role.step_s.add(ideal_s)
-        turn.steps += 1
-        if turn.steps == 2:
-            self._gate.fan_out.add(turn.agents - 1)
-        if ideal_s <= SHORT_S:
-            self._admission.short_steps.add(1)
-        turn.service_s += ideal_s
+        timing, speed = result.timing, self._speed
+        ideal_s = max(timing.service_s - timing.recompute_s, 0.0) * speed / self._slowness(step)
+        agent.stepped(ideal_s, (now - step.ready_s) * speed)
         if step.transcript is not None:
             agent.chat, agent.home = step.chat, timing.instance or step.instance or ""
-            return
-        habits = turn.session.habits
-        if step.name not in habits and len(habits) < NAMES_MAX:
-            habits[step.name] = Habit()
-        turn.session.family.tool(step.name).ended(ideal_s, habits.get(step.name))
+        elif agent.turn.session:
+            agent.turn.session.ran(step.name, ideal_s)
+        if agent.turn.steps == 2:
+            self._gate.fan_out.add(agent.turn.agents - 1)
+        if ideal_s <= SHORT_S:
+            self._admission.short_steps.add(1)
+            if timing.gated_s * speed > SHORT_S:
+                self._admission.gated_short_steps.add(1)
 
     def released(self, now: float) -> Sequence[StepInfo]:
-        return self._gate.release(now * self._speed) if self._gate.held else ()
-
-    def _slack_s(self, agent: AgentNotes, time: float) -> float:
-        return self._tuning.allowance * floor_s(agent, time, self._tuning.steps_q) - agent.delay_s
+        return self._gate.release(now * self._speed)
 
     def _slowness(self, step: StepInfo) -> float:
         member = self.fleet.members.get(step.instance or "")

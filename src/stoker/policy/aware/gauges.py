@@ -2,15 +2,18 @@
 
 from __future__ import annotations
 
+from stoker.policy.aware import SHORT_S
 from stoker.policy.aware.estimates import Mean, Rate
 from stoker.policy.aware.keeper import Keeper
 from stoker.policy.aware.lane import Lane
-from stoker.policy.aware.tuning import LATE, SHORT_S
 from stoker.protocol.signals import Instance, Load
 
 BACKLOG_SPAN_S = 40.0
 """A backlog counts as load that is to be served within this time."""
-SLOWED = 1.3
+SLOWED, LATE = 1.3, 3.0
+"""Times a step's warm time."""
+SLOTS_WEIGHT = 0.85
+"""Full slots cost a short wait, and do not feed on themselves as a full lane does."""
 
 
 class Gauges:
@@ -50,7 +53,8 @@ class Gauges:
             backlog_s=backlog_s,
             prefill_s_per_byte=lane.prefill_s * keeper.tokens_per_byte,
             strain=max(
-                (lane.busy + backlog_s / BACKLOG_SPAN_S) * credence, 0.95 * self._slots_busy.value
+                (lane.busy + backlog_s / BACKLOG_SPAN_S) * credence,
+                SLOTS_WEIGHT * self._slots_busy.value,
             ),
             late_per_s=self._late.update(now),
         )

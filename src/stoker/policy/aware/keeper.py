@@ -12,7 +12,7 @@ from math import inf
 
 from stoker.policy.aware.estimates import Mean
 from stoker.policy.aware.mirror import MESSAGE_BYTES, Context, Mirror
-from stoker.policy.aware.tuning import Tuning
+from stoker.policy.aware.switches import Switches
 from stoker.policy.aware.waits import RANK_MAX, Ranks
 from stoker.policy.interface import CacheOrder, Evict, Rank
 from stoker.policy.queues import KeyedHeap
@@ -22,13 +22,18 @@ from stoker.protocol.transcript import Transcript
 CONTEXTS_MAX = 8192
 UNADVISED: Ranks = ((0.0, RANK_MAX), (8.0, 0.06), (30.0, 0.015), (120.0, 0.002), (900.0, 0.0003))
 """Without word from the host: the longer a chat has been away, the longer it will stay away."""
+MARGIN = 0.025
+"""A context is refreshed when this share of the cache is left to be evicted before it."""
+CYCLE = 0.09
+"""The share of an LRU cache that is left to worthless blocks. Less needs more refreshes."""
 REFRESH_GAP_S = 3.0
+REWARM_GAIN = 2.5
 SOON_RANK = 0.01
 """A context of this rank or more counts in full as demand for memory."""
 
 
 class Keeper:
-    def __init__(self, instance: Instance, tuning: Tuning) -> None:
+    def __init__(self, instance: Instance, switches: Switches) -> None:
         self.mirror = Mirror(instance, self._trimmed)
         self.orders: list[CacheOrder] = []
         self.contexts: OrderedDict[str, Context] = OrderedDict()
@@ -37,8 +42,8 @@ class Keeper:
         """The contexts that are expected back soon, and their tokens."""
         self.price = 0.0
         """The rank below which contexts do not fit."""
-        self._tuning = tuning
-        self._ranked = instance.hints and tuning.lifetime > 0
+        self._switches = switches
+        self._ranked = instance.hints and switches.lifetime
         self._tokens_per_byte = Mean(200, 0.25)
         self._changes: KeyedHeap[Context] = KeyedHeap()
         self._lost: KeyedHeap[Context] = KeyedHeap()
@@ -102,7 +107,7 @@ class Keeper:
             self._follow(context)
 
     def release(self, chat: str) -> None:
-        if self._tuning.lifetime:
+        if self._switches.lifetime:
             self.orders.append(Evict(chat))
         context = self.contexts.pop(chat, None)
         if context is not None:
@@ -122,10 +127,10 @@ class Keeper:
 
     def to_refresh(self, now: float) -> Context | None:
         """The next context that an LRU engine would soon evict, and should not."""
-        if not self._unreviewed or not self._tuning.refreshing:
+        if not self._unreviewed or not self._switches.refreshing:
             return None
         mirror = self.mirror
-        margin = self._tuning.margin * mirror.capacity
+        margin = MARGIN * mirror.capacity
         while self._unreviewed and mirror.free + self._doomed_tokens < margin:
             context, used_s = next(iter(self._unreviewed.items()))
             if now - used_s < REFRESH_GAP_S:
@@ -141,7 +146,7 @@ class Keeper:
         """The best lost context, if it is worth clearly more than what it would push out."""
         if self._lost:
             context = self._lost.peek()[1]
-            if context.rank > self.price * self._tuning.rewarm_ratio:
+            if context.rank > self.price * REWARM_GAIN:
                 return context
         return None
 
@@ -161,7 +166,7 @@ class Keeper:
             self._changes.put(context, context.ranked_s + ranks[at + 1][0])
         else:
             self._changes.discard(context)
-        self._set_rank(context, ranks[at][1] * (context.tokens() / 16000) ** self._tuning.size_pow)
+        self._set_rank(context, ranks[at][1])
         if self._ranked and context in self.mirror.idle:
             self.mirror.idle.put(context, context.rank)
         if not context.warming:
@@ -186,7 +191,7 @@ class Keeper:
         if context.transcript is None:
             return
         mirror = self.mirror
-        if context.rank < self._tuning.rewarm_min:
+        if context.rank < SOON_RANK:
             self._lost.discard(context)
             if not context.chain and context not in self._changes:
                 del self.contexts[context.chat]
@@ -214,7 +219,7 @@ class Keeper:
         mirror, self.price = self.mirror, 0.0
         if mirror.capacity == inf:
             return
-        spare = 0.02 if self._ranked else self._tuning.margin + self._tuning.spare
+        spare = 0.02 if self._ranked else MARGIN + CYCLE
         wanted = spare * mirror.capacity - mirror.free
         if wanted > 0:
             for context in sorted(mirror.idle, key=lambda context: context.rank):

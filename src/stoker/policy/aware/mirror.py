@@ -7,7 +7,6 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from math import inf
 
-from stoker.policy.aware.routing import prefix_counts
 from stoker.policy.aware.waits import Ranks
 from stoker.policy.queues import KeyedHeap
 from stoker.protocol.signals import Instance
@@ -16,6 +15,12 @@ from stoker.protocol.transcript import Transcript
 MESSAGE_BYTES = 30
 """About the JSON around a message's text."""
 CORRECTION = 0.1
+
+
+def prefix_counts(transcript: Transcript) -> list[int]:
+    """After how many messages a chat may part from others: a system prompt, a brief, a fork."""
+    last = len(transcript) - 1
+    return [*range(1, min(last, 3) + 1), *([last] if last > 3 else [])]
 
 
 @dataclass(slots=True, eq=False)

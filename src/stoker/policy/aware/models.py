@@ -7,12 +7,12 @@ from bisect import bisect_left
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
+from stoker.policy.aware.costs import better_peer
 from stoker.policy.aware.gauges import Gauges
 from stoker.policy.aware.keeper import UNADVISED, Keeper
 from stoker.policy.aware.lane import Lane
 from stoker.policy.aware.mirror import Context
-from stoker.policy.aware.routing import better_peer
-from stoker.policy.aware.tuning import Tuning
+from stoker.policy.aware.switches import Switches
 from stoker.policy.base import BaseScheduler
 from stoker.policy.interface import CacheOrder, Job, Setting, Warm
 from stoker.policy.queues import KeyedHeap
@@ -22,7 +22,11 @@ from stoker.protocol.transcript import Transcript
 
 PATIENCE = 8.0
 """A prefill lets smaller ones pass for this many times its own length."""
+SLICE_SHARE = 0.6
+"""Of the time of the shortest replies."""
 SLICE_MIN_S = 0.05
+LEAD = 0.1
+REWARM_BUSY_MAX = 0.75
 SLICES_MAX = 2
 REFRESHES_MAX = 4
 JITTER_S = 0.01
@@ -43,15 +47,17 @@ class Request:
     cached: int = 0
     """Predicted, when it is sent."""
     sent_s: float = 0.0
+    lane_s: float = 0.0
+    """Predicted: the lane's backlog then, with its own prefill."""
 
 
 class ModelScheduler(BaseScheduler):
     def __init__(self, instance: Instance, setting: Setting) -> None:
         super().__init__(instance, setting)
         self._speed = setting.speed
-        self._tuning = Tuning.read(setting.options)
+        self._switches = Switches.read(setting.options)
         self._lane = Lane()
-        self._keeper = Keeper(instance, self._tuning)
+        self._keeper = Keeper(instance, self._switches)
         self._mirror = self._keeper.mirror
         self._gauges = Gauges(instance, self._lane, self._keeper)
         self._cold: KeyedHeap[Job] = KeyedHeap()
@@ -75,7 +81,7 @@ class ModelScheduler(BaseScheduler):
     def enqueue(self, job: Job, now: float) -> None:
         assert job.chat is not None and job.transcript is not None
         context, count = self._keeper.find(job.chat, job.transcript), len(job.transcript)
-        settled = job.moves or job.notes or not self._tuning.migration
+        settled = job.moves or job.notes or not self._switches.migration
         request = job.notes = Request(context, count, context.tokens())
         request.known = context.tokens(max(count - 1, 0))
         if not settled and (peer := self._better_peer(request, now * self._speed)):
@@ -123,7 +129,10 @@ class ModelScheduler(BaseScheduler):
             timing.recompute_s = min(lost * lane.prefill_s / self._speed, timing.service_s)
             warm_s = (request.tokens - request.known) * lane.prefill_s
             warm_s += timing.output_tokens * lane.pace
-            self._gauges.step_took(time - (job.arrived_s + JITTER_S) * self._speed, warm_s)
+            # Delay that the lane cannot explain is the network's or a busy process's.
+            explained_s = request.sent_s + request.lane_s + lost * lane.prefill_s
+            ended_s = min(time, explained_s + timing.output_tokens * lane.pace)
+            self._gauges.step_took(ended_s - (job.arrived_s + JITTER_S) * self._speed, warm_s)
             if context.transcript is job.transcript:
                 self._keeper.calibrate(context, request.count, timing.prompt_tokens)
                 self._mirror.fill(context, context.tokens())
@@ -190,13 +199,14 @@ class ModelScheduler(BaseScheduler):
         steps, cached = self.running + len(self.queue), self._mirror.cached(context)
         lost = request.count > 4 and cached < request.known * 0.8
         huge = (request.tokens - cached) * lane.prefill_s > 1.0
-        if context.jobs or context.warming or not (lost or huge or steps >= self.instance.slots):
-            return None
         common = context.chain[0].size if len(context.chain) > 1 else 0
         kept_s = (cached - common if context.chain else 0) * lane.prefill_s
+        stuck = (steps / self.instance.slots - 1) * lane.reply_tokens * lane.pace > 8 * kept_s
+        if context.jobs or context.warming or not (lost or huge or stuck):
+            return None
         staying_s = lane.backlog_s(time) + self._waiting_s - 2 * kept_s
         mine, peers = self._gauges.last, self._peers.values()
-        return better_peer(mine, steps, self.instance.slots, staying_s, peers, self._tuning)
+        return better_peer(mine, steps, self.instance.slots, staying_s, peers)
 
     def _count_waiting(self, job: Job) -> float:
         """Bring the job's part of the backlog up to date, and return its place in the order."""
@@ -204,7 +214,7 @@ class ModelScheduler(BaseScheduler):
         self._waiting_s -= request.waiting_s
         request.waiting_s = self._cold_tokens(job) * self._lane.prefill_s
         self._waiting_s += request.waiting_s
-        return job.arrived_s * self._speed + request.waiting_s * PATIENCE * self._tuning.priority
+        return job.arrived_s * self._speed + request.waiting_s * PATIENCE * self._switches.priority
 
     def _cold_tokens(self, job: Job) -> int:
         context: Context = job.notes.context
@@ -213,17 +223,17 @@ class ModelScheduler(BaseScheduler):
         return max(context.tokens() - self._mirror.cached(context), 0)
 
     def _needs_slice(self, job: Job) -> bool:
-        if not self._tuning.slicing or job.notes.context.misses > 1:
+        if not self._switches.slicing or job.notes.context.misses > 1:
             return False
         return self._cold_tokens(job) > 1.5 * self._slice_tokens()
 
     def _slice_tokens(self) -> float:
         """So few that even the shortest steps can wait for them."""
-        slice_s = max(self._lane.brief_decode_s * self._tuning.slice_k, SLICE_MIN_S)
+        slice_s = max(self._lane.brief_decode_s * SLICE_SHARE, SLICE_MIN_S)
         return max(slice_s / self._lane.prefill_s, 4 * self._mirror.block, 256)
 
     def _lead_s(self) -> float:
-        return self._tuning.lead * self._slice_tokens() * self._lane.prefill_s
+        return LEAD * self._slice_tokens() * self._lane.prefill_s
 
     def _slice_due(self, time: float) -> bool:
         """The next slice goes just before the lane runs dry, without waiting for the last reply."""
@@ -235,8 +245,8 @@ class ModelScheduler(BaseScheduler):
         self.wake_s = (time + max(self._lane.backlog_s(time) - backlog_s, 0) + 1e-3) / self._speed
 
     def _to_rewarm(self) -> Context | None:
-        spare = self._lane.busy < self._tuning.rewarm_busy
-        return self._keeper.to_rewarm() if spare and self._tuning.rewarming else None
+        spare = self._lane.busy < REWARM_BUSY_MAX
+        return self._keeper.to_rewarm() if spare and self._switches.rewarming else None
 
     def _slice(self, context: Context, time: float) -> None:
         mirror = self._mirror
@@ -270,13 +280,14 @@ class ModelScheduler(BaseScheduler):
             mirror.fill(context, request.tokens)
         request.sent_s = time
         lane.send(request.tokens - request.cached, time)
+        request.lane_s = lane.backlog_s(time)
         if self._born_s is None:
             self._born_s = time
         patience_s = (request.tokens - request.cached) * lane.prefill_s * PATIENCE
         priority = int((since_s - self._born_s + patience_s) * 100)
         # A request must not overtake the warming that it builds on.
         context.priority = max(priority, context.priority + 1) if context.warming else priority
-        return context.priority if self._tuning.priority else 0
+        return context.priority if self._switches.priority else 0
 
     def _ended(self, request: Request, result: Result | None, time: float) -> bool:
         booked = request.tokens - request.cached

@@ -2,7 +2,7 @@
 
 from stoker.config import SANDBOX_POOL
 from stoker.policy.aware.dispatcher import AwareDispatcher
-from stoker.policy.aware.governor import AwarePlanner
+from stoker.policy.aware.governor import Governor
 from stoker.policy.aware.models import ModelScheduler
 from stoker.policy.aware.sandboxes import SandboxScheduler
 from stoker.policy.interface import Dispatcher, Planner, Scheduler, Setting
@@ -19,7 +19,7 @@ class Aware:
         return ModelScheduler(instance, setting)
 
     def planner(self, setting: Setting) -> Planner:
-        return AwarePlanner(setting)
+        return Governor(setting)
 
 
 AWARE = Aware()

@@ -1,4 +1,4 @@
-"""What a host knows of its turns and agents, and how much delay each agent can bear."""
+"""What a host knows of its sessions, turns and agents, and how much delay each agent can bear."""
 
 from __future__ import annotations
 
@@ -9,6 +9,7 @@ from typing import TypeVar
 from stoker.policy.aware.estimates import Histogram, Mean
 from stoker.policy.aware.waits import Habit, Waits
 from stoker.policy.interface import StepInfo
+from stoker.protocol.transcript import Transcript
 
 Key = TypeVar("Key")
 Value = TypeVar("Value")
@@ -16,7 +17,12 @@ Value = TypeVar("Value")
 NAMES_MAX = 256
 FAMILIES_MAX = 64
 OPENINGS_MAX = 4096
+IDLE_SESSIONS_MAX = 65_536
 FAMILY_SESSIONS_MIN = 4
+ALLOWANCE = 0.15
+"""The delay that a turn bears at no harm, over its floor."""
+OPTIMISM = 0.2
+"""The share of turns whose floor is below its estimate."""
 PRIOR_STEPS = 12
 
 
@@ -42,16 +48,17 @@ class Role:
         if self._steps.total < 64 or self._steps.total % 64 < 1:
             self._longest.clear()
 
-    def longest_steps(self, agents: int, share: float) -> float:
-        """The steps that the longest of so many agents exceeds in all but `share` of turns."""
+    def longest_steps(self, agents: int) -> float:
+        """A low estimate of the steps that the longest of so many agents takes."""
         agents = min(agents, 32)
         if agents not in self._longest:
-            self._longest[agents] = self._steps.quantile(share ** (1 / agents))
+            self._longest[agents] = self._steps.quantile(OPTIMISM ** (1 / agents))
         return self._longest[agents]
 
 
 class Family:
-    """Sessions whose first chat opens with the same message. Their steps tend to be alike."""
+    """Sessions whose first chat opens with the same message. Their steps tend to be alike, even
+    where another family uses the same names for other things."""
 
     def __init__(self) -> None:
         self.person = Waits()
@@ -67,24 +74,6 @@ class Family:
         return self._roles.get(name) or remember(self._roles, name, Role(), NAMES_MAX)
 
 
-class Families:
-    def __init__(self) -> None:
-        self.general = Family()
-        self._families: OrderedDict[int, Family] = OrderedDict()
-        self._sessions: OrderedDict[int, int] = OrderedDict()
-
-    def of_new_session(self, step: StepInfo) -> Family:
-        if not step.transcript:
-            return self.general
-        opening = step.transcript.digests[1]
-        family = self._families.get(opening)
-        if family is None:
-            seen = self._sessions.get(opening, 0) + 1
-            if remember(self._sessions, opening, seen, OPENINGS_MAX) < FAMILY_SESSIONS_MIN:
-                return self.general
-        return remember(self._families, opening, family or Family(), FAMILIES_MAX)
-
-
 @dataclass(slots=True, eq=False)
 class SessionNotes:
     family: Family
@@ -93,24 +82,30 @@ class SessionNotes:
     step_s: float = 0.0
     """The mean time of a step in its last turn."""
 
+    def ran(self, tool: str, seconds: float) -> None:
+        if tool not in self.habits and len(self.habits) < NAMES_MAX:
+            self.habits[tool] = Habit()
+        self.family.tool(tool).ended(seconds, self.habits.get(tool))
+
 
 @dataclass(slots=True, eq=False)
 class TurnNotes:
     began_s: float
     session: SessionNotes | None
+    """None until a new session's first step."""
     agents: int = 0
     """Begun so far."""
     live: int = 0
-    running: int = 0
-    coming: float = 0.0
     steps: int = 0
     service_s: float = 0.0
+    running: int = 0
+    coming: float = 0.0
     held: dict[StepInfo, None] = field(default_factory=dict)
+    """These three are the gate's."""
     chat: str | None = None
     home: str = ""
-    """The root agent's last chat, and where it is."""
     delay_s: float = 0.0
-    """The root agent's."""
+    """These three are the root agent's, once it has ended."""
 
 
 @dataclass(slots=True, eq=False)
@@ -123,18 +118,66 @@ class AgentNotes:
     """Steps that are outstanding and not held."""
     chat: str | None = None
     home: str = ""
+    """Its last chat, and where that is."""
     children_since_s: float | None = None
-    long_tools: int = 0
+
+    def stepped(self, ideal_s: float, took_s: float) -> None:
+        assert self.role
+        self.delay_s += took_s - ideal_s
+        self.role.step_s.add(ideal_s)
+        self.turn.steps += 1
+        self.turn.service_s += ideal_s
+
+    def slack_s(self, now: float) -> float:
+        """Any agent may turn out to be the critical one, so each gets the turn's allowance."""
+        turn, role, session = self.turn, self.role, self.turn.session
+        assert role and session
+        if turn.steps:
+            prior_s = session.step_s or role.step_s.value
+            step_s = (turn.service_s + PRIOR_STEPS * prior_s) / (turn.steps + PRIOR_STEPS)
+            floor_s = step_s * role.longest_steps(max(turn.agents - 1, 1))
+        else:
+            turns = session.family.turns
+            floor_s = 0.6 * turns.typical_s * turns.factor(session.turns)
+        return ALLOWANCE * max(floor_s, now - turn.began_s - self.delay_s) - self.delay_s
 
 
-def floor_s(agent: AgentNotes, now: float, share: float) -> float:
-    """A low estimate of the time that the agent's whole turn would take with no waiting."""
-    turn, role = agent.turn, agent.role
-    assert role and turn.session
-    if not turn.steps:
-        turns = turn.session.family.turns
-        return turns.typical_s * turns.factor(turn.session.turns) * 0.6
-    prior_s = turn.session.step_s or role.step_s.value
-    step_s = (turn.service_s + PRIOR_STEPS * prior_s) / (turn.steps + PRIOR_STEPS)
-    longest_s = step_s * role.longest_steps(max(turn.agents - 1, 1), share)
-    return max(longest_s, now - turn.began_s - agent.delay_s)
+class Sessions:
+    """The families, and what was learnt of each session that is between turns."""
+
+    def __init__(self) -> None:
+        self._general = Family()
+        self._families: OrderedDict[int, Family] = OrderedDict()
+        self._openings: OrderedDict[int, int] = OrderedDict()
+        self._idle: OrderedDict[str, SessionNotes] = OrderedDict()
+        self._idle_by_chat: OrderedDict[str, str] = OrderedDict()
+
+    def meet(self, transcript: Transcript | None) -> SessionNotes:
+        """A new session takes its first step."""
+        if not transcript:
+            return SessionNotes(self._general)
+        opening = transcript.digests[1]
+        family = self._families.get(opening)
+        if family is None:
+            seen = self._openings.get(opening, 0) + 1
+            if remember(self._openings, opening, seen, OPENINGS_MAX) < FAMILY_SESSIONS_MIN:
+                return SessionNotes(self._general)
+        return SessionNotes(remember(self._families, opening, family or Family(), FAMILIES_MAX))
+
+    def rest(self, name: str, turn: TurnNotes, now: float) -> None:
+        session = turn.session
+        assert session and turn.chat
+        session.family.turns.ended(max(now - turn.began_s - turn.delay_s, 0.0), session.turns)
+        session.family.person.began()
+        session.step_s = turn.service_s / max(turn.steps, 1)
+        remember(self._idle, name, session, IDLE_SESSIONS_MAX)
+        remember(self._idle_by_chat, turn.chat, name, IDLE_SESSIONS_MAX)
+
+    def wake(self, name: str, idle_s: float) -> SessionNotes | None:
+        session = self._idle.pop(name, None)
+        if session is not None:
+            session.family.person.ended(idle_s)
+        return session
+
+    def chat_ended(self, chat: str) -> None:
+        self._idle.pop(self._idle_by_chat.pop(chat, ""), None)

@@ -6,14 +6,17 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from math import exp, log, sqrt
 
+from stoker.policy.aware import SHORT_S
 from stoker.policy.aware.estimates import Mean, Rate
-from stoker.policy.aware.tuning import SHORT_S, Tuning
+from stoker.policy.aware.switches import Switches
 from stoker.policy.base import BaseScheduler
 from stoker.policy.interface import Job, Setting
 from stoker.policy.queues import KeyedHeap
 from stoker.protocol.outcomes import Result, Status
 from stoker.protocol.signals import Instance, Load
 
+RESERVE_DEVIATIONS = 1.5
+HEAD_START_S = 20.0
 PACE_SAMPLES = 400
 RATIO_MAX = 6.0
 PACE_MIN_S = 0.1
@@ -67,7 +70,7 @@ class SandboxScheduler(BaseScheduler):
     def __init__(self, instance: Instance, setting: Setting) -> None:
         super().__init__(instance, setting)
         self._speed = setting.speed
-        self._tuning = Tuning.read(setting.options)
+        self._switches = Switches.read(setting.options)
         self._long: KeyedHeap[Job] = KeyedHeap()
         self._fresh: KeyedHeap[Job] = KeyedHeap()
         self._long_running = 0
@@ -119,9 +122,7 @@ class SandboxScheduler(BaseScheduler):
 
     def load(self, now: float) -> Load:
         slots, short = self.instance.slots, self._short_slots.update(now * self._speed)
-        self._long_slots = slots - min(
-            round(short + self._tuning.reserve_z * sqrt(short)), slots // 4
-        )
+        self._long_slots = slots - min(round(short + RESERVE_DEVIATIONS * sqrt(short)), slots // 4)
         queued = len(self.queue) + len(self._long)
         pace, doubt = self._pace.read(now * self._speed)
         # A queue of long runs wastes no slot and is ordered by slack, so some of it is welcome.
@@ -135,7 +136,7 @@ class SandboxScheduler(BaseScheduler):
             return ()
         jobs, self._unplaced = self._unplaced, []
         idle = [load for load in peers.values() if load.running < self.running]
-        if not idle or not self._tuning.migration:
+        if not idle or not self._switches.migration:
             return ()
         idle.sort(key=lambda load: load.running)
         jobs = [job for job in jobs if self.queue.discard(job)]
@@ -145,7 +146,7 @@ class SandboxScheduler(BaseScheduler):
         return self.running + len(self.queue) < self.instance.slots
 
     def _is_long(self, job: Job) -> bool:
-        return job.hint.expected_s > SHORT_S and self._tuning.priority > 0
+        return job.hint.expected_s > SHORT_S and self._switches.priority
 
     def _next_long(self, now: float) -> Job:
         """Any run may turn out short, so one that has only just come gets a head start: it is
@@ -154,7 +155,7 @@ class SandboxScheduler(BaseScheduler):
         while self._fresh:
             fresh_deadline_s, fresh = self._fresh.peek()
             if (now - fresh.arrived_s) * self._speed <= SHORT_S:
-                if fresh_deadline_s - self._tuning.fresh_s < deadline_s:
+                if fresh_deadline_s - HEAD_START_S < deadline_s:
                     job = fresh
                 break
             self._fresh.pop()
