@@ -1,7 +1,10 @@
 """Finds the etcd program."""
 
+import functools
 import os
+import re
 import shutil
+import subprocess
 from pathlib import Path
 
 from stoker.errors import ConfigError
@@ -26,3 +29,14 @@ def find_etcd() -> str:
     if found := shutil.which("etcd") or shutil.which("etcd", path=_CHECKOUT_BIN):
         return found
     raise ConfigError(f"etcd was not found. {_HOW_TO_GET_IT}")
+
+
+@functools.cache
+def etcd_version(program: str) -> tuple[int, int]:
+    """Major and minor. Raises `ConfigError` for a program that is too old, or does not run."""
+    env = {**os.environ, "ETCD_UNSUPPORTED_ARCH": "arm64"}
+    said = subprocess.run([program, "--version"], capture_output=True, text=True, env=env).stdout
+    found = re.search(r"etcd Version: (\d+)\.(\d+)", said)
+    if found is None or (version := (int(found[1]), int(found[2]))) < (3, 4):
+        raise ConfigError(f"{program} is too old, or is not etcd. {_HOW_TO_GET_IT}")
+    return version

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig, split_address
 from stoker.errors import ConfigError
-from stoker.ledger.binary import find_etcd
+from stoker.ledger.binary import etcd_version, find_etcd
 from stoker.ledger.supervisor.admission import Start
 
 log = logging.getLogger(__name__)
@@ -118,6 +118,9 @@ def etcd_command(
         f"--log-level={'info' if log.isEnabledFor(logging.DEBUG) else 'error'}",
         *_TUNING,
     ]
+    if etcd_version(command[0]) == (3, 4):
+        # The default since. The other list is scanned for every large value, and stalls a big file.
+        command.append("--experimental-backend-bbolt-freelist-type=map")
     for side in ("", "peer-") if tls else ():
         assert tls is not None
         command += [f"--{side}cert-file={tls.cert}", f"--{side}key-file={tls.key}"]

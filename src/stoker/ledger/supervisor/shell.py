@@ -8,7 +8,7 @@ from pathlib import Path
 
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.errors import ConfigError
-from stoker.ledger.binary import find_etcd
+from stoker.ledger.binary import etcd_version, find_etcd
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.leash import leashed
 from stoker.ledger.supervisor import reports
@@ -60,7 +60,7 @@ class Supervisor:
 
     async def run(self) -> None:
         """Keep the member in the cluster until cancelled."""
-        find_etcd()
+        etcd_version(find_etcd())
         coarsen_timers()
         self._folder.prepare()
         async with reports.serving(self._member, self._tls, self._report):
