@@ -74,21 +74,26 @@ class FrontDesk:
         """Answer from this host's shards alone."""
         match request:
             case rq.ListSessions():
-                complete = all(shard.replayed for shard in self._rt.shards.values())
-                return rq.SessionList(views.list_sessions(self._rt, request), complete)
+                return rq.SessionList(views.list_sessions(self._rt, request), shards=self._served())
             case rq.ReadStats():
                 stats = self._cluster_stats()
                 stats.instances = overview.instance_stats(self._rt) if own else []
                 return stats
             case rq.Drain():
                 shards = len(self._holdings.held()) if request.name == self._ctx.node.name else 0
-                return rq.Drained(shards + overview.still_held(self._rt, request.name))
+                return rq.Drained(
+                    shards + overview.still_held(self._rt, request.name), self._served()
+                )
         steward = self._holdings.stewards.get(shard_of(request.session, self._ctx.cluster.shards))
         if steward is None or steward.shard.recovering or not self._ownership.confirmed:
             raise ShardMoved("this host does not serve the session's shard now")
         reply = await self._service.serve(steward, request)
         self._require_ledger()
         return reply
+
+    def _served(self) -> list[int]:
+        shards = self._rt.shards.items() if self._ownership.confirmed else ()
+        return [number for number, shard in shards if not shard.recovering]
 
     def _require_ledger(self) -> None:
         if not self._ownership.confirmed:
@@ -102,9 +107,7 @@ class FrontDesk:
             *(self._ask_host(beat.address, request) for name, beat in hosts.items() if name != me)
         )
         replies = [await self.answer(request, own=True), *filter(None, answers)]
-        all_owned = all(head.owner in hosts for head in self._ownership.heads)
-        complete = all_owned and all(answers) and self._ownership.confirmed
-        return overview.merge(request, replies, complete)
+        return overview.merge(request, replies, self._ctx.cluster.shards if all(answers) else None)
 
     async def _ask_host(self, address: str, request: rq.Request) -> rq.Reply | None:
         try:

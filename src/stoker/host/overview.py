@@ -30,15 +30,17 @@ def still_held(runtime: Runtime, name: str) -> int:
     return steps + bindings + unaware
 
 
-def merge(request: ClusterRequest, replies: Sequence[rq.Reply], complete: bool) -> rq.Reply:
-    """The first reply is this host's own."""
+def merge(request: ClusterRequest, replies: Sequence[rq.Reply], shards: int | None) -> rq.Reply:
+    """The first reply is this host's own. `shards` is None if some host did not answer."""
+    if isinstance(request, rq.ReadStats):
+        stats = cast(Sequence[rq.ClusterStats], replies)
+        stats[0].hosts = sorted((h for s in stats for h in s.hosts), key=lambda host: host.name)
+        return stats[0]
+    # A shard that is changing hands is in nobody's answer.
+    parts = cast(Sequence[rq.SessionList | rq.Drained], replies)
+    complete = len({shard for part in parts for shard in part.shards}) == shards
     if isinstance(request, rq.ListSessions):
-        pages = cast(Sequence[rq.SessionList], replies)
-        sessions = views.merge_pages((page.sessions for page in pages), request)
-        return rq.SessionList(sessions, complete and all(page.complete for page in pages))
-    if isinstance(request, rq.Drain):
-        remaining = sum(reply.remaining for reply in cast(Sequence[rq.Drained], replies))
-        return rq.Drained(0 if request.undo else remaining + (not complete))
-    stats = cast(Sequence[rq.ClusterStats], replies)
-    stats[0].hosts = sorted((host for s in stats for host in s.hosts), key=lambda host: host.name)
-    return stats[0]
+        pages = (page.sessions for page in cast(Sequence[rq.SessionList], replies))
+        return rq.SessionList(views.merge_pages(pages, request), complete)
+    remaining = sum(reply.remaining for reply in cast(Sequence[rq.Drained], replies))
+    return rq.Drained(0 if request.undo else remaining + (not complete))

@@ -158,6 +158,8 @@ class SessionList(Struct, tag=True, tag_field="type"):
     sessions: list[SessionStatus]
     complete: bool = True
     """False: some shards did not answer."""
+    shards: list[int] = []
+    """Between hosts: those that this part of the answer covers."""
 
 
 class HostStats(Struct):
@@ -197,9 +199,10 @@ class ClusterStats(Struct, tag=True, tag_field="type"):
     directive: Directive | None
 
 
-class Drained(Struct, tag=True, tag_field="type"):
+class Drained(Struct, tag=True, tag_field="type", omit_defaults=True):
     remaining: int
     """Shards, steps and bindings that it still holds. Ask again until this is 0."""
+    shards: list[int] = []
 
 
 Request = (
