@@ -7,7 +7,7 @@ from stoker.policy.aware.door import Door
 
 
 def play(arrivals, rate, until_s, patient=lambda number: True):
-    """Arrivals are (time, tenant). Returns each admitted one's wait by its number, and the tries."""
+    """Arrivals are (time, tenant). Returns the admitted ones' waits by number, and the tries."""
     door, due, waits, tries = Door(), [], {}, 0
     door.rate = rate
     for number, (at, _) in enumerate(arrivals):

@@ -40,6 +40,13 @@ def test_slicing_stops_if_the_engine_keeps_nothing():
     assert server.warms <= 5
 
 
+def test_an_engine_with_no_known_cache_gets_no_extra_requests():
+    server = trained(told=False, cache_tokens=120_000)
+    server.answer("huge", chat(("huge", 100_000)))
+    crowd(server, 0.5)
+    assert server.warms == 0
+
+
 def crowd(server, rank):
     """Pass twice the cache's size through it."""
     for n in range(60):

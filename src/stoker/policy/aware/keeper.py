@@ -8,7 +8,6 @@ from __future__ import annotations
 
 from collections import OrderedDict
 from collections.abc import Iterable
-from math import inf
 
 from stoker.policy.aware.estimates import Mean
 from stoker.policy.aware.mirror import MESSAGE_BYTES, Context, Mirror
@@ -193,7 +192,8 @@ class Keeper:
         mirror = self.mirror
         if context.rank < SOON_RANK:
             self._lost.discard(context)
-            if not context.chain and context not in self._changes:
+            later = context.ranks[context.ranks_at + 1 :]
+            if not context.chain and all(rank < SOON_RANK for _, rank in later):
                 del self.contexts[context.chat]
                 self._forget(context)
         elif context.misses < 2 and mirror.cached(context) < context.tokens() - 2 * mirror.block:
@@ -217,8 +217,6 @@ class Keeper:
     def _set_price(self) -> None:
         """Give up the cheapest contexts until some room is spare. The last one's is the price."""
         mirror, self.price = self.mirror, 0.0
-        if mirror.capacity == inf:
-            return
         spare = 0.02 if self._ranked else MARGIN + CYCLE
         wanted = spare * mirror.capacity - mirror.free
         if wanted > 0:

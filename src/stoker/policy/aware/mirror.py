@@ -15,6 +15,7 @@ from stoker.protocol.transcript import Transcript
 MESSAGE_BYTES = 30
 """About the JSON around a message's text."""
 CORRECTION = 0.1
+GUESSED_SLOT_TOKENS = 32_768
 
 
 def prefix_counts(transcript: Transcript) -> list[int]:
@@ -69,7 +70,7 @@ class Context:
 class Mirror:
     def __init__(self, instance: Instance, trimmed: Callable[[Context], None]) -> None:
         self.block = max(instance.block_tokens, 1)
-        self.capacity = float(instance.cache_tokens or inf)
+        self.capacity = float(instance.cache_tokens or instance.slots * GUESSED_SLOT_TOKENS)
         self.used = 0
         self.reserved = 0.0
         """Taken by replies that are being written."""
@@ -119,8 +120,6 @@ class Mirror:
         error = observed - predicted
         if abs(error) <= max(self.block, predicted / 8):
             return
-        if self._stated == inf and error < 0:
-            self._stated = self.capacity = float(self.used)
         step = min(abs(error) * CORRECTION, self._stated / 500)
         self.capacity += step if error > 0 else -step
         self.capacity = max(self._stated / 4, min(self.capacity, self._stated * 4))

@@ -5,7 +5,7 @@ from __future__ import annotations
 
 from bisect import bisect_left
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from stoker.policy.aware.costs import better_peer
 from stoker.policy.aware.gauges import Gauges
@@ -56,6 +56,10 @@ class ModelScheduler(BaseScheduler):
         super().__init__(instance, setting)
         self._speed = setting.speed
         self._switches = Switches.read(setting.options)
+        if not instance.cache_tokens:
+            # It may have no cache at all, or bill by the token.
+            off = {"slicing": False, "rewarming": False, "refreshing": False}
+            self._switches = replace(self._switches, **off)
         self._lane = Lane()
         self._keeper = Keeper(instance, self._switches)
         self._mirror = self._keeper.mirror
