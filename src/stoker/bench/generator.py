@@ -6,7 +6,6 @@ a `Bulletin` a line, from the moment that it is ready, and stops when its input 
 
 import asyncio
 import contextlib
-import gc
 import sys
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
@@ -19,7 +18,7 @@ import msgspec
 import uvloop
 from msgspec import Struct
 
-from stoker.bench.kit import Kit, Setup
+from stoker.bench.kit import Kit, Setup, collecting_seldom
 from stoker.bench.layout import generator_name
 from stoker.bench.load import Crowd, Progress, Service, Users
 from stoker.bench.plan import Plan
@@ -181,8 +180,6 @@ async def _serve() -> None:
     async with _service(charge, kit) as service:
         users = Users(Plan(charge.job.scenario), kit, service, charge.crowd)
         await users.prepare()
-        gc.freeze()
-        gc.set_threshold(50_000, 20, 100)
         _post(Bulletin(users.progress()))
         epoch_at = float(await lines.readline())
         async with asyncio.TaskGroup() as group:
@@ -197,4 +194,5 @@ async def _serve() -> None:
 
 
 if __name__ == "__main__":
-    uvloop.run(_serve())
+    with collecting_seldom():
+        uvloop.run(_serve())

@@ -12,6 +12,7 @@ from stoker.bench.analysis.figures import Figures
 from stoker.bench.analysis.findings import find
 from stoker.bench.analysis.report import write_report
 from stoker.bench.conductor import Say
+from stoker.bench.kit import collecting_seldom
 from stoker.bench.layout import Layout, lay_out, usable_cores
 from stoker.bench.plan import Plan
 from stoker.bench.runs import Course, Job
@@ -75,7 +76,8 @@ def _play(job: Job, plan: Plan, layout: Layout, folder: Path, say: Say) -> Cours
         from stoker import sim
         from stoker.bench.simulated import simulate
 
-        course = sim.run(simulate(job, plan, layout, folder / "records", say))
+        with collecting_seldom():
+            course = sim.run(simulate(job, plan, layout, folder / "records", say))
     else:
         from stoker.bench.real import Rig
 

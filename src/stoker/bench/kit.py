@@ -1,8 +1,10 @@
 """What the workload's code and the stand-ins know of a run, in whichever process they are."""
 
+import gc
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from random import SystemRandom
 
 from msgspec import Struct
@@ -23,6 +25,19 @@ class Setup(Struct):
     restore_s: float
     slow_sandboxes: dict[str, float]
     records: str
+
+
+@contextmanager
+def collecting_seldom() -> Iterator[None]:
+    """The default collector takes a sixth of a simulation, and makes a load generator late."""
+    thresholds = gc.get_threshold()
+    gc.freeze()
+    gc.set_threshold(100_000, 20, 100)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*thresholds)
+        gc.unfreeze()
 
 
 def model_name(index: int) -> str:

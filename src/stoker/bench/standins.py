@@ -1,7 +1,6 @@
 """Stand-in model servers that keep the benchmark's records, as processes: `python -m` this FILE."""
 
 import asyncio
-import gc
 import sys
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
@@ -11,7 +10,7 @@ import msgspec
 import uvloop
 from msgspec import Struct
 
-from stoker.bench.kit import Kit, Setup, model_name
+from stoker.bench.kit import Kit, Setup, collecting_seldom, model_name
 from stoker.bench.layout import standins_name
 from stoker.cluster.layout import free_port
 from stoker.cluster.local import Launch
@@ -97,10 +96,9 @@ class Standins:
 
 async def _serve(posting: Posting) -> None:
     async with serving(posting.fleet, Kit(posting.setup).record_model):
-        gc.freeze()
-        gc.set_threshold(50_000, 20, 1000)
         await asyncio.Event().wait()
 
 
 if __name__ == "__main__":
-    uvloop.run(_serve(msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=Posting)))
+    with collecting_seldom():
+        uvloop.run(_serve(msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=Posting)))
