@@ -20,6 +20,7 @@ SPEC = ModelSpec(
     slots=2, cache_tokens=4096, block_tokens=8, prefill_tokens_per_s=2000, decode_ms_per_token=40
 )
 EFFECT_EVERY_S = 0.25
+FLAKY_TIMEOUT_S = 0.5
 OWN_FAILURES = ("RuntimeError", "Timeout", "Cancelled")
 
 Parts = namedtuple("Parts", "model work box helper")
@@ -29,9 +30,14 @@ class Sampler(StandinEngine):
     """Like a real engine, it never gives the same reply twice, and it can go down."""
 
     def __init__(self, config, evidence):
-        super().__init__(config, SPEC, evidence.now)
+        super().__init__(config, SPEC, evidence.now, self.record)
         self.evidence = evidence
         self.outages = 0
+
+    def record(self, record):
+        if record.event == "started" and record.tag:
+            label, _, timeout = record.tag.partition(" ")
+            self.evidence.begun.append(Begun(record.at, label, (), doomed=timeout != "None"))
 
     async def describe(self):
         return None if self.outages else await super().describe()
@@ -87,17 +93,18 @@ def make_app(evidence, previous=()):
     app = stoker.App("trial", str(len(previous) + 1), previous)
     model = app.model("model")
 
-    def begin(label, inputs, needs=()):
+    def begin(label, inputs, needs=(), flaky=False, slow=False):
         """A body's own value. Each input names the future that made it."""
         serial = evidence.serial()
         for source, value in inputs.items():
             evidence.saw(source, value, f"body run {serial}")
-        evidence.begun.append(Begun(evidence.now(), label, (*inputs, *needs)))
+        doomed = flaky and (slow or serial % 2 == 1)
+        evidence.begun.append(Begun(evidence.now(), label, (*inputs, *needs), doomed))
         return serial
 
     @app.tool(retries=1, timeout=20)
     async def work(label: str, seconds: float, inputs: dict[str, str], flaky: bool = False) -> str:
-        serial = begin(label, inputs)
+        serial = begin(label, inputs, (), flaky, seconds > FLAKY_TIMEOUT_S)
         await asyncio.sleep(seconds)
         if flaky and serial % 2:
             raise RuntimeError(f"flake {serial}")
@@ -179,7 +186,7 @@ class Player:
 
     def call(self, inputs, flaky=False):
         label = self.witness.label("work")
-        work = self.work.options(timeout=0.5) if flaky else self.work
+        work = self.work.options(timeout=FLAKY_TIMEOUT_S) if flaky else self.work
         future = work(label, self.seconds(), inputs, flaky)
         return label, self.witness.watch(label, future, may_fail=flaky or bool(inputs))
 
@@ -202,10 +209,11 @@ class Player:
     async def talk(self):
         for _ in range(self.rng.randint(1, 3)):
             label, tokens = self.witness.label("ask"), self.rng.randint(3, 25)
-            question = text(label, self.rng.randint(1, 40)) + instruction(tokens)
+            timeout = self.rng.choice((None, None, 0.8))
+            order = instruction(tokens, f"{label} {timeout}")
+            question = text(label, self.rng.randint(1, 40)) + order
             if self.rng.random() < 0.1:
                 self.chat = self.chat.copy()
-            timeout = self.rng.choice((None, None, 0.8))
             asked = self.chat.ask(question, timeout=timeout)
             reply = await self.witness.watch(label, asked, may_fail=bool(timeout))
             self.reference.add(question)

@@ -21,6 +21,8 @@ class Begun(NamedTuple):
     at: float
     label: str
     needs: tuple[str, ...]
+    doomed: bool = False
+    """This run will fail or time out by itself, so it may be retried."""
 
 
 class Touch(NamedTuple):
@@ -78,7 +80,13 @@ class Evidence:
         return dict(reversed(found))
 
     def repeated_runs(self):
-        return sum(count > 1 for count in Counter(begun.label for begun in self.begun).values())
+        """The starts that no failure of the body itself explains."""
+        last, repeats = {}, []
+        for begun in self.begun:
+            if begun.label in last and not last[begun.label].doomed:
+                repeats.append(begun)
+            last[begun.label] = begun
+        return repeats
 
 
 def two_values(evidence):

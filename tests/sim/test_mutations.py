@@ -8,7 +8,7 @@ import pytest
 from stoker.host.committer import Committer
 from stoker.host.session import Session
 from stoker.host.steward import Steward
-from stoker.ledger.interface import LedgerUnavailable
+from stoker.ledger.interface import LedgerUnavailable, Put
 from stoker.sandbox.keeper import Keeper
 from stoker.sim.ledger import LedgerClient
 from stoker.workflow.book import Book
@@ -22,7 +22,8 @@ def break_the_fence(patch):
     txn = LedgerClient.txn
 
     def unguarded(self, guards, writes, reads=()):
-        return txn(self, guards if len(writes) == 1 else [], writes, reads)
+        logs = any(isinstance(write, Put) and write.key.startswith(b"log/") for write in writes)
+        return txn(self, [] if logs else guards, writes, reads)
 
     patch.setattr(LedgerClient, "txn", unguarded)
 
@@ -34,7 +35,8 @@ def acknowledge_before_the_commit(patch):
         while True:
             with suppress(LedgerUnavailable):
                 writes = [write for _, part in batch for write in part.writes]
-                return (await self._ledger.txn([part.guard for _, part in batch], writes)).ok
+                guards = [guard for _, part in batch for guard in part.guards]
+                return (await self._ledger.txn(guards, writes)).ok
             await asyncio.sleep(0.02)
 
     patch.setattr(Committer, "_commit", commit)

@@ -44,7 +44,7 @@ def test_no_body_runs_twice_without_a_fault(policy):
         chosen = FICKLE if policy == "fickle" else load_policy(policy)
         verdict = run_trial(seed, lambda _: asyncio.sleep(0), policy=chosen)
         assert not verdict.violations
-        assert verdict.evidence.repeated_runs() == verdict.counters["retries"]
+        assert verdict.evidence.repeated_runs() == []
 
 
 def test_a_seed_gives_the_same_run_in_another_process():
