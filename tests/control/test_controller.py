@@ -182,7 +182,7 @@ def test_chats_are_bounded_by_bytes():
         chats.extend(prompt([], bytes(MIB), chat=str(n)), lend=False)
         chats.check_invariants()
     assert chats.get("99") and not chats.get("0")
-    assert chats.bytes <= 16 * MIB
+    assert chats.bytes <= 8 * MIB
 
 
 def test_warming_keeps_the_chats_salt_and_tools_and_asks_for_one_token(rig):

@@ -11,9 +11,9 @@ from stoker.protocol.signals import Instance
 from stoker.protocol.steps import Prompt
 from stoker.protocol.transcript import Transcript
 
-_BYTES_MIN = 16 * MIB
-_BYTES_PER_CACHE_TOKEN = 16
-"""About four times the text that the engine can cache."""
+_BYTES_MIN = 8 * MIB
+_BYTES_PER_CACHE_TOKEN = 10
+"""About two and a half times the text that the engine can cache."""
 _ENTRY_BYTES = 512
 _REPLY_OPTIONS = ("max_completion_tokens", "min_tokens", "n", "response_format")
 
