@@ -22,7 +22,7 @@ Only the last was built; the others were ruled out by these cases, not measured.
 
 The fuse is a tiny process that runs no user code, so it can always re-arm its timer. What makes its death useful
 is `fcntl`: a pipe end with `O_ASYNC`, `F_SETOWN(-group)` and `F_SETSIG(SIGKILL)` has the kernel kill that process
-group when the other end closes. The fuse holds one end for each stateful worker, and each worker holds such a pipe
+group when the other end closes. The fuse holds such a pipe for each stateful worker, and each worker holds one
 for each child's group. The chain runs from timer to grandchild with no process scheduled. The same pipe makes
 stateless workers die with their node, where `PR_SET_PDEATHSIG` would reach only the worker itself.
 
@@ -31,6 +31,11 @@ its child dead within the host's wait and not one byte written after waking.
 
 ## Details that safety turned out to need
 
+- **Both ends of a tether stay in one process.** At first the node kept one end and the fuse the other. After a run
+  with about 900 workers, two outlived their node's shutdown. The kernel removes a file's own registration before it
+  signals for the other end, so two closes at the same instant signal nobody: forced, 6 of 1,500 were missed. That
+  shutdown itself was not reproduced, but a node's death makes exactly this race. Now the node and the fuse each
+  hold a whole tether.
 - **The fuse's deadline is absolute, and read before the renewal is sent.** uvloop caches `loop.time()` for a turn,
   so "the time left" computed after a pause is too long. `CLOCK_BOOTTIME` also counts a suspended laptop's sleep.
 - **A renewal that reveals a revocation does not extend the fuse until the revoked calls are dead.** Otherwise a tool

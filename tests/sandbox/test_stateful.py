@@ -2,6 +2,7 @@
 
 import asyncio
 
+import psutil
 import pytest
 
 from stoker.limits import LEASE_WAIT_S
@@ -135,3 +136,22 @@ async def test_idle_objects_give_up_their_workers_when_there_are_too_many():
         assert await rig.call("SyncCounter.add", target=oldest) == "needs state"
         oldest = on(2, firsts[0], object_id="a", send_state=True)
         assert value(await rig.call("SyncCounter.add", target=oldest)) == 2
+
+
+async def test_a_stream_of_objects_leaves_no_descriptor_behind():
+    def descriptors():
+        family = [psutil.Process(), *psutil.Process().children()]
+        return sum(process.num_fds() for process in family)
+
+    async def use(name):
+        while (result := await rig.call("SyncCounter.add", target=on(1, object_id=name))).retry:
+            pass
+        rig.boxes.discard(Discard(BOX, "s", [name]))
+        return value(result)
+
+    async with sandboxes(slots=4) as rig:
+        rig.bind()
+        before = descriptors()
+        for batch in range(50):
+            assert await asyncio.gather(*(use(f"{batch}.{n}") for n in range(4))) == [1] * 4
+        await until(lambda: descriptors() < before + 100, 10)

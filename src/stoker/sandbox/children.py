@@ -13,13 +13,12 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache
-from pathlib import Path
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
 import psutil
 
-from stoker.sandbox.tether import KERNEL_TETHERS, Tether, kill_tree
+from stoker.sandbox.tether import KERNEL_TETHERS, Tether, children_of, kill_tree
 
 _MARK = "STOKER_CALL"
 _PR_SET_CHILD_SUBREAPER = 36
@@ -68,10 +67,10 @@ def _kill_all(by_call: dict[int, list[Child]]) -> None:
                 kill_tree(process.pid)
             tether.cut()
     marks = {str(call) for call in by_call}
-    for adopted in psutil.Process().children():
+    for adopted in children_of(os.getpid()):
         with contextlib.suppress(psutil.Error):
-            if adopted.environ().get(_MARK) in marks:
-                kill_tree(adopted.pid)
+            if psutil.Process(adopted).environ().get(_MARK) in marks:
+                kill_tree(adopted)
 
 
 def adopt_orphans() -> None:
@@ -95,24 +94,14 @@ def _patrol() -> None:
         time.sleep(PATROL_S)
         for group in [group for group, tether in tethers.items() if tether.slack]:
             tethers.pop(group).cut()
-        found = _children_of(os.getpid())
+        found = children_of(os.getpid())
         unclaimed = _reap(found, unclaimed)
         for pid in found:
-            found += _children_of(pid)
+            found += children_of(pid)
             with contextlib.suppress(OSError):
                 group = os.getpgid(pid)
                 if group != os.getpid() and group not in tethers and group not in _waited_for:
                     tethers[group] = Tether(group)
-
-
-def _children_of(pid: int) -> list[int]:
-    """`psutil` would read every process of the machine."""
-    found: list[int] = []
-    with contextlib.suppress(OSError):
-        for thread in Path(f"/proc/{pid}/task").iterdir():
-            with contextlib.suppress(OSError):
-                found += map(int, (thread / "children").read_bytes().split())
-    return found
 
 
 def _reap(children: list[int], seen_before: set[int]) -> set[int]:

@@ -91,6 +91,7 @@ class Crew:
 
     def left(self, worker: Worker) -> None:
         self.dismiss(worker)
+        worker.close()
         del self.workers[worker]
         self.starting -= not worker.ready
 

@@ -6,7 +6,6 @@ which closes the tethers of their own children. No process has to run for any of
 
 import asyncio
 import contextlib
-import os
 import select
 import socket
 import subprocess
@@ -42,13 +41,13 @@ class Fuse:
 
     def set(self, deadline: float) -> None:
         self._deadline = deadline
-        self._send([])
+        self._send(0, [])
 
-    def hold(self, tether: Tether) -> None:
-        """If the fuse cannot take it, the tether breaks at once."""
-        end = tether.take_end()
-        self._send([end])
-        os.close(end)
+    def hold(self, group: int) -> None:
+        """Tether a group to the fuse. If the fuse cannot take it, the group dies at once."""
+        tether = Tether(group)
+        self._send(group, tether.ends)
+        tether.cut()  # Only our copies close.
 
     @property
     def blown(self) -> bool:
@@ -63,9 +62,9 @@ class Fuse:
         self._process.kill()
         self._process.wait()
 
-    def _send(self, ends: list[int]) -> None:
+    def _send(self, group: int, ends: list[int]) -> None:
         with contextlib.suppress(OSError):
-            socket.send_fds(self._socket, [repr(self._deadline).encode()], ends)
+            socket.send_fds(self._socket, [f"{self._deadline!r} {group}".encode()], ends)
 
     def _readable(self) -> None:
         with contextlib.suppress(OSError):

@@ -2,12 +2,11 @@
 
 It runs no user code, so nothing can keep it from re-arming its timer. It is run as a script, on
 the standard library alone. Each packet on its standard input is a new deadline, in seconds of
-`CLOCK_BOOTTIME`, and may bring a tether's end.
+`CLOCK_BOOTTIME`, and a process group whose tether comes with it, or 0.
 """
 
 import ctypes
 import os
-import select
 import signal
 import socket
 import time
@@ -33,26 +32,33 @@ def main() -> None:
     if libc.timer_create(time.CLOCK_BOOTTIME, ctypes.byref(event), ctypes.byref(timer)):
         raise SystemExit("the kernel refused a timer")
     node = socket.socket(fileno=0)
-    poller = select.poll()
-    poller.register(node, select.POLLIN)
+    tethers: list[tuple[int, list[int]]] = []
     armed = False
     while True:
-        for descriptor, _ in poller.poll():
-            if descriptor != node.fileno():
-                poller.unregister(descriptor)
-                os.close(descriptor)
-                continue
-            packet, ends, _, _ = socket.recv_fds(node, 64, 1)
-            if not packet:
-                return
-            for end in ends:
-                poller.register(end, select.POLLERR)
-            seconds, fraction = divmod(float(packet), 1)
-            setting = (ctypes.c_long * 4)(0, 0, int(seconds), int(fraction * 1e9))
-            if libc.timer_settime(timer, _TIMER_ABSTIME, setting, None):
-                raise SystemExit("the kernel refused a deadline")
-            if not armed:
-                armed = bool(node.send(b"armed"))
+        packet, ends, _, _ = socket.recv_fds(node, 64, 2)
+        if not packet:
+            return
+        deadline, group = packet.split()
+        seconds, fraction = divmod(float(deadline), 1)
+        setting = (ctypes.c_long * 4)(0, 0, int(seconds), int(fraction * 1e9))
+        if libc.timer_settime(timer, _TIMER_ABSTIME, setting, None):
+            raise SystemExit("the kernel refused a deadline")
+        if not armed:
+            armed = bool(node.send(b"armed"))
+        if ends:
+            tethers.append((int(group), ends))
+        else:
+            tethers = [tether for tether in tethers if _keep(*tether)]
+
+
+def _keep(group: int, ends: list[int]) -> bool:
+    try:
+        os.killpg(group, 0)
+    except OSError:
+        for end in ends:
+            os.close(end)
+        return False
+    return True
 
 
 if __name__ == "__main__":

@@ -261,7 +261,7 @@ class WorkerPool:
     def _died(self, worker: Worker, life: asyncio.Task[int]) -> None:
         del self._lives[worker]
         if not self._running or life.cancelled():
-            return
+            return worker.close()
         exit_code, crew, culprit = life.result(), self._crews[worker.stateful], None
         if worker.stateful and self._fuse and self._fuse.blown:
             self._fuse_changed()

@@ -5,6 +5,7 @@ import mmap
 import os
 import signal
 import socket
+import sys
 import tempfile
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -14,7 +15,7 @@ from stoker.sandbox.forker import Forker
 from stoker.sandbox.fuse import Fuse
 from stoker.sandbox.jobs import Job
 from stoker.sandbox.pipe import FromWorker, Pipe
-from stoker.sandbox.tether import Tether, kill_tree
+from stoker.sandbox.tether import Tether, children_of, kill_tree
 
 
 def _shared_file() -> int:
@@ -49,7 +50,7 @@ class Worker:
             slot = _shared_file()
             theirs.callback(os.close, slot)
             os.ftruncate(slot, 8)
-            self._slot = memoryview(mmap.mmap(slot, 8)).cast("Q")
+            self._slot = mmap.mmap(slot, 8)
             forker.fork(their_pipe.fileno(), slot, their_fate.fileno())
         self.pipe: Pipe[FromWorker] = Pipe(
             pipe, FromWorker, partial(receive, self), self._ending.set
@@ -58,14 +59,21 @@ class Worker:
     @property
     def on_loop(self) -> Job | None:
         """The job whose code is running at this instant, or was when the worker died."""
-        return self.jobs.get(self._slot[0])
+        return self.jobs.get(self._running_number())
+
+    def _running_number(self) -> int:
+        return int.from_bytes(self._slot[:], sys.byteorder)
+
+    def close(self) -> None:
+        """The slot holds a descriptor, which must not wait for the garbage collector."""
+        self._slot.close()
 
     def kill(self) -> None:
         self.killed = True
         self._ending.set()
 
     def check(self) -> None:
-        number = self._slot[0]
+        number = self._running_number()
         self.blocked_rounds = self.blocked_rounds + 1 if 0 < number == self._last_on_loop else 0
         self._last_on_loop = number
 
@@ -81,13 +89,13 @@ class Worker:
             pid = int(line.split()[1])
             stack.callback((tether := Tether(pid)).cut)
             if fuse:
-                fuse.hold(tether)
+                fuse.hold(pid)
             death = asyncio.create_task(_read_line(fate))
             death.add_done_callback(lambda _: self._ending.set())
             stack.callback(death.cancel)
             await self.pipe.open()
             await self._ending.wait()
-            if self.killed and not death.done():
+            if self.killed and not death.done() and children_of(pid):
                 await asyncio.to_thread(kill_tree, pid)
             tether.cut()
             return _exit_code(await death)
