@@ -7,7 +7,7 @@ from pathlib import Path
 
 import click
 
-from audit import checks, network, record, runs
+from audit import checks, network, probes, record, runs, sabotage
 from audit.plan import Plan
 from audit.schedule import PROFILES
 
@@ -51,13 +51,29 @@ def main():
 @main.command()
 @_planning
 @click.option("--no-cuts", is_flag=True, help="Use loopback, where there are no namespaces.")
-def run(no_cuts, **options):
+@click.option("--without", type=click.Choice([*sabotage.EDITS]), help="Remove a safeguard.")
+def run(no_cuts, without, **options):
     """Run a whole audit on this machine, in the new FOLDER."""
     if not no_cuts:
         network.enter()
     plan = _plan(["127.0.0.1"] if no_cuts else [], **options)
+    if without:
+        sabotage.install(without, plan.folder)
     asyncio.run(runs.on_one_machine(plan, None if no_cuts else network.Network(plan.places)))
     _judge([plan.folder / "records"])
+
+
+@main.command()
+@_folder
+@click.argument("names", nargs=-1, type=click.Choice([*probes.PROBES]))
+def probe(folder, names):
+    """Try the docs' other claims, or those NAMES, one by one, in the new FOLDER."""
+    network.enter()
+    plan = Plan(folder, 0, 0, 0, "quiet")
+    plan.lay_out([], 3)
+    plan.write(app="audit.probes.app:app")
+    held = asyncio.run(probes.run(plan, network.Network(plan.places), names or probes.PROBES))
+    sys.exit(int(not all(held)))
 
 
 @main.command()

@@ -4,12 +4,22 @@ import asyncio
 import json
 import random
 import sys
+import time
 
 from aiohttp import web
 
 from audit.record import VALUE, digest, fresh, note
 
 BREAK_SHARE = 0.01
+TROUBLES = {
+    "busy": (429, "{}"),
+    "null": (200, "null"),
+    "garbage": (200, "{"),
+    "error": (500, "{}"),
+    "long": (400, '{"error": {"message": "the maximum context length is 8 tokens"}}'),
+    "bad": (400, '{"error": {"message": "no"}}'),
+}
+"""A prompt ends with `ask LABEL SECONDS`, or with `ask LABEL SECONDS TROUBLE UNTIL`."""
 
 
 async def models(request):
@@ -21,11 +31,14 @@ async def complete(request):
     messages = body["messages"]
     if body.get("max_tokens") == 1:  # Stoker warms a cache. Nobody may ever see this reply.
         return _whole("warming#0")
-    _, label, seconds = messages[-1]["content"].split()
+    _, label, seconds, *trouble = messages[-1]["content"].split()
     value = fresh(label)
     inputs = [each for message in messages for each in VALUE.findall(message["content"])]
     note("asked", value=value, digest=digest(messages), inputs=inputs, heat=body.get("temperature"))
-    luck = random.random()
+    if trouble and time.time() < float(trouble[1]):
+        status, text = TROUBLES[trouble[0]]
+        return web.Response(status=status, text=text, content_type="application/json")
+    luck = 1 if trouble else random.random()
     if luck < BREAK_SHARE:
         return web.json_response({"error": {"message": "busy"}}, status=503)
     if not body.get("stream"):

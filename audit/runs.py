@@ -14,14 +14,14 @@ BOOT_S = 120
 
 
 @contextlib.asynccontextmanager
-async def _beside(coroutine):
+async def beside(coroutine):
     async with asyncio.TaskGroup() as group:
         task = group.create_task(coroutine)
         yield
         task.cancel()
 
 
-def _open(plan):
+def open_wire(plan):
     records = plan.folder / "records"
     records.mkdir(exist_ok=True)
     os.environ[FOLDER_VARIABLE] = str(records)
@@ -29,9 +29,9 @@ def _open(plan):
 
 
 async def on_one_machine(plan, network):
-    async with _open(plan) as wire:
+    async with open_wire(plan) as wire:
         machine, users = Machine(plan, 0, wire, network), Users(plan, wire)
-        async with _beside(machine.keep()):
+        async with beside(machine.keep()):
             await asyncio.wait_for(wire.ready(), BOOT_S)
             start = time.time()
             note("run", members=plan.names("ledger"), profile=plan.profile)
@@ -50,11 +50,11 @@ def _blackout_at(plan, start):
 
 async def one_of_several(plan, index, start):
     """Machines share no channel: the plan and the time `start` are all that they agree on."""
-    async with _open(plan) as wire:
+    async with open_wire(plan) as wire:
         machine, blackout = Machine(plan, index, wire), _blackout_at(plan, start)
-        async with _beside(machine.keep()):
+        async with beside(machine.keep()):
             if time.time() < blackout:
-                async with _beside(machine.harm(start)):
+                async with beside(machine.harm(start)):
                     await asyncio.sleep(blackout - 1 - time.time())
                     machine.mend()
                     await asyncio.sleep(1)
@@ -64,7 +64,7 @@ async def one_of_several(plan, index, start):
 
 
 async def users_of_several(plan, start):
-    async with _open(plan) as wire:
+    async with open_wire(plan) as wire:
         users = Users(plan, wire)
         await asyncio.sleep(start - time.time())
         note("run", members=plan.names("ledger"), profile=plan.profile)

@@ -39,12 +39,12 @@ class Attempt:
     async def wait(self, seconds):
         for _ in range(int(seconds / TICK_S)):
             await asyncio.sleep(TICK_S)
-            self._tick()
+            note("tick", **self.fields)
 
     def block(self, seconds):
         for _ in range(int(seconds / TICK_S)):
             time.sleep(TICK_S)
-            self._tick()
+            note("tick", **self.fields)
 
     def delegate(self, seconds):
         """The effects come from a child process."""
@@ -56,7 +56,3 @@ class Attempt:
         if fail:
             raise ValueError(self.value)
         return padded(self.value, size)
-
-    def _tick(self):
-        if self.fields["object"]:
-            note("tick", **self.fields)

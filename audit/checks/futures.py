@@ -73,7 +73,7 @@ def dependencies_first(record):
 
 
 def no_stray_failure(record):
-    """A fault uses none of a call's retries, so a call fails only in the ways that it was told to."""
+    """A fault uses none of a call's retries, so a call fails only as it was told to."""
     ended = {entry["session"] for entry in record.of("ending")}
     doomed = {label for label, call in record.calls.items() if "Cancelled" in call["may"]}
     for saw in record.shown:

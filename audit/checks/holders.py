@@ -19,13 +19,14 @@ def one_holder(record):
         holder = newest.setdefault(entry["session"], entry)
         if entry["fence"] > holder["fence"]:
             newest[entry["session"]] = entry
-        elif (entry["fence"], entry["instance"]) != (holder["fence"], holder["instance"]):
-            if entry["t"] - holder["t"] >= record.skew_s:
-                yield (
-                    f"{entry['value']} acted on {entry['instance']} with fence {entry['fence']} "
-                    f"after {holder['instance']} began with {holder['fence']} "
-                    f"at {record.when(holder)}"
-                )
+            continue
+        same = (entry["fence"], entry["instance"]) == (holder["fence"], holder["instance"])
+        if not same and entry["t"] - holder["t"] >= record.skew_s:
+            yield (
+                f"{entry['value']} acted on {entry['instance']} with fence {entry['fence']} "
+                f"after {holder['instance']} began with {holder['fence']} "
+                f"at {record.when(holder)}"
+            )
 
 
 def one_call_at_a_time(record):

@@ -1,0 +1,33 @@
+"""The docs' claims that random faults do not reach, each tried on purpose."""
+
+import asyncio
+import traceback
+
+from audit.machine import Machine
+from audit.probes import guards, ledger, operations, workflows
+from audit.probes.lab import Lab
+from audit.record import note
+from audit.runs import BOOT_S, beside, open_wire
+
+PROBES = {
+    probe.__name__: probe
+    for module in (guards, workflows, operations, ledger)
+    for probe in module.PROBES
+}
+PROBE_S = 1500
+
+
+async def run(plan, network, names):
+    """Prints each claim, and returns whether each held."""
+    async with open_wire(plan) as wire:
+        lab = Lab(plan, wire, Machine(plan, 0, wire, network))
+        note("run", members=plan.names("ledger"), profile="probes")
+        async with beside(lab.machine.keep()):
+            for name in names:
+                print(name, flush=True)
+                try:
+                    await asyncio.wait_for(wire.ready(), BOOT_S)
+                    await asyncio.wait_for(PROBES[name](lab), PROBE_S)
+                except Exception:
+                    lab.expect("the probe finishes", traceback.format_exc(-3), None)
+        return lab.held

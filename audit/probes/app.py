@@ -1,0 +1,153 @@
+"""Small agents that each lean on one claim of the docs."""
+
+import asyncio
+import os
+import signal
+import time
+from pathlib import Path
+from typing import Any
+
+import stoker
+from audit.record import FOLDER_VARIABLE, fresh, note, padded
+from audit.steps import Attempt
+
+app = stoker.App("probes")
+model = app.model("mock")
+
+
+@app.tool
+async def work(label: str, seconds: float = 0, size: int = 0, fail: bool = False) -> str:
+    attempt = Attempt(label, [])
+    await attempt.wait(seconds)
+    return attempt.end(size, fail)
+
+
+@app.tool
+async def crash(label: str) -> str:
+    Attempt(label, [])
+    os.kill(os.getpid(), signal.SIGSEGV)
+    return ""
+
+
+@app.tool
+def delegate(label: str) -> str:
+    attempt = Attempt(label, [])
+    attempt.delegate(60)
+    return attempt.end()
+
+
+@app.stateful
+class Store:
+    def __init__(self) -> None:
+        self.lines: list[str] = []
+        self.bulk = ""
+
+    async def write(self, label: str, seconds: float = 0, size: int = 0) -> list[str]:
+        attempt = Attempt(label, [self.bulk] if self.bulk else [], self.lines)
+        self.lines.append(attempt.value)
+        self.bulk = padded(fresh(label), size)
+        await attempt.wait(seconds)
+        return self.lines
+
+
+async def _outcome(future):
+    try:
+        value = await future
+    except stoker.CallFailed as error:
+        return error.kind
+    return value if len(value) < 1000 else len(value)
+
+
+@app.agent
+async def call(tool: str, options: dict[str, Any], args: dict[str, Any]) -> Any:
+    tools = {"work": work, "crash": crash, "delegate": delegate}
+    return await _outcome(tools[tool].options(**options)(**args))
+
+
+@app.agent
+async def ask(text: str, options: dict[str, Any]) -> Any:
+    return await _outcome(model.ask(text, **options))
+
+
+@app.agent
+async def long_steps(label: str, seconds: float) -> Any:
+    calls = [
+        work(f"{label}/tool", seconds),
+        Store().write(f"{label}/method", seconds),
+        model.ask(f"ask {label}/model {seconds} none 0"),
+    ]
+    return await asyncio.gather(*calls)
+
+
+@app.agent
+async def echo(first: Any = None) -> Any:
+    while (message := await stoker.receive()) != "bye":
+        stoker.emit(message)
+    return first
+
+
+@app.agent
+async def keeper(label: str, size: int = 0) -> Any:
+    """For each message, a tool, a chat and an object that must remember all before it."""
+    store, chat, number = Store(), model.chat(), 0
+    while (message := await stoker.receive(str)) != "bye":
+        number += 1
+        stoker.emit(
+            {
+                "message": message,
+                "tool": work(f"{label}/{number}/tool", 0.1),
+                "lines": store.write(f"{label}/{number}/method", 0.1, size),
+                "reply": await chat.ask(f"ask {label}/{number}/model 0.1 none 0"),
+            }
+        )
+    return number
+
+
+@app.agent
+async def sleeper(label: str, seconds: float) -> Any:
+    await asyncio.sleep(seconds)
+    return await work(label)
+
+
+@app.agent
+async def nest(depth: int) -> int:
+    return 1 + await nest(depth - 1) if depth > 1 else 1
+
+
+@app.agent
+async def fan(label: str, count: int) -> int:
+    return len(set(await asyncio.gather(*(work(f"{label}/{n}") for n in range(count)))))
+
+
+@app.agent
+async def hoard(label: str, size: int) -> Any:
+    """Keeps results until the session is full."""
+    count = 0
+    while isinstance(outcome := await _outcome(work(label, size=size)), int):
+        count += 1
+    return [outcome, count]
+
+
+@app.agent
+async def fickle(label: str) -> Any:
+    """Strays from its journal while a file is there."""
+    strays = (Path(os.environ[FOLDER_VARIABLE]) / f"{label}.stray").exists()
+    stoker.emit(await work(f"{label}/{strays}"))
+    return await stoker.receive()
+
+
+@app.agent
+async def blocker(label: str) -> str:
+    while (Path(os.environ[FOLDER_VARIABLE]) / f"{label}.stray").exists():
+        time.sleep(0.01)  # noqa: ASYNC251
+    note("made", value=fresh(label), fail=False)
+    return "free"
+
+
+if os.environ.get("AUDIT_VERSION") == "2":
+    app = stoker.App("probes", version="2", previous=[app])
+
+    @app.agent(name="echo")
+    async def loud_echo() -> None:
+        while (message := await stoker.receive(str)) != "bye":
+            stoker.emit(message.upper())

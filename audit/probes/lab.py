@@ -1,0 +1,120 @@
+"""A running cluster, and the few things that every probe does to it."""
+
+import asyncio
+import contextlib
+import itertools
+import subprocess
+import time
+import tomllib
+
+import tomli_w
+
+from audit import record
+from audit.plan import STOKER
+
+
+class Lab:
+    def __init__(self, plan, wire, machine):
+        self.plan, self.wire, self.machine = plan, wire, machine
+        self.held = []
+        self._numbers = itertools.count()
+
+    def expect(self, claim, got, wanted):
+        self.held.append(got == wanted)
+        detail = "" if got == wanted else f": {str(got)[-700:]}, not {str(wanted)[:300]}"
+        print(f"  {'holds ' if got == wanted else 'BROKEN'} {claim}{detail}", flush=True)
+
+    def name(self):
+        return f"p{next(self._numbers)}"
+
+    def nodes(self, *roles):
+        return [self.machine.nodes[name] for name in self.plan.names(*roles)]
+
+    async def call(self, method, path, body=None, tenant="red", headers=None):
+        return await self.wire.insist(method, path, tenant, body, headers, limit_s=20)
+
+    async def open(self, agent, id=None, **args):
+        id = id or self.name()
+        body = {"agent": agent, "args": args}
+        while (reply := await self.call("PUT", f"/v1/sessions/{id}", body)).status == 429:  # noqa: ASYNC110
+            await asyncio.sleep(0.5)
+        assert reply.status == 200, reply
+        return id
+
+    async def send(self, id, value, message_id=None):
+        path = f"/v1/sessions/{id}/messages/{message_id or self.name()}"
+        return (await self.call("PUT", path, value)).status
+
+    async def status(self, id):
+        return (await self.call("GET", f"/v1/sessions/{id}")).body
+
+    async def stopped(self, id):
+        while True:
+            reply = await self.call("GET", f"/v1/sessions/{id}?wait_s=5")
+            assert reply.status == 200, reply
+            if reply.body["state"] not in ("working", "waiting"):
+                return reply.body
+
+    async def result(self, id):
+        status = await self.stopped(id)
+        return status["result"] if status["state"] == "done" else (status["state"], status["error"])
+
+    async def run(self, agent, **args):
+        return await self.result(await self.open(agent, **args))
+
+    async def events(self, id, count=0):
+        """Waits for `count` of them."""
+        values = []
+        while True:
+            wait_s = 5 * (len(values) < count)
+            path = f"/v1/sessions/{id}/events?after={len(values)}&wait_s={wait_s}"
+            page = (await self.call("GET", path)).body
+            values += [event["value"] for event in page["events"]]
+            if len(values) >= max(count, page["status"]["events"]):
+                return values
+
+    def noted(self, label, *kinds):
+        entries = record.load(self.plan.folder / "records")
+        mine = [e for e in entries if e["kind"] in (kinds or ("begin", "asked"))]
+        return [entry for entry in mine if entry["value"].startswith(label)]
+
+    async def until(self, check, limit_s=60):
+        """Whether it came true in time."""
+        deadline = time.time() + limit_s
+        while time.time() < deadline:
+            value = check()
+            if await value if asyncio.iscoroutine(value) else value:
+                return True
+            await asyncio.sleep(0.2)
+        return False
+
+    async def members_running(self):
+        async def running():
+            _, text = await self.command("ledger", "members", self.plan.config)
+            return text.count("; running") == len(self.plan.of("ledger"))
+
+        return await self.until(running)
+
+    async def restart(self, *roles):
+        roles = roles or ("ledger", "host", "global", "sandbox", "models")
+        async with self.machine.down(self.nodes(*roles)):
+            pass
+
+    @contextlib.asynccontextmanager
+    async def configured(self, **settings):
+        before = self.plan.config.read_text()
+        self.plan.config.write_text(tomli_w.dumps(tomllib.loads(before) | settings))
+        await self.restart()
+        try:
+            yield
+        finally:
+            self.plan.config.write_text(before)
+            await self.restart()
+
+    async def command(self, *arguments):
+        """Returns the exit code and the output."""
+        process = await asyncio.create_subprocess_exec(
+            *STOKER, *map(str, arguments), stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+        )
+        output, _ = await process.communicate()
+        return process.returncode, output.decode()

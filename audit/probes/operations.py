@@ -1,0 +1,174 @@
+"""Drains, backups, and how long each single fault holds sessions up."""
+
+import asyncio
+import contextlib
+import itertools
+import time
+
+from audit.runs import beside
+
+PAUSE_S_MAX = 15
+"""Twice the longest limit in the docs: this tells a pause from waiting for the fault to heal."""
+
+
+class Crowd:
+    """Sessions that each take one turn after another."""
+
+    def __init__(self, lab):
+        self.lab, self.label = lab, f"{lab.name()}/"
+        self.events, self.turns, self._began = {}, [], {}
+
+    @contextlib.asynccontextmanager
+    async def talking(self, count=12):
+        for number in range(count):
+            self.events[await self.lab.open("keeper", label=f"{self.label}{number}")] = []
+        async with beside(self._talk_all()):
+            await self.lab.until(lambda: all(self.events.values()))
+            yield self
+
+    async def _talk_all(self):
+        await asyncio.gather(*map(self._talk, self.events))
+
+    async def _talk(self, id):
+        wire, path, events = self.lab.wire, f"/v1/sessions/{id}", self.events[id]
+        for turn in itertools.count(1):
+            self._began[id] = time.time()
+            await wire.insist("PUT", f"{path}/messages/m{turn}", "red", f"say {turn}", limit_s=0.7)
+            while len(events) < turn:
+                query = f"events?after={len(events)}&wait_s=0.3"
+                page = await wire.insist("GET", f"{path}/{query}", "red", limit_s=0.7)
+                events += [event["value"] for event in page.body["events"]]
+            self.turns.append((self._began[id], time.time()))
+
+    def victim(self, role):
+        """A node of that role or name. A sandbox is one that holds some of the sessions."""
+        nodes = self.lab.machine.nodes
+        if role == "sandbox":
+            held = [entry for entry in self.lab.noted(self.label, "begin") if entry["object"]]
+            return nodes[held[-1]["instance"].removesuffix("-i")]
+        return nodes.get(role) or self.lab.nodes(role)[0]
+
+    def longest_turn_s(self, since):
+        turns = [*self.turns, *((began, time.time()) for began in self._began.values())]
+        return max(end - max(start, since) for start, end in turns if end > since)
+
+
+async def drains(lab):
+    async with Crowd(lab).talking() as crowd:
+        for role in ("sandbox", "models", "host"):
+            name = crowd.victim(role).name
+            path = f"/v1/drains/{name}"
+
+            async def empty(path=path):
+                return (await lab.call("PUT", path, tenant="operator")).body["remaining"] == 0
+
+            lab.expect(f"{name} drains", await lab.until(empty), True)
+            since = time.time()
+            async with lab.machine.nodes[name].down():
+                await asyncio.sleep(6)
+            lab.expect("  and is not missed", crowd.longest_turn_s(since) < 4, True)
+            await lab.wire.ready()
+            await asyncio.sleep(4)
+            begun = [e for e in lab.noted(crowd.label, "begin") if e["t"] > since]
+            lab.expect("  nor used", [e for e in begun if e["instance"] == f"{name}-i"], [])
+            await lab.call("DELETE", path, tenant="operator")
+    labels = [entry["value"].partition("#")[0] for entry in lab.noted(crowd.label)]
+    lab.expect("no step ran twice", len(labels) - len(set(labels)), 0)
+
+
+async def interrupted_deploy(lab):
+    """The last host still to be upgraded stalls for a few seconds, and comes back on old code."""
+    *upgraded, last = lab.nodes("host")
+    ids = [await lab.open("echo") for _ in range(20)]
+    try:
+        for node in [*lab.nodes("sandbox"), *upgraded]:
+            async with node.down("main", gently=True):
+                node.version = "2"
+            await lab.wire.ready()
+        async with last.paused():
+            await asyncio.sleep(3)
+            ids += await asyncio.gather(*(lab.open("echo") for _ in range(30)))
+        await asyncio.sleep(10)
+        for id in ids:
+            await lab.send(id, "bye")
+        states = [(await lab.stopped(id))["state"] for id in ids]
+        lab.expect("no session parks", states.count("parked"), 0)
+    finally:
+        for node in lab.nodes("sandbox", "host"):
+            node.version = "1"
+        await lab.restart("sandbox", "host")
+
+
+async def single_faults(lab):
+    """Each lasts 20 s. The times include a turn of 0.2 s, and clients that try hosts at random."""
+    plan, network = lab.plan, lab.machine.network
+    everyone = [place.name for place in plan.places]
+
+    @contextlib.asynccontextmanager
+    async def cut(sources, targets, back=True):
+        links = [(a, b) for a in sources for b in targets if a != b]
+        with network.cut({*links, *((b, a) for a, b in links if back)}):
+            yield
+
+    faults = {}
+    for role in ("host", "sandbox", "models", "mock", *plan.names("ledger")):
+        faults[role, "is killed"] = lambda node: node.down()
+        faults[role, "is paused"] = lambda node: node.paused()
+        faults[role, "is not heard"] = lambda node: cut([node.name], everyone, back=False)
+    faults["global", "and its standby are killed"] = lambda _: lab.machine.down(lab.nodes("global"))
+    faults["sandbox", "has its workers paused"] = lambda node: node.paused("children")
+    for role, lost in [
+        ("host", "ledger"), ("host", "sandbox"), ("host", "models"), ("host", "host"),
+        ("sandbox", "ledger"), ("sandbox", "host"), ("models", "ledger"),
+        *((member, "ledger") for member in plan.names("ledger")),
+    ]:  # fmt: skip
+        faults[role, f"loses every {lost}"] = lambda n, lost=lost: cut([n.name], plan.names(lost))
+    for (role, what), fault in faults.items():
+        async with Crowd(lab).talking() as crowd:
+            node, since = crowd.victim(role), time.time()
+            async with fault(node):
+                await asyncio.sleep(20)
+                longest_s = crowd.longest_turn_s(since)
+            lab.expect(f"{node.name} {what}: {longest_s:.1f} s", longest_s < PAUSE_S_MAX, True)
+        await lab.wire.ready()
+        await lab.members_running()
+
+
+async def backup_and_restore(lab):
+    plan, file = lab.plan, lab.plan.folder / "ledger.backup"
+    async with Crowd(lab).talking() as crowd:
+        await asyncio.sleep(45)
+        async with lab.nodes("host")[0].down():
+            before = {id: list(events) for id, events in crowd.events.items()}
+            lab.expect(
+                "a backup under load", (await lab.command("backup", plan.config, file))[0], 0
+            )
+            await asyncio.sleep(3)
+    later = await lab.open("echo")
+    code, _ = await lab.command("restore", plan.config, file)
+    lab.expect("a restore over a live ledger is refused", code, 1)
+    lab.expect("  and harms nothing", await lab.send(later, "hello"), 200)
+    async with lab.machine.down(lab.nodes("host", "global", "sandbox", "models")):
+        async with lab.machine.down(lab.nodes("ledger")):
+            for member in lab.nodes("ledger"):
+                await member.spoil_disk("empty")
+        await lab.members_running()
+        whole = file.read_bytes()
+        file.write_bytes(whole[: len(whole) * 2 // 3])
+        lab.expect("a torn backup", (await lab.command("restore", plan.config, file))[0], 1)
+        file.write_bytes(whole)
+        lab.expect("a restore", (await lab.command("restore", plan.config, file))[0], 0)
+    lab.expect("later sessions are forgotten", await lab.send(later, "hello"), 404)
+    for id, known in before.items():
+        turns = len(crowd.events[id]) + 1
+        for turn in range(1, turns + 1):
+            await lab.send(id, f"say {turn}", f"m{turn}")
+        events = await lab.events(id, turns)
+        lines = events[-1]["lines"]
+        whole = [(f"say {n}", lines[:n]) for n in range(1, turns + 1)]
+        carries_on = [(event["message"], event["lines"]) for event in events] == whole
+        claim = f"{id} keeps {len(known)} events, and carries on"
+        lab.expect(claim, [events[: len(known)] == known, carries_on], [True, True])
+
+
+PROBES = [drains, interrupted_deploy, single_faults, backup_and_restore]

@@ -1,0 +1,138 @@
+"""What the docs say of retries, timeouts, timers, parking and expiry."""
+
+import asyncio
+import time
+
+MIB = 1 << 20
+
+
+async def retries(lab):
+    bystander = await lab.open("long_steps", label=lab.name(), seconds=4)
+    for tool, options, args, kind in [
+        ("work", {"retries": 2}, {"fail": True}, "ValueError"),
+        ("work", {"retries": 1, "timeout": 0.3}, {"seconds": 9}, "Timeout"),
+        ("crash", {"retries": 0}, {}, "Crashed"),
+        ("delegate", {"retries": 1, "timeout": 1}, {}, "Timeout"),
+    ]:
+        label = f"{lab.name()}/"
+        outcome = await lab.run("call", tool=tool, options=options, args={"label": label, **args})
+        ended = time.time()
+        await asyncio.sleep(1)
+        lab.expect(f"{tool} {options}", outcome, kind)
+        if tool != "crash":
+            lab.expect(
+                "  is tried once and for each retry", len(lab.noted(label)), options["retries"] + 1
+            )
+        lab.expect("  has stopped", [e for e in lab.noted(label, "tick") if e["t"] > ended], [])
+    lab.expect("a crash fails no other call", (await lab.stopped(bystander))["state"], "done")
+
+
+async def engine_failures(lab):
+    for trouble, kind, tries in [
+        ("null", "EmptyReply", 3),
+        ("garbage", "BadReply", 3),
+        ("error", "EngineError", 3),
+        ("long", "ContextTooLong", 1),
+        ("bad", "BadRequest", 1),
+    ]:
+        label = f"{lab.name()}/"
+        outcome = await lab.run("ask", text=f"ask {label} 0 {trouble} inf", options={})
+        lab.expect(trouble, [outcome, len(lab.noted(label))], [kind, tries])
+    label = f"{lab.name()}/"
+    text = f"ask {label} 0 busy {time.time() + 4}"
+    outcome = await lab.run("ask", text=text, options={"retries": 0})
+    lab.expect("a busy engine costs no retry", outcome.startswith(f"{label}#"), True)
+    lab.expect("and is not hammered", len(lab.noted(label)) < 200, True)
+
+
+async def long_steps_survive_hosts(lab):
+    label = f"{lab.name()}/"
+    ids = [await lab.open("long_steps", label=f"{label}{n}", seconds=25) for n in range(8)]
+    await lab.until(lambda: len(lab.noted(label)) >= 24)
+    for host in lab.nodes("host"):
+        async with host.down():
+            await asyncio.sleep(3)
+        await lab.wire.ready()
+    states = [(await lab.stopped(id))["state"] for id in ids]
+    lab.expect("all finish", states, ["done"] * 8)
+    lab.expect("no step ran twice", len(lab.noted(label)), 24)
+
+
+async def parking(lab):
+    for agent in ("fickle", "blocker"):
+        label = lab.name()
+        mark = lab.plan.folder / "records" / f"{label}.stray"
+        if agent == "fickle":
+            id = await lab.open(agent, label=label)
+            await lab.events(id, 1)
+            mark.touch()
+            await lab.restart("host")
+        else:
+            mark.touch()
+            id = await lab.open(agent, label=label)
+        lab.expect(f"{agent}: it takes a message", await lab.send(id, "free"), 200)
+        lab.expect("  it parks", (await lab.stopped(id))["state"], "parked")
+        lab.expect("  its stray call is not made", lab.noted(f"{label}/True"), [])
+        await lab.restart("host")
+        lab.expect("  it stays parked", (await lab.stopped(id))["state"], "parked")
+        mark.unlink()
+        await lab.call("POST", f"/v1/sessions/{id}/resume")
+        lab.expect("  it resumes", await lab.result(id), "free")
+
+
+async def idle_sessions(lab):
+    """Long enough for them to leave memory, and for their log to be folded and trimmed."""
+    began, label = time.time(), f"{lab.name()}/"
+    naps = {f"{label}nap{n}/": 20 * n for n in range(1, 11)}
+    sleepers = [await lab.open("sleeper", label=name, seconds=s) for name, s in naps.items()]
+    ids = [await lab.open("keeper", label=f"{label}{n}", size=n * MIB) for n in range(6)]
+    for turn, pause_s in enumerate([150, 20, 0], 1):
+        for id in ids:
+            await lab.send(id, "go", f"m{turn}")
+            await lab.send(id, "again", "m1")
+            await lab.events(id, turn)
+        await asyncio.sleep(pause_s)
+        if turn == 2:
+            await lab.restart()
+    for id in ids:
+        await lab.send(id, "bye")
+        lines = [event["lines"] for event in await lab.events(id)]
+        lab.expect("each message counts once", await lab.result(id), 3)
+        lab.expect("the object remembers", lines, [lines[-1][:n] for n in (1, 2, 3)])
+    inputs = [value for entry in lab.noted(label, "begin") for value in entry["inputs"]]
+    lab.expect("large states are whole", [value for value in inputs if "damaged" in value], [])
+    await asyncio.sleep(began + 215 - time.time())
+    late_s = [[e["t"] - began - s for e in lab.noted(name)] for name, s in naps.items()]
+    wrong = [each for each in late_s if len(each) != 1 or not 0 <= each[0] < 20]
+    lab.expect("timers ring once and on time, with nobody asking", wrong, [])
+    await asyncio.gather(*map(lab.stopped, sleepers))
+
+
+async def expiry(lab):
+    async with lab.configured(retention_s=5.0, idle_expiry_s=20.0):
+        label, id = f"{lab.name()}/", lab.name()
+        idle = await lab.open("echo")
+        asleep = await lab.open("sleeper", label=lab.name(), seconds=3600)
+        await lab.open("keeper", id, label=label)
+        await lab.send(id, "first life", "m1")
+        await lab.send(id, "bye", "m2")
+        await lab.result(id)
+
+        async def gone(id):
+            return "error" in (status := await lab.status(id)) and "state" not in status
+
+        lab.expect("an ended session is deleted", await lab.until(lambda: gone(id), 150), True)
+        await lab.open("keeper", id, label=label)
+        await lab.send(id, "second life", "m1")
+        await lab.events(id, 1)
+        await lab.restart()
+        (event,) = await lab.events(id)
+        lab.expect(
+            "its id starts afresh", [event["message"], len(event["lines"])], ["second life", 1]
+        )
+        lab.expect("with new keys", len({e["key"] for e in lab.noted(label, "begin")}), 4)
+        lab.expect("an idle session expires", await lab.until(lambda: gone(idle), 220), True)
+        lab.expect("one with a timer does not", (await lab.status(asleep))["state"], "waiting")
+
+
+PROBES = [retries, engine_failures, long_steps_survive_hosts, parking, idle_sessions, expiry]

@@ -1,0 +1,44 @@
+"""Copies of Stoker with one safeguard taken out, to show that the audit notices."""
+
+import os
+import shutil
+from importlib.util import find_spec
+from pathlib import Path
+
+EDITS = {
+    "fence": [("host/committer.py", ".txn(guards, writes)", ".txn([], writes)")],
+    "early-ack": [("host/service.py", "shard.log.barrier(finish)", "finish()")],
+    "message-ids": [("host/history.py", "self.message_ids[message_id] = None", "pass")],
+    "lease": [
+        ("limits.py", "LEASE_S = 3.5", "LEASE_S = 60.0"),
+        ("limits.py", "LEASE_WAIT_S = 4.0", "LEASE_WAIT_S = 0.0"),
+    ],
+    "state": [("sandbox/keeper.py", "target.state_version != held.version", "not held.present")],
+    "chat-digest": [
+        (
+            "control/chats.py",
+            "elif chat.lent or len(chat.transcript.messages) > prompt.base_count:",
+            "elif chat.lent:",
+        )
+    ],
+    "tenants": [("host/service.py", " or request.tenant not in (None, found.tenant)", "")],
+    "supervisor": [
+        (
+            "ledger/supervisor/shell.py",
+            "if self._log and (start := self._folder.take_override()):",
+            "if self._log and (start := Start.RESUME):",
+        )
+    ],
+}
+
+
+def install(name, folder):
+    """The nodes that this process starts from now on run the damaged copy."""
+    copy = folder / "sabotaged" / "stoker"
+    shutil.copytree(Path(find_spec("stoker").origin).parent, copy)
+    for file, old, new in EDITS[name]:
+        text = (copy / file).read_text()
+        assert old in text, f"{file} has changed: it no longer has {old!r}"
+        (copy / file).write_text(text.replace(old, new))
+    paths = [str(copy.parent), os.environ.get("PYTHONPATH")]
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
