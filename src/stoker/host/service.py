@@ -8,6 +8,7 @@ import msgspec
 
 from stoker.errors import Conflict, NotFound, StokerError, TooLarge, Unavailable
 from stoker.host.door import Door
+from stoker.host.ownership import CONFIRMED_S
 from stoker.host.records import Finished, Opened, Row
 from stoker.host.runtime import Runtime
 from stoker.host.session import Session
@@ -21,8 +22,9 @@ from stoker.workflow.calls import LOOP_RULES, Program
 COMMIT_WAIT_S = 5.0
 PAGE_EVENTS_MAX = 1000
 PAGE_BYTES = 4 * MIB
+_NO_EVENTS = 1 << 62
+"""A cursor that no event passes."""
 _OVER = (*ENDINGS, "parked")
-"""States in which there is no point in waiting."""
 
 
 class ShardMoved(StokerError):
@@ -41,7 +43,7 @@ class Service:
         if isinstance(request, rq.Open):
             return await self._open(steward, request)
         if isinstance(request, rq.ReadEvents):
-            return await self._read_events(steward, request)
+            return await self._poll(steward, request)
         if isinstance(request, rq.Describe):
             return await self._describe(steward, request)
         session = await self._session(steward, request)
@@ -146,8 +148,7 @@ class Service:
             raise Conflict(f"the id {request.session!r} belongs to a session opened differently")
         if request.stream:
             session.listen()
-        if not session.opened:
-            await self._barrier(steward.shard)
+        await self._barrier(steward.shard)
         return self._status(session)
 
     def _send(self, session: Session, request: rq.Send) -> None:
@@ -180,34 +181,34 @@ class Service:
     # Reading
 
     async def _describe(self, steward: Steward, request: rq.Describe) -> rq.SessionStatus:
-        deadline_s = self._rt.now() + request.wait_s
-        if not request.wait_s:
-            await self._barrier(steward.shard)
-        while True:
-            found = await self._look_up(steward, request, load=False)
-            if found.state in _OVER:
-                return self._status(await self._session(steward, request))
-            if (left_s := deadline_s - self._rt.now()) < 0.002:
-                return status_of(request.session, found, self._rt.now())
-            await self._wait(steward.shard, request.session, left_s)
+        page = await self._poll(
+            steward, rq.ReadEvents(request.session, request.tenant, _NO_EVENTS, request.wait_s)
+        )
+        return page.status
 
-    async def _read_events(self, steward: Steward, request: rq.ReadEvents) -> rq.Events:
-        deadline_s = self._rt.now() + request.wait_s
-        if not request.wait_s:
-            await self._barrier(steward.shard)
+    async def _poll(self, steward: Steward, request: rq.ReadEvents) -> rq.Events:
+        """A deposed owner must not show an old state. We still owned the shard after the request
+        came if a commit woke us, or if we waited longer than a host goes unconfirmed."""
+        shard, id, now = steward.shard, request.session, self._rt.now
+        deadline_s, fresh = now() + request.wait_s, False
         while True:
             found = await self._look_up(steward, request, load=False)
             if isinstance(found, Row) and (found.events > request.after or found.state in _OVER):
                 found = await self._session(steward, request)
-            page = rq.Events([], status_of(request.session, found, self._rt.now()))
-            page.tokens_cursor = request.tokens_after or 0
+            page = rq.Events([], status_of(id, found, now()), [], request.tokens_after or 0)
             if isinstance(found, Session):
                 _fill(page, found, request)
-            over = found.state in _OVER
-            left_s = deadline_s - self._rt.now()
-            if page.events or page.provisional or over or left_s < 0.002:
+            left_s = deadline_s - now()
+            if found.state in ENDINGS or page.provisional:
                 return page
-            await self._wait(steward.shard, request.session, left_s)
+            if not page.events and found.state != "parked" and left_s > 0.002:
+                woken = await self._wait(shard, id, left_s)
+                fresh = fresh or woken or request.wait_s > 2 * CONFIRMED_S
+            elif fresh:
+                return page
+            else:
+                await self._barrier(shard)
+                fresh = True
 
 
 def _same(one: bytes, other: bytes) -> bool:
