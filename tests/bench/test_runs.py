@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+from pathlib import Path
 from random import Random
 
 import psutil
@@ -175,3 +176,10 @@ def test_a_bad_command_starts_nothing(tmp_path, options, message):
     assert done.exit_code != 0
     assert message in done.output
     assert not any(tmp_path.iterdir())
+
+
+def test_every_key_at_an_edge(tmp_path):
+    job = make_job(str(Path(__file__).with_name("awkward.toml")), sim=True)
+    by_kind = run_job(job, tmp_path, lambda line: None)["slowdown"]["by_kind"]
+    assert assert_clean(tmp_path)["repeated_runs"] == 0
+    assert [kind for kind, slowdown in by_kind.items() if not slowdown["max"]] == ["never drawn"]

@@ -13,7 +13,7 @@ from stoker.bench.plan import Plan
 from stoker.bench.runs import Course, Job
 from stoker.bench.service import StokerService
 from stoker.bench.workload import Workload
-from stoker.config import InstanceConfig
+from stoker.config import InstanceConfig, LedgerConfig
 from stoker.standins.engine import StandinEngine
 
 _FOR_EVER_S = 1e9
@@ -50,6 +50,7 @@ async def simulate(job: Job, plan: Plan, layout: Layout, records: Path, say: Say
         globals_=layout.globals,
         instances=layout.instances(job, [""] * len(specs)),
         app="bench",
+        ledgers=[LedgerConfig(members=[])] * scenario.cluster.ledgers,
         **layout.settings(job),
     )
     cluster = sim.SimCluster(config, Workload(kit).app, open_engine, seed=scenario.seed)

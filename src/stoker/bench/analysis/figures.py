@@ -45,6 +45,8 @@ def figures(course: Course, findings: Findings) -> Figures:
     by_kind = {kind: _slowdown(turns[turns["kind"] == n]) for n, kind in enumerate(plan.kinds())}
     by_step = {name: _short(issued[issued["name"] == n]) for n, name in enumerate(step_names(plan))}
     cost = _cost(course)
+    # A peer's agents and tools run inside the load generator, so its cost is the router's alone.
+    cpu_s = None if course.job.peer else cost.get("cpu_s")
     edges = np.linspace(*window, _SLICES + 1)
     return {
         "turns": {
@@ -63,7 +65,7 @@ def figures(course: Course, findings: Findings) -> Figures:
         "live_sessions": course.live_sessions,
         "admitted_sessions": course.admitted_sessions,
         "pending_futures": int(findings.pending.max()),
-        "steps_per_cpu_s": rounded(len(resolved) / cost["cpu_s"]) if cost.get("cpu_s") else None,
+        "steps_per_cpu_s": rounded(len(resolved) / cpu_s) if cpu_s else None,
         "overhead_ms": _overhead(issued, course),
         "longest_stall_s": rounded(turns["stall_s"].max(initial=0)),
         "violations": {name: len(steps) for name, steps in findings.violations.items()},

@@ -33,6 +33,7 @@ class Findings:
     violations: dict[str, Array]
     repeated_runs: int
     standin_lags_s: Array
+    """How late each reply was, but for those that fell due during a `pause` fault."""
 
 
 def find(course: Course, records: Path) -> Findings:
@@ -72,6 +73,8 @@ def examine(course: Course, evidence: Evidence) -> Findings:
     issued, resolved = (np.searchsorted(np.sort(at), moments) for at in (issued_s, resolved_s))
 
     models = evidence.finishes[evidence.finishes["prompt_tokens"] > 0]
+    for pause in (struck for struck in course.struck if struck.do == "pause"):
+        models = models[(models["at"] < pause.began_at) | (models["at"] > pause.ended_at)]
     return Findings(
         turns[(turns["asked_s"] < run.window_end_s) & (turns["done_s"] >= run.warmup_s)],
         steps[(steps["issued_s"] < run.window_end_s) & (steps["resolved_s"] >= run.warmup_s)],

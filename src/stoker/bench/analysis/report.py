@@ -36,7 +36,7 @@ def write_report(course: Course, findings: Findings, out: Path) -> Figures:
         "scale": job.scale,
         "speed": job.speed,
         "seed": job.scenario.seed,
-        "embedded": not job.scenario.cluster.ledgers,
+        "embedded": not (job.scenario.cluster.ledgers or job.sim or job.peer),
         "cap": job.cap,
         "asked": job.asked,
         "valid": not invalid,

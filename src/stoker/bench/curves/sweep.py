@@ -13,6 +13,7 @@ from stoker.bench.conductor import Say
 from stoker.bench.curves.rows import Point, Row, append_rows, read_rows
 from stoker.bench.peers import NAMES
 from stoker.errors import StokerError
+from stoker.ledger.leash import leashed
 
 
 class Sweep:
@@ -39,7 +40,9 @@ class Sweep:
             name = f"{point.policy}-{point.sessions}-{xxh32_hexdigest(msgspec.json.encode(point))}"
             folder = self._out / name
             (folder / "report.json").unlink(missing_ok=True)
-            done = subprocess.run(self._command(point, folder), capture_output=True, text=True)
+            done = subprocess.run(
+                leashed(self._command(point, folder)), capture_output=True, text=True
+            )
             if not (folder / "report.json").exists():
                 raise StokerError(f"the run {name} failed:\n{done.stderr[-2000:]}")
             (self._known[point],) = read_rows([folder / "report.json"])
