@@ -3,35 +3,51 @@ from collections import Counter
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stoker.host.placement import plan
+from stoker.host.placement import Candidate, plan
 
 HOSTS = list("abcdef")
 
 
-@settings(deadline=None, derandomize=True)
+def settle(owners, hosts, ledgers):
+    for _ in range(4 * len(owners) + 4):
+        moved = False
+        for host in hosts:
+            moves = plan(owners, hosts, ledgers, host)
+            moved = moved or moves != ([], [])
+            for shard in moves.give:
+                assert owners[shard] == host
+                owners[shard] = ""
+            for shard in moves.take:
+                assert owners[shard] not in hosts, "a live host's shard is never taken"
+                owners[shard] = host
+        if not moved:
+            return owners
+    raise AssertionError("shards never stop moving")
+
+
+@settings(max_examples=500, deadline=None, derandomize=True)
 @given(
     st.lists(st.sampled_from([*HOSTS, "", "dead"]), min_size=1, max_size=64),
     st.dictionaries(st.sampled_from(HOSTS), st.booleans(), min_size=1),
+    st.integers(1, 4),
 )
-def test_hosts_that_act_in_turn_settle_on_an_even_spread(owners, fit):
-    for _ in range(4 * len(owners)):
-        for host in fit:
-            moves = plan(owners, fit, host)
-            for shard in [s for s, owner in enumerate(owners) if owner == host][: moves.surplus]:
-                owners[shard] = ""
-            for shard in moves.take:
-                assert owners[shard] not in fit, "a live host's shard is never taken"
-                owners[shard] = host
+def test_hosts_that_act_in_turn_settle_on_an_even_spread(owners, fit, ledgers):
+    hosts = {name: Candidate(fit[name], HOSTS.index(name) % ledgers) for name in fit}
+    counts = Counter(settle(owners, hosts, ledgers))
     eligible = [host for host in fit if fit[host]] or list(fit)
-    counts = Counter(owners)
     assert set(counts) <= set(eligible)
     assert max(counts.values()) - min(counts[host] for host in eligible) <= 1
-    assert all(plan(owners, fit, host) == ([], 0) for host in fit)
 
 
 def test_a_dead_hosts_shards_are_spread_over_the_survivors():
     owners = [*"abcd"] * 6
-    fit = dict.fromkeys("abc", True)
-    taken = [plan(owners, fit, host).take for host in fit]
+    hosts = dict.fromkeys("abc", Candidate(True, 0))
+    taken = [plan(owners, hosts, 1, host).take for host in hosts]
     assert [len(shards) for shards in taken] == [2, 2, 2]
-    assert sorted(sum(taken, [])) == [3, 7, 11, 15, 19, 23]  # noqa: RUF017
+    assert sorted(shard for shards in taken for shard in shards) == [3, 7, 11, 15, 19, 23]
+
+
+def test_each_host_ends_up_committing_to_one_ledger():
+    hosts = {name: Candidate(True, n % 2) for n, name in enumerate("abcd")}
+    owners = settle([*"aabbccdd"] * 8, hosts, 2)
+    assert all(hosts[owner].home == shard % 2 for shard, owner in enumerate(owners))

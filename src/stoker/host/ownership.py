@@ -34,6 +34,7 @@ class Beat(Struct, array_like=True):
     address: str
     count: int
     fit: bool
+    home: int
 
 
 class Holder(Protocol):
@@ -60,6 +61,8 @@ class Ownership:
         self._values: list[bytes | None] = [None] * ctx.cluster.shards
         self._silences: dict[bytes, tuple[bytes, float]] = {}
         self._count = 0
+        names = [node.name for node in ctx.cluster.nodes if node.role == "host"]
+        self._home = [*names, ctx.node.name].index(ctx.node.name) % len(ctx.ledgers)
         self._confirmed_s = -1e9
         self._whole = True
         """Whether every ledger cluster answered last time."""
@@ -102,7 +105,7 @@ class Ownership:
     async def _beat(self) -> None:
         ctx, heads = self._ctx, Range.prefix(HEADS)
         fit = self._whole and self._holder.fit_to_own()
-        beat = Beat(ctx.incarnation, ctx.endpoint.address, self._count, fit)
+        beat = Beat(ctx.incarnation, ctx.endpoint.address, self._count, fit, self._home)
         put = Put(_BEATS + ctx.node.name.encode(), stored.encode(beat))
         beats, found = (await ctx.ledgers[0].txn([], [put], [Range.prefix(_BEATS), heads])).reads
         self._count += 1  # only now, so that a host which hears no answers looks dead
@@ -150,12 +153,13 @@ class Ownership:
             for shard, head in enumerate(self.heads)
         ]
         unfinished = [s for s, head in enumerate(self.heads) if head.owner == me and s not in held]
-        moves = placement.plan(owners, {name: beat.fit for name, beat in self.hosts.items()}, me)
-        mine = [shard for shard, owner in enumerate(owners) if owner == me]
+        hosts = {name: placement.Candidate(b.fit, b.home) for name, b in self.hosts.items()}
+        moves = placement.plan(owners, hosts, len(self._ctx.ledgers), me)
         busy_given = 0
-        for shard in sorted(mine, key=self._holder.busy)[: moves.surplus]:
-            busy_given += self._holder.busy(shard)
-            if busy_given <= BUSY_SHARDS_GIVEN:
+        for shard in moves.give:
+            busy = self._holder.busy(shard)
+            busy_given += busy
+            if not busy or busy_given <= BUSY_SHARDS_GIVEN:
                 self._holder.give_up(shard)
         wanted = [shard for shard in sorted({*moves.take, *unfinished}) if shard not in held]
         await asyncio.gather(*map(self._take, wanted))

@@ -1,36 +1,59 @@
 """Which shards a host should take or give up. Every host runs this on what the ledger shows."""
 
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from math import ceil
 from typing import NamedTuple
 
 
+class Candidate(NamedTuple):
+    """A live host."""
+
+    fit: bool
+    """Whether it should own shards."""
+    home: int
+    """The ledger cluster whose shards it prefers: one large commit is cheaper than many small."""
+
+
 class Moves(NamedTuple):
     take: list[int]
-    surplus: int
+    give: list[int]
 
 
-def plan(owners: Sequence[str], fit: Mapping[str, bool], me: str) -> Moves:
-    """`owners` is by shard. `fit` has every live host, and whether it should own shards.
+def plan(owners: Sequence[str], hosts: Mapping[str, Candidate], ledgers: int, me: str) -> Moves:
+    """`owners` is by shard. Shards stay where they are, but to even out the counts or to go home.
 
-    Shards stay where they are but to even out the counts. Hosts with different views may both
-    go for a shard; its head lets one of them win.
+    Hosts with different views may both go for a shard; its head lets one of them win.
     """
-    eligible = sorted(host for host, is_fit in fit.items() if is_fit) or sorted(fit)
-    counts = {host: owners.count(host) for host in eligible}
-    if me not in counts:
-        return Moves([], owners.count(me))
-    orphans = [shard for shard, owner in enumerate(owners) if owner not in fit]
-    take = []
-    for shard in orphans:
-        heir = min(counts, key=counts.__getitem__)
-        counts[heir] += 1
-        if heir == me:
-            take.append(shard)
-    if orphans:
-        return Moves(take, 0)
-    surplus = counts[me] - ceil(len(owners) / len(eligible))
-    richest = max(counts, key=counts.__getitem__)
-    if surplus <= 0 and richest == me and counts[me] > min(counts.values()) + 1:
-        surplus = 1
-    return Moves([], max(surplus, 0))
+    eligible = sorted(name for name, host in hosts.items() if host.fit) or sorted(hosts)
+    mine = [shard for shard, owner in enumerate(owners) if owner == me]
+    if me not in eligible:
+        return Moves([], mine)
+    counts, share = Counter(owners), len(owners) / len(eligible)
+    at_home = Counter(
+        o for s, o in enumerate(owners) if o in hosts and hosts[o].home == s % ledgers
+    )
+
+    def homes(shard: int) -> list[str]:
+        """The hosts that prefer this shard, and have less than their share of such."""
+        ledger = shard % ledgers
+        return [n for n in eligible if hosts[n].home == ledger and at_home[n] < int(share)]
+
+    if orphans := [shard for shard, owner in enumerate(owners) if owner not in hosts]:
+        take = []
+        for shard in orphans:
+            heir = min(homes(shard) or eligible, key=counts.__getitem__)
+            counts[heir] += 1
+            at_home[heir] += hosts[heir].home == shard % ledgers
+            if heir == me:
+                take.append(shard)
+        return Moves(take, [])
+
+    foreign = [shard for shard in mine if shard % ledgers != hosts[me].home]
+    surplus = counts[me] - ceil(share)
+    poorest = min(counts[name] for name in eligible)
+    if max(eligible, key=counts.__getitem__) == me and counts[me] > poorest + 1:
+        surplus = max(surplus, 1)
+    if surplus > 0:
+        return Moves([], sorted(mine, key=lambda shard: shard not in foreign)[:surplus])
+    return Moves([], [shard for shard in foreign if homes(shard)][:1])
