@@ -37,6 +37,9 @@ def draw(rows: Sequence[Row], path: Path) -> None:
             for name, line in lines.items():
                 _plot(axes, name, line, key, f"C{policies.index(line[0].point.policy)}")
             _dress(axes, f"{scenario}: {title}", limit)
+        points = (row.point for line in lines.values() for row in line)
+        sizes = sorted({f"scale {point.scale:g} at speed {point.speed:g}" for point in points})
+        panels[1].set_xlabel(f"Live sessions, before scaling\nRun as {'; '.join(sizes)}")
         panels[-1].legend(loc="upper left", bbox_to_anchor=(1, 1), frameon=False)
     try:
         figure.savefig(path, dpi=100)
