@@ -51,6 +51,21 @@ its child dead within the host's wait and not one byte written after waking.
 `tests/sandbox/test_keeper.py` plays two keepers against a host with every read, message and death delayed at
 random: 300 seeds with no second holder, and a second holder at once when the host's wait is halved.
 
+## The freezer, which the audit found
+
+I had tested with SIGSTOP and assumed that any pause was alike. A stopped process dies of SIGKILL at once. One in a cgroup v1
+freezer dies only when thawed, so the fuse and the worker wake together, and the worker won: it had two effects a second after the
+next holder had started. The signal has to be pending on the worker itself.
+
+| the worker's own timer sends | problem |
+|---|---|
+| SIGKILL, re-armed by a thread | kills a healthy tool that holds the GIL for 3 s |
+| SIGSTOP, undone by the fuse | stalls such a tool, and undoes an operator's own SIGSTOP |
+| **a signal with a Python handler**, which reads the lease's end from shared memory, and kills or re-arms | covers the main thread only |
+
+The handler runs before the main thread's next instruction, however long the GIL was held. The fuse still covers everything else,
+a few milliseconds later. I found no kernel timer that signals a whole process group without some process running.
+
 ## What is not covered
 
 A hypervisor that freezes the guest and hides the lost time defeats any lease. A process that leaves its group is

@@ -5,7 +5,7 @@ import os
 import signal
 import subprocess
 import sys
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import psutil
@@ -50,6 +50,23 @@ async def test_a_paused_holder_is_dead_before_the_host_stops_waiting(holder, pau
     assert await asyncio.to_thread(holder.stdout.readline) == "unbound\n"
     assert (tmp_path / "effects").read_text() == effects
     assert all(map(alive, holder.stateless))
+
+
+async def test_a_worker_that_wakes_before_the_fuse_can_kill_it_does_nothing(holder, tmp_path):
+    """As under a cgroup v1 freezer. Holding the fuse's pipes open keeps its tethers whole."""
+    (fuse,) = (each for each in holder.family if "fuse_main" in " ".join(each.cmdline()))
+    worker = next(p for p in holder.family if p.pid in holder.stateful and p.name() != "sh")
+    pipes = [end for end in Path(f"/proc/{fuse.pid}/fd").iterdir() if is_tether(end)]  # noqa: ASYNC240
+    with ExitStack() as held:
+        for end in pipes:
+            held.callback(os.close, os.open(end, os.O_RDWR))
+        send([holder, *holder.family], signal.SIGSTOP)
+        await until(lambda: not alive(fuse.pid))
+        effects = (tmp_path / "effects").read_text()
+        assert alive(worker.pid)
+        worker.resume()
+        await until(lambda: not alive(worker.pid), 20)
+        assert (tmp_path / "effects").read_text() == effects
 
 
 async def test_workers_and_all_their_descendants_die_with_the_node(holder):

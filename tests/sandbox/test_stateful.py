@@ -115,6 +115,13 @@ async def test_a_lapse_kills_stateful_work_only_and_bindings_are_read_again(tmp_
         assert value(await bystander)
 
 
+async def test_a_method_that_holds_the_gil_for_longer_than_a_lease_is_left_alone():
+    async with sandboxes() as rig:
+        rig.bind()
+        args = {"seconds": int(2 * LEASE_WAIT_S)}
+        assert value(await rig.call("SyncCounter.hold_the_gil", args, target=on(1))) == 0
+
+
 async def test_a_server_lives_as_long_as_its_object(tmp_path):
     started = str(tmp_path / "server")
     async with sandboxes() as rig:

@@ -192,6 +192,10 @@ class SyncCounter(_Counting):
         self.count += 1
         return self.count
 
+    def hold_the_gil(self, seconds: int) -> int:
+        ctypes.PyDLL(None).system(b"sleep %d" % seconds)
+        return self.count
+
     def spin(self, started: str) -> None:
         note(started)
         sum(range(10**15))

@@ -12,6 +12,7 @@ import socket
 import time
 
 _TIMER_ABSTIME = 1
+_SIGEV_THREAD_ID = 4
 
 
 class _SignalEvent(ctypes.Structure):
@@ -19,18 +20,34 @@ class _SignalEvent(ctypes.Structure):
         ("value", ctypes.c_void_p),
         ("signal", ctypes.c_int),
         ("notify", ctypes.c_int),
+        ("thread", ctypes.c_int),
         ("padding", ctypes.c_char * 64),
     )
 
 
+class KernelTimer:
+    """Sends a signal to this process, or to one of its threads, at a time of `CLOCK_BOOTTIME`."""
+
+    def __init__(self, number: int, thread: int = 0) -> None:
+        libc = ctypes.CDLL(None)
+        self._libc = libc if hasattr(libc, "timer_create") else ctypes.CDLL("librt.so.1")
+        self._id = ctypes.c_void_p()
+        event = _SignalEvent(signal=number, notify=_SIGEV_THREAD_ID if thread else 0, thread=thread)
+        if self._libc.timer_create(
+            time.CLOCK_BOOTTIME, ctypes.byref(event), ctypes.byref(self._id)
+        ):
+            raise OSError("the kernel refused a timer")
+
+    def ring_at(self, deadline: float) -> None:
+        seconds, fraction = divmod(deadline, 1)
+        setting = (ctypes.c_long * 4)(0, 0, int(seconds), int(fraction * 1e9))
+        if self._libc.timer_settime(self._id, _TIMER_ABSTIME, setting, None):
+            raise OSError("the kernel refused a deadline")
+
+
 def main() -> None:
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    libc = ctypes.CDLL(None)
-    if not hasattr(libc, "timer_create"):
-        libc = ctypes.CDLL("librt.so.1")
-    timer, event = ctypes.c_void_p(), _SignalEvent(signal=signal.SIGKILL)
-    if libc.timer_create(time.CLOCK_BOOTTIME, ctypes.byref(event), ctypes.byref(timer)):
-        raise SystemExit("the kernel refused a timer")
+    timer = KernelTimer(signal.SIGKILL)
     node = socket.socket(fileno=0)
     tethers: list[tuple[int, list[int]]] = []
     armed = False
@@ -39,10 +56,7 @@ def main() -> None:
         if not packet:
             return
         deadline, group = packet.split()
-        seconds, fraction = divmod(float(deadline), 1)
-        setting = (ctypes.c_long * 4)(0, 0, int(seconds), int(fraction * 1e9))
-        if libc.timer_settime(timer, _TIMER_ABSTIME, setting, None):
-            raise SystemExit("the kernel refused a deadline")
+        timer.ring_at(float(deadline))
         if not armed:
             armed = bool(node.send(b"armed"))
         if ends:

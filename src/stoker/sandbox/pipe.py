@@ -12,6 +12,9 @@ from stoker.protocol.outcomes import Result
 from stoker.protocol.steps import Run, Wire
 from stoker.sandbox.jobs import Prepare
 
+SLOT_BYTES = 16
+"""Memory that both share: the number of the call that is running, then the lease's end or 0."""
+
 
 class Begin(Wire, tag=0):
     number: int

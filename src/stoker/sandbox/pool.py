@@ -44,7 +44,7 @@ class WorkerPool:
         self._forker = Forker(ctx.cluster.app)
         self._suspects = Suspects()
         self._fuse: Fuse | None = None
-        self._allowed_until = 1.0
+        self._allowed_until = 0.0
         self._running = False
         self._broken = ""
         """Why the last worker did not start. Until one does, one is tried each round."""
@@ -87,15 +87,19 @@ class WorkerPool:
         return fuse_clock() if KERNEL_TETHERS else 0.0
 
     def allow(self, until: float) -> None:
+        if not KERNEL_TETHERS or not self._running:
+            return
         self._allowed_until = until
         if self._fuse:
-            self._fuse.set(self._allowed_until)
+            self._fuse.set(until)
+            for worker in self._crews[True].workers:
+                worker.allow(until)
         self._tend_fuse()
 
     def _tend_fuse(self) -> None:
         crew = self._crews[True]
         wanted = crew.shared_wanted or crew.spares_wanted or crew.waiting_solo
-        if KERNEL_TETHERS and wanted and self._running and self._fuse is None:
+        if wanted and self._allowed_until and self._running and self._fuse is None:
             self._fuse = Fuse(self._allowed_until, self._fuse_changed)
 
     def lapse(self) -> None:
@@ -195,7 +199,7 @@ class WorkerPool:
             return None
         self._may_retry = False
         try:
-            worker = Worker(self._forker, stateful, self._receive)
+            worker = Worker(self._forker, stateful, self._allowed_until * stateful, self._receive)
         except OSError as error:
             self._cannot_start(str(error))
             return None

@@ -5,6 +5,7 @@ import mmap
 import os
 import signal
 import socket
+import struct
 import sys
 import tempfile
 from collections.abc import Callable
@@ -14,7 +15,7 @@ from functools import partial
 from stoker.sandbox.forker import Forker
 from stoker.sandbox.fuse import Fuse
 from stoker.sandbox.jobs import Job
-from stoker.sandbox.pipe import FromWorker, Pipe
+from stoker.sandbox.pipe import SLOT_BYTES, FromWorker, Pipe
 from stoker.sandbox.tether import Tether, children_of, kill_tree
 
 
@@ -27,7 +28,11 @@ def _shared_file() -> int:
 
 class Worker:
     def __init__(
-        self, forker: Forker, stateful: bool, receive: Callable[["Worker", FromWorker], None]
+        self,
+        forker: Forker,
+        stateful: bool,
+        until: float,
+        receive: Callable[["Worker", FromWorker], None],
     ) -> None:
         self.stateful = stateful
         self.solo = False
@@ -49,8 +54,9 @@ class Worker:
             theirs.enter_context(their_fate)
             slot = _shared_file()
             theirs.callback(os.close, slot)
-            os.ftruncate(slot, 8)
-            self._slot = mmap.mmap(slot, 8)
+            os.ftruncate(slot, SLOT_BYTES)
+            self._slot = mmap.mmap(slot, SLOT_BYTES)
+            self.allow(until)
             forker.fork(their_pipe.fileno(), slot, their_fate.fileno())
         self.pipe: Pipe[FromWorker] = Pipe(
             pipe, FromWorker, partial(receive, self), self._ending.set
@@ -62,7 +68,10 @@ class Worker:
         return self.jobs.get(self._running_number())
 
     def _running_number(self) -> int:
-        return int.from_bytes(self._slot[:], sys.byteorder)
+        return int.from_bytes(self._slot[:8], sys.byteorder)
+
+    def allow(self, until: float) -> None:
+        self._slot[8:] = struct.pack("d", until)
 
     def close(self) -> None:
         """The slot holds a descriptor, which must not wait for the garbage collector."""

@@ -14,11 +14,21 @@ from typing import Any, NoReturn
 from stoker.errors import ConfigError
 from stoker.protocol.outcomes import failed
 from stoker.protocol.steps import Invoke
-from stoker.sandbox import children, scopes
+from stoker.sandbox import children, deadline, scopes
 from stoker.sandbox.children import Child
 from stoker.sandbox.execution import execute
 from stoker.sandbox.offloop import OffLoop
-from stoker.sandbox.pipe import Begin, Broken, Catalog, Ended, Gone, Pipe, Stop, ToWorker
+from stoker.sandbox.pipe import (
+    SLOT_BYTES,
+    Begin,
+    Broken,
+    Catalog,
+    Ended,
+    Gone,
+    Pipe,
+    Stop,
+    ToWorker,
+)
 from stoker.sandbox.scopes import Scope, Watched
 from stoker.workflow.app import App
 from stoker.workflow.loading import load_app
@@ -124,8 +134,11 @@ def serve(spec: str, node_fd: int, slot_fd: int) -> None:
     children.adopt_orphans()
     node = socket.socket(fileno=node_fd)
     node.set_inheritable(False)
-    slot = memoryview(mmap.mmap(slot_fd, 8)).cast("Q")
+    shared = memoryview(mmap.mmap(slot_fd, SLOT_BYTES))
     os.close(slot_fd)
+    slot, lease_end = shared[:8].cast("Q"), shared[8:].cast("d")
+    if lease_end[0]:
+        deadline.enforce(lease_end)
     importlib.invalidate_caches()
     app: App | ConfigError
     try:
