@@ -75,7 +75,7 @@ class Rig:
         self.counters = Counter()
         self.boards, self.schedulers = {}, {}
         self.wire, self.starts, self.aborts, self.others = [], [], [], []
-        self.births = 0
+        self.births, self.cut_off = 0, set()
         for name in NAMES:
             self.restart(name)
 
@@ -98,9 +98,12 @@ class Rig:
 
     def tick(self, seconds=0.0):
         self.now += seconds
-        for board in self.boards.values():
+        for name, board in self.boards.items():
             board.tick(self.now)
+            if name not in self.cut_off:
+                board.on_message(HOST, Sync(0, {}), self.now)
         self.collect()
+        self.take_all(Holding)
         for letter in self.take_all(Report):
             self.deliver(letter)
 
@@ -135,8 +138,8 @@ class Rig:
         assert all(address == host for _, address, _ in letters)
         return [message for _, _, message in letters]
 
-    def run(self, name, key, work=None, attempt=1, epoch=1, host=HOST):
-        run = Run(name, key, 0, epoch, attempt, "session", work or tool(), None, Hint())
+    def run(self, name, key, work=None, attempt=1, epoch=1, host=HOST, tries=1):
+        run = Run(name, key, 0, epoch, attempt, "session", work or tool(), None, Hint(), tries)
         self.deliver((host, name, run))
 
     def drop(self, name, key, epoch=1, host=HOST):

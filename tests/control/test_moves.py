@@ -5,6 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stoker.control.mover import ANSWER_WAIT_S, SHUN_S
+from stoker.control.owners import IN_TOUCH_S
 from stoker.control.peers import PEERS, peers_of
 from stoker.protocol.moves import Answer, Offer
 from stoker.protocol.steps import Done, Moved, Returned
@@ -55,11 +56,11 @@ def test_an_offer_carries_the_whole_prompt():
     assert rig.start_of("b", "step").messages == [b"question", b"1", b"more"]
 
 
-def test_a_stateful_step_is_never_movable(rig):
+def test_a_stateful_step_never_moves_even_if_the_policy_offers_it(rig):
     rig.run("a", "call", tool(fence=1))
     assert not rig.schedulers["a"].jobs["call"].movable
-    with pytest.raises(AssertionError):
-        rig.wish("a", "call", "b")
+    rig.wish("a", "call", "b")
+    assert not rig.take_all(Offer) and "call" in rig.schedulers["a"].jobs
 
 
 def test_the_move_comes_after_the_start(rig):
@@ -263,6 +264,20 @@ def test_a_move_meets_a_takeover(rig, a_hears_at, b_hears_at):
     unblock(rig)
     assert "step" in claims
     assert len(rig.started("step")) == 1
+
+
+def test_a_peer_that_is_out_of_touch_with_the_owner_declines(rig):
+    rig.cut_off = {"b"}
+    rig.tick(IN_TOUCH_S)
+    assert not answer_to(rig, offer(rig))[2].accepted
+
+
+def test_a_step_that_was_sent_again_stays_put_but_is_returned_by_a_drain(rig):
+    rig.run("a", "again", attempt=2, tries=2)
+    assert not rig.schedulers["a"].jobs["again"].movable
+    rig.membership(draining={"a"})
+    rig.tick()
+    assert [back.key for back in rig.told(Returned)] == ["step", "again"]
 
 
 def test_a_draining_peer_declines(rig):

@@ -6,6 +6,7 @@ from collections import Counter
 from contextlib import ExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass
 from random import Random
+from types import SimpleNamespace
 from unittest.mock import patch
 
 from stoker import sim
@@ -36,6 +37,7 @@ KNOBS = {
     "stoker.host.session.LONG_SLEEP_S": 0.5,
     "stoker.sandbox.node.SWEEP_S": 2.0,
 }
+NO_TRACEBACKS = SimpleNamespace(format_exception=lambda error: [repr(error)])
 
 
 @dataclass
@@ -308,6 +310,8 @@ def run_trial(seed, script=Trial.storm, **options):
 
     knobs = Random(f"knobs {seed}")
     with ExitStack() as turned:
+        # A stored traceback holds file paths, whose lengths would make a seed differ by checkout.
+        turned.enter_context(patch("stoker.workflow.failures.traceback", NO_TRACEBACKS))
         for name, value in KNOBS.items():
             if knobs.random() < 0.6:
                 turned.enter_context(patch(name, value))

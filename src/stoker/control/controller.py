@@ -9,7 +9,7 @@ from stoker.control.effects import Abort, Outbox, Retain, Send, Start, StartWarm
 from stoker.control.held import FINISHED, OFFERED, QUEUED, RUNNING, Held, fence_of
 from stoker.control.mover import Mover
 from stoker.control.owners import Owners
-from stoker.policy.interface import CacheOrder, Scheduler, Warm
+from stoker.policy.interface import CacheOrder, Job, Scheduler, Warm
 from stoker.protocol.moves import Answer, Offer
 from stoker.protocol.outcomes import Result, Status
 from stoker.protocol.signals import Directive, Instance, Load
@@ -161,7 +161,9 @@ class Controller:
         # An offer from before a takeover is declined. Otherwise this node might tell the new owner
         # that it lacks the step, then take it, and the source might say that it lacks it too.
         current = self._owners.admits(run.shard, run.epoch, offer.owner)
-        accepted = current and self.serving and not self.draining and self._take(offer, now)
+        # A node that is cut off from the owner looks idle to its peers, and would draw their steps.
+        able = self.serving and not self.draining and self._owners.in_touch(run.shard, now)
+        accepted = current and able and self._take(offer, now)
         answer = Answer(offer.source, offer.incarnation, offer.move, accepted)
         self._outbox.append(Send(sender, answer))
         if accepted:
@@ -182,10 +184,7 @@ class Controller:
                 self._chats.forget(step.chat)
             self._tell(run, Moved(peer, run.key, run.shard, step.attempt, step.move))
         else:
-            self._counters["moves_declined"] += 1
-            self.mover.loads.pop(peer, None)  # or the same offer would be made again at once
-            step.phase = QUEUED
-            self._scheduler.enqueue(step, now)
+            self._requeue(step, peer, now)
             self._advance(now)
 
     # From the clock
@@ -203,7 +202,7 @@ class Controller:
             self._counters["moves_unanswered"] += 1
             self._return(step, now)
         if self.draining or not self.serving:
-            for step in [step for step in self.steps() if step.phase is QUEUED and step.movable]:
+            for step in [s for s in self.steps() if s.phase is QUEUED and not fence_of(s.run)]:
                 self._return(step, now)
         self._advance(now)
         return self._scheduler.load(now) if self.serving else None
@@ -231,15 +230,16 @@ class Controller:
         return True
 
     def _receive(self, run: Run, now: float) -> Held | None:
-        work = run.work
+        # A step that the host had to send again stays put, or a bad move could be made for ever.
+        work, movable = run.work, run.tries == 1 and not fence_of(run)
         if isinstance(work, Prompt):
             transcript = self._chats.extend(work, lend=True)
             if transcript is None:
                 return None
-            step = Held(run.key, run.session, self.instance.pool, run.hint, now, True)
+            step = Held(run.key, run.session, self.instance.pool, run.hint, now, movable)
             step.chat, step.transcript, step.streamed_chars = work.chat, transcript, 0
         else:
-            step = Held(run.key, run.session, work.name, run.hint, now, work.target is None)
+            step = Held(run.key, run.session, work.name, run.hint, now, movable)
         step.run, step.attempt, step.phase = run, run.attempt, QUEUED
         return step
 
@@ -261,6 +261,12 @@ class Controller:
         self._shards[run.shard][run.key] = step
         self._scheduler.enqueue(step, now)
         return True
+
+    def _requeue(self, step: Held, peer: str, now: float) -> None:
+        self._counters["moves_declined"] += 1
+        self.mover.loads.pop(peer, None)  # or the same offer would be made again at once
+        step.phase = QUEUED
+        self._scheduler.enqueue(step, now)
 
     def _withdraw(self, step: Held, now: float) -> None:
         del self._shards[step.run.shard][step.key]
@@ -315,16 +321,25 @@ class Controller:
             outbox.append(Start(step.run, messages, step.engine_priority))
         if orders := scheduler.orders(now):
             self._obey(orders)
-        if self.mover.loads:
-            for job, peer in scheduler.offers(self.mover.loads, now):
-                step = cast(Held, job)
-                assert step.phase is QUEUED and step.movable
-                offer = self.mover.offer(step, peer, self._owners, now)
-                outbox.append(Send(self.mover.addresses[peer], offer))
+        if self.mover.loads and (offers := scheduler.offers(self.mover.loads, now)):
+            self._offer(offers, now)
         wake_s = scheduler.wake_s
         if wake_s is not None and (self._alarm_s is None or wake_s < self._alarm_s):
             self._alarm_s = wake_s
             outbox.append(WakeAt(self.name, wake_s))
+
+    def _offer(self, offers: Sequence[tuple[Job, str]], now: float) -> None:
+        """The offer of a step that may not move is declined on the spot."""
+        for job, peer in offers:
+            step = cast(Held, job)
+            assert step.phase is QUEUED
+            if step.movable:
+                offer = self.mover.offer(step, peer, self._owners, now)
+                self._outbox.append(Send(self.mover.addresses[peer], offer))
+            else:
+                self._requeue(step, peer, now)
+        if not all(job.movable for job, _ in offers):
+            self._advance(now)
 
     def _obey(self, orders: Sequence[CacheOrder]) -> None:
         if retention := [order for order in orders if not isinstance(order, Warm)]:

@@ -96,6 +96,7 @@ class Switchboard:
 
     def _on_sync(self, sender: str, sync: Sync, now: float) -> None:
         self._listeners[sender] = None  # a host that joined while this node had no ledger
+        self.owners.synced_s[sender] = now
         shards = [
             shard for shard, epoch in sync.epochs.items() if self.admits(shard, epoch, sender)
         ]
