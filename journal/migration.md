@@ -54,6 +54,12 @@ the prefill than on the bytes. A `Need` to the host would add a round trip and a
 is symmetric and needs no agreement: a node with an older membership just hears fewer loads. Plain neighbours
 would be one rack or one process, which tend to be busy together.
 
+**A step that the host has sent twice stays put, and only a node in touch with the owner accepts.** The first version
+had neither rule, and the simulator found a livelock. A node that its host cannot hear gets no work, so it is the
+idlest peer of all. Its peers moved a step to it, the host found the step unclaimed and sent it again, and they moved
+it again, every three seconds for ever. The first rule ends the loop whatever the policy does. The second saves the
+first three seconds.
+
 **Stateful calls never move.** Their place is a durable binding, and only the host changes that.
 
 ## How it was checked
