@@ -1,0 +1,54 @@
+# The client: noticing a silent host among 40,000 waits
+
+## The problem
+
+A paused or cut-off host sends nothing, and neither does a healthy one whose session is still thinking.
+The client must tell them apart in about 2 s, for thousands of long polls and streams in each process,
+and must never turn a retry into a second turn.
+
+## Options
+
+| Option | Notices in | Cost |
+|---|---|---|
+| TCP keep-alive or `TCP_USER_TIMEOUT` | never, for a paused process: its kernel answers | none |
+| A heartbeat on every stream, or polls of 1 s | 2 s | grows with the streams; measured below |
+| One probe of `/ready` for each host that has requests outstanding | 1.5 s | two requests a second a host |
+
+With 5,000 quiet streams on three hosts (`benchmarks/interfaces.py streams`, with `HEARTBEAT_S` changed;
+an 8-core AMD EPYC VM, one run each; the hosts' figure includes all that they do when idle):
+
+| Heartbeat | Hosts' CPU | Client's CPU |
+|---|---|---|
+| 1 s | 0.79 cores | 0.25 cores |
+| 30 s, and the probe | 0.11 cores | 0.03 cores |
+
+At 40,000 streams, heartbeats of 1 s would take over 5 cores, which is the whole runtime's budget.
+
+The probe won. When a host has been silent for six ticks of 250 ms, every deadline that waits on it is
+moved to now, and each request goes to another host by the path that any failure takes. Streams keep a
+30 s heartbeat for proxies' sake, and as the fallback behind a load balancer, where the probe may reach
+a different host. With a host stopped by SIGSTOP, 50 opens and a round trip finished in 1.5 to 1.6 s,
+the takeover of its shards included (`benchmarks/interfaces.py failover`).
+
+## Details that turned out to matter
+
+- **Silence is counted in ticks, not seconds.** A client whose own loop stalls for 2 s would otherwise blame
+  every host and reconnect every stream at once. With no other host to go to, the limit is 5 s.
+- **The probe has its own connection**, and quick requests share a pool of 512 a host. The first version
+  had one unbounded pool, so `gather` over 40,000 opens asked for 40,000 sockets.
+- **"Not ready" is not "gone".** During a takeover no host is ready. The first version took that for having no
+  other host, and could prefer the paused one. Choosing a host and giving up on one now use separate flags.
+- **A retried long poll does not wait.** At first a failure, a healthy wait of 20 s and a second failure
+  counted as one outage of 20 s, so `stoker result` would have given up in a rolling restart.
+- **Writes are PUTs to an id that the client makes.** A POST with an optional idempotency key makes the
+  unsafe call the easy one. The price is that curl users must invent ids.
+- **Routing to the shard's owner was not built.** It would save a hop on about two requests a turn, beside
+  some 280 steps, and clients would have to follow ownership.
+
+The blocking client is the async one on a thread. Generating it from the async source, or a second one on
+a blocking HTTP library, would need a thread for the probe all the same.
+
+## Untested
+
+Real packet loss between client and host (the tests use a silent proxy, and the benchmark SIGSTOP), and
+any load balancer.
