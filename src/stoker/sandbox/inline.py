@@ -1,17 +1,20 @@
 """Runs tools as tasks of the node's own loop: for the simulator and for tests in virtual time."""
 
 import asyncio
+from collections.abc import Callable, Coroutine
 from functools import partial
+from math import inf
 from typing import Any
 
 from stoker.protocol.outcomes import Result, failed
 from stoker.sandbox.execution import execute
 from stoker.sandbox.jobs import Job, RunnerEvents
+from stoker.sandbox.relay import Relay
 from stoker.workflow.app import App
 
 
 class InlineRunner:
-    """Cancellation stands in for killing, and the keeper's own lease timer for the fuse."""
+    """Cancellation stands in for killing. The fuse is looked at whenever a stateful call wakes."""
 
     def __init__(self, app: App) -> None:
         self._app = app
@@ -19,6 +22,7 @@ class InlineRunner:
         self._tasks: dict[int, asyncio.Task[Result]] = {}
         self.versions = tuple(app.versions())
         self.ready = False
+        self._allowed_until = -inf
 
     async def run(self, events: RunnerEvents) -> None:
         self._events, self.ready = events, True
@@ -30,7 +34,8 @@ class InlineRunner:
                 task.cancel()
 
     def begin(self, job: Job) -> None:
-        task = asyncio.create_task(execute(self._app, self._objects, job.run, job.prepare))
+        work = execute(self._app, self._objects, job.run, job.prepare)
+        task = asyncio.create_task(_Fused(work, self._blown) if job.invoke.target else work)
         self._tasks[job.number] = task
         task.add_done_callback(partial(self._done, job))
         self._events.started(job)
@@ -55,4 +60,20 @@ class InlineRunner:
         return asyncio.get_running_loop().time()
 
     def allow(self, until: float) -> None:
-        """There is no fuse."""
+        self._allowed_until = until
+
+    def _blown(self) -> bool:
+        blown = self.clock() >= self._allowed_until
+        if blown:
+            self._events.fuse_blew()
+        return blown
+
+
+class _Fused(Relay[Result]):
+    """A call that was about to run when its node was paused must not run once it wakes too late."""
+
+    def __init__(self, work: Coroutine[Any, Any, Result], blown: Callable[[], bool]) -> None:
+        self._inner, self._blown = work, blown
+
+    def send(self, value: Any) -> Any:
+        return self.throw(asyncio.CancelledError()) if self._blown() else self._inner.send(value)

@@ -3,12 +3,13 @@
 import asyncio
 import os
 import subprocess
-from collections.abc import Callable, Coroutine, Generator
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import Context, ContextVar
 from typing import Any, ParamSpec, TypeVar
 
 from stoker.sandbox.children import Child, kill_all, prune, spawn
+from stoker.sandbox.relay import Relay
 
 THREADS_MAX = 256
 _POLL_S = 0.005
@@ -61,10 +62,10 @@ async def end(scopes: list[Scope]) -> None:
 CURRENT: ContextVar[Scope | None] = ContextVar("stoker.scope", default=None)
 
 
-class Watched(Coroutine[Any, Any, T]):
+class Watched(Relay[T]):
     """Shows the node, in shared memory, whose code is running, in case it crashes or blocks."""
 
-    __slots__ = ("_inner", "_number", "_slot")
+    __slots__ = ("_number", "_slot")
 
     def __init__(self, inner: Any, slot: memoryview, number: int) -> None:
         self._inner, self._slot, self._number = inner, slot, number
@@ -82,15 +83,6 @@ class Watched(Coroutine[Any, Any, T]):
             return self._inner.throw(*error)
         finally:
             self._slot[0] = 0
-
-    def close(self) -> None:
-        self._inner.close()
-
-    def __await__(self) -> Generator[Any, None, T]:
-        raise TypeError("only a task drives a watched coroutine")
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._inner, name)
 
 
 class _ScopedThreads(ThreadPoolExecutor):
