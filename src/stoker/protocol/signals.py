@@ -26,6 +26,8 @@ class Hint(Struct, array_like=True, gc=False):
     """A tool's typical run time. 0: unknown."""
     priority: float = 0.0
     """Lowest goes first. Under `aware`, the seconds that the step can wait at no harm."""
+    resuming: bool = False
+    """The agent has been waiting for a person or for other agents."""
 
 
 class Advice(Struct, array_like=True, gc=False):
@@ -59,7 +61,8 @@ class Load(Struct, array_like=True, gc=False):
     strain: float = 0.0
     """The load on whatever runs out first there. 1 is all that it can take."""
     late_per_s: float = 0.0
-    """Short steps that took over three times their warm time."""
+    late_resuming_per_s: float = 0.0
+    """Short steps that took over three times their warm time, `resuming` ones apart."""
 
 
 class Summary(Struct):

@@ -92,10 +92,10 @@ class AwareDispatcher(StickyDispatcher):
             agent.role = family.role(step.agent.name)
             if not step.agent.steps_done and step.instance is None:
                 stop = Stop.AGENT_START if turn.steps or turn.running else Stop.TURN_START
+        hint = step.notes = Hint(resuming=stop is Stop.TURN_START)
         if agent.children_since_s is not None:
             family.children.ended(time - agent.children_since_s)
-            agent.children_since_s = None
-        hint = step.notes = Hint()
+            agent.children_since_s, hint.resuming = None, True
         if step.transcript is None:
             waits = family.tool(step.name)
             waits.began()

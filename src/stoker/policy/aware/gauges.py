@@ -24,14 +24,14 @@ class Gauges:
         self._instance = instance
         self._lane = lane
         self._keeper = keeper
-        self._late = Rate(30.0)
+        self._late, self._late_resuming = Rate(30.0), Rate(30.0)
         self._slowed = Mean(100)
         self._slots_busy = Mean(10)
 
-    def step_took(self, seconds: float, warm_s: float) -> None:
+    def step_took(self, seconds: float, warm_s: float, resuming: bool) -> None:
         self._slowed.add(seconds > SLOWED * warm_s)
         if warm_s <= SHORT_S and seconds > LATE * warm_s:
-            self._late.add(1)
+            (self._late_resuming if resuming else self._late).add(1)
 
     def read(self, running: int, queued: int, waiting_s: float, now: float) -> Load:
         lane, keeper = self._lane, self._keeper
@@ -57,5 +57,6 @@ class Gauges:
                 SLOTS_WEIGHT * self._slots_busy.value,
             ),
             late_per_s=self._late.update(now),
+            late_resuming_per_s=self._late_resuming.update(now),
         )
         return self.last

@@ -15,7 +15,7 @@ from stoker.protocol.signals import Directive, Instance, Load, Summary
 
 AGENTS_MIN = 64
 """So many may always run."""
-TARGET_MIN, TARGET_MAX = 0.55, 0.92
+TARGET_MIN, TARGET_MAX = 0.4, 0.92
 LATE_SHARE = 0.008
 """Of short steps. The promise allows 0.01."""
 TARGET_GAIN = 0.0002
@@ -47,11 +47,7 @@ class Governor:
         running = sum(summary.running_agents for summary in summaries) / heard
         rates = [s.admissions_per_s for s in summaries if s.admissions_per_s is not None]
         limited = bool(rates) or any(summary.gated_agents for summary in summaries)
-
-        short_per_s = max(sum(summary.short_per_s for summary in summaries), 1.0)
-        late = sum(load.late_per_s for _, load in instances) * heard / short_per_s
-        # A lower target cures none of the gate's own lateness, so only so much of it counts.
-        late += min(sum(s.gated_short_per_s for s in summaries) / short_per_s, LATE_SHARE / 2)
+        late = _late_share(summaries, [load for _, load in instances], heard)
         change = TARGET_GAIN * (4 if rates else 1) * max(1 - late / LATE_SHARE, -2.0) * elapsed_s
         self._target = max(TARGET_MIN, min(self._target + change, TARGET_MAX))
 
@@ -86,3 +82,12 @@ class Governor:
         self._level = max(0.8 * running, min(level, 1.05 * running))
         headroom = 0.1 * error + 4 * max(error - 0.1, 0.0) ** 2
         return max(self._level * (1 + headroom), AGENTS_MIN)
+
+
+def _late_share(summaries: Sequence[Summary], loads: Sequence[Load], heard: float) -> float:
+    """Fewer agents cure neither a wait at the gate nor a context that went cold over lunch, so only
+    so much of that lateness counts."""
+    short = max(sum(summary.short_per_s for summary in summaries) / heard, 1.0)
+    incurable = sum(summary.gated_short_per_s for summary in summaries) / heard
+    incurable += sum(load.late_resuming_per_s for load in loads)
+    return sum(load.late_per_s for load in loads) / short + min(incurable / short, 0.6 * LATE_SHARE)

@@ -21,9 +21,9 @@ from stoker.protocol.transcript import Transcript
 CONTEXTS_MAX = 8192
 UNADVISED: Ranks = ((0.0, RANK_MAX), (8.0, 0.06), (30.0, 0.015), (120.0, 0.002), (900.0, 0.0003))
 """Without word from the host: the longer a chat has been away, the longer it will stay away."""
-MARGIN = 0.025
+MARGIN = 0.03
 """A context is refreshed when this share of the cache is left to be evicted before it."""
-CYCLE = 0.09
+CYCLE = 0.055
 """The share of an LRU cache that is left to worthless blocks. Less needs more refreshes."""
 REFRESH_GAP_S = 3.0
 REWARM_GAIN = 2.5

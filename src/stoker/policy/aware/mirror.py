@@ -14,7 +14,9 @@ from stoker.protocol.transcript import Transcript
 
 MESSAGE_BYTES = 30
 """About the JSON around a message's text."""
-CORRECTION = 0.1
+RISE = 0.1
+FALL = 0.1
+CORRECTION_MAX = 0.002
 GUESSED_SLOT_TOKENS = 32_768
 
 
@@ -120,8 +122,8 @@ class Mirror:
         error = observed - predicted
         if abs(error) <= max(self.block, predicted / 8):
             return
-        step = min(abs(error) * CORRECTION, self._stated / 500)
-        self.capacity += step if error > 0 else -step
+        limit = self._stated * CORRECTION_MAX
+        self.capacity += max(-limit, min(error * (RISE if error > 0 else FALL), limit))
         self.capacity = max(self._stated / 4, min(self.capacity, self._stated * 4))
 
     def check_invariants(self, contexts: Iterable[Context]) -> None:

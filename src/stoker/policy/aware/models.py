@@ -24,11 +24,10 @@ PATIENCE = 8.0
 """A prefill lets smaller ones pass for this many times its own length."""
 SLICE_SHARE = 0.6
 """Of the time of the shortest replies."""
-SLICE_MIN_S = 0.05
-LEAD = 0.1
+SLICE_MIN_S = 0.03
+"""In real seconds, so that a request's own cost stays small beside it."""
 REWARM_BUSY_MAX = 0.75
-SLICES_MAX = 2
-REFRESHES_MAX = 4
+WARMS_MAX = 5
 JITTER_S = 0.01
 """In real seconds: what the network and a busy process may add to a request."""
 
@@ -66,8 +65,8 @@ class ModelScheduler(BaseScheduler):
         self._gauges = Gauges(instance, self._lane, self._keeper)
         self._cold: KeyedHeap[Job] = KeyedHeap()
         """Jobs that are being warmed in slices, or are to be."""
-        self._slices: dict[Warm, Request] = {}
-        self._refreshes: dict[Warm, Request] = {}
+        self._warms: dict[Warm, Request] = {}
+        self._slicing: Request | None = None
         self._waiting_s = 0.0
         self._peers: Mapping[str, Load] = {}
         self._offers: dict[Job, str] = {}
@@ -85,10 +84,10 @@ class ModelScheduler(BaseScheduler):
     def enqueue(self, job: Job, now: float) -> None:
         assert job.chat is not None and job.transcript is not None
         context, count = self._keeper.find(job.chat, job.transcript), len(job.transcript)
-        settled = job.moves or job.notes or not self._switches.migration
+        free_to_go = job.movable and not (job.moves or job.notes) and self._switches.migration
         request = job.notes = Request(context, count, context.tokens())
         request.known = context.tokens(max(count - 1, 0))
-        if not settled and (peer := self._better_peer(request, now * self._speed)):
+        if free_to_go and (peer := self._better_peer(request, now * self._speed)):
             self._offers[job] = peer
             self._keeper.release(job.chat)
             return
@@ -105,17 +104,16 @@ class ModelScheduler(BaseScheduler):
 
     def next_job(self, now: float) -> Job | None:
         time, free = now * self._speed, self.instance.slots - self.running
-        while self._cold and free > 0 and self._slice_due(time):
+        while self._cold and free > 0 and not self._slicing:
             key, job = self._cold.peek()
-            if free == 1 and self.queue and self.queue.peek()[0] < key:
+            if not self._needs_slice(job):
+                self.queue.put(self._cold.pop(), key)
+            elif free == 1 and self.queue and self.queue.peek()[0] < key:
                 break
-            if self._needs_slice(job):
+            else:
                 self._slice(job.notes.context, time)
                 self._cold.put(job, self._count_waiting(job))
                 free -= 1
-            else:
-                self.queue.put(self._cold.pop(), key)
-                break
         if not self.queue or free <= 0:
             return None
         job = self.queue.pop()
@@ -136,14 +134,17 @@ class ModelScheduler(BaseScheduler):
             # Delay that the lane cannot explain is the network's or a busy process's.
             explained_s = request.sent_s + request.lane_s + lost * lane.prefill_s
             ended_s = min(time, explained_s + timing.output_tokens * lane.pace)
-            self._gauges.step_took(ended_s - (job.arrived_s + JITTER_S) * self._speed, warm_s)
+            took_s = ended_s - (job.arrived_s + JITTER_S) * self._speed
+            self._gauges.step_took(took_s, warm_s, job.hint.resuming)
             if context.transcript is job.transcript:
                 self._keeper.calibrate(context, request.count, timing.prompt_tokens)
                 self._mirror.fill(context, context.tokens())
         self._leave(context, time)
 
     def warmed(self, order: Warm, result: Result, now: float) -> None:
-        request = self._slices.pop(order, None) or self._refreshes.pop(order)
+        request = self._warms.pop(order)
+        if request is self._slicing:
+            self._slicing = None
         context, time = request.context, now * self._speed
         # Warming is of use only while each request finds the last one's work in the cache.
         served = self._ended(request, result, time)
@@ -155,18 +156,15 @@ class ModelScheduler(BaseScheduler):
     def orders(self, now: float) -> Sequence[CacheOrder]:
         keeper, time, slots = self._keeper, now * self._speed, self.instance.slots
         self.wake_s = None
-        if self._cold:
-            if self.running < slots and len(self._slices) < SLICES_MAX:
-                self._wake_at_backlog(self._lead_s(), time)
-        elif not self._slices and self.running < slots and (lost := self._to_rewarm()):
-            if self._lane.backlog_s(time) > 0:
-                self._wake_at_backlog(0.0, time)
+        if not self._slicing and self.running < slots and (lost := self._to_rewarm()):
+            if backlog_s := self._lane.backlog_s(time):
+                self.wake_s = (time + backlog_s + 1e-3) / self._speed
             else:
                 self._slice(lost, time)
-        while self.running < slots and len(self._refreshes) < REFRESHES_MAX:
+        while self.running < slots and len(self._warms) < WARMS_MAX:
             if not (context := keeper.to_refresh(time)):
                 break
-            self._warm(self._refreshes, context, context.tokens(), time)
+            self._warm(context, context.tokens(), time)
         if not keeper.orders:
             return ()
         orders, keeper.orders = keeper.orders, []
@@ -192,7 +190,7 @@ class ModelScheduler(BaseScheduler):
         return [(job, peer) for job, peer in offers.items() if peer in peers]
 
     def check_invariants(self, running: Sequence[Job]) -> None:
-        warms = [*self._slices.values(), *self._refreshes.values()]
+        warms = self._warms.values()
         requests = [*warms, *(job.notes for job in [*self.queue, *self._cold, *running])]
         self._keeper.check_invariants(request.context for request in requests)
         assert self.running == len(running) + len(warms) <= self.instance.slots
@@ -233,20 +231,8 @@ class ModelScheduler(BaseScheduler):
 
     def _slice_tokens(self) -> float:
         """So few that even the shortest steps can wait for them."""
-        slice_s = max(self._lane.brief_decode_s * SLICE_SHARE, SLICE_MIN_S)
+        slice_s = max(self._lane.brief_decode_s * SLICE_SHARE, SLICE_MIN_S * self._speed)
         return max(slice_s / self._lane.prefill_s, 4 * self._mirror.block, 256)
-
-    def _lead_s(self) -> float:
-        return LEAD * self._slice_tokens() * self._lane.prefill_s
-
-    def _slice_due(self, time: float) -> bool:
-        """The next slice goes just before the lane runs dry, without waiting for the last reply."""
-        if not self._slices:
-            return True
-        return len(self._slices) < SLICES_MAX and self._lane.backlog_s(time) <= self._lead_s()
-
-    def _wake_at_backlog(self, backlog_s: float, time: float) -> None:
-        self.wake_s = (time + max(self._lane.backlog_s(time) - backlog_s, 0) + 1e-3) / self._speed
 
     def _to_rewarm(self) -> Context | None:
         spare = self._lane.busy < REWARM_BUSY_MAX
@@ -255,25 +241,26 @@ class ModelScheduler(BaseScheduler):
     def _slice(self, context: Context, time: float) -> None:
         mirror = self._mirror
         cached = mirror.cached(context)
-        # Ending just past a block's edge wastes least, since only whole blocks are kept.
-        end = mirror.whole(int(cached + self._slice_tokens())) + mirror.block // 8
-        self._warm(self._slices, context, min(end, context.tokens()), time)
+        self._slicing = self._warm(context, int(cached + self._slice_tokens()), time)
         if mirror.cached(context) <= cached:
             context.misses += 1
 
-    def _warm(self, book: dict[Warm, Request], context: Context, tokens: int, time: float) -> None:
+    def _warm(self, context: Context, tokens: int, time: float) -> Request:
         transcript, chars = context.transcript, None
         assert transcript is not None
-        count = len(transcript)
-        if tokens < context.tokens():
+        count, whole = len(transcript), context.tokens()
+        # Ending just past a block's edge wastes least, since only whole blocks are kept.
+        tokens = min(self._mirror.whole(min(tokens, whole)) + self._mirror.block // 16 + 1, whole)
+        if tokens < whole:
             count = bisect_left(range(count), tokens, key=context.tokens)
             chars = max(round((tokens - context.tokens(count - 1)) / context.tokens_per_byte), 1)
         request = Request(context, count, tokens)
         self._keeper.take(context)
         order = Warm(context.chat, transcript.prefix(count), self._send(request, time, time), chars)
         context.warming += 1
-        book[order] = request
+        self._warms[order] = request
         self._keeper.orders.append(order)
+        return request
 
     def _send(self, request: Request, since_s: float, time: float) -> int:
         """Book a slot, the lane and memory. Returns the request's priority in the engine."""

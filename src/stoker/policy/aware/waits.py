@@ -9,7 +9,7 @@ from stoker.policy.aware.estimates import BINS, EDGES, Histogram, Mean
 Ranks = tuple[tuple[float, float], ...]
 
 SAMPLES_MIN = 8
-RANK_STEP = 1.4
+RANK_STEP = 1.7
 """A rank that changes by less than this factor is not worth a message."""
 RANK_MAX = 1.0
 HORIZON_BINS = (1, 2, 4, 7, 12, 20)

@@ -1,0 +1,85 @@
+# Where to make an agent wait
+
+Figures are from the quick model (`experiments/policy_model`, simulated) unless marked. "Late" is the
+share of short steps over 3x their warm time; the promise allows 1%.
+
+## The problem
+
+Near capacity, contexts no longer fit, misses fill the prefill lanes, and short steps wait. The design
+said to gate agents at their start. But that wait counts in the agent's first step, and half of all
+model steps are short. Gating every agent makes 2.7% of short steps late.
+
+## Wrong guess: hold agents before a long tool
+
+A test run is not a short step, so holding it makes nothing late. The agent's context can be dropped,
+and warmed again while the test runs. By then we also know which sessions are slow, and those have the
+most slack. It looked free, and it was the first gate built.
+
+| `peak`, 46,000 sessions, scale 0.04 | slowdown p99 | short p99_warm | turns an hour |
+|---|---|---|---|
+| no gate | 1.10 | 3.62 | 84,900 |
+| hold before any long tool, by slack | 1.43 | 3.68 | 80,950 |
+| the same, engaging earlier | 2.00 | 3.29 | 76,500 |
+
+It fed the overload. By Little's law a constant stock of held agents does not lower the number that
+run: the stock must grow for as long as the burst lasts. Each agent has only about 70 s of slack, so
+the stock turns over, and each turn-over recomputes a 15,000-token context. That costs about as much
+lane as the evictions that it was meant to prevent.
+
+## Second guess: only before the first long tool
+
+The context is then a quarter of the size. Against holding whole turns before their first call:
+
+| scale 0.06 | first long tool | turn's start |
+|---|---|---|
+| `peak` 46,000: slowdown p99, short p99_warm | 1.20, 3.24 | 1.18, 3.09 |
+| `cache-thrash` 42,000: the same | 1.19, 3.03 | 1.16, 3.01 |
+| `peak` 52,000, no door (scale 0.04): slowdown p99, turns an hour | 4.09, 70,700 | 2.28, 85,050 |
+
+## Chosen: hold turns at their start
+
+One hold puts off a whole fan-out and loses no context. If every turn is held, 0.38% of short steps are
+late. Turns leave by deadline: arrival plus 15% of the floor that the session's history suggests. A turn
+in its first call counts as the fan-out that it is about to start; otherwise a gap of 40 agents would
+let in 40 turns, and 300 agents.
+
+This departs from "every turn keeps one running" for a turn that has not begun. The cost is in
+`first_step_s` and `longest_stall_s`, and only when the fleet is over its budget.
+
+The two other stops remain, far over the budget, for what holding turns cannot reach: one huge fan-out,
+and agents that live long and grow.
+
+## The feedback
+
+- A fixed lane target of 0.75 gated `peak` at 40,000 (slowdown 1.13 against 1.02) while short steps were
+  still at 1.9x. With slicing, lanes can run hotter than the 60% that we started from.
+- No one target suits both a burst and a lasting overload, nor all reply lengths. So the target rests at
+  0.92, and falls while more than 0.8% of short steps are late. In `saturated` it settles near 0.74.
+  With 0.6% in place of 0.8%, throughput fell from 82,100 to 79,550 turns an hour.
+- Gains from 0.002 to 0.005 a second, and proportional terms from 0.1 to 0.25, moved slowdown p99 by
+  under 0.01.
+- On real processes, two things looked like a full lane and were not. With 250-token prefills on a fast
+  engine, HTTP time was learnt as prefill time, and the door shut on a fleet that was 7% busy. At
+  `--speed 10`, lag in busy processes counted as lateness. Now the lane's load counts only as far as
+  steps are seen to slow down, and only the delay that the lane can explain counts as late.
+
+## The door
+
+Refusing new sessions puts all of an overload's delay on one turn in six. At 52,000 sessions, slowdown
+p99 was 9.8 when the door shut as soon as the gate had a queue, 6.0 when 60% of the budget may wait at
+the gate, and 2.2 with no door, at the same short steps. We chose the middle: admitted sessions are
+promised progress, so their wait must have a bound.
+
+In `trace` a turn has about 12 short steps, so one late opening is 8% of them. At twice the load, with no
+door, short p99 was 79. So where turns are short, the door keeps 4% of the budget free for sessions
+that wake: 1.9. Keeping 10% free cost 13% of the throughput.
+
+The door stores ticket ages, not sessions. Strict fairness between tenants would break "nobody waits
+over 3x the median" in `saturated`, where the largest tenant has a fifth of the sessions. So tickets
+rule, and each waiting tenant is sure of half an equal share. A first version called all of a tenant's
+tickets when its share was due; a unit test counted 420 tries a session, now under 20.
+
+## Rejected without a run
+
+Delaying a long tool's result until its context is warm again would make the next model step look
+prompt. It only moves the wait into a step that is not counted, and the user gains nothing.
