@@ -96,9 +96,10 @@ def _is_alive(process):
 async def make_members(etcd, tmp_path):
     made = []
 
-    def make(count=3, change=lambda config: None):
+    def make(count=3, change=lambda config: None, quota_bytes=1 << 30):
         base = ClusterConfig(app="unused", data=str(tmp_path / str(len(made))))
         config = plan(base, members=count)
+        config.ledgers[0].quota_bytes = quota_bytes
         change(config)
         made.append(Members(config))
         return made[-1]

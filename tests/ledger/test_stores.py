@@ -92,21 +92,28 @@ async def test_reads_of_many_ranges_and_of_huge_ones(ledger):
     assert await ledger.read([]) == []
 
 
-async def test_a_snapshot_outlasts_writes_and_compaction(on_etcd, until):
-    puts = [Put(b"a/%04d" % n, b"old") for n in range(1500)]
+async def test_a_snapshot_outlasts_writes_and_holds_off_compaction(make_members, until):
+    single = make_members(1, quota_bytes=16 << 20)  # So tight that it compacts every second.
+    await single.bring_up()
+    ledger, puts = single.client, [Put(b"a/%04d" % n, bytes(5000)) for n in range(2200)]
     for start in range(0, len(puts), TXN_OPS_MAX):
-        await on_etcd.txn([], puts[start : start + TXN_OPS_MAX])
-    pages = snapshot(on_etcd)
+        await patiently(partial(ledger.txn, [], puts[start : start + TXN_OPS_MAX]))
+    pages = snapshot(ledger)
     seen = await anext(pages)
     assert len(seen) < len(puts)
-    deleted = await on_etcd.txn([], [Range.prefix(b"a/")])
+    deleted = await patiently(partial(ledger.txn, [], [Range.prefix(b"a/")]))
 
-    async def upkeep_ran_seven_times():  # Each round writes once, and one in five compacts.
+    async def upkeep_ran_thrice():  # Each round writes once.
         await asyncio.sleep(0.2)
-        return (await on_etcd.txn([], [])).revision >= deleted.revision + 7
+        return (await patiently(partial(ledger.txn, [], []))).revision >= deleted.revision + 3
 
-    await until(upkeep_ran_seven_times)
+    await until(upkeep_ran_thrice)
     assert seen + [item async for page in pages for item in page] == puts
+
+    async def compacted():
+        return 0 < (await ledger.health()).members[0].used_bytes < 1 << 20
+
+    await until(compacted)
 
 
 async def test_memory_refuses_overlapping_writes_as_etcd_does():

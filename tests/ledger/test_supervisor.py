@@ -182,10 +182,7 @@ async def test_a_member_moves_to_another_address(trio, until):
 
 
 async def test_a_full_ledger_recovers_by_itself(make_members, until):
-    def shrink(config):
-        config.ledgers[0].quota_bytes = 16 << 20
-
-    trio = make_members(3, shrink)
+    trio = make_members(quota_bytes=16 << 20)
     await trio.bring_up()
     await trio.write(5)
 

@@ -27,7 +27,8 @@ _TUNING = (
     "--pre-vote=true",
     # Entries stay in memory until the next snapshot, and ours are whole batches.
     "--snapshot-count=1000",
-    "--backend-batch-interval=100ms",
+    # No write is applied while the file is being synced, so keep each sync small.
+    "--backend-batch-interval=10ms",
     # Its check refuses a learner for 5 s after any member connects, and while any is down.
     "--strict-reconfig-check=false",
     # The JSON gateway would let any web page write to a ledger on loopback.
@@ -118,14 +119,21 @@ def etcd_command(
         f"--log-level={'info' if log.isEnabledFor(logging.DEBUG) else 'error'}",
         *_TUNING,
     ]
-    if etcd_version(command[0]) == (3, 4):
-        # The default since. The other list is scanned for every large value, and stalls a big file.
-        command.append("--experimental-backend-bbolt-freelist-type=map")
+    command += _renamed_tuning(etcd_version(command[0]))
     for side in ("", "peer-") if tls else ():
         assert tls is not None
         command += [f"--{side}cert-file={tls.cert}", f"--{side}key-file={tls.key}"]
         command += [f"--{side}trusted-ca-file={tls.ca}", f"--{side}client-cert-auth=true"]
     return command
+
+
+def _renamed_tuning(version: tuple[int, int]) -> list[str]:
+    """Flags whose names depend on the version."""
+    flags = [f"--{'experimental-' if version < (3, 6) else ''}compaction-batch-limit=250"]
+    if version == (3, 4):
+        # The default since. The other list is scanned for every large value, and stalls a big file.
+        flags.append("--experimental-backend-bbolt-freelist-type=map")
+    return flags
 
 
 def etcd_environment() -> dict[str, str]:

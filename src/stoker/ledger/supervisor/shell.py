@@ -141,9 +141,12 @@ class Supervisor:
         etcd = await asyncio.create_subprocess_exec(*leashed(command), env=etcd_environment())
         try:
             async with asyncio.TaskGroup() as tasks:
-                tending = tasks.create_task(self._tend(membership))
+                upkeep = Upkeep(self._ledger, membership.ledger, membership.own, self._folder.data)
+                chores = self._tend(membership, upkeep), upkeep.keep_compacting()
+                running = [tasks.create_task(chore) for chore in chores]
                 code = await etcd.wait()
-                tending.cancel()
+                for task in running:
+                    task.cancel()
         finally:
             await _stop(etcd)
         self._running = self._log_known = False
@@ -152,8 +155,7 @@ class Supervisor:
             self._distrusted_until = asyncio.get_running_loop().time() + _DISTRUST_S
         await asyncio.sleep(_POLL_S if self._served else _UPKEEP_S)
 
-    async def _tend(self, membership: Membership) -> None:
-        upkeep = Upkeep(self._ledger, membership.ledger, membership.own, self._folder.data)
+    async def _tend(self, membership: Membership, upkeep: Upkeep) -> None:
         while True:
             # etcd answers only once it has committed its own arrival.
             status = await membership.own.status()
@@ -168,7 +170,7 @@ class Supervisor:
                     await membership.promote(header.member_id)
                     log.info("caught up, and promoted to vote")
                 self._folder.learner_mark.unlink(missing_ok=True)
-                await upkeep.step(status, asyncio.get_running_loop().time())
+                await upkeep.step(status)
                 await membership.record(index)
             except LedgerUnavailable as error:
                 log.debug("upkeep failed", extra={"cause": str(error)})

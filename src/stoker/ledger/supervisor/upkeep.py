@@ -1,12 +1,14 @@
 """Keeps etcd's file and memory small, and recovers when the quota is hit."""
 
 import asyncio
+import contextlib
 import logging
 from pathlib import Path
 
 from stoker.config import LedgerConfig
 from stoker.ledger.channel import Channel
 from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.snapshot import HOLD_KEY, OWN_PREFIX
 from stoker.ledger.supervisor.member import hard_quota_bytes
 from stoker.ledger.supervisor.wal import segments_written
@@ -15,9 +17,9 @@ from stoker.ledger.wire import etcd_pb2 as pb
 log = logging.getLogger(__name__)
 
 _HOLD_S = 30.0
-_COMPACTION_GAP_S = 5.0
+_COMPACTION_GAP_S = 30.0
 _TIMEOUT_S = 5.0
-_DEFRAGMENT_TIMEOUT_S = 600.0
+_CHORE_TIMEOUT_S = 600.0
 _PADDING_AT_ONCE = 64
 
 
@@ -53,23 +55,19 @@ class Upkeep:
         self._own = own
         self._data = data
         self._padding = Padding()
-        self._compacted_revision = 0
-        self._compacted_at = 0.0
+        self._leading = self._tight = self._full = False
         self._hold = (0, 0.0)
 
-    async def step(self, status: pb.StatusResponse, now: float) -> None:
+    async def step(self, status: pb.StatusResponse) -> None:
         """Call it about once a second. Raises `LedgerUnavailable`."""
         full = any("NOSPACE" in error for error in status.errors)
         leading = status.leader == status.header.member_id
-        tight = full or status.db_size_in_use > self._quota_bytes // 2
-        if leading and (tight or now - self._compacted_at >= _COMPACTION_GAP_S):
-            await self._compact(now, despite_hold=full)
+        self._full, self._leading = full, leading
+        self._tight = full or status.db_size_in_use > self._quota_bytes * 2 // 3
         # Freed pages are reused, so this is worth its pause only when writes have stopped anyway.
         if full and status.db_size_in_use < self._roomy_bytes <= status.db_size:
             log.warning("the ledger is full: defragmenting", extra={"bytes": status.db_size})
-            await self._own.call(
-                "Maintenance/Defragment", pb.Empty(), pb.Ack, _DEFRAGMENT_TIMEOUT_S
-            )
+            await self._own.call("Maintenance/Defragment", pb.Empty(), pb.Ack, _CHORE_TIMEOUT_S)
         if full and leading:
             await self._disarm()
         owed = self._padding.owed(status.raft_index, segments_written(self._data))
@@ -84,18 +82,27 @@ class Upkeep:
         )
         await asyncio.gather(*calls)
 
-    async def _compact(self, now: float, despite_hold: bool) -> None:
+    async def keep_compacting(self) -> None:
+        """A pass reads every key and rewrites the neighbours of dead ones, so passes are rare while
+        there is room. They never overlap, since etcd would queue them without bound."""
+        clock, compacted_at = asyncio.get_running_loop().time, -_COMPACTION_GAP_S
+        while True:
+            await asyncio.sleep(1)
+            if self._leading and (self._tight or clock() - compacted_at >= _COMPACTION_GAP_S):
+                compacted_at = clock()
+                with contextlib.suppress(LedgerUnavailable):
+                    await self._compact(compacted_at)
+
+    async def _compact(self, now: float) -> None:
         request = pb.RangeRequest(key=HOLD_KEY)
         reply = await self._own.call("KV/Range", request, pb.RangeResponse, _TIMEOUT_S)
         for hold in reply.kvs:
             if hold.mod_revision != self._hold[0]:
                 self._hold = (hold.mod_revision, now)
-            if now - self._hold[1] < _HOLD_S and not despite_hold:
+            if now - self._hold[1] < _HOLD_S and not self._full:
                 return
-        if reply.header.revision > self._compacted_revision:
-            self._compacted_revision, self._compacted_at = reply.header.revision, now
-            compaction = pb.CompactionRequest(revision=reply.header.revision)
-            await self._own.call("KV/Compact", compaction, pb.Ack, _TIMEOUT_S)
+        compaction = pb.CompactionRequest(revision=reply.header.revision, physical=True)
+        await self._own.call("KV/Compact", compaction, pb.Ack, _CHORE_TIMEOUT_S)
 
     async def _disarm(self) -> None:
         sizes = [status.db_size for status in await self._ledger.statuses() if status]
