@@ -20,6 +20,10 @@ class Node:
     answered_round: int = 0
     servers: list["Server"] = field(default_factory=list)
 
+    @property
+    def heard(self) -> bool:
+        return any(not server.lost for server in self.servers)
+
 
 @dataclass(slots=True, eq=False)
 class Server:
@@ -79,7 +83,7 @@ class Fleet:
     def excuse(self, now: float) -> None:
         """The silence was ours, or the ledger's: start every wait again."""
         for node in self.nodes.values():
-            if any(not server.lost for server in node.servers):
+            if node.heard:
                 node.answered_s = now
         for server in self.servers.values():
             server.heard_s = now

@@ -94,9 +94,9 @@ class Holdings:
             await asyncio.sleep(SYNC_S)
 
     def _sync(self, epochs: dict[int, int], round: int | None = None) -> None:
-        message = Sync(self._rt.dispatch.round if round is None else round, epochs)
-        for address in self._rt.fleet.nodes:
-            self._rt.send(address, message)
+        round = self._rt.dispatch.round if round is None else round
+        for address, node in self._rt.fleet.nodes.items():
+            self._rt.send(address, Sync(round, epochs, node.heard))
 
     def on_holding(self, address: str, holding: Holding) -> None:
         if (node := self._rt.fleet.nodes.get(address)) is None:
@@ -110,7 +110,7 @@ class Holdings:
     async def _await_claims(self, shard: Shard) -> None:
         """Ask about one shard, out of turn: a negative round proves nothing about the others."""
         nodes = self._rt.fleet.nodes.items()
-        shard.unheard = {a for a, node in nodes if any(not s.lost for s in node.servers)}
+        shard.unheard = {a for a, node in nodes if node.heard}
         self._sync({shard.number: shard.epoch}, round=-shard.number - 1)
         deadline_s = self._rt.now() + CLAIMS_WAIT_S
         while shard.unheard and self._rt.now() < deadline_s:  # noqa: ASYNC110

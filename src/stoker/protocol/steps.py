@@ -136,6 +136,8 @@ class Sync(Wire):
 
     round: int
     epochs: dict[int, int]
+    hears_you: bool = True
+    """False: the host takes every instance of this node for lost."""
 
 
 class Holding(Wire):
