@@ -20,8 +20,9 @@ def _planning(command):
         click.option("--seed", type=int, help="Default: a fresh one."),
         click.option("--seconds", default=120.0, help="How long the faults last."),
         click.option("--users", default=24),
-        click.option("--profile", type=click.Choice(PROFILES), default="storm"),
+        click.option("--profile", type=click.Choice([*PROFILES]), default="storm"),
         click.option("--members", type=click.Choice([3, 5]), default=3),
+        click.option("--ledgers", default=1),
         click.option("--policy", default="aware"),
         _folder,
     ):
@@ -29,11 +30,12 @@ def _planning(command):
     return command
 
 
-def _plan(machines, folder, seed, seconds, users, profile, members, policy):
-    plan = Plan(folder, secrets.randbelow(10**9) if seed is None else seed, seconds, users, profile)
-    plan.lay_out(list(machines), members)
+def _plan(machines, folder, seed, seconds, users, profile, members, ledgers, policy):
+    seed = secrets.randbelow(10**9) if seed is None else seed
+    plan = Plan(folder, seed, seconds, users, profile, members)
+    plan.lay_out(list(machines), ledgers)
     plan.write(policy=policy)
-    click.echo(f"seed {plan.seed}, profile {profile}, {members} members")
+    click.echo(f"seed {plan.seed}, profile {profile}, {ledgers} x {members} members")
     return plan
 
 
@@ -70,7 +72,7 @@ def probe(folder, names):
     """Try the docs' other claims, or those NAMES, one by one, in the new FOLDER."""
     network.enter()
     plan = Plan(folder, 0, 0, 0, "quiet")
-    plan.lay_out([], 3)
+    plan.lay_out([])
     plan.write(app="audit.probes.app:app")
     held = asyncio.run(probes.run(plan, network.Network(plan.places), names or probes.PROBES))
     sys.exit(int(not all(held)))

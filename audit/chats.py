@@ -3,9 +3,12 @@
 import asyncio
 import json
 import random
+import secrets
 
 from audit.plan import TENANTS
 from audit.record import digest, note
+
+PATH = "/v1/chat/completions"
 
 
 class Chat:
@@ -21,6 +24,8 @@ class Chat:
     async def turn(self):
         if len(self.messages) > 3 and random.random() < 0.2:
             del self.messages[1:3]
+        if random.random() < 0.3:
+            return await self._without_key()
         label = f"{self.id}/{len(self.calls)}"
         text = f"ask {label} {random.choice([0, 0.1, 0.5, 2])}"
         messages = [*self.messages, {"role": "user", "content": text}]
@@ -35,6 +40,15 @@ class Chat:
         elif random.random() < 0.2:
             await self._call(label, [{"role": "user", "content": f"ask {label} 0"}], misuse=True)
 
+    async def _without_key(self):
+        """One try, which is often abandoned. The chat must then go on as if it had not been."""
+        label = f"{self.id}/once{secrets.token_hex(4)}"
+        messages = [*self.messages, {"role": "user", "content": f"ask {label} 0.4"}]
+        note("prompt", label=label, digest=digest(messages))
+        reply = await self.wire.once("POST", PATH, self.tenant, _body(messages), self.headers)
+        if reply.status not in (0, 503) and (answer := self._note(label, reply)):
+            self.messages = [*messages, {"role": "assistant", "content": answer}]
+
     async def read_back(self):
         for label, messages in self.calls:
             await self._call(label, messages)
@@ -42,26 +56,22 @@ class Chat:
     async def _call(self, label, messages, misuse=False):
         headers = {**self.headers, "Idempotency-Key": label}
         while True:
-            stream = random.random() < 0.5
-            body = {"model": "mock", "messages": messages, "temperature": 0.5, "stream": stream}
-            reply = await self.wire.insist(
-                "POST", "/v1/chat/completions", self.tenant, body, headers
-            )
-            answer = _content(reply.body) if reply.status == 200 else None
-            note(
-                "chat",
-                session=self.id,
-                label=label,
-                named=bool(self.headers),
-                misuse=misuse,
-                status=reply.status,
-                since=reply.since,
-                value=answer,
-                body=None if answer else reply.body,
-            )
-            if answer or reply.status not in (200, 429):
+            reply = await self.wire.insist("POST", PATH, self.tenant, _body(messages), headers)
+            if (answer := self._note(label, reply, misuse)) or reply.status not in (200, 429):
                 return answer
             await asyncio.sleep(0.3)
+
+    def _note(self, label, reply, misuse=False):
+        answer = _content(reply.body) if reply.status == 200 else None
+        about = {"session": self.id, "label": label, "named": bool(self.headers), "misuse": misuse}
+        seen = {"status": reply.status, "value": answer, "body": None if answer else reply.body}
+        note("chat", since=reply.since, **about, **seen)
+        return answer
+
+
+def _body(messages):
+    stream = random.random() < 0.5
+    return {"model": "mock", "messages": messages, "temperature": 0.5, "stream": stream}
 
 
 def _content(body):

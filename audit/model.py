@@ -34,7 +34,8 @@ async def complete(request):
     _, label, seconds, *trouble = messages[-1]["content"].split()
     value = fresh(label)
     inputs = [each for message in messages for each in VALUE.findall(message["content"])]
-    note("asked", value=value, digest=digest(messages), inputs=inputs, heat=body.get("temperature"))
+    fields = {"digest": digest(messages), "heat": body.get("temperature"), "server": request.host}
+    note("asked", value=value, inputs=inputs, **fields)
     if trouble and time.time() < float(trouble[1]):
         status, text = TROUBLES[trouble[0]]
         return web.Response(status=status, text=text, content_type="application/json")

@@ -22,7 +22,8 @@ class Moves:
     async def turn(self):
         moves = {
             self.diamond: 4, self.failure: 2, self.race: 2, self.deadline: 2, self.state: 5,
-            self.chat: 5, self.family: 2 * (self.depth < 3), self.chance: 1, self.heavy: 0.15,
+            self.chat: 5, self.family: 2 * (self.depth < 3), self.chance: 1,
+            self.heavy: 3 if self.me.name.startswith("bulk") else 0.15,
         }  # fmt: skip
         outcomes = []
         for move in self.dice.choices([*moves], [*moves.values()], k=self.dice.randint(1, 3)):
@@ -116,6 +117,8 @@ class Moves:
 
     async def heavy(self):
         big = self.tool(size=LARGE)
+        if self.dice.random() < 0.3:
+            self.me.emit(bulk=big)
         return await self.me.settle([big, self.tool([big])])
 
     async def _within(self, seconds, future):

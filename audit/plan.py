@@ -11,6 +11,7 @@ import tomli_w
 
 STOKER = [sys.executable, "-m", "stoker"]
 TENANTS = ("red", "blue")
+COUNTS = {"host": 3, "global": 2, "sandbox": 3, "models": 2, "mock": 2}
 SUBNET = "10.9"
 """Used only inside the run's own network namespaces."""
 
@@ -34,12 +35,19 @@ class Plan:
     seconds: float
     users: int
     profile: str
+    members: int = 3
     places: list[Place] = field(default_factory=list)
     tokens: dict[str, str] = field(default_factory=dict)
 
     @property
     def config(self):
         return self.folder / "cluster.toml"
+
+    @property
+    def ledgers(self):
+        """The names of each ledger's members."""
+        names = self.names("ledger")
+        return [names[at : at + self.members] for at in range(0, len(names), self.members)]
 
     def of(self, *roles):
         return [place for place in self.places if place.role in roles]
@@ -53,9 +61,9 @@ class Plan:
         places = [Place(**place) for place in fields.pop("places")]
         return cls(folder, places=places, **fields)
 
-    def lay_out(self, machines, members):
+    def lay_out(self, machines, ledgers=1):
         """With no machines, each process gets an address of its own."""
-        counts = {"ledger": members, "host": 3, "global": 2, "sandbox": 3, "models": 2, "mock": 2}
+        counts = {"ledger": ledgers * self.members, **COUNTS}
         roles = [(role, number) for role, count in counts.items() for number in range(count)]
         local = machines == ["127.0.0.1"]
         ports = _free_ports(3 * len(roles)) if local else range(7500, 7500 + 3 * len(roles))
@@ -76,11 +84,10 @@ class Plan:
             }
             for p in self.of("ledger")
         ]
+        ledgers = [{"members": [m for m in members if m["name"] in each]} for each in self.ledgers]
         nodes = [self._node(place) for place in self.of("host", "global", "sandbox", "models")]
         config = {"app": "audit.app:app", "data": "data", **settings}
-        self.config.write_text(
-            tomli_w.dumps({**config, "ledgers": [{"members": members}], "nodes": nodes})
-        )
+        self.config.write_text(tomli_w.dumps({**config, "ledgers": ledgers, "nodes": nodes}))
         _stoker("certs", self.config)
         self.tokens = {tenant: _stoker("token", self.config, tenant) for tenant in TENANTS}
         self.tokens["operator"] = _stoker("token", self.config, "operator", "--operator")
@@ -89,7 +96,7 @@ class Plan:
 
     def _node(self, place):
         node = {"name": place.name, "role": place.role, "address": place.address(1)}
-        instance = {"name": f"{place.name}-i", "slots": 64}
+        instance = {"name": f"{place.name}-i", "slots": 3 if self.profile == "overload" else 64}
         if place.role == "models":
             mock = self.of("mock")[self.of("models").index(place)]
             instance |= {"pool": "mock", "url": f"http://{mock.address()}", "cache_tokens": 50_000}

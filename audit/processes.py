@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -17,6 +18,7 @@ from audit.record import note
 
 ROOT = Path(__file__).parents[1]
 STOP_S = 30
+SKEW_S = 8
 
 
 class Node:
@@ -27,8 +29,14 @@ class Node:
         self._old_disk = plan.folder / "data" / f"{place.name}.old"
         self._log = plan.folder / "records" / f"{place.name}.log"
         mock = [sys.executable, "-m", "audit.model", place.ip, str(place.ports[0])]
-        node = [*STOKER, "node", str(plan.config), place.name]
-        self._command = [*prefix, *(mock if place.role == "mock" else node)]
+        skewed = [sys.executable, "-m", "audit.skewed", str(random.uniform(-SKEW_S, SKEW_S))]
+        node = [
+            *(skewed if plan.profile == "clocks" else STOKER),
+            "node",
+            str(plan.config),
+            place.name,
+        ]
+        self.command = [*prefix, *(mock if place.role == "mock" else node)]
         self._process = None
         self._holds = 0
         self._pauses = {}
@@ -52,7 +60,7 @@ class Node:
         env = {**os.environ, "AUDIT_VERSION": self.version, "PYTHONPATH": path}
         with self._log.open("a") as log:
             self._process = psutil.Popen(
-                self._command, env=env, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                self.command, env=env, stdin=subprocess.DEVNULL, stdout=log, stderr=log
             )
         note("start", name=self.name, version=self.version, pid=self._process.pid)
 

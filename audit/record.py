@@ -26,7 +26,7 @@ def _file(folder):
 
 def note(kind, **fields):
     """One write, so a killed process leaves whole lines. The time is read before it."""
-    line = json.dumps({"kind": kind, "t": time.time(), **fields}) + "\n"
+    line = json.dumps({"kind": kind, "t": time.clock_gettime(time.CLOCK_REALTIME), **fields}) + "\n"
     os.write(_file(os.environ[FOLDER_VARIABLE]), line.encode())
 
 

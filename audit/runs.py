@@ -34,7 +34,7 @@ async def on_one_machine(plan, network):
         async with beside(machine.keep()):
             await asyncio.wait_for(wire.ready(), BOOT_S)
             start = time.time()
-            note("run", members=plan.names("ledger"), profile=plan.profile)
+            note("run", ledgers=plan.ledgers, profile=plan.profile)
             harm = asyncio.create_task(machine.harm(start))
             await users.work(start)
             machine.mend()
@@ -67,7 +67,7 @@ async def users_of_several(plan, start):
     async with open_wire(plan) as wire:
         users = Users(plan, wire)
         await asyncio.sleep(start - time.time())
-        note("run", members=plan.names("ledger"), profile=plan.profile)
+        note("run", ledgers=plan.ledgers, profile=plan.profile)
         await users.work(start)
         await asyncio.sleep(_blackout_at(plan, start) + 1 - time.time())
         note("blackout")

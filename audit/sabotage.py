@@ -2,8 +2,10 @@
 
 import os
 import shutil
-from importlib.util import find_spec
 from pathlib import Path
+
+import stoker
+from stoker.ledger.binary import find_etcd
 
 EDITS = {
     "fence": [("host/committer.py", ".txn(guards, writes)", ".txn([], writes)")],
@@ -35,10 +37,11 @@ EDITS = {
 def install(name, folder):
     """The nodes that this process starts from now on run the damaged copy."""
     copy = folder / "sabotaged" / "stoker"
-    shutil.copytree(Path(find_spec("stoker").origin).parent, copy)
+    shutil.copytree(Path(stoker.__file__).parent, copy)
     for file, old, new in EDITS[name]:
         text = (copy / file).read_text()
         assert old in text, f"{file} has changed: it no longer has {old!r}"
         (copy / file).write_text(text.replace(old, new))
+    os.environ["STOKER_ETCD"] = find_etcd()
     paths = [str(copy.parent), os.environ.get("PYTHONPATH")]
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, paths))

@@ -3,12 +3,23 @@
 The promises need a majority of the ledger's disks, so one minority takes all the disk faults.
 """
 
+import itertools
 from random import Random
 from typing import NamedTuple
 
 NODES = ("ledger", "host", "global", "sandbox", "models")
 FOREVER = 1e6
-PROFILES = ("storm", "ledger", "hosts", "sandboxes", "deploy", "single", "quiet")
+PROFILES = {
+    "storm": "every kind of fault, on every kind of node",
+    "ledger": "mostly on the ledger's members and their disks",
+    "hosts": "mostly on hosts",
+    "sandboxes": "mostly on sandboxes",
+    "deploy": "a storm, during a rolling deploy of a new version",
+    "bulk": "mostly on hosts, with many values of 1.5 MB",
+    "clocks": "a storm, with each node's wall clock up to 8 s wrong",
+    "overload": "a storm, with three slots an instance",
+    "quiet": "no fault but the last blackout",
+}
 
 
 class Fault(NamedTuple):
@@ -22,19 +33,18 @@ class Fault(NamedTuple):
 class Drawing:
     def __init__(self, plan):
         self.plan, self.dice = plan, Random(plan.seed)
-        self.everyone, self.members = plan.names(*NODES), plan.names("ledger")
-        self.fragile = self.dice.sample(self.members, len(self.members) // 2)
+        self.everyone = plan.names(*NODES)
+        self.ledgers = [(each, self.dice.sample(each, len(each) // 2)) for each in plan.ledgers]
+        self.members, self.fragile = self.ledgers[0]
         self.weights = {"ledger": 3, "host": 5, "global": 1, "sandbox": 4, "models": 2, "mock": 1}
-        focus = {"ledger": "ledger", "hosts": "host", "sandboxes": "sandbox"}.get(plan.profile)
-        if focus:
+        focuses = {"ledger": "ledger", "hosts": "host", "bulk": "host", "sandboxes": "sandbox"}
+        if focus := focuses.get(plan.profile):
             self.weights[focus] = 40
 
     def draw(self):
         plan, dice = self.plan, self.dice
         if plan.profile == "quiet":
             return []
-        if plan.profile == "single":
-            return self.one_at_a_time()
         disks = 4 if plan.profile == "ledger" else 1
         kinds = {
             self.kill: 6, self.pause: 6, self.isolate: 4, self.split: 2, self.links: 2,
@@ -42,7 +52,10 @@ class Drawing:
             self.trap: disks / 3, self.blackout: 0.15,
         }  # fmt: skip
         faults, at, gap = [], 3.0, dice.choice([1.5, 2.5, 4.0])
-        while at < plan.seconds:
+        for turn in itertools.count():
+            if at >= plan.seconds:
+                break
+            self.members, self.fragile = self.ledgers[turn % len(self.ledgers)]
             seconds = dice.choice([0.1, 0.6, 1.3, 2.0, 3.5, 4.5, 6.0, 9.0]) * dice.uniform(0.8, 1.2)
             faults += dice.choices([*kinds], [*kinds.values()])[0](at, seconds)
             at += dice.expovariate(1 / gap)
@@ -134,9 +147,3 @@ class Drawing:
             cut = self.cut(at, FOREVER, names)
             faults.append(Fault(at, FOREVER, do, names, "tree") if do else cut)
         return [*faults, Fault(at, FOREVER, "kill", plan.names("global"), "tree")]
-
-    def one_at_a_time(self):
-        """Each fault lasts long enough that waiting for it to heal would show."""
-        kinds = [self.kill, self.pause, self.isolate, self.roles]
-        starts = range(5, int(self.plan.seconds) - 25, 35)
-        return [fault for at in starts for fault in self.dice.choice(kinds)(at, 25)]

@@ -7,7 +7,7 @@ import random
 import time
 
 from audit.plan import TENANTS
-from audit.record import note
+from audit.record import note, unpadded
 from audit.wire import BROKEN, frames
 
 LIVE = ("working", "waiting")
@@ -37,6 +37,8 @@ class Session:
 
     def _read(self, events, after):
         for expected, event in enumerate(events, after + 1):
+            if "bulk" in event["value"]:
+                event["value"]["bulk"] = unpadded(event["value"]["bulk"])
             note("event", session=self.id, expected=expected, **event)
             self.cursor = max(self.cursor, event["seq"])
             self.heard = max(self.heard, event["value"].get("heard", 0))

@@ -10,6 +10,7 @@ from audit.plan import TENANTS
 from audit.record import note
 from audit.sessions import LIVE, Session
 
+IDLE_S = 110
 FINISH_S = 90
 """How long after the last fault began every user must be done."""
 
@@ -20,6 +21,7 @@ class Users:
         self.sessions, self.chats = [], []
         self._numbers = itertools.count()
         self._until = 0.0
+        self._idle = []
 
     async def work(self, start):
         self._until = start + self.plan.seconds
@@ -43,9 +45,7 @@ class Users:
 
     async def _talk(self):
         while time.time() < self._until:
-            session = Session(self.wire, f"s{next(self._numbers)}")
-            self.sessions.append(session)
-            await session.open()
+            session = await self._next_session()
             for _ in range(random.randint(1, 12)):
                 for _ in range(random.choice([1, 1, 1, 3])):
                     await session.send()
@@ -57,6 +57,18 @@ class Users:
             if how and session.state in LIVE:
                 await session.end(how)
                 await session.meddle()
+            elif session.state in LIVE:
+                self._idle.append((time.time(), session))
+
+    async def _next_session(self):
+        """A new one, or one that has been idle for long enough to have left memory."""
+        if self._idle and self._idle[0][0] < time.time() - IDLE_S and random.random() < 0.7:
+            return self._idle.pop(0)[1]
+        prefix = "bulk" if self.plan.profile == "bulk" else "s"
+        session = Session(self.wire, f"{prefix}{next(self._numbers)}")
+        self.sessions.append(session)
+        await session.open()
+        return session
 
     async def _chat(self):
         while time.time() < self._until:

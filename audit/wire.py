@@ -26,7 +26,9 @@ class Wire:
         self.plan = plan
         self.hosts = {place.name: f"https://{place.address()}" for place in plan.of("host")}
         trust = ssl.create_default_context(cafile=plan.folder / "tls" / "ca.crt")
-        self._http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=trust, limit=0))
+        self._http = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=trust, limit=0), read_bufsize=4 << 20
+        )
         self._shunned = {}
 
     async def aclose(self):

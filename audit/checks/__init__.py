@@ -21,13 +21,14 @@ def report(record):
     found = findings(record)
     faults = Counter(fault["do"] for fault in record.of("fault"))
     attempts = len(record.of("begin", "asked"))
+    refusals = sum(reply["status"] == 429 for reply in record.of("reply", "chat"))
     lines = [
         f"{len(record.by('reply', 'session'))} sessions, {len(record.outcomes)} futures, "
         f"{attempts} attempts, {len(record.of('reply', 'chat'))} replies, "
         f"{sum(saw['replaying'] for saw in record.of('saw'))} outcomes replayed, "
         f"{holders.moves(record)} moves of a holder, "
         f"{sum(end - start for start, end in record.no_majority):.0f} s with no majority",
-        f"faults: {dict(faults)}",
+        f"{refusals} refusals; faults: {dict(faults)}",
     ]
     for name, breaches in found.items():
         lines += [f"BROKEN {name}: {len(breaches)}", *(f"  {b[:600]}" for b in breaches[:SHOWN])]

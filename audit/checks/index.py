@@ -69,17 +69,17 @@ class Record:
 
     @cached_property
     def no_majority(self):
-        """Spans in which most of the ledger's members were certainly dead or stopped."""
-        members, margin = self._kinds["run"][0]["members"], SIGNAL_S + self.skew_s
+        """Spans in which most of every ledger's members were certainly dead or stopped."""
+        ledgers, margin = self._kinds["run"][0]["ledgers"], SIGNAL_S + self.skew_s
         edges = []
         for out in self.of("out"):
             start, end = out["since"] + margin, out["t"] - margin
-            if out["name"] in members and start < end:
+            if start < end:
                 edges += [(start, 1, out["name"]), (end, -1, out["name"])]
         spans, since, depth = [], None, defaultdict(int)
         for at, change, name in sorted(edges):
             depth[name] += change
-            lost = sum(count > 0 for count in depth.values()) > len(members) // 2
+            lost = all(sum(depth[m] > 0 for m in each) > len(each) // 2 for each in ledgers)
             if lost and since is None:
                 since = at
             elif not lost and since is not None:

@@ -4,14 +4,14 @@ import asyncio
 import traceback
 
 from audit.machine import Machine
-from audit.probes import guards, ledger, operations, workflows
+from audit.probes import guards, ledger, onebox, operations, workflows
 from audit.probes.lab import Lab
 from audit.record import note
 from audit.runs import BOOT_S, beside, open_wire
 
 PROBES = {
     probe.__name__: probe
-    for module in (guards, workflows, operations, ledger)
+    for module in (ledger, guards, workflows, operations, onebox)
     for probe in module.PROBES
 }
 PROBE_S = 1500
@@ -21,7 +21,7 @@ async def run(plan, network, names):
     """Prints each claim, and returns whether each held."""
     async with open_wire(plan) as wire:
         lab = Lab(plan, wire, Machine(plan, 0, wire, network))
-        note("run", members=plan.names("ledger"), profile="probes")
+        note("run", ledgers=plan.ledgers, profile="probes")
         async with beside(lab.machine.keep()):
             for name in names:
                 print(name, flush=True)

@@ -132,4 +132,33 @@ async def gateway(lab):
     lab.expect("a key outlives 2,200 calls and a blackout", await chat(text, key="k"), red)
 
 
-PROBES = [access, limits, call_limits, gateway]
+async def slow_clients(lab):
+    host, id = lab.plan.of("host")[0], await lab.open("echo")
+    for _ in range(4):
+        await lab.send(id, padded("slow", 8 * MIB))
+    trust = ssl.create_default_context(cafile=lab.plan.folder / "tls" / "ca.crt")
+    head = f"HTTP/1.1\r\nHost: {host.ip}\r\nAuthorization: Bearer {lab.plan.tokens['red']}\r\n"
+    body = "Content-Type: application/json\r\nContent-Length: 9\r\n\r\n1"
+
+    async def dropped(request, idle_s):
+        reader, writer = await asyncio.open_connection(host.ip, host.ports[0], ssl=trust)
+        with contextlib.closing(writer):
+            writer.write(request.encode())
+            await asyncio.sleep(idle_s)
+            try:
+                await asyncio.wait_for(reader.read(), 10)
+            except OSError as error:
+                return not isinstance(error, TimeoutError)
+            return True
+
+    clients = {
+        "a reader that stalls": dropped(f"GET /v1/sessions/{id}/stream {head}\r\n", 65),
+        "a sender that stalls": dropped(f"PUT /v1/sessions/{id}/messages/x {head}{body}", 65),
+        "half a request line": dropped("GET /hea", 80),
+        "a connection that says nothing": dropped("", 80),
+    }
+    for claim, closed in zip(clients, await asyncio.gather(*clients.values()), strict=True):
+        lab.expect(f"{claim} is disconnected", closed, True)
+
+
+PROBES = [access, limits, slow_clients, call_limits, gateway]

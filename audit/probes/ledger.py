@@ -2,6 +2,10 @@
 
 import asyncio
 import itertools
+import os
+import subprocess
+import time
+import tomllib
 
 from audit.probes.operations import Crowd
 
@@ -73,4 +77,84 @@ async def majority_of_disks_lost(lab):
         lab.expect("and have it all", await _kept(lab, crowd), True)
 
 
-PROBES = [every_disk_in_turn, forgetful_majority, majority_of_disks_lost]
+async def full_disks(lab):
+    """Each member's folder is a small file system in the run's own mount namespace."""
+    members = lab.nodes("ledger")
+    async with lab.machine.down(members):
+        for member in members:
+            aside = member.disk.rename(member.disk.with_suffix(".aside"))
+            script = 'mkdir "$1" && mount -t tmpfs -o size=2g none "$1" && cp -a "$0/." "$1"'
+            await asyncio.to_thread(subprocess.check_call, ["sh", "-c", script, aside, member.disk])
+    for victims in (members[:1], members):
+        await lab.members_running()
+        async with Crowd(lab).talking(size=300_000) as crowd:
+            for member in victims:
+                await asyncio.to_thread(_fill, member.disk)
+            since = time.time()
+            await asyncio.sleep(40)
+            if victims is not members:
+                lab.expect("one full disk stops nothing", crowd.longest_turn_s(since) < 15, True)
+            for member in victims:
+                (member.disk / "filler").unlink()
+            lab.expect(f"{len(victims)} start again with room", await lab.members_running(), True)
+        await lab.restart()
+        lab.expect("  and nothing is lost", await _kept(lab, crowd), True)
+    async with lab.machine.down(members):
+        for member in members:
+            script = 'rm -r "$0" && cp -a "$1" "$0" && umount "$1" && mv -T "$0" "$1"'
+            arguments = ["sh", "-c", script, member.disk.with_suffix(".aside"), member.disk]
+            await asyncio.to_thread(subprocess.check_call, arguments)
+
+
+def _fill(folder):
+    with (folder / "filler").open("wb") as file:
+        room = os.statvfs(folder)
+        os.posix_fallocate(file.fileno(), 0, (room.f_bavail - 2000) * room.f_bsize)
+
+
+async def replacing_a_member(lab):
+    member, place = lab.nodes("ledger")[2], lab.plan.of("ledger")[2]
+    async with Crowd(lab).talking(4) as crowd:
+        async with member.down():
+            await member.spoil_disk("empty")
+            text = lab.plan.config.read_text()
+            for index in range(3):
+                text = text.replace(place.address(index), f"{place.ip}:{place.ports[index] + 1000}")
+            place.ports = [port + 1000 for port in place.ports]
+            lab.plan.config.write_text(text)
+        code, _ = await lab.command("ledger", "replace", lab.plan.config, member.name)
+        lab.expect("it takes the seat", [code, await lab.members_running()], [0, True])
+        for node in lab.nodes("ledger", "host", "global", "sandbox", "models"):
+            async with node.down("main", gently=True):
+                pass
+            await lab.members_running()
+    async with lab.nodes("ledger")[0].down():
+        lab.expect("it votes, and nothing is lost", await _kept(lab, crowd), True)
+
+
+async def quota(lab):
+    """Run it first, or on its own: it needs a ledger that is nearly empty."""
+    (ledger,) = tomllib.loads(lab.plan.config.read_text())["ledgers"]
+    async with lab.configured(ledgers=[{**ledger, "quota_bytes": 256 << 20}]):
+        ids, reply = [await lab.open("echo")], None
+        for number in range(200):
+            reply = await lab.call("PUT", f"/v1/sessions/quota{number}", {"agent": "echo"})
+            if reply.status != 200:
+                break
+            ids.append(f"quota{number}")
+            await lab.send(ids[-1], os.urandom(2 << 20).hex())
+            await asyncio.sleep(0.5)
+        lab.expect(f"a new session is refused, after {len(ids)}", reply.status, 429)
+        for id in ids:
+            await lab.send(id, "bye")
+        lab.expect("the admitted finish", {await lab.result(id) for id in ids}, {None})
+
+
+PROBES = [
+    quota,
+    every_disk_in_turn,
+    forgetful_majority,
+    majority_of_disks_lost,
+    full_disks,
+    replacing_a_member,
+]

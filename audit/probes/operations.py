@@ -19,9 +19,10 @@ class Crowd:
         self.events, self.turns, self._began = {}, [], {}
 
     @contextlib.asynccontextmanager
-    async def talking(self, count=12):
+    async def talking(self, count=12, size=0):
         for number in range(count):
-            self.events[await self.lab.open("keeper", label=f"{self.label}{number}")] = []
+            label = f"{self.label}{number}"
+            self.events[await self.lab.open("keeper", label=label, size=size)] = []
         async with beside(self._talk_all()):
             await self.lab.until(lambda: all(self.events.values()))
             yield self
@@ -41,11 +42,15 @@ class Crowd:
             self.turns.append((self._began[id], time.time()))
 
     def victim(self, role):
-        """A node of that role or name. A sandbox is one that holds some of the sessions."""
+        """A node of that role or name. An instance is one that the sessions are using."""
         nodes = self.lab.machine.nodes
         if role == "sandbox":
             held = [entry for entry in self.lab.noted(self.label, "begin") if entry["object"]]
             return nodes[held[-1]["instance"].removesuffix("-i")]
+        if role in ("models", "mock"):
+            servers = [place.address() for place in self.lab.plan.of("mock")]
+            last = self.lab.noted(self.label, "asked")[-1]
+            return self.lab.nodes(role)[servers.index(last["server"])]
         return nodes.get(role) or self.lab.nodes(role)[0]
 
     def longest_turn_s(self, since):

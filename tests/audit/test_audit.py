@@ -1,0 +1,75 @@
+"""A short audit on real processes, and forgeries of its record that each check must catch."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+from audit import checks, network, record
+
+ROOT = Path(__file__).parents[2]
+SEED = 76
+"""In its first 20 s this seed kills, pauses and cuts off nodes, and gives a member an old disk."""
+
+
+def test_a_short_storm_breaks_no_promise_and_each_check_can_fail(etcd, tmp_path):
+    folder = tmp_path / "run"
+    command = [sys.executable, "-m", "audit", "run", folder, "--seconds=20", "--users=8"]
+    command += [f"--seed={SEED}", *([] if network.available() else ["--no-cuts"])]
+    done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+    entries = record.load(folder / "records")
+    assert {"kill", "pause", "spoil"} <= {e["do"] for e in entries if e["kind"] == "fault"}
+    assert any(entry["kind"] == "saw" and entry["replaying"] for entry in entries)
+    forged = forgeries(entries)
+    assert set(forged) == {check.__name__ for check in checks.CHECKS}
+    for check in checks.CHECKS:
+        assert any(check(checks.Record(entries + forged[check.__name__]))), check.__name__
+
+
+def forgeries(entries):
+    """For each check, entries that would break its promise."""
+    end = entries[-1]["t"] + 1
+
+    def first(kind, test=lambda entry: True):
+        return next(entry for entry in entries if entry["kind"] == kind and test(entry))
+
+    def like(entry, **changes):
+        return {**entry, "t": end, **changes}
+
+    dependent = first("saw", lambda e: e["after"] and "#!" not in e["value"])
+    other = record.label_of(dependent["value"]) + "#other"
+    begin = first("begin", lambda e: not e["object"])
+    method = first("begin", lambda e: e["object"])
+    event = first("event", lambda e: "answer" in e["value"])
+    opening = first("reply", lambda e: e["op"] == "open" and e["status"] == 200)
+    status = opening["body"]
+    members = first("run")["ledgers"][0]
+    return {
+        "one_value": [like(dependent, value=other)],
+        "real_value": [like(dependent, value="nobody/1#made")],
+        "majority_first": [{"kind": "out", "name": m, "since": 0, "t": end} for m in members[:2]],
+        "same_replay": [like(dependent, run="another", value=other)],
+        "not_made_again": [like(begin, value=other)],
+        "dependencies_first": [like(begin, value=other, inputs=[])],
+        "no_stray_failure": [like(dependent, value="s0/1#!Unavailable")],
+        "stable_keys": [like(begin, key="another")],
+        "same_prompt": [like(first("asked"), digest="another")],
+        "one_holder": [like(method, kind="tick", instance="another")],
+        "one_call_at_a_time": [like(method, value=other), like(method, kind="tick", t=end + 1)],
+        "right_state": [like(method, state=["left#behind"])],
+        "same_events": [like(event, at=0)],
+        "events_in_order": [like(event, seq=10_000)],
+        "each_message_once": [like(event, seq=10_000)],
+        "one_opening": [like(opening, rival=99)],
+        "never_back_in_time": [like(opening, since=end)],
+        "expected_replies": [like(opening, op="send", status=429)],
+        "right_ending": [like(opening, body={**status, "state": "parked"})],
+        "tenants_apart": [like(opening, op="trespass")],
+        "complete_lists": [
+            like(first("list"), tenant=status["tenant"], listed={}, complete=True, since=end)
+        ],
+        "idempotent_chats": [like(first("chat"), misuse=True, status=200)],
+        "all_finish": [like(first("phase"), stuck=1)],
+        "no_node_exits": [like(begin, kind="exit", name="host-0", code=1)],
+    }
