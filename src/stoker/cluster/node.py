@@ -48,7 +48,9 @@ async def run_nodes(
             stack.push_async_callback(endpoint.close)
             incarnation = f"{node.name}.{secrets.token_hex(6)}"
             policy = load_policy(config.policy)
-            ctx = NodeContext(config, node, incarnation, endpoint, ledgers, policy)
+            ctx = NodeContext(
+                config, node, incarnation, endpoint, ledgers, policy, counters=endpoint.counters
+            )
             if host := _start(ctx, tasks, stack):
                 hosts.append(host)
             log.debug("started", extra={"incarnation": incarnation, "address": node.address})
