@@ -5,6 +5,7 @@ import os
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import cache
 from random import SystemRandom
 
 from msgspec import Struct
@@ -48,6 +49,7 @@ def sandbox_name(index: int) -> str:
     return f"sandbox-{index}"
 
 
+@cache
 def instance_index(name: str) -> int:
     return int(name.rpartition("-")[2])
 

@@ -1,21 +1,22 @@
 """The stand-in tools. A result is a function of the input, and of the workspace if there is one."""
 
 import asyncio
-from typing import NamedTuple
 from zlib import crc32
+
+from msgspec import Struct
 
 from stoker.bench.kit import Kit, instance_index
 from stoker.standins.text import text
 
 
-class Order(NamedTuple):
+class Order(Struct, array_like=True, gc=False):
     step: int
     seconds: float
     tokens: int
     input: str
 
 
-class Outcome(NamedTuple):
+class Outcome(Struct, array_like=True, gc=False):
     text: str
     step: int
     stamp: int
