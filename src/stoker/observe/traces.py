@@ -18,7 +18,7 @@ from stoker.errors import ConfigError
 from stoker.observe.account import ROOT, Account, Future, account_for
 from stoker.protocol.requests import Timeline
 
-SHARE_DEFAULT = 0.05
+SHARE_DEFAULT = 0.02
 SPANS_MAX = 1000
 """Of one turn, the critical path first."""
 TURNS_QUEUED_MAX = 16
