@@ -8,8 +8,8 @@ from stoker.control.mover import ANSWER_WAIT_S, SHUN_S
 from stoker.control.owners import IN_TOUCH_S
 from stoker.control.peers import PEERS, peers_of
 from stoker.protocol.moves import Answer, Offer
-from stoker.protocol.steps import Done, Moved, Returned
-from tests.control.rig import NAMES, Rig, prompt, tool
+from stoker.protocol.steps import Done, Moved, Returned, Sync
+from tests.control.rig import HOST, NAMES, Rig, prompt, tool
 
 
 @pytest.fixture
@@ -269,6 +269,11 @@ def test_a_move_meets_a_takeover(rig, a_hears_at, b_hears_at):
 def test_a_peer_that_is_out_of_touch_with_the_owner_declines(rig):
     rig.cut_off = {"b"}
     rig.tick(IN_TOUCH_S)
+    assert not answer_to(rig, offer(rig))[2].accepted
+
+
+def test_a_peer_that_the_owner_cannot_hear_declines(rig):
+    rig.deliver((HOST, "b", Sync(1, {}, hears_you=False)))
     assert not answer_to(rig, offer(rig))[2].accepted
 
 

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Iterable
+from math import inf
 
 from stoker.control.controller import Controller
 from stoker.control.effects import Outbox, Send
@@ -96,7 +97,7 @@ class Switchboard:
 
     def _on_sync(self, sender: str, sync: Sync, now: float) -> None:
         self._listeners[sender] = None  # a host that joined while this node had no ledger
-        self.owners.synced_s[sender] = now
+        self.owners.synced_s[sender] = now if sync.hears_you else -inf
         shards = [
             shard for shard, epoch in sync.epochs.items() if self.admits(shard, epoch, sender)
         ]
