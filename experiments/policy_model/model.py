@@ -6,7 +6,7 @@ that hit model servers are played.
 
 from __future__ import annotations
 
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from heapq import heappop, heappush
 from math import inf
 from random import Random
@@ -196,7 +196,7 @@ class Call:
 
 
 class World:
-    def __init__(self, scenario, policy, options, hosts):
+    def __init__(self, scenario, policy, options, hosts, cap):
         self.scenario, self.plan, self.options = scenario, Plan(scenario), options
         self.policy, self.rng = load_policy(policy), Random(scenario.seed)
         self.now, self.events, self.serial = 0.0, [], 0
@@ -204,7 +204,7 @@ class World:
         self.counts, self.chats, self.held = Counter(), {}, {}
         self.turns, self.open_turns, self.short = [], {}, defaultdict(list)
         self.late, self.timeline, self.directive = Counter(), [], None
-        self.measuring = False
+        self.measuring, self.places, self.capped = False, cap, deque()
         self.hosts = [self.policy.dispatcher(self.setting(f"h{n}")) for n in range(hosts)]
         self.planner = self.policy.planner(self.setting("global"))
         m, s = scenario.models, scenario.sandboxes
@@ -363,6 +363,10 @@ class World:
                 record["tenant"] = session.tenant
                 if self.now < self.window[1]:
                     self.open_turns[number] = record
+                self.places -= 1
+                if self.places < 0:
+                    self.capped.append([])
+                    yield self.capped[-1]
                 tenant = str(session.tenant)
                 while not opened and (
                     s := host.admit(tenant, self.now - record["asked"], self.now)
@@ -379,6 +383,9 @@ class World:
                 host.turn_ended(info, True, self.now)
                 self.drain(host)
                 self.count("turns")
+                self.places += 1
+                if self.capped:
+                    self.at(self.now, self.resume, self.capped.popleft()[0])
                 record["done"] = began = self.now
                 if self.open_turns.pop(number, None) and self.now >= self.window[0]:
                     self.turns.append(record)

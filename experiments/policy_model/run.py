@@ -2,7 +2,7 @@
 
     python experiments/policy_model/run.py "peak n=44000" "peak n=44000 gate=0"
 
-`n`, `scale`, `seed`, `policy`, `hosts`, `drain` and `timeline` are the run's. A key such as
+`n`, `scale`, `seed`, `policy`, `cap`, `hosts`, `drain` and `timeline` are the run's. A key such as
 `gate.OVERDUE_EXCESS` sets a constant of the policy. Any other key with a dot is the scenario's, and
 the rest are policy options.
 """
@@ -39,7 +39,9 @@ def play(text):
     scenario = read_scenario(name, sets=sets, scale=scale, seed=seed)
     policy, hosts = keys.pop("policy", "aware"), int(keys.pop("hosts", 2))
     drain_s, timeline = float(keys.pop("drain", 600)), keys.pop("timeline", None)
-    world = World(scenario, policy, {key: float(value) for key, value in keys.items()}, hosts)
+    cap = round(float(keys.pop("cap", 1e9)) * scale)
+    options = {key: float(value) for key, value in keys.items()}
+    world = World(scenario, policy, options, hosts, cap)
     world.run(min(drain_s, scenario.run.drain_s))
     lines = [f"{text}\n    {figures(world, scale)} cpu={time.process_time() - began:.0f}"]
     return "\n".join(lines + (list(history(world)) if timeline else []))

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from math import inf
+from math import inf, sqrt
 
 from stoker.policy.aware.door import Door
 from stoker.policy.aware.estimates import Mean, Rate
@@ -21,9 +21,8 @@ OWN_WEIGHT = 0.8
 TURNS_MIN = 32
 """With fewer turns at work than this, nobody is refused."""
 DOOR_SETTLING_S = 30.0
-DOOR_MARGIN = 0.12
-LONG_TURN_STEPS = 250
-LONG_TURNS_INSIDE, SHORT_TURNS_INSIDE = 0.6, -0.04
+DOOR_MARGIN = 0.08
+LONG_TURNS_INSIDE, SHORT_TURNS_INSIDE = 1.2, -0.04
 """The agents that may wait at the gate, over the budget, while the door is shut. In a long turn,
 one step that is late at the gate hardly counts. Short turns need room kept for them."""
 
@@ -44,11 +43,17 @@ class Admission:
         self._freed = Rate(60.0)
         """Turns that end, less those that admitted sessions begin."""
         self._woken = Mean(200)
-        self._turn_steps = Mean(200)
+        self._fan_out = Mean(200)
+        self._steps, self._long_steps = Mean(200), Mean(200)
+        """A turn's steps, and the same with 0 for short turns."""
 
     def on_directive(self, directive: Directive, real_now: float) -> None:
         if self._switches.directives:
             self._directive, self._directed_s = directive, real_now
+
+    def turn_opened(self, turn: TurnNotes) -> None:
+        """It takes its first step, and so its family is known."""
+        self._fan_out.add(turn.fan_out)
 
     def turn_began(self, first: bool) -> None:
         self._turns += 1
@@ -60,7 +65,8 @@ class Admission:
         self._turns -= 1
         if finished and turn.steps:
             self._freed.add(1)
-            self._turn_steps.add(turn.steps)
+            self._steps.add(turn.steps)
+            self._long_steps.add(turn.steps * turn.long)
 
     def tick(self, share: float, real_now: float) -> Summary:
         gate, door, now = self.gate, self.door, real_now * self._setting.speed
@@ -68,7 +74,7 @@ class Admission:
         summary = Summary(
             self._setting.node,
             running_agents=round(gate.running),
-            gated_agents=len(gate.held),
+            gated_agents=gate.held,
             waiting_sessions=door.waiting,
             admissions_per_s=door.rate,
             share=max(share, 1e-3),
@@ -96,10 +102,11 @@ class Admission:
         freed, gate = self._freed.update(now), self.gate
         if not self._switches.door or self._turns < TURNS_MIN * share:
             return None
-        wanting = gate.running + gate.waiting
-        long = min(self._turn_steps.value / LONG_TURN_STEPS, 1.0) ** 2
+        wanting = gate.wanting
+        long = self._long_steps.value / max(self._steps.value, 1.0)
         inside = self._woken.value * (long * LONG_TURNS_INSIDE + (1 - long) * SHORT_TURNS_INSIDE)
-        if not self.door.waiting and wanting < budget * (1 + inside + DOOR_MARGIN):
+        noise = 2 * sqrt(max(wanting, 0.0))
+        if not self.door.waiting and wanting < budget * (1 + inside + DOOR_MARGIN) + noise:
             return None
         room = min(budget * (1 + inside), 2 * wanting + AGENTS_MIN) - wanting
-        return max(freed + room / max(gate.fan_out.value, 1.0) / DOOR_SETTLING_S, 0.0)
+        return max(freed + room / max(self._fan_out.value, 1.0) / DOOR_SETTLING_S, 0.0)

@@ -84,15 +84,19 @@ class AwareDispatcher(StickyDispatcher):
 
     def step_ready(self, step: StepInfo, now: float) -> bool:
         agent: AgentNotes = step.agent.notes
-        turn, time, stop = agent.turn, now * self._speed, None
+        turn, time, stop, opening = agent.turn, now * self._speed, None, False
         if turn.session is None:
             turn.session = self._sessions.meet(step.transcript)
         family = turn.session.family
         if agent.role is None:
             agent.role = family.role(step.agent.name)
             if not step.agent.steps_done and step.instance is None:
-                stop = Stop.AGENT_START if turn.steps or turn.running else Stop.TURN_START
-        hint = step.notes = Hint(resuming=stop is Stop.TURN_START)
+                opening = not (turn.steps or turn.running)
+                turn_stop = Stop.LONG_TURN if turn.long else Stop.SHORT_TURN
+                stop = turn_stop if opening else Stop.NEW_AGENT
+        if opening:
+            self._admission.turn_opened(turn)
+        hint = step.notes = Hint(resuming=opening)
         if agent.children_since_s is not None:
             family.children.ended(time - agent.children_since_s)
             agent.children_since_s, hint.resuming = None, True
@@ -107,7 +111,7 @@ class AwareDispatcher(StickyDispatcher):
         elif stop and self._gate.holds(step, stop, time):
             self._advise(agent.home, agent.chat, HELD_RANKS)
             return False
-        self._gate.passed(agent, stop is Stop.TURN_START)
+        self._gate.passed(agent, opening)
         return True
 
     def place(self, step: StepInfo, now: float) -> str | None:
@@ -151,8 +155,6 @@ class AwareDispatcher(StickyDispatcher):
             agent.chat, agent.home = step.chat, timing.instance or step.instance or ""
         elif agent.turn.session:
             agent.turn.session.ran(step.name, ideal_s)
-        if agent.turn.steps == 2:
-            self._gate.fan_out.add(agent.turn.agents - 1)
         if ideal_s <= SHORT_S:
             self._admission.short_steps.add(1)
             if timing.gated_s * speed > SHORT_S:

@@ -1,8 +1,8 @@
 """Keeps a host's running agents within its budget.
 
-The cheapest place to wait is a turn's start: one step is late, no context is lost, and a whole
-fan-out is put off. Stopping an agent in mid-course costs its context, which feeds the overload, so
-that is kept for when the budget is far exceeded.
+The cheapest place to wait is a long turn's start: one step in hundreds is late, no context is lost,
+and a whole fan-out is put off. Stopping an agent in mid-course costs its context, which feeds the
+overload, and holding a short turn saves little and ruins it. Those wait for a larger excess.
 """
 
 from __future__ import annotations
@@ -23,9 +23,14 @@ OVERDUE_EXCESS = 0.06
 class Stop(Enum):
     """Where an agent may be held. The value is the excess over the budget from which it is."""
 
-    TURN_START = 0.015
+    LONG_TURN = 0.015
     LONG_TOOL = 0.12
-    AGENT_START = 0.2
+    NEW_AGENT = 0.2
+    SHORT_TURN = 0.25
+
+    @property
+    def opens_turn(self) -> bool:
+        return self is Stop.LONG_TURN or self is Stop.SHORT_TURN
 
 
 class Gate:
@@ -33,16 +38,23 @@ class Gate:
         self.budget = inf
         self.running = 0.0
         """Agents with a step outstanding that is not held, and those expected of new turns."""
-        self.fan_out = Mean(200)
-        """The agents that a turn starts once its first step is done."""
-        self.held: KeyedHeap[StepInfo] = KeyedHeap()
-        self._openings: set[StepInfo] = set()
+        self._held: KeyedHeap[StepInfo] = KeyedHeap()
+        self._short_turns: KeyedHeap[StepInfo] = KeyedHeap()
+        self._openings: dict[StepInfo, tuple[float, float, float]] = {}
+        """For each held turn: when it came, its slack, and the agents expected of it."""
+        self._expected = 0.0
+        self._stretch = Mean(50)
+        """How many times their slack turns have had to wait."""
         self._stalled: list[TurnNotes] = []
 
     @property
-    def waiting(self) -> float:
-        """Held agents, with those that held turns are expected to start."""
-        return len(self.held) + len(self._openings) * self.fan_out.value
+    def held(self) -> int:
+        return len(self._held) + len(self._short_turns)
+
+    @property
+    def wanting(self) -> float:
+        """The agents that would run with no gate."""
+        return self.running + self.held + self._expected
 
     @property
     def excess(self) -> float:
@@ -51,23 +63,24 @@ class Gate:
     def holds(self, step: StepInfo, stop: Stop, now: float) -> bool:
         agent: AgentNotes = step.agent.notes
         turn = agent.turn
-        if self.excess < stop.value or agent.active:
-            return False
-        if not turn.running and stop is not Stop.TURN_START:
+        if self.excess < stop.value or agent.active or not (turn.running or stop.opens_turn):
             return False
         slack_s = agent.slack_s(now)
         if slack_s <= 0 and self.excess < OVERDUE_EXCESS:
             return False
-        if stop is Stop.TURN_START and not turn.held:
-            self._openings.add(step)
-        self.held.put(step, now + slack_s)
+        if stop.opens_turn and not turn.held:
+            self._openings[step] = (now, slack_s, turn.fan_out)
+            self._expected += turn.fan_out
+            # In a lasting overload, each turn waits in proportion to its length.
+            slack_s *= max(self._stretch.value, 1.0)
+        (self._short_turns if stop is Stop.SHORT_TURN else self._held).put(step, now + slack_s)
         turn.held[step] = None
         return True
 
     def passed(self, agent: AgentNotes, opening: bool) -> None:
         turn = agent.turn
         if opening and not turn.running:
-            turn.coming = self.fan_out.value
+            turn.coming = turn.fan_out
             self.running += turn.coming
         agent.active += 1
         if agent.active == 1:
@@ -95,21 +108,32 @@ class Gate:
         while self._stalled:
             turn = self._stalled.pop()
             if turn.held and not turn.running:
-                steps.append(self._let_go(next(iter(turn.held))))
-        while self.held and len(steps) < RELEASES_MAX:
-            deadline_s, step = self.held.peek()
-            if self.excess >= (OVERDUE_EXCESS if deadline_s <= now else 0.0):
-                break
-            steps.append(self._let_go(step))
+                steps.append(self._let_go(next(iter(turn.held)), now))
+        while len(steps) < RELEASES_MAX and (step := self._next(now)):
+            steps.append(self._let_go(step, now))
         return steps
+
+    def _next(self, now: float) -> StepInfo | None:
+        if self._short_turns and self.excess < Stop.SHORT_TURN.value:
+            return self._short_turns.peek()[1]
+        if self._held:
+            deadline_s, step = self._held.peek()
+            if self.excess < (OVERDUE_EXCESS if deadline_s <= now else 0.0):
+                return step
+        return None
 
     def _withdraw(self, step: StepInfo) -> None:
         turn: TurnNotes = step.agent.notes.turn
-        self.held.discard(step)
-        self._openings.discard(step)
         del turn.held[step]
+        if not self._held.discard(step):
+            self._short_turns.discard(step)
+        if opening := self._openings.pop(step, None):
+            self._expected -= opening[2]
 
-    def _let_go(self, step: StepInfo) -> StepInfo:
-        self.passed(step.agent.notes, step in self._openings)
+    def _let_go(self, step: StepInfo, now: float) -> StepInfo:
+        opening = self._openings.get(step)
+        if opening and opening[1] > 1.0 and step in self._held:
+            self._stretch.add((now - opening[0]) / opening[1])
+        self.passed(step.agent.notes, opening is not None)
         self._withdraw(step)
         return step

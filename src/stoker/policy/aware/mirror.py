@@ -14,9 +14,8 @@ from stoker.protocol.transcript import Transcript
 
 MESSAGE_BYTES = 30
 """About the JSON around a message's text."""
-RISE = 0.1
-FALL = 0.1
-CORRECTION_MAX = 0.002
+CORRECTION, CORRECTION_MAX = 0.4, 0.007
+"""A wrong prediction moves the capacity by this share of the error, and at most this of itself."""
 GUESSED_SLOT_TOKENS = 32_768
 
 
@@ -123,7 +122,7 @@ class Mirror:
         if abs(error) <= max(self.block, predicted / 8):
             return
         limit = self._stated * CORRECTION_MAX
-        self.capacity += max(-limit, min(error * (RISE if error > 0 else FALL), limit))
+        self.capacity += max(-limit, min(error * CORRECTION, limit))
         self.capacity = max(self._stated / 4, min(self.capacity, self._stated * 4))
 
     def check_invariants(self, contexts: Iterable[Context]) -> None:

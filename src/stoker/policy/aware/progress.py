@@ -24,6 +24,7 @@ ALLOWANCE = 0.15
 OPTIMISM = 0.2
 """The share of turns whose floor is below its estimate."""
 PRIOR_STEPS = 12
+LONG_TURN_STEPS = 100
 
 
 def remember(table: OrderedDict[Key, Value], key: Key, value: Value, limit: int) -> Value:
@@ -64,6 +65,9 @@ class Family:
         self.person = Waits()
         self.children = Waits()
         self.turns = Waits()
+        self.turn_steps = Mean(200, LONG_TURN_STEPS)
+        self.fan_out = Mean(200)
+        """The agents that a turn starts once its first step is done."""
         self._tools: OrderedDict[str, Waits] = OrderedDict()
         self._roles: OrderedDict[str, Role] = OrderedDict()
 
@@ -107,6 +111,15 @@ class TurnNotes:
     delay_s: float = 0.0
     """These three are the root agent's, once it has ended."""
 
+    @property
+    def fan_out(self) -> float:
+        return self.session.family.fan_out.value if self.session else 0.0
+
+    @property
+    def long(self) -> bool:
+        """Whether turns of its family take many steps."""
+        return not self.session or self.session.family.turn_steps.value >= LONG_TURN_STEPS
+
 
 @dataclass(slots=True, eq=False)
 class AgentNotes:
@@ -125,8 +138,11 @@ class AgentNotes:
         assert self.role
         self.delay_s += took_s - ideal_s
         self.role.step_s.add(ideal_s)
-        self.turn.steps += 1
-        self.turn.service_s += ideal_s
+        turn = self.turn
+        turn.steps += 1
+        turn.service_s += ideal_s
+        if turn.steps == 2 and turn.session:
+            turn.session.family.fan_out.add(turn.agents - 1)
 
     def slack_s(self, now: float) -> float:
         """Any agent may turn out to be the critical one, so each gets the turn's allowance."""
@@ -168,6 +184,7 @@ class Sessions:
         session = turn.session
         assert session and turn.chat
         session.family.turns.ended(max(now - turn.began_s - turn.delay_s, 0.0), session.turns)
+        session.family.turn_steps.add(turn.steps)
         session.family.person.began()
         session.step_s = turn.service_s / max(turn.steps, 1)
         remember(self._idle, name, session, IDLE_SESSIONS_MAX)

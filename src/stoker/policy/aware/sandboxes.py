@@ -126,7 +126,7 @@ class SandboxScheduler(BaseScheduler):
         queued = len(self.queue) + len(self._long)
         pace, doubt = self._pace.read(now * self._speed)
         # A queue of long runs wastes no slot and is ordered by slack, so some of it is welcome.
-        bearable = slots * 0.93 + 0.4 * self._long_running
+        bearable = slots * 0.91 + 0.43 * self._long_running
         strain = (self.running + queued) / bearable
         name = self.instance.name
         return Load(name, self.running, queued, pace=pace, pace_doubt=doubt, strain=strain)
