@@ -10,6 +10,7 @@ import pytest
 from stoker.errors import ConfigError
 from stoker.limits import MIB, VALUE_BYTES_MAX
 from stoker.protocol.outcomes import Retry, Status
+from stoker.sandbox import crew
 from stoker.sandbox.node import open_sandboxes
 from tests.sandbox.rig import Rig, alive, failure, pids_in, sandboxes, step, until, value
 from tests.sandbox.tools_app import TREE_SIZE
@@ -205,3 +206,17 @@ async def test_a_tool_that_will_not_stop_costs_its_neighbours_only_once(started)
         result = await rig.call("threaded", {"started": started}, timeout_s=0.5)
         assert failure(result).kind == "Timeout"
         assert value(await rig.call("pid")) == shared
+
+
+@pytest.mark.parametrize("cause", ["a tool", "a signal"])
+async def test_bystanders_get_out_of_a_worker_that_is_wedged(cause, started, monkeypatch):
+    monkeypatch.setattr(crew, "WEDGED_ROUNDS", 4)
+    async with sandboxes() as rig:
+        bystander = rig.call("wait_for", {"path": started + ".never", "started": started})
+        (worker,) = await pids_in(started)
+        if cause == "a tool":
+            rig.call("block", {"started": started})
+        else:
+            os.kill(worker, signal.SIGSTOP)
+        assert (await bystander).retry is Retry.FREE
+        assert value(await rig.call("pid")) != worker

@@ -15,6 +15,7 @@ CORES = os.cpu_count() or 1
 STARTING_MAX = max(2, CORES // 2)
 SPARE_IDLE_S = 60.0
 BLOCKED_ROUNDS = 2
+WEDGED_ROUNDS = 20
 SHARED_MAX = 16
 """Shared workers are added, up to this many, while all of them are blocked."""
 
@@ -72,7 +73,7 @@ class Crew:
         self.put_back(worker)
 
     def put_back(self, worker: Worker) -> None:
-        worker.solo = False
+        worker.solo, worker.blocked_rounds = False, 0
         if worker.killed:
             return
         if len(self._shared) < self.shared_wanted:
@@ -116,6 +117,11 @@ class Crew:
         idle.sort(key=lambda worker: worker.idle_since)
         for worker in idle[: max(0, len(self.waiting_solo) - leaving)]:
             self.dismiss(worker)
+
+    def wedged(self) -> list[Worker]:
+        """Shared workers that have long kept calls waiting for a loop that does not turn."""
+        stuck = (worker for worker in self._shared if worker.blocked_rounds >= WEDGED_ROUNDS)
+        return [worker for worker in stuck if len(worker.jobs) > (worker.on_loop is not None)]
 
     def tend(self, now: float) -> None:
         for worker in self._shared:

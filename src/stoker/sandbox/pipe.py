@@ -12,8 +12,10 @@ from stoker.protocol.outcomes import Result
 from stoker.protocol.steps import Run, Wire
 from stoker.sandbox.jobs import Prepare
 
-SLOT_BYTES = 16
-"""Memory that both share: the number of the call that is running, then the lease's end or 0."""
+SLOT_BYTES = 24
+"""Memory that both share: the number of the call that is running, the lease's end or 0, and a
+count that rises every `PULSE_S` while the worker's loop turns."""
+PULSE_S = 0.4
 
 
 class Begin(Wire, tag=0):

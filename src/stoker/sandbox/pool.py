@@ -72,6 +72,8 @@ class WorkerPool:
                     worker.check()
                 for crew in self._crews:
                     self._may_retry = not crew.starting
+                    for worker in crew.wedged():
+                        self._kill_shared(worker, None)
                     crew.tend(asyncio.get_running_loop().time())
                     self._dispatch(crew)
                 await asyncio.sleep(TEND_S)
@@ -159,12 +161,16 @@ class WorkerPool:
         if steps:
             loop = asyncio.get_running_loop()
             loop.call_later(GRACE_S / GRACE_STEPS, self._insist, worker, pending, job, steps - 1)
-            return
+        else:
+            self._kill_shared(worker, job)
+
+    def _kill_shared(self, worker: Worker, job: Job | None) -> None:
+        """`job` is blamed, unless another is seen to block the loop."""
         if culprit := (worker.blocked_rounds and worker.on_loop) or job:
             self._suspects.strike(culprit, STRIKES_TO_ISOLATE)
             self._suspects.unstoppable.add(culprit.invoke.name)
-        name = culprit.invoke.name if culprit else "what an object left running"
-        log.warning("killing a shared worker to stop %s: it needs isolated=True", name)
+        why = f"{culprit.invoke.name} needs isolated=True" if culprit else "no tool is to blame"
+        log.warning("killing a shared worker that is stuck: %s", why)
         self._ctx.counters["sandbox_workers_killed"] += 1
         self._crews[worker.stateful].dismiss(worker)
 

@@ -41,8 +41,8 @@ class Worker:
         """By the node, on purpose."""
         self.idle_since = 0.0
         self.blocked_rounds = 0
-        """For how many checks in a row one job has been found running."""
-        self._last_on_loop = 0
+        """For how many checks in a row its loop has not turned."""
+        self._pulse = b""
         self.jobs: dict[int, Job] = {}
         self.objects: dict[str, None] = {}
         self.forgetting: set[str] = set()
@@ -65,13 +65,10 @@ class Worker:
     @property
     def on_loop(self) -> Job | None:
         """The job whose code is running at this instant, or was when the worker died."""
-        return self.jobs.get(self._running_number())
-
-    def _running_number(self) -> int:
-        return int.from_bytes(self._slot[:8], sys.byteorder)
+        return self.jobs.get(int.from_bytes(self._slot[:8], sys.byteorder))
 
     def allow(self, until: float) -> None:
-        self._slot[8:] = struct.pack("d", until)
+        self._slot[8:16] = struct.pack("d", until)
 
     def close(self) -> None:
         """The slot holds a descriptor, which must not wait for the garbage collector."""
@@ -82,9 +79,8 @@ class Worker:
         self._ending.set()
 
     def check(self) -> None:
-        number = self._running_number()
-        self.blocked_rounds = self.blocked_rounds + 1 if 0 < number == self._last_on_loop else 0
-        self._last_on_loop = number
+        pulse, self._pulse = self._pulse, self._slot[16:]
+        self.blocked_rounds = self.blocked_rounds + 1 if pulse == self._pulse else 0
 
     async def live(self, fuse: Fuse | None) -> int:
         """Serve the pipe until the process is dead, and return its exit code."""

@@ -19,6 +19,7 @@ from stoker.sandbox.children import Child
 from stoker.sandbox.execution import execute
 from stoker.sandbox.offloop import OffLoop
 from stoker.sandbox.pipe import (
+    PULSE_S,
     SLOT_BYTES,
     Begin,
     Broken,
@@ -122,7 +123,9 @@ async def _serve(app: App | ConfigError, node: socket.socket, slot: memoryview) 
     worker = _Worker(App("unloadable") if isinstance(app, ConfigError) else app, node, slot)
     await worker.pipe.open()
     worker.pipe.send(Broken(str(app)) if isinstance(app, ConfigError) else _catalog(app))
-    await asyncio.Event().wait()
+    while True:
+        slot[2] += 1
+        await asyncio.sleep(PULSE_S)
 
 
 def serve(spec: str, node_fd: int, slot_fd: int) -> None:
@@ -136,7 +139,7 @@ def serve(spec: str, node_fd: int, slot_fd: int) -> None:
     node.set_inheritable(False)
     shared = memoryview(mmap.mmap(slot_fd, SLOT_BYTES))
     os.close(slot_fd)
-    slot, lease_end = shared[:8].cast("Q"), shared[8:].cast("d")
+    slot, lease_end = shared.cast("Q"), shared[8:16].cast("d")
     if lease_end[0]:
         deadline.enforce(lease_end)
     importlib.invalidate_caches()
