@@ -18,13 +18,21 @@ class Moves:
         self.talk = talk or Talk(me, parts.model.chat(system=SYSTEM), system)
         self.depth = me.name.count("/")
         self._boxes = {}
+        self._bulky, self._clinging = me.name.startswith("bulk"), me.name.startswith("sandboxes")
+        """A session is named after its run's profile."""
 
     async def turn(self):
         moves = {
-            self.diamond: 4, self.failure: 2, self.race: 2, self.deadline: 2, self.state: 5,
-            self.chat: 5, self.family: 2 * (self.depth < 3), self.chance: 1,
-            self.heavy: 3 if self.me.name.startswith("bulk") else 0.15,
-        }  # fmt: skip
+            self.diamond: 4,
+            self.failure: 2,
+            self.race: 2,
+            self.deadline: 2,
+            self.state: 15 if self._clinging else 5,
+            self.chat: 5,
+            self.family: 2 if self.depth < 3 else 0,
+            self.chance: 1,
+            self.heavy: 3 if self._bulky else 0.15,
+        }
         outcomes = []
         for move in self.dice.choices([*moves], [*moves.values()], k=self.dice.randint(1, 3)):
             outcomes += await move()
@@ -66,7 +74,7 @@ class Moves:
 
     async def state(self):
         parts, dice = self.parts, self.dice
-        kind = dice.choices([parts.Notes, parts.Folder], [12, 1])[0]
+        kind = dice.choices([parts.Notes, parts.Folder], [3 if self._clinging else 12, 1])[0]
         if kind not in self._boxes:
             self._boxes[kind] = kind(), []
         box, earlier = self._boxes[kind]
@@ -74,7 +82,8 @@ class Moves:
         for _ in range(dice.randint(1, 4)):
             label, fail, timed = self.me.label(), dice.random() < 0.2, dice.random() < 0.1
             write = box.write.options(timeout=0.3) if timed else box.write
-            call = write(label, inputs, self.seconds(), fail)
+            seconds = 9 if self._clinging and dice.random() < 0.15 else self.seconds()
+            call = write(label, inputs, seconds, fail)
             may = ["ValueError"] * fail + ["Timeout"] * timed
             if doomed is None and dice.random() < 0.2:
                 doomed, may = call, [*may, *CANCEL]

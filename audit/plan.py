@@ -96,7 +96,10 @@ class Plan:
 
     def _node(self, place):
         node = {"name": place.name, "role": place.role, "address": place.address(1)}
-        instance = {"name": f"{place.name}-i", "slots": 3 if self.profile == "overload" else 64}
+        instance = {
+            "name": f"{place.name}-i",
+            "slots": 3 if self.profile in ("overload", "crowd") else 64,
+        }
         if place.role == "models":
             mock = self.of("mock")[self.of("models").index(place)]
             instance |= {"pool": "mock", "url": f"http://{mock.address()}", "cache_tokens": 50_000}

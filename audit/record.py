@@ -24,9 +24,14 @@ def _file(folder):
     return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
 
 
+def now():
+    """The true time, even in a node whose `time.time` has been set wrong."""
+    return time.clock_gettime(time.CLOCK_REALTIME)
+
+
 def note(kind, **fields):
     """One write, so a killed process leaves whole lines. The time is read before it."""
-    line = json.dumps({"kind": kind, "t": time.clock_gettime(time.CLOCK_REALTIME), **fields}) + "\n"
+    line = json.dumps({"kind": kind, "t": now(), **fields}) + "\n"
     os.write(_file(os.environ[FOLDER_VARIABLE]), line.encode())
 
 

@@ -18,6 +18,7 @@ PROFILES = {
     "bulk": "mostly on hosts, with many values of 1.5 MB",
     "clocks": "a storm, with each node's wall clock up to 8 s wrong",
     "overload": "a storm, with three slots an instance",
+    "crowd": "three slots an instance, and no fault but the last blackout",
     "quiet": "no fault but the last blackout",
 }
 
@@ -43,7 +44,7 @@ class Drawing:
 
     def draw(self):
         plan, dice = self.plan, self.dice
-        if plan.profile == "quiet":
+        if plan.profile in ("quiet", "crowd"):
             return []
         disks = 4 if plan.profile == "ledger" else 1
         kinds = {

@@ -64,8 +64,7 @@ class Users:
         """A new one, or one that has been idle for long enough to have left memory."""
         if self._idle and self._idle[0][0] < time.time() - IDLE_S and random.random() < 0.7:
             return self._idle.pop(0)[1]
-        prefix = "bulk" if self.plan.profile == "bulk" else "s"
-        session = Session(self.wire, f"{prefix}{next(self._numbers)}")
+        session = Session(self.wire, f"{self.plan.profile}{next(self._numbers)}")
         self.sessions.append(session)
         await session.open()
         return session

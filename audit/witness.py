@@ -5,7 +5,7 @@ import secrets
 from random import Random
 
 import stoker
-from audit.record import VALUE, digest, note, unpadded
+from audit.record import VALUE, digest, note, now, unpadded
 
 
 class Witness:
@@ -26,6 +26,7 @@ class Witness:
         """`after` are the futures among its arguments, and `may` the ways that it may fail."""
         self._watched[id(future)] = future, label
         fields = {"after": [self._watched[id(each)][1] for each in after], "may": may, **more}
+        fields["since"] = None if stoker.info().replaying else now()
         future.add_done_callback(lambda _: self._saw(self.outcome(future), **fields))
         return future
 
