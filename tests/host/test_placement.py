@@ -3,7 +3,7 @@ from collections import Counter
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stoker.host.placement import Candidate, plan
+from stoker.host.placement import Candidate, outreached, plan
 
 HOSTS = list("abcdef")
 
@@ -51,3 +51,12 @@ def test_each_host_ends_up_committing_to_one_ledger():
     hosts = {name: Candidate(True, n % 2) for n, name in enumerate("abcd")}
     owners = settle([*"aabbccdd"] * 8, hosts, 2)
     assert all(hosts[owner].home == shard % 2 for shard, owner in enumerate(owners))
+
+
+def test_a_host_yields_only_to_one_that_reaches_clearly_more():
+    whole = {"coder": 40, "sandbox": 25}
+    assert outreached({"coder": 40}, whole)
+    assert outreached({"coder": 40, "sandbox": 5}, whole)
+    assert not outreached({"coder": 38, "sandbox": 24}, whole)
+    assert not outreached({"coder": 40}, {"coder": 40})
+    assert not outreached({"coder": 40}, {"sandbox": 25})

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING, Literal
 
+from stoker.config import SANDBOX_POOL
 from stoker.host.futures import Step, Timer
 from stoker.host.records import Rebound
 from stoker.limits import LEASE_WAIT_S
@@ -122,7 +123,7 @@ class Binder:
                 return
 
     def _revoke(self, binding: Binding) -> None:
-        if not self._rt.fleet.reachable:
+        if not self._rt.fleet.serves(SANDBOX_POOL):
             # With nowhere else to go, the fault may be ours. A revocation would only kill work.
             self._rt.unsettled_binders[self] = None
             return

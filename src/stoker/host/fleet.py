@@ -1,5 +1,6 @@
 """A host's view of the instances: which may be given work, and which are lost."""
 
+from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
@@ -98,9 +99,12 @@ class Fleet:
         lost, self._newly_lost = self._newly_lost, set()
         return lost
 
-    @property
-    def reachable(self) -> bool:
-        return any(not server.lost and server.load for server in self.servers.values())
+    def reach(self) -> dict[str, int]:
+        """How many instances of each pool are not lost."""
+        return dict(Counter(s.instance.pool for s in self.servers.values() if not s.lost))
+
+    def serves(self, pool: str) -> bool:
+        return any(s.up and s.instance.pool == pool for s in self.servers.values())
 
     def _server(self, node: Node, instance: Instance, now: float) -> Server:
         server = self.servers.get(instance.name)

@@ -28,7 +28,7 @@ class Holdings:
         ctx: NodeContext,
         runtime: Runtime,
         spawn: Spawn,
-        fit_to_own: Callable[[], bool],
+        draining: Callable[[], bool],
         poke_hosts: Callable[[], None],
     ) -> None:
         self.stewards: dict[int, Steward] = {}
@@ -36,7 +36,8 @@ class Holdings:
             Committer(ledger, ctx.counters, self._pause_s, runtime.dispatch.poll_policy)
             for ledger in ctx.ledgers
         ]
-        self.fit_to_own = fit_to_own
+        self.draining = draining
+        self.reach = runtime.fleet.reach
         self._ctx = ctx
         self._rt = runtime
         self._spawn = spawn

@@ -56,7 +56,7 @@ class Host:
         self._rt = rt = Runtime(ctx, program, asyncio.get_running_loop())
         rt.programs |= builtin.versions() if builtin else {}
         self._door = Door(rt)
-        self._holdings = Holdings(ctx, rt, self._spawn, self._fit_to_own, self._poke_hosts)
+        self._holdings = Holdings(ctx, rt, self._spawn, self._draining, self._poke_hosts)
         self._ownership = Ownership(ctx, self._holdings, self._forwarder.on_moved)
         self._desk = FrontDesk(
             ctx,
@@ -231,9 +231,8 @@ class Host:
                 return program
         return self._program
 
-    def _fit_to_own(self) -> bool:
-        cut_off = all(server.lost for server in self._rt.fleet.servers.values())
-        return self._ctx.node.name not in self._directory.draining and not cut_off
+    def _draining(self) -> bool:
+        return self._ctx.node.name in self._directory.draining
 
     async def _watch_ledger_space(self) -> None:
         while True:

@@ -24,6 +24,8 @@ BEAT_S = 0.2
 SUSPECT_S = 1.0
 CONFIRMED_S = 2.0
 """A host that has not heard from the ledger for this long refuses requests."""
+BEATS_BEHIND_MAX = 4
+"""Hosts notice a lost instance at slightly different times, so a difference must last."""
 BUSY_SHARDS_GIVEN = 2
 """At each beat, so that their next owners replay a few at a time."""
 _BEATS = b"beat/"
@@ -35,12 +37,15 @@ class Beat(Struct, array_like=True):
     count: int
     fit: bool
     home: int
+    reach: dict[str, int]
+    """How many instances of each pool it reaches. Empty while it drains."""
 
 
 class Holder(Protocol):
     """The host, as `Ownership` sees it."""
 
-    def fit_to_own(self) -> bool: ...
+    def draining(self) -> bool: ...
+    def reach(self) -> dict[str, int]: ...
     def held(self) -> dict[int, int]:
         """The epoch of each shard that it runs or is still letting go of."""
 
@@ -61,6 +66,7 @@ class Ownership:
         self._values: list[bytes | None] = [None] * ctx.cluster.shards
         self._silences: dict[bytes, tuple[bytes, float]] = {}
         self._count = 0
+        self._beats_behind = 0
         names = [node.name for node in ctx.cluster.nodes if node.role == "host"]
         self._home = [*names, ctx.node.name].index(ctx.node.name) % len(ctx.ledgers)
         self._confirmed_s = -1e9
@@ -104,8 +110,12 @@ class Ownership:
 
     async def _beat(self) -> None:
         ctx, heads = self._ctx, Range.prefix(HEADS)
-        fit = self._whole and self._holder.fit_to_own()
-        beat = Beat(ctx.incarnation, ctx.endpoint.address, self._count, fit, self._home)
+        able = self._whole and not self._holder.draining()
+        reach = self._holder.reach() if able else {}
+        behind = any(placement.outreached(reach, other.reach) for other in self.hosts.values())
+        self._beats_behind = self._beats_behind + 1 if behind else 0
+        fit = able and self._beats_behind < BEATS_BEHIND_MAX
+        beat = Beat(ctx.incarnation, ctx.endpoint.address, self._count, fit, self._home, reach)
         put = Put(_BEATS + ctx.node.name.encode(), stored.encode(beat))
         beats, found = (await ctx.ledgers[0].txn([], [put], [Range.prefix(_BEATS), heads])).reads
         self._count += 1  # only now, so that a host which hears no answers looks dead
@@ -155,11 +165,11 @@ class Ownership:
         unfinished = [s for s, head in enumerate(self.heads) if head.owner == me and s not in held]
         hosts = {name: placement.Candidate(b.fit, b.home) for name, b in self.hosts.items()}
         moves = placement.plan(owners, hosts, len(self._ctx.ledgers), me)
-        busy_given = 0
+        busy_given, urgent = 0, self._beats_behind and not self._holder.draining()
         for shard in moves.give:
             busy = self._holder.busy(shard)
             busy_given += busy
-            if not busy or busy_given <= BUSY_SHARDS_GIVEN:
+            if not busy or busy_given <= BUSY_SHARDS_GIVEN or urgent:
                 self._holder.give_up(shard)
         wanted = [shard for shard in sorted({*moves.take, *unfinished}) if shard not in held]
         await asyncio.gather(*map(self._take, wanted))

@@ -20,6 +20,16 @@ class Moves(NamedTuple):
     give: list[int]
 
 
+def outreached(mine: Mapping[str, int], theirs: Mapping[str, int]) -> bool:
+    """Whether another host would serve these sessions better, from how many instances of each pool
+    the two reach. Never true both ways, and a pool that is down for all counts for nothing."""
+
+    def lacks(one: Mapping[str, int], other: Mapping[str, int]) -> bool:
+        return any(2 * one.get(pool, 0) < count for pool, count in other.items())
+
+    return lacks(mine, theirs) and not lacks(theirs, mine)
+
+
 def plan(owners: Sequence[str], hosts: Mapping[str, Candidate], ledgers: int, me: str) -> Moves:
     """`owners` is by shard. Shards stay where they are, but to even out the counts or to go home.
 
