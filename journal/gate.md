@@ -47,7 +47,20 @@ This departs from "every turn keeps one running" for a turn that has not begun. 
 `first_step_s` and `longest_stall_s`, and only when the fleet is over its budget.
 
 The two other stops remain, far over the budget, for what holding turns cannot reach: one huge fan-out,
-and agents that live long and grow.
+and agents that live long and grow. In `long-lived`, short p99 is 361 with no gate and 3.6 with it.
+On the bundled scenarios those two stops never mattered.
+
+## Short turns
+
+Our own scenarios showed that the gate could do great harm where the bundled ones showed none.
+
+| slowdown p99, short p99 | no gate | every turn held alike | long turns first |
+|---|---|---|---|
+| `mixed-kinds`, 90,000 sessions | 8.7, 27 | 140, 2.8 | 1.60, 2.7 |
+| `cold-chats`, 100,000 sessions | 2.7, 5.0 | 19, 6.5 | 2.8, 5.2 |
+
+A 3 s question that waits a minute saves the fleet nothing. So a family of sessions whose turns average
+under 100 steps is held only 25% over the budget, and long turns wait in proportion to their length.
 
 ## The feedback
 
@@ -67,8 +80,8 @@ and agents that live long and grow.
 
 Refusing new sessions puts all of an overload's delay on one turn in six. At 52,000 sessions, slowdown
 p99 was 9.8 when the door shut as soon as the gate had a queue, 6.0 when 60% of the budget may wait at
-the gate, and 2.2 with no door, at the same short steps. We chose the middle: admitted sessions are
-promised progress, so their wait must have a bound.
+the gate, and 2.1 when 120% may, with short p99 at 3.0, 2.6 and 2.8. We chose 120%, which is about one
+turn's length of waiting. Admitted sessions are promised progress, so that wait must have a bound.
 
 In `trace` a turn has about 12 short steps, so one late opening is 8% of them. At twice the load, with no
 door, short p99 was 79. So where turns are short, the door keeps 4% of the budget free for sessions

@@ -153,7 +153,6 @@ class Server(Node):
 
     def obey(self, order):
         if type(order) is Rank:
-            self.world.count("ranks")
             self.engine.rank(order.chat, order.rank)
         elif type(order) is Warm:
             self.world.count("warms")
@@ -175,7 +174,6 @@ class Server(Node):
         result = Result(Status.OK, b"", timing)
         world.count("lane_s", request.decoding_s - request.started_s)
         if type(owner) is Warm:
-            world.count("warm_lane_s", request.decoding_s - request.started_s)
             self.scheduler.warmed(owner, result, now)
             return
         call = self.calls.pop(owner)
@@ -300,7 +298,6 @@ class World:
             node, chat = self.nodes[instance], self.chats[name]
             if transcript is not None:
                 chat.home = instance
-            self.count("advice")
             node.scheduler.on_advice(name, advice, transcript or chat.transcript, self.now)
             node.poll()
 
@@ -359,8 +356,7 @@ class World:
                 yield self.plan.think_until(self.now, idle_s)
             chat = [self.chat(f"{number}", session)]
             for turn in turns:
-                record = {"asked": self.now, "floor": turn.floor_s, "kind": session.kind}
-                record["tenant"] = session.tenant
+                record = {"asked": self.now, "floor": turn.floor_s}
                 if self.now < self.window[1]:
                     self.open_turns[number] = record
                 self.places -= 1

@@ -2,69 +2,97 @@
 
     python experiments/policy_model/run.py "peak n=44000" "peak n=44000 gate=0"
 
-`n`, `scale`, `seed`, `policy`, `cap`, `hosts`, `drain` and `timeline` are the run's. A key such as
-`gate.OVERDUE_EXCESS` sets a constant of the policy. Any other key with a dot is the scenario's, and
-the rest are policy options.
+`n`, `scale`, `seed`, `policy`, `cap`, `hosts`, `drain`, `out` and `timeline` are the run's. A key
+such as `gate.OVERDUE_EXCESS` sets a constant of the policy. Any other key with a dot is the
+scenario's, and the rest are policy options. `JOBS` in the environment sets the runs at once.
 """
 
 import gc
 import os
 import sys
-import time
 from concurrent.futures import ProcessPoolExecutor
 from importlib import import_module
+from pathlib import Path
 from statistics import fmean
 
 from model import World
 
+from stoker.bench.curves.rows import Point, Row, append_rows
 from stoker.bench.scenario import read_scenario
 
 
 def quantile(values, share):
-    return sorted(values)[min(len(values) - 1, int(share * len(values)))] if values else 0.0
+    return round(sorted(values)[int(share * len(values))], 3) if values else None
 
 
 def play(text):
     gc.disable()
-    began = time.process_time()
     name, *words = text.split()
     keys = dict(word.split("=", 1) for word in words)
-    for key in [key for key in keys if key.partition(".")[2].isupper()]:
-        module, _, constant = key.partition(".")
-        setattr(import_module(f"stoker.policy.aware.{module}"), constant, float(keys.pop(key)))
-    sets = [f"{key}={keys.pop(key)}" for key in list(keys) if "." in key]
-    if "n" in keys:
-        sets.append(f"load.sessions={keys.pop('n')}")
     scale, seed = float(keys.pop("scale", 0.04)), int(keys.pop("seed", 1))
+    policy, cap, out = keys.pop("policy", "aware"), keys.pop("cap", None), keys.pop("out", None)
+    timeline = keys.pop("timeline", None)
+    sets = [f"load.sessions={keys.pop('n')}"] if "n" in keys else []
+    asked = tuple(f"{key}={value}" for key, value in keys.items())
+    hosts, drain_s = int(keys.pop("hosts", 2)), float(keys.pop("drain", 1000))
+    for key in [key for key in keys if "." in key]:
+        module, _, constant = key.partition(".")
+        if constant.isupper():
+            setattr(import_module(f"stoker.policy.aware.{module}"), constant, float(keys.pop(key)))
+        else:
+            sets.append(f"{key}={keys.pop(key)}")
     scenario = read_scenario(name, sets=sets, scale=scale, seed=seed)
-    policy, hosts = keys.pop("policy", "aware"), int(keys.pop("hosts", 2))
-    drain_s, timeline = float(keys.pop("drain", 600)), keys.pop("timeline", None)
-    cap = round(float(keys.pop("cap", 1e9)) * scale)
     options = {key: float(value) for key, value in keys.items()}
-    world = World(scenario, policy, options, hosts, cap)
+    world = World(scenario, policy, options, hosts, round(float(cap or 1e9) * scale))
     world.run(min(drain_s, scenario.run.drain_s))
-    lines = [f"{text}\n    {figures(world, scale)} cpu={time.process_time() - began:.0f}"]
-    return "\n".join(lines + (list(history(world)) if timeline else []))
+    point = Point(
+        scenario=scenario.name,
+        mode="model",
+        policy=policy,
+        cap=cap and int(cap),
+        sessions=read_scenario(name, sets=sets).load.sessions,
+        scale=scale,
+        speed=1.0,
+        seed=seed,
+        sets=asked,
+    )
+    row = row_of(world, point)
+    if out:
+        append_rows(Path(out), [row])
+    return "\n".join([text, describe(world, row), *(history(world) if timeline else [])])
 
 
-def figures(world, scale):
-    turns = world.turns + list(world.open_turns.values())
-    times = [turn.get("done", world.now) - turn["asked"] for turn in turns]
-    slowdowns = [took / turn["floor"] for took, turn in zip(times, turns, strict=True)]
+def row_of(world, point):
+    """The model has no answers to check, so `sound` says nothing."""
+    turns, counts = world.turns + list(world.open_turns.values()), world.counts
+    slowdowns = [(turn.get("done", world.now) - turn["asked"]) / turn["floor"] for turn in turns]
     short = [pair for pairs in world.short.values() for pair in pairs]
-    counts, window_s = world.counts, world.scenario.run.measure_s
-    lane_s, steps = window_s * len(world.servers), max(1, counts["steps"])
-    late = " ".join(f"{k}={100 * n / len(short):.2f}" for k, n in world.late.most_common(5))
+    return Row(
+        point=point,
+        sound=True,
+        unfinished=len(world.open_turns),
+        refusals=counts["refusals"],
+        slowdown_p50=quantile(slowdowns, 0.5),
+        slowdown_p99=quantile(slowdowns, 0.99),
+        slowdown_p999=quantile(slowdowns, 0.999),
+        short_p99=quantile([pair[0] for pair in short], 0.99),
+        short_p99_warm=quantile([pair[1] for pair in short], 0.99),
+        turns_per_hour=round(counts["turns"] * 3600 / world.scenario.run.measure_s / point.scale),
+        cache_hit_rate=round(counts["hit"] / max(1, counts["known"]), 4),
+    )
+
+
+def describe(world, row):
+    counts, short = world.counts, sum(len(pairs) for pairs in world.short.values())
+    lane = counts["lane_s"] / world.scenario.run.measure_s / len(world.servers)
+    steps = max(1, counts["steps"])
+    late = " ".join(f"{cause}={100 * n / short:.2f}" for cause, n in world.late.most_common(4))
     return (
-        "slow={:.3f}/{:.3f}/{:.2f}".format(*(quantile(slowdowns, q) for q in (0.5, 0.99, 0.999)))
-        + " short={:.2f}/{:.2f}".format(*(quantile([p[i] for p in short], 0.99) for i in (0, 1)))
-        + f" hit={counts['hit'] / max(1, counts['known']):.4f}"
-        f" tph={counts['turns'] * 3600 / window_s / scale:.0f}"
-        f" steps/s={steps / window_s / scale:.0f}"
-        f" max/med={max(times) / quantile(times, 0.5):.1f}"
-        f" lane={counts['lane_s'] / lane_s:.3f}({counts['warm_lane_s'] / lane_s:.3f}) "
-        + " ".join(f"{k}={counts[k] / steps:.3f}" for k in ("warms", "ranks", "moves", "held"))
-        + f" ref={counts['refusals']} late%[{late}]"
+        f"    slow={row.slowdown_p50}/{row.slowdown_p99}/{row.slowdown_p999}"
+        f" short={row.short_p99}/{row.short_p99_warm} hit={row.cache_hit_rate}"
+        f" tph={row.turns_per_hour} lane={lane:.2f} ref={row.refusals} "
+        + " ".join(f"{key}={counts[key] / steps:.3f}" for key in ("warms", "moves", "held"))
+        + f" late%[{late}]"
     )
 
 

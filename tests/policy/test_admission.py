@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from stoker.protocol.signals import Directive, Instance, Load, Summary
-from tests.policy.rig import AWARE, Host, setting
+from tests.policy.rig import AWARE, Host, chat, setting
 
 
 def limit(host, budget):
@@ -45,6 +45,20 @@ def test_a_turn_under_way_always_keeps_one_agent_running():
     assert first.instance and not second.instance and not third.instance
     host.finish(first, 0.0)
     assert host.dispatcher.released(host.now) == [second]
+
+
+def test_a_short_turn_passes_where_a_long_one_waits():
+    host, small = Host(), chat(("questions", 100), ("why", 5))
+    for _ in range(10):
+        agent = host.agent()
+        host.finish(host.call(agent, transcript=small), 1.0)
+        host.dispatcher.agent_ended(agent, True, host.now)
+        host.dispatcher.turn_ended(agent.turn, True, host.now)
+    for _ in range(110):
+        host.call(host.agent())
+    limit(host, 100)
+    assert host.call(host.agent()).instance is None
+    assert host.call(host.agent(), transcript=small).instance
 
 
 def test_a_running_agent_is_held_only_before_a_long_tool():

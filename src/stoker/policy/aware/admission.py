@@ -22,6 +22,7 @@ TURNS_MIN = 32
 """With fewer turns at work than this, nobody is refused."""
 DOOR_SETTLING_S = 30.0
 DOOR_MARGIN = 0.08
+"""The door shuts this far above the level that it then keeps, so that it does not flap."""
 LONG_TURNS_INSIDE, SHORT_TURNS_INSIDE = 1.2, -0.04
 """The agents that may wait at the gate, over the budget, while the door is shut. In a long turn,
 one step that is late at the gate hardly counts. Short turns need room kept for them."""

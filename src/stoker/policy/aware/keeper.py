@@ -27,6 +27,7 @@ CYCLE = 0.055
 """The share of an LRU cache that is left to worthless blocks. Less needs more refreshes."""
 REFRESH_GAP_S = 3.0
 REWARM_GAIN = 2.5
+"""A lost context is warmed again once it ranks this many times above what it would push out."""
 SOON_RANK = 0.01
 """A context of this rank or more counts in full as demand for memory."""
 
@@ -47,7 +48,9 @@ class Keeper:
         self._changes: KeyedHeap[Context] = KeyedHeap()
         self._lost: KeyedHeap[Context] = KeyedHeap()
         self._unreviewed: OrderedDict[Context, float] = OrderedDict()
+        """In an LRU engine: idle contexts and their last use, until each nears its turn to go."""
         self._doomed: dict[Context, int] = {}
+        """Those that were then left to go, and their tokens."""
         self._doomed_tokens = 0
         self._priced_s = 0.0
 

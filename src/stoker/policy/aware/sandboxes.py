@@ -16,6 +16,9 @@ from stoker.protocol.outcomes import Result, Status
 from stoker.protocol.signals import Instance, Load
 
 RESERVE_DEVIATIONS = 1.5
+"""The slots kept for short steps are their mean use, and so many standard deviations."""
+BEARABLE_SLOTS, BEARABLE_QUEUE = 0.91, 0.43
+"""Short steps need free slots. A queue of long ones wastes none, and is ordered by slack."""
 HEAD_START_S = 20.0
 PACE_SAMPLES = 400
 RATIO_MAX = 6.0
@@ -73,6 +76,7 @@ class SandboxScheduler(BaseScheduler):
         self._switches = Switches.read(setting.options)
         self._long: KeyedHeap[Job] = KeyedHeap()
         self._fresh: KeyedHeap[Job] = KeyedHeap()
+        """The long jobs that have only just come. The short ones are in `queue`."""
         self._long_running = 0
         self._long_slots = instance.slots
         self._short_slots = Rate(30.0)
@@ -123,10 +127,10 @@ class SandboxScheduler(BaseScheduler):
     def load(self, now: float) -> Load:
         slots, short = self.instance.slots, self._short_slots.update(now * self._speed)
         self._long_slots = slots - min(round(short + RESERVE_DEVIATIONS * sqrt(short)), slots // 4)
+        self._unplaced.clear()  # with no peers, nobody asks for offers
         queued = len(self.queue) + len(self._long)
         pace, doubt = self._pace.read(now * self._speed)
-        # A queue of long runs wastes no slot and is ordered by slack, so some of it is welcome.
-        bearable = slots * 0.91 + 0.43 * self._long_running
+        bearable = BEARABLE_SLOTS * slots + BEARABLE_QUEUE * self._long_running
         strain = (self.running + queued) / bearable
         name = self.instance.name
         return Load(name, self.running, queued, pace=pace, pace_doubt=doubt, strain=strain)
