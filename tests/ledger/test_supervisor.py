@@ -218,6 +218,16 @@ async def test_members_speak_only_to_holders_of_a_certificate(make_members):
     await assert_whole(trio, B)
 
 
+async def test_a_burst_of_calls_fits_in_a_tls_connection(make_members, monkeypatch):
+    monkeypatch.setattr("stoker.ledger.steering.Steering.deadline_s", lambda self, size: 60)
+    single = make_members(1, credentials.secure)
+    await single.bring_up()
+    await single.write(1)
+    reads = (single.client.read([Range.prefix(b"data/")]) for _ in range(1500))
+    writes = (single.client.txn([], [Put(b"burst", b"")]) for _ in range(500))
+    assert all(await asyncio.gather(*reads, *writes))
+
+
 async def test_a_web_page_has_no_way_in(make_members):
     single = make_members(1)
     await single.bring_up()

@@ -26,6 +26,8 @@ _PAGE_BYTES = 4 << 20
 _PAGE_KEYS_FIRST = 512
 _PAGE_KEYS_MAX = 16_384
 _READ_ATTEMPTS = 3
+_CALLS_AT_ONCE = 48
+"""Of reads, and of writes, which so never wait behind reads. With TLS etcd may refuse 250."""
 _SURVEY_GAP_S = 0.5
 _REWOUND = "the ledger has gone back in time, as after a restore, so this process must restart"
 
@@ -38,6 +40,8 @@ class EtcdLedger:
         self.channels = [Channel(member.client, tls) for member in config.members]
         self._steering = Steering(len(self.channels))
         self._survey: asyncio.Task[None] | None = None
+        self._reading = asyncio.Semaphore(_CALLS_AT_ONCE)
+        self._writing = asyncio.Semaphore(_CALLS_AT_ONCE)
         self._term = 0
         self._cluster_id = 0
         self.revision = 0
@@ -53,7 +57,8 @@ class EtcdLedger:
         self, guards: Sequence[Guard], writes: Sequence[Write], reads: Sequence[Range] = ()
     ) -> Committed:
         size = check_txn(guards, writes, reads)
-        reply = await self._send(_transaction(guards, writes, reads), size)
+        async with self._writing:
+            reply = await self._send(_transaction(guards, writes, reads), size)
         answers = reply.responses[len(writes) if reply.succeeded else 0 :] if reads else ()
         found = [[(kv.key, kv.value) for kv in answer.range.kvs] for answer in answers]
         return Committed(reply.succeeded, reply.header.revision, found)
@@ -104,7 +109,8 @@ class EtcdLedger:
             target.key, target.range_end = span.start, _end(span)
             target.limit, target.revision = limit, revision
         wide = any(_end(span) for span in spans)
-        reply = await self._send(request, _PAGE_BYTES // 4 if wide else 0)
+        async with self._reading:
+            reply = await self._send(request, _PAGE_BYTES // 4 if wide else 0)
         return [answer.range for answer in reply.responses]
 
     async def _send(self, request: pb.TxnRequest, size: int) -> pb.TxnResponse:
