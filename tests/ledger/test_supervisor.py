@@ -223,9 +223,13 @@ async def test_a_burst_of_calls_fits_in_a_tls_connection(make_members, monkeypat
     single = make_members(1, credentials.secure)
     await single.bring_up()
     await single.write(1)
-    reads = (single.client.read([Range.prefix(b"data/")]) for _ in range(1500))
-    writes = (single.client.txn([], [Put(b"burst", b"")]) for _ in range(500))
-    assert all(await asyncio.gather(*reads, *writes))
+    reads = (single.client.read([Range.prefix(b"data/")]) for _ in range(1000))
+    writes = (single.client.txn([], [Put(b"burst", b"")]) for _ in range(1000))
+    single.signal(A, signal.SIGSTOP)  # So that they arrive together.
+    burst = asyncio.gather(*writes, *reads)
+    await asyncio.sleep(0)
+    single.signal(A, signal.SIGCONT)
+    assert all(await burst)
 
 
 async def test_a_web_page_has_no_way_in(make_members):
