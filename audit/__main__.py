@@ -13,6 +13,7 @@ from audit.schedule import PROFILES
 
 _folder = click.argument("folder", type=click.Path(path_type=Path, resolve_path=True))
 _start = click.option("--start", type=float, required=True, help="When the load starts: Unix time.")
+_without = click.option("--without", type=click.Choice([*sabotage.EDITS]), help="Drop a safeguard.")
 
 
 def _planning(command):
@@ -53,7 +54,7 @@ def main():
 @main.command()
 @_planning
 @click.option("--no-cuts", is_flag=True, help="Use loopback, where there are no namespaces.")
-@click.option("--without", type=click.Choice([*sabotage.EDITS]), help="Remove a safeguard.")
+@_without
 def run(no_cuts, without, **options):
     """Run a whole audit on this machine, in the new FOLDER."""
     if not no_cuts:
@@ -68,12 +69,15 @@ def run(no_cuts, without, **options):
 @main.command()
 @_folder
 @click.argument("names", nargs=-1, type=click.Choice([*probes.PROBES]))
-def probe(folder, names):
+@_without
+def probe(folder, names, without):
     """Try the docs' other claims, or those NAMES, one by one, in the new FOLDER."""
     network.enter()
     plan = Plan(folder, 0, 0, 0, "quiet")
     plan.lay_out([])
     plan.write(app="audit.probes.app:app")
+    if without:
+        sabotage.install(without, folder)
     held = asyncio.run(probes.run(plan, network.Network(plan.places), names or probes.PROBES))
     sys.exit(int(not all(held)))
 

@@ -124,7 +124,7 @@ class Drawing:
         holder, *lagging = self.dice.sample(sound, len(sound))
         return [
             Fault(at, 0, "copy", self.fragile),
-            Fault(at + 1, 4, "pause", lagging, "tree"),
+            Fault(at + 1, 4, self.dice.choice(["kill", "pause"]), lagging, "tree"),
             self.cut(at + 1, 4, lagging),
             Fault(at + 4.5, 0.5, "spoil", self.fragile, self.dice.choice(["old", "empty"])),
             Fault(at + 4.5, 5, self.dice.choice(["kill", "pause"]), [holder], "tree"),

@@ -31,7 +31,7 @@ class Session:
             seen = seen["status"]
         fields = {"status": reply.status, "body": seen, "host": reply.host, "since": reply.since}
         note("reply", session=self.id, op=op, **fields, **about)
-        if reply.status == 200 and seen["events"] <= self.cursor:
+        if reply.status == 200 and op != "trespass" and seen["events"] <= self.cursor:
             self.state = seen["state"]
         return reply
 

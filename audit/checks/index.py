@@ -42,7 +42,7 @@ class Record:
         for entry in self.of("event", "chat"):
             seen += [(value, entry) for value in VALUE.findall(str(entry["value"]))]
         for reply in self.of("reply"):
-            if reply["status"] == 200 and isinstance(reply["body"], dict):
+            if reply["status"] == 200 and reply["op"] != "trespass":
                 seen += [(value, reply) for value in VALUE.findall(str(reply["body"]["result"]))]
         return sorted(seen, key=lambda pair: pair[1]["t"])
 

@@ -121,7 +121,9 @@ async def single_faults(lab):
         faults[role, "is paused"] = lambda node: node.paused()
         faults[role, "is not heard"] = lambda node: cut([node.name], everyone, back=False)
     faults["global", "and its standby are killed"] = lambda _: lab.machine.down(lab.nodes("global"))
-    faults["sandbox", "has its workers paused"] = lambda node: node.paused("children")
+    faults["sandbox", "has its workers paused"] = lambda node: node.paused(
+        "children", {entry["pid"] for entry in lab.noted("", "begin")}.__contains__
+    )
     for role, lost in [
         ("host", "ledger"), ("host", "sandbox"), ("host", "models"), ("host", "host"),
         ("sandbox", "ledger"), ("sandbox", "host"), ("models", "ledger"),
