@@ -68,6 +68,7 @@ class Steward:
             due_s = self._rt.now() + FOLD_EVERY_S * self._rt.rng.uniform(0.5, 1.5)
             while self._rt.now() < due_s and self.shard.log.unfolded_bytes < FOLD_BYTES:  # noqa: ASYNC110
                 await asyncio.sleep(1)
+            self._evict()  # or an ended session that is read now and then would never expire
             await self._fold(changed=self._expire())
             self._evict()
 
