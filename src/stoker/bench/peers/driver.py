@@ -1,7 +1,8 @@
 """The workload as a team would run it with no runtime: tasks, a router, and nothing durable."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 
 import aiohttp
 import msgspec
@@ -52,6 +53,7 @@ class Driver:
         self.peer = peer
         self._http = http
         self._urls = urls
+        self._developers = dict.fromkeys(urls, 0)
         self.kit = kit
         pool = peer.scenario.sandboxes
         self._sandboxes = [_Sandbox(sandbox_name(n), pool.slots) for n in range(pool.instances)]
@@ -62,15 +64,30 @@ class Driver:
     def least_loaded(self) -> _Sandbox:
         return min(self._sandboxes, key=lambda sandbox: (sandbox.runs, sandbox.sessions))
 
-    async def finish(self, session: int, agent: str) -> None:
-        await self.peer.finish(self._http, self._urls[session % len(self._urls)], agent)
+    def router_of(self, session: Session) -> str:
+        return self._urls[session.number % len(self._urls)]
 
-    async def complete(self, caller: Caller, messages: list[bytes]) -> str:
+    @contextmanager
+    def developer_router(self, session: Session) -> Iterator[str]:
+        """Where each router has servers of its own, keep their loads even."""
+        url = self.router_of(session)
+        if self.peer.options.get("spreads"):
+            url = min(url, *self._urls, key=self._developers.__getitem__)
+        self._developers[url] += 1
+        try:
+            yield url
+        finally:
+            self._developers[url] -= 1
+
+    async def finish(self, router: str, agent: str) -> None:
+        await self.peer.finish(self._http, router, agent)
+
+    async def complete(self, router: str, caller: Caller, messages: list[bytes]) -> str:
         """Tries until it is served, as a patient client would."""
         fields = msgspec.json.encode({"model": MODEL_POOL, **self.peer.fields(caller)})
         body = b'%b,"messages":[%b]}' % (fields[:-1], b",".join(messages))
         headers = self.peer.headers(caller)
-        url = f"{self._urls[caller.session % len(self._urls)]}/v1/chat/completions"
+        url = f"{router}/v1/chat/completions"
         while True:
             pause_s = _RETRY_S / self.peer.speed
             try:
@@ -99,7 +116,9 @@ class _Visit:
 
     async def answer(self, turn: Turn) -> str:
         if self._planner is None:
-            self._planner = _Agent(self._driver, self._session, self._driver.least_loaded(), "plan")
+            driver, session = self._driver, self._session
+            router = driver.router_of(session)
+            self._planner = _Agent(driver, session, driver.least_loaded(), router, "plan")
             self._planner.sandbox.sessions += 1
         first = step_id(turn.session, turn.index)
         self._planner.note(first | WHOLE, 0)
@@ -112,13 +131,16 @@ class _Visit:
     async def close(self) -> None:
         if self._planner:
             self._planner.sandbox.sessions -= 1
-            await self._driver.finish(self._session.number, self._planner.name)
+            await self._driver.finish(self._planner.router, self._planner.name)
 
 
 class _Agent(Actor):
-    def __init__(self, driver: Driver, session: Session, sandbox: _Sandbox, name: str) -> None:
+    def __init__(
+        self, driver: Driver, session: Session, sandbox: _Sandbox, router: str, name: str
+    ) -> None:
         super().__init__(session, driver.kit.setup.bytes_per_token)
         self.sandbox = sandbox
+        self.router = router
         self.name = f"s{session.number}-{name}"
         self._role = "planner" if name == "plan" else "developer"
         self._driver = driver
@@ -144,7 +166,7 @@ class _Agent(Actor):
         self._chat += [_encode("user", message) for message in messages]
         session, last = self.session.number, step == self._last_call
         caller = Caller(session, self.name, self._role, self._calls, last, self._next[step])
-        reply = await self._driver.complete(caller, self._chat)
+        reply = await self._driver.complete(self.router, caller, self._chat)
         self._calls += 1
         self._chat.append(_encode("assistant", reply))
         self.note(step, digest(reply))
@@ -178,12 +200,14 @@ class _Agent(Actor):
     async def _develop(self, task: Task, siblings: Mapping[int | None, asyncio.Task[str]]) -> str:
         needed = siblings.get(task.agent.depends_on)
         sibling = await needed if needed else None
-        agent = _Agent(self._driver, self.session, self.sandbox, f"{task.turn}-{task.index}")
         first = step_id(self.session.number, task.turn, task.index)
-        agent.expect(first, task.agent, ends=True)
-        result = await agent.develop(task, sibling)
+        with self._driver.developer_router(self.session) as router:
+            name = f"{task.turn}-{task.index}"
+            agent = _Agent(self._driver, self.session, self.sandbox, router, name)
+            agent.expect(first, task.agent, ends=True)
+            result = await agent.develop(task, sibling)
         self.note(first | WHOLE, digest(result))
-        await self._driver.finish(self.session.number, agent.name)
+        await self._driver.finish(router, agent.name)
         return result
 
 

@@ -90,18 +90,19 @@ async def _until_routing(child: Child, url: str, servers: int) -> None:
 class SGLang(_Router):
     package = "sglang_router"
     tuned: ClassVar[dict[str, Any]] = {
-        "policy": "manual",
+        "policy": "",
         "assignment_mode": "min_load",
         "balance_abs_threshold": 32,
-        "cache_threshold": 0.7,
+        "cache_threshold": 0.3,
         "sticks": "agent",
     }
 
     def flags(self) -> dict[str, object]:
         models = self.scenario.models
+        best = "cache_aware" if self.scenario.load.trace else "manual"
         return {
             "log-level": "warn",
-            "policy": self.options["policy"],
+            "policy": self.options["policy"] or best,
             "assignment-mode": self.options["assignment_mode"],
             "balance-abs-threshold": self.options["balance_abs_threshold"],
             "cache-threshold": self.options["cache_threshold"],
@@ -156,6 +157,7 @@ class VllmProgram(_VllmRouter):
         "max_segment_rounds": 1000,
         "binding_only": False,
         "servers_per_router": 4,
+        "spreads": True,
         "metrics_s": 1.0,
         "paused_s": 1800.0,
     }

@@ -1,0 +1,58 @@
+"""`--peer gateway` on the virtual clock, with no HTTP. It takes the arguments of `stoker bench`:
+
+python experiments/gateway/simulated.py stock --scale 0.04 --policy aware --out DIR
+"""
+
+import asyncio
+import secrets
+import sys
+from types import SimpleNamespace
+
+from stoker import sim
+from stoker.bench import simulated
+from stoker.bench.kit import MODEL_POOL
+from stoker.bench.peers.driver import Driver
+from stoker.bench.peers.gateway import Gateway
+from stoker.cli.main import main
+from stoker.errors import Refused
+from stoker.gateway import agent
+from stoker.gateway.bodies import read_request
+from stoker.gateway.relay import Identity, Relay
+
+run = SimpleNamespace()
+
+
+class Cluster(sim.SimCluster):
+    def __init__(self, config, app, *rest, **options):
+        super().__init__(config, agent.app, *rest, **options)
+        run.cluster = self
+
+
+class Direct(Driver):
+    def __init__(self, client, kit):
+        super().__init__(Gateway(run.job.scenario, 1.0), None, [""], kit)
+        self.relays = [Relay(host, 1.0) for host in run.cluster.sessions("load-0")]
+
+    async def complete(self, router, caller, messages):
+        body = b'{"model":"%b","messages":[%b]}' % (MODEL_POOL.encode(), b",".join(messages))
+        chat = read_request(body, [MODEL_POOL])
+        who = Identity("default", str(caller.session), caller.agent, "")
+        relay = self.relays[caller.session % len(self.relays)]
+        while True:
+            try:
+                outcome = await relay.call(who, secrets.token_hex(12), chat, None)
+            except Refused as refusal:
+                await asyncio.sleep(refusal.retry_after_s)
+            else:
+                return outcome.notice.message["content"]
+
+
+def simulate(job, *rest, plain=simulated.simulate):
+    run.job = job
+    return plain(job, *rest)
+
+
+if __name__ == "__main__":
+    sim.SimCluster, simulated.StokerService, simulated.simulate = Cluster, Direct, simulate
+    sys.argv[1:1] = ["bench", "--sim"]
+    main()
