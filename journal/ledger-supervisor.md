@@ -63,6 +63,9 @@ not answer.
 | All restart, until all vote | 3.6 |
 | Reading the 500 MiB, and backing it up | 2.6 and 4.4 |
 
+`tests/ledger/test_random_faults.py` overlaps kills, pauses, wipes and rollbacks under a writer. With
+`LEDGER_FAULT_ROUNDS=40` it lost nothing and always recovered, on three and on five members, with etcd 3.4.23 and 3.5.30.
+
 ## Not covered
 
 A majority of disks rolled back together. A disk that lies about `fsync`. The tests kill processes, so they do not

@@ -37,6 +37,9 @@ of using libraries. It is here because it halves the client's cost, and takes a 
 every node. It is tested against `h2`'s strict server and against three etcd builds, with and without TLS.
 Decoding two header blocks was a third of its profile, so blocks that only point into the table are memoised.
 
+Owning the client has had a price. A review found that it ignored the server's limit on streams, which is 250 for etcd
+3.4.16 with TLS, so a burst of reads was reset. Reads and writes are now each limited to 48 at once.
+
 A fixed deadline either finds a dead leader slowly or never succeeds on a slow machine. It starts at 300 ms, doubles
 when every member in turn has missed it, and decays. A timeout first takes one more look at the socket, since
 the process that was late may be the caller.
@@ -71,5 +74,5 @@ by side on the busy machine, the three members ended at 2.6 GB padded and 8.9 GB
 ## Backups
 
 etcd's own snapshots need a second program to restore, differ by version, and cannot move `stoker dev`'s sessions. So
-a backup is the keys and values at one revision. Compaction every 5 s would take that revision away, so the backup
+a backup is the keys and values at one revision. Compaction would take that revision away, so the backup
 keeps rewriting a key that the compactor respects, and which lapses 30 s after the backup dies.
