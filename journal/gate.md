@@ -47,8 +47,9 @@ This departs from "every turn keeps one running" for a turn that has not begun. 
 `first_step_s` and `longest_stall_s`, and only when the fleet is over its budget.
 
 The two other stops remain, far over the budget, for what holding turns cannot reach: one huge fan-out,
-and agents that live long and grow. In `long-lived`, short p99 is 361 with no gate and 3.6 with it.
-On the bundled scenarios those two stops never mattered.
+and agents that live long and grow. In `long-lived`, short p99 is 361 with no gate or door, and 3.6 with them.
+In `saturated` and `cold-start` those two stops made no difference. The two losers are in the history, at
+`167126a` and `ced1a9e`.
 
 ## Short turns
 

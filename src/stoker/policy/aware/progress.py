@@ -16,9 +16,10 @@ Value = TypeVar("Value")
 
 NAMES_MAX = 256
 FAMILIES_MAX = 64
-OPENINGS_MAX = 4096
 IDLE_SESSIONS_MAX = 65_536
-FAMILY_SESSIONS_MIN = 4
+FAMILY_SESSIONS_MIN, FAMILY_WINDOW = 4, 100
+"""An opening makes a family once so many of so many new sessions have it. Rarer ones learn
+together."""
 ALLOWANCE = 0.15
 """The delay that a turn bears at no harm, over its floor."""
 OPTIMISM = 0.2
@@ -164,7 +165,8 @@ class Sessions:
     def __init__(self) -> None:
         self._general = Family()
         self._families: OrderedDict[int, Family] = OrderedDict()
-        self._openings: OrderedDict[int, int] = OrderedDict()
+        self._openings: OrderedDict[int, tuple[int, int]] = OrderedDict()
+        self._met = 0
         self._idle: OrderedDict[str, SessionNotes] = OrderedDict()
         self._idle_by_chat: OrderedDict[str, str] = OrderedDict()
 
@@ -172,11 +174,15 @@ class Sessions:
         """A new session takes its first step."""
         if not transcript:
             return SessionNotes(self._general)
+        self._met += 1
         opening = transcript.digests[1]
         family = self._families.get(opening)
         if family is None:
-            seen = self._openings.get(opening, 0) + 1
-            if remember(self._openings, opening, seen, OPENINGS_MAX) < FAMILY_SESSIONS_MIN:
+            first, seen = self._openings.get(opening, (self._met, 0))
+            if self._met - first > FAMILY_WINDOW:
+                first, seen = self._met, 0
+            remember(self._openings, opening, (first, seen + 1), FAMILY_WINDOW)
+            if seen + 1 < FAMILY_SESSIONS_MIN:
                 return SessionNotes(self._general)
         return SessionNotes(remember(self._families, opening, family or Family(), FAMILIES_MAX))
 

@@ -13,7 +13,8 @@ from stoker.policy.interface import StepInfo
 from stoker.protocol.transcript import Transcript
 
 PREFIXES_MAX = 16_384
-SHARING_WEIGHT = 8.0
+SHARED_MEMORY_WEIGHT = 7.0
+SHARED_MEMORY_MAX_S = 1.0
 """A shared prefix saves its prefill once, and its memory for as long as the chat lives."""
 ROOMY = 0.6
 PROBE_EVERY = 50
@@ -57,12 +58,16 @@ class Router:
         if home is not None:
             candidates[home] = transcript.sizes[-1]
         best, best_s, best_cold_s, unit = None, 0.0, 0.0, self._units.get(step.pool, 0.0)
+        common = min(candidates.values(), default=0)
         # One speed for all, or the server with the lowest estimate would get every long prompt.
         speeds = sorted(member.load.prefill_s_per_byte for member in candidates)
         byte_s = speeds[len(speeds) // 2] if speeds else 0.0
         for member, warm_bytes in candidates.items():
             cold_s, busy = (transcript.sizes[-1] - warm_bytes) * byte_s, member.busy
-            cost_s = max(member.lane_free_s - now, 0.0) + SHARING_WEIGHT * cold_s + 0.1 * busy
+            cost_s = max(member.lane_free_s - now, 0.0) + cold_s + 0.1 * busy
+            cost_s -= min(
+                SHARED_MEMORY_WEIGHT * (warm_bytes - common) * byte_s, SHARED_MEMORY_MAX_S
+            )
             cost_s += crowding_s(member.load, busy, member.slowness, member.added, unit)
             if best is None or cost_s < best_s:
                 best, best_s, best_cold_s = member, cost_s, cold_s
