@@ -73,8 +73,8 @@ def build(version, previous=()):
     async def helper(name: str, given: str, chat: stoker.Chat, messages: list[Any]) -> str:
         me = Witness(name)
         note("given", label=name, inputs=[given])
-        values = await Moves(me, parts, Talk(me, chat, messages)).turn()
-        me.emit(values=values)
+        moves = Moves(me, parts, Talk(me, chat, messages))
+        me.emit(values=await moves.turn(), ref=moves.tool())
         value = f"{name}#{stoker.uuid().hex[:10]}"
         note("made", value=value, fail=False, own=True)
         return value
@@ -82,24 +82,37 @@ def build(version, previous=()):
     parts.helper = helper
 
     @app.agent
-    async def desk(session: str, rival: int = 0, life: int = 0, heard: int = 0) -> Any:
+    async def desk(
+        session: str, rival: int = 0, life: int = 0, heard: int = 0, held: str = ""
+    ) -> Any:
         """Answers each message with an event, until one says `bye`. Restarts now and then."""
         me = Witness(f"{session}/v{version}.{life}")
         moves = Moves(me, parts)
         try:
             for _ in range(me.dice.randint(2, 8)):
-                message = await _receive(me.dice.choice([None, None, 0.3]))
+                message, held = held or await _receive(me.dice.choice([None, None, 0.3])), ""
                 heard += 1
                 if message.startswith("bye"):
                     return {"heard": heard, "rival": rival, "value": await moves.tool(seconds=0)}
                 values = await moves.turn()
                 me.emit(answer=message, heard=heard, rival=rival, values=values, ref=moves.tool())
+            held = await _glance(me.dice.choice([0, 0.02, 0.05, 0.1, 0.3]))
         except asyncio.CancelledError:
             me.emit(farewell=await moves.tool(seconds=0))
             raise
-        stoker.restart(session, rival, life + 1, heard)
+        stoker.restart(session, rival, life + 1, heard, held)
 
     return app
+
+
+async def _glance(seconds):
+    """A receive that is given up just before a restart, perhaps as its message arrives."""
+    message = stoker.receive(str)
+    await asyncio.wait([message], timeout=seconds)
+    if message.done():
+        return message.result()
+    message.cancel()
+    return ""
 
 
 async def _receive(patience_s):

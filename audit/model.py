@@ -29,6 +29,8 @@ async def models(request):
 async def complete(request):
     body = await request.json()
     messages = body["messages"]
+    if salt := body.get("cache_salt"):
+        note("salted", value=messages[-1]["content"].removeprefix("ask "), salt=salt)
     if body.get("max_tokens") == 1:  # Stoker warms a cache. Nobody may ever see this reply.
         return _whole("warming#0")
     _, label, seconds, *trouble = messages[-1]["content"].split()
@@ -68,7 +70,8 @@ def _chunk(content, finish=None):
 
 if __name__ == "__main__":
     server = web.Application(client_max_size=64 << 20)
-    server.add_routes([web.get("/v1/models", models), web.post("/v1/chat/completions", complete)])
+    server.add_routes([web.get(path, models) for path in ("/v1/models", "/health")])
+    server.add_routes([web.post("/v1/chat/completions", complete)])
     web.run_app(
         server, host=sys.argv[1], port=int(sys.argv[2]), handler_cancellation=True, print=None
     )

@@ -60,7 +60,12 @@ class Node:
         env = {**os.environ, "AUDIT_VERSION": self.version, "PYTHONPATH": path}
         with self._log.open("a") as log:
             self._process = psutil.Popen(
-                self.command, env=env, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                self.command,
+                env=env,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
             )
         note("start", name=self.name, version=self.version, pid=self._process.pid)
 

@@ -46,6 +46,19 @@ def events_in_order(record):
             counts[agent] = number
 
 
+def agents_own_their_calls(record):
+    """A helper returns without waiting for its last tool, or for the event that carries it."""
+    events, finished = _events(record), record.by("read_back", "session")
+    emitters = {event["value"]["from"] for each in events.values() for event in each.values()}
+    for helper in record.by("given", "label"):
+        if (
+            helper.partition("/")[0] in finished
+            and record.success(helper)
+            and helper not in emitters
+        ):
+            yield f"{helper} returned, but its event was lost"
+
+
 def each_message_once(record):
     """Messages are answered once and in order. A session that finished has heard them all."""
     events, replies = _events(record), record.by("reply", "session")
@@ -163,6 +176,7 @@ def idempotent_chats(record):
 CHECKS = [
     same_events,
     events_in_order,
+    agents_own_their_calls,
     each_message_once,
     one_opening,
     never_back_in_time,

@@ -5,8 +5,12 @@ import contextlib
 import json
 import ssl
 import time
+import tomllib
+
+import tomli_w
 
 from audit.record import padded
+from audit.wire import BROKEN, frames
 
 MIB = 1 << 20
 
@@ -161,4 +165,74 @@ async def slow_clients(lab):
         lab.expect(f"{claim} is disconnected", closed, True)
 
 
-PROBES = [access, limits, slow_clients, call_limits, gateway]
+async def streams(lab):
+    """Each session is followed at every host. When one is cut off, no stream may sit silent."""
+    ids, wire = [await lab.open("echo") for _ in range(9)], lab.wire
+    victim, healthy, _ = wire.hosts
+
+    async def follow(id, host):
+        with contextlib.suppress(*BROKEN):
+            async with wire.request("GET", host, f"/v1/sessions/{id}/stream", "red") as response:
+                await anext(frames(response), None)
+
+    readers = [asyncio.create_task(follow(id, host)) for id in ids for host in wire.hosts]
+    await asyncio.sleep(2)
+    others = [place.name for place in lab.plan.places if place.name != victim]
+    with lab.machine.network.cut([link for o in others for link in ((victim, o), (o, victim))]):
+        for id in ids:
+            await wire.insist("PUT", f"/v1/sessions/{id}/messages/m", "red", 1, host=healthy)
+        _, silent = await asyncio.wait(readers, timeout=10)
+        lab.expect("each gives the event, or closes", len(silent), 0)
+        ready = await wire.once("GET", "/ready", "", host=victim, limit_s=5)
+        lab.expect("the cut-off host is not ready", ready.status, 503)
+
+
+async def refusals_to_start(lab):
+    good, path = tomllib.loads(lab.plan.config.read_text()), lab.plan.folder / "other.toml"
+    faulty = {
+        "another shard count": good | {"shards": 32},
+        "no TLS beyond loopback": {key: good[key] for key in good.keys() - {"tls"}},
+        "no token beyond loopback": {key: good[key] for key in good.keys() - {"tenants"}},
+        "an unknown key": good | {"shard": 64},
+    }
+    node = lab.nodes("host")[0]
+    async with node.down():
+        for claim, config in faulty.items():
+            path.write_text(tomli_w.dumps(config))
+            prefix = lab.machine.network.prefixes[node.name]
+            code, text = await lab.command(
+                "node", path, node.name, prefix=["timeout", "20", *prefix]
+            )
+            lab.expect(f"{claim}: {text.strip()[-70:]}", [code, "Traceback" in text], [1, False])
+
+
+async def private_caches(lab):
+    tenants, nodes = lab.setting("tenants"), lab.setting("nodes")
+    tenants["red"]["private_cache"] = True
+    async with lab.configured(tenants=tenants):
+        label = f"{lab.name()}/"
+        outcome = await lab.run("ask", text=f"ask {label} 0", options={})
+        lab.expect("an engine without salts", [outcome, lab.noted(label)], ["NoPrivateCache", []])
+    for instance in (each for node in nodes for each in node.get("instances", ())):
+        instance |= {"engine": "vllm"} if "url" in instance else {}
+    async with lab.configured(tenants=tenants, nodes=nodes):
+        for tenant in ("red", "blue"):
+            text = f"ask {label}{tenant} 0 none 0"
+            body = {"model": "mock", "messages": [{"role": "user", "content": text}]}
+            await lab.call("POST", "/v1/chat/completions", body | {"cache_salt": "own"}, tenant)
+        await lab.run("ask", text=f"ask {label}red 0 none 0", options={"cache_salt": "own"})
+        salts = [[e["salt"] for e in lab.noted(f"{label}{t}", "salted")] for t in ("red", "blue")]
+        salted = [len(salts[0]), len({*salts[0]} - {"own"}), salts[1]]
+        lab.expect("only its own salt goes with a private tenant's calls", salted, [2, 1, []])
+
+
+PROBES = [
+    access,
+    limits,
+    streams,
+    refusals_to_start,
+    private_caches,
+    slow_clients,
+    call_limits,
+    gateway,
+]

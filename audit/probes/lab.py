@@ -69,13 +69,16 @@ class Lab:
             wait_s = 5 * (len(values) < count)
             path = f"/v1/sessions/{id}/events?after={len(values)}&wait_s={wait_s}"
             page = (await self.call("GET", path)).body
+            assert "events" in page, page
             values += [event["value"] for event in page["events"]]
             if len(values) >= max(count, page["status"]["events"]):
                 return values
 
+    def record(self):
+        return record.load(self.plan.folder / "records")
+
     def noted(self, label, *kinds):
-        entries = record.load(self.plan.folder / "records")
-        mine = [e for e in entries if e["kind"] in (kinds or ("begin", "asked"))]
+        mine = [e for e in self.record() if e["kind"] in (kinds or ("begin", "asked"))]
         return [entry for entry in mine if entry["value"].startswith(label)]
 
     async def until(self, check, limit_s=60):
@@ -100,6 +103,9 @@ class Lab:
         async with self.machine.down(self.nodes(*roles)):
             pass
 
+    def setting(self, key):
+        return tomllib.loads(self.plan.config.read_text())[key]
+
     @contextlib.asynccontextmanager
     async def configured(self, **settings):
         before = self.plan.config.read_text()
@@ -111,10 +117,10 @@ class Lab:
             self.plan.config.write_text(before)
             await self.restart()
 
-    async def command(self, *arguments):
+    async def command(self, *arguments, prefix=()):
         """Returns the exit code and the output."""
         process = await asyncio.create_subprocess_exec(
-            *STOKER, *map(str, arguments), stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+            *prefix, *STOKER, *map(str, arguments), stdout=subprocess.PIPE, stderr=subprocess.STDOUT
         )
         output, _ = await process.communicate()
         return process.returncode, output.decode()

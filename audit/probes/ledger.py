@@ -5,7 +5,6 @@ import itertools
 import os
 import subprocess
 import time
-import tomllib
 
 from audit.probes.operations import Crowd
 
@@ -77,6 +76,26 @@ async def majority_of_disks_lost(lab):
         lab.expect("and have it all", await _kept(lab, crowd), True)
 
 
+async def back_in_time(lab):
+    """Every member returns from an image. Nodes that saw later writes must not carry on."""
+    members = lab.nodes("ledger")
+    async with lab.machine.down(members):
+        await asyncio.gather(*(member.copy_disk() for member in members))
+    async with Crowd(lab).talking(4):
+        await asyncio.sleep(2)
+    async with lab.machine.down(members):
+        since = time.time()
+        for member in members:
+            await member.spoil_disk("old")
+
+    def exited():
+        exits = [entry for entry in lab.record() if entry["kind"] == "exit" and entry["t"] > since]
+        return {each["name"] for each in exits if each["code"]} >= {*lab.plan.names("host")}
+
+    lab.expect("every host exits with an error", await lab.until(exited), True)
+    await lab.restart()
+
+
 async def full_disks(lab):
     """Each member's folder is a small file system in the run's own mount namespace."""
     members = lab.nodes("ledger")
@@ -134,7 +153,7 @@ async def replacing_a_member(lab):
 
 async def quota(lab):
     """Run it first, or on its own: it needs a ledger that is nearly empty."""
-    (ledger,) = tomllib.loads(lab.plan.config.read_text())["ledgers"]
+    (ledger,) = lab.setting("ledgers")
     async with lab.configured(ledgers=[{**ledger, "quota_bytes": 256 << 20}]):
         ids, reply = [await lab.open("echo")], None
         for number in range(200):
@@ -155,6 +174,7 @@ PROBES = [
     every_disk_in_turn,
     forgetful_majority,
     majority_of_disks_lost,
+    back_in_time,
     full_disks,
     replacing_a_member,
 ]

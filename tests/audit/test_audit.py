@@ -60,6 +60,9 @@ def forgeries(entries):
         "right_state": [like(method, state=["left#behind"])],
         "same_events": [like(event, at=0)],
         "events_in_order": [like(event, seq=10_000)],
+        "agents_own_their_calls": [
+            like(begin, kind="given", label=record.label_of(dependent["value"]))
+        ],
         "each_message_once": [like(event, seq=10_000)],
         "one_opening": [like(opening, rival=99)],
         "never_back_in_time": [like(opening, since=end)],
