@@ -4,6 +4,7 @@ import contextvars
 import gc
 import itertools
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -179,7 +180,11 @@ async def swallows_everything():
             pass
 
 
-@pytest.mark.parametrize("main", [sleeps, spins, yields_for_ever, swallows_everything])
+async def backtracks():
+    re.match(r"(a+)+$", "a" * 64 + "b")
+
+
+@pytest.mark.parametrize("main", [sleeps, spins, yields_for_ever, swallows_everything, backtracks])
 def test_a_blocking_agent_is_interrupted(main):
     where = "" if main is yields_for_ever else ".*test_loop.py, line"
     with pytest.raises(Blocking, match=f"blocked its host at{where}"):
@@ -197,6 +202,23 @@ def test_a_line_known_to_block_is_stopped_early_and_no_other(monkeypatch):
     with pytest.raises(Parked):
         Driver(sleeps)
     assert Driver(dozes).result is None
+
+
+def test_a_call_that_ignores_signals_parks_its_session_when_it_repeats():
+    began_s = time.thread_time()
+    sum(range(10_000_000))
+    count = int(10_000_000 * 1.5 / (time.thread_time() - began_s))
+    runs = []
+
+    async def main():
+        runs.append(None)
+        sum(range(count))
+
+    assert Driver(main).result is None
+    for _ in range(2):  # The host may have lost the session meanwhile, and must not stall again.
+        with pytest.raises(Blocking, match=r"test_loop.py, line"):
+            Driver(main)
+    assert len(runs) == 2
 
 
 def test_reading_a_value_gets_more_time_but_not_for_ever():

@@ -5,11 +5,16 @@ step for CPU time and for being asleep, but not for waiting on a busy or paused 
 
 Sessions that block come in crowds, since they share their code. So for a while after one, a step
 that is found asleep on the same line is interrupted at once.
+
+The thread cannot run while C code, such as a regular expression, holds the GIL. A timer of CPU
+time covers that.
 """
 
 from __future__ import annotations
 
 import asyncio
+import atexit
+import gc
 import inspect
 import os
 import signal
@@ -32,6 +37,7 @@ _TICK_S = 0.1
 _ALERT_TICK_S = 0.02
 _EXTENSIONS_MAX = 4
 _ALERT_S = 60.0
+_LOST_S = 0.8
 _NO_PLACE = "a loop that never waits for a call or a timer"
 _SIGNAL = signal.SIGURG
 
@@ -46,6 +52,10 @@ class Watched(Protocol):
 
 def _is_ours(frame: FrameType) -> bool:
     return bool(frame.f_globals.get("__package__") == __package__)
+
+
+def _stack(frame: FrameType | None) -> list[FrameType]:
+    return [caller for caller, _ in traceback.walk_stack(frame)]
 
 
 def _until(stack: list[FrameType], name: str) -> list[FrameType]:
@@ -75,11 +85,17 @@ class Watchdog:
     def __init__(self) -> None:
         self.watched: Watched | None = None
         self.steps = 0
-        self._accused = -1, False
+        self._accused = -1, 0.0
         self._extended = -1, 0
         self._known_places: set[str] = set()
         self._alert_until = 0.0
         self._pid = 0
+        self._tick = -1, 0.0, 0
+        """The step, this thread's CPU time and the count of full collections, at the last tick."""
+        self._step_cpu_s = 0.0
+        self._stalling_places: set[str] = set()
+        self.verdicts: dict[str, str] = {}
+        """By session: where it blocked, if that is to be said again at its next start."""
 
     def start(self) -> None:
         if self._pid or threading.current_thread() is not threading.main_thread():
@@ -88,6 +104,18 @@ class Watchdog:
         signal.signal(_SIGNAL, self._interrupt)
         os.register_at_fork(after_in_child=self.__init__)  # type: ignore[misc]
         threading.Thread(target=self._watch, name="stoker-watchdog", daemon=True).start()
+        self._tick = -1, time.thread_time(), 0
+        signal.signal(signal.SIGPROF, self._count_cpu)
+        signal.siginterrupt(signal.SIGPROF, False)
+        signal.setitimer(signal.ITIMER_PROF, _TICK_S, _TICK_S)
+        atexit.register(signal.setitimer, signal.ITIMER_PROF, 0)
+
+    def convict(self, session: str, place: str) -> None:
+        """After a call that ignored the interruption, the host may have lost the session before
+        it can record the verdict. Without a copy here, it would stall every host in turn."""
+        step, charged_s = self._accused
+        if step == self.steps and charged_s >= _LOST_S:
+            self.verdicts[session] = place
 
     def _watch(self) -> None:
         process = psutil.Process(self._pid)
@@ -104,22 +132,42 @@ class Watchdog:
             # The cap keeps one long pause, such as a garbage collection, from counting in full.
             asleep = process.status() == psutil.STATUS_SLEEPING
             charged_s += tick_s if asleep else min(cpu_s - cpu_before_s, tick_s)
-            overdue = charged_s >= BLOCKING_S_MAX
-            if overdue or (alert and asleep):
-                self._accused = step, overdue
+            if charged_s >= BLOCKING_S_MAX or (alert and asleep):
+                self._accused = step, charged_s
                 signal.pthread_kill(main, _SIGNAL)
+
+    def _count_cpu(self, number: int, frame: FrameType | None) -> None:
+        step, before_s, collections = self._tick
+        self._tick = self.steps, time.thread_time(), gc.get_stats()[2]["collections"]
+        spent_s = self._tick[1] - before_s
+        self._step_cpu_s = self._step_cpu_s + min(spent_s, _TICK_S) if step == self.steps else 0.0
+        if self.watched is None:
+            return
+        # A tick that comes late has waited for one long call.
+        stalled = spent_s > BLOCKING_S_MAX + _TICK_S and collections == self._tick[2]
+        charged_s = spent_s if stalled and self._stalled_before(frame) else self._step_cpu_s
+        if charged_s >= BLOCKING_S_MAX:
+            self._accused = self.steps, charged_s
+            self._interrupt(number, frame)
+
+    def _stalled_before(self, frame: FrameType | None) -> bool:
+        """A paused virtual machine can look the same, but not twice on one line."""
+        place = _place(_until(_stack(frame), "run_ready"))
+        known = place in self._stalling_places and place != _NO_PLACE
+        self._stalling_places.add(place)
+        return known
 
     def _interrupt(self, number: int, frame: FrameType | None) -> None:
         running: object = asyncio._get_running_loop()
-        step, overdue = self._accused
+        step, charged_s = self._accused
         if self.watched is None or self.watched is not running or self.steps != step:
             return
-        stack = [caller for caller, _ in traceback.walk_stack(frame)]
+        stack = _stack(frame)
         if any(caller.f_globals.get("__name__") in _EXCUSED for caller in _until(stack, "enter")):
             self.steps += 1
             return
         place = _place(_until(stack, "run_ready"))
-        if not overdue and place not in self._known_places:
+        if charged_s < BLOCKING_S_MAX and place not in self._known_places:
             return
         if any(caller.f_globals is vars(values) for caller in stack) and self._extend():
             return
