@@ -97,6 +97,13 @@ def test_a_timeouts_timer_is_not_on_the_path():
     assert critical(account(timer, now=5)) == ["0.0"]
 
 
+def test_time_that_is_not_on_record_is_not_called_work():
+    turn = account(span("0.0", 0, 9, kind="agent"), span("0.1", 9, 9.1, 0, service_s=0.1))
+    assert (
+        turn.why == "This turn took 9.1 s. There is no record of 9.0 s of it, as after a takeover."
+    )
+
+
 def test_a_long_chain_needs_no_recursion():
     steps = [span(f"0.{n}", n, n + 1, n - 1, service_s=1) for n in range(10_000)]
     assert account(*steps).critical.service_s == 10_000

@@ -89,7 +89,7 @@ def _run_with_hints(command: Callable[..., None], client: Client, options: dict[
     except Unavailable as error:
         hint = "`stoker status` may say why."
         if isinstance(error, Unreachable):
-            hint = "Start a cluster with `stoker dev APP`, or name yours with --url or --config."
+            hint = "If none is running, use `stoker dev APP`. Name another with --url or --config."
         raise Unavailable(f"{error}\n{hint}") from None
 
 

@@ -14,7 +14,7 @@ from stoker.cli.text import echo, echo_json, echo_table, echo_value
 from stoker.cli.timeline import echo_timeline
 from stoker.cli.tokens import Floor
 from stoker.errors import BadRequest, Refused
-from stoker.observe.wording import duration
+from stoker.observe.wording import duration, state_of
 from stoker.protocol.requests import Provisional, State
 
 if TYPE_CHECKING:
@@ -127,7 +127,7 @@ def _follow(session: Session, after: int, tokens: bool, as_json: bool) -> None:
     if as_json:
         echo_json(status)
     elif status.state != "done":
-        echo(f"session {status.id} is {status.state}", err=True)
+        echo(state_of(status.id, status.state), err=True)
     elif (value := msgspec.json.decode(status.result)) is not None:
         echo_value(value)
 
@@ -220,7 +220,7 @@ def _echo_state(status: Status, as_json: bool) -> None:
     if as_json:
         echo_json(status)
     else:
-        echo(f"session {status.id} is {status.state}")
+        echo(state_of(status.id, status.state))
 
 
 COMMANDS = [

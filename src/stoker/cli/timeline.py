@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import astuple
 
 from stoker.cli.text import echo, echo_table
-from stoker.observe.wording import counted, duration
+from stoker.observe.wording import counted, duration, state_of
 
 if TYPE_CHECKING:
     from stoker.api.bodies import Timeline
@@ -21,7 +21,7 @@ _PARTS = {"waiting": ".", "recomputing": "r", "service": "#", "under way": "?", 
 
 def echo_timeline(timeline: Timeline, every: bool) -> None:
     status, turn = timeline.status, timeline.turn
-    echo(f"session {status.id} is {status.state}")
+    echo(state_of(status.id, status.state))
     echo(
         f"agent {status.agent}, version {status.version}, tenant {status.tenant}; "
         f"{counted(status.turns, 'turn')}, {counted(status.events, 'event')}"

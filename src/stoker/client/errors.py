@@ -2,6 +2,7 @@
 
 from stoker.api.bodies import Status
 from stoker.errors import StokerError, Unavailable
+from stoker.observe.wording import state_of
 
 
 class Unreachable(Unavailable):
@@ -21,7 +22,7 @@ class SessionEnded(StokerError):
                 if status.state == "failed"
                 else f": {error.message}"
             )
-        super().__init__(f"session {status.id} is {status.state}{cause}")
+        super().__init__(f"{state_of(status.id, status.state)}{cause}")
         self.status = status
 
 

@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from stoker.observe.wording import counted, duration
 from stoker.protocol.outcomes import Status, Timing
@@ -16,6 +17,8 @@ ROOT = "0"
 STEP_KINDS = ("model", "tool", "method")
 SLOW_SHARE = 0.1
 """A turn that lost less than this share of its time is put down to its own work."""
+GAP_S_MIN = 0.25
+"""Less time than this outside the critical path is not worth a word."""
 
 Outcome = Literal["pending", "ok", "failed", "cancelled"]
 _OUTCOMES: dict[Status | None, Outcome] = {
@@ -89,7 +92,7 @@ def account_for(timeline: Timeline) -> Account:
     for future in path:
         future.critical = True
     account = Account(began, now - began, finished, "", _sum(path), futures)
-    account.why = _why(account, path)
+    account.why = _why(account, path, max(account.length_s, timeline.status.turn_s))
     return account
 
 
@@ -199,18 +202,22 @@ def _sum(path: list[Future]) -> Split:
     return Split(*(sum(getattr(future.split, part) for future in path) for part in parts))
 
 
-def _why(account: Account, path: list[Future]) -> str:
+def _why(account: Account, path: list[Future], turn_s: float) -> str:
     if not path:
         return "No call of this turn is on record: it made none, or its timeline has been let go."
-    total, length = account.critical, duration(account.length_s)
+    total = account.critical
+    gap_s = turn_s - sum(astuple(total))
+    incomplete = gap_s > max(SLOW_SHARE * turn_s, GAP_S_MIN)
+    length_s = turn_s if incomplete else account.length_s
+    length = duration(length_s)
     words = [f"This turn took {length}." if account.finished else f"This turn is {length} old."]
     lost_s = total.waiting_s + total.recomputing_s + total.commit_s
-    if lost_s > SLOW_SHARE * account.length_s:
-        share = min(lost_s / account.length_s, 1.0)
+    if lost_s > SLOW_SHARE * length_s:
+        share = min(lost_s / length_s, 1.0)
         cost_s, cause = max(_causes(path))
         words.append(f"Its critical path lost {share:.0%} of that, above all {duration(cost_s)}")
         words.append(f"{cause}.")
-    elif total.service_s > total.under_way_s:
+    elif total.service_s > total.under_way_s and not incomplete:
         name, service_s = _largest((each.name or each.kind, each.split.service_s) for each in path)
         calls = counted(sum((each.name or each.kind) == name for each in path), "call")
         words.append(f"Only {duration(lost_s)} was lost. The rest is its own work,")
@@ -222,6 +229,8 @@ def _why(account: Account, path: list[Future]) -> str:
             words.append(f"A call of {step.name} has been with {step.instance} for {age}.")
         else:
             words.append(f"A call of {step.name} was cancelled after {age}.")
+    if incomplete:
+        words.append(f"There is no record of {duration(gap_s)} of it, as after a takeover.")
     return " ".join(words)
 
 

@@ -19,3 +19,7 @@ def some_of(names: list[str]) -> str:
     """The first few names, and how many more there are."""
     shown = ", ".join(names[:3])
     return shown if len(names) <= 3 else f"{shown} and {len(names) - 3:,} more"
+
+
+def state_of(session: str, state: str) -> str:
+    return f"session {session} {'has' if state == 'failed' else 'is'} {state}"
