@@ -41,8 +41,10 @@ depend on the gate, and a policy can also pause an agent in mid-life.
 committed call, under a valid lease, and its new state travels with its result. So the result is right
 whoever computed it, and the first one wins. Only failures are matched to the current attempt.
 
-**Parking is not stored.** It is what replay concludes, so any new owner tries again, and deploying the
-right code un-parks a session with no operator.
+**Parking is mostly not stored.** It is what replay concludes, so any new owner tries again, and deploying
+the right code un-parks a session with no operator. I first applied that to blocking agents too. A review
+showed the flaw: two of them stall a host past its beat, the next owner replays both, and so on for ever.
+That one kind of parking is now a record, and no session starts for 0.3 s after a block.
 
 **Timelines are not stored.** 280 spans compress to about 10 KB; for a day of ended sessions at peak that
 would be 3 GB of an 8 GB ledger. Each host keeps 32 MB of the latest in memory, and replay rebuilds
@@ -50,3 +52,19 @@ those of live agents from their journals.
 
 **A chat's home comes from its journal.** Each entry names the instance that served it, so affinity
 survives eviction and takeover with no extra write.
+
+## What others found in it
+
+The host ran its first faulty simulation with no wrong answer, which flattered it. All of these came from the
+seeded trials, a review or the audit:
+
+| fault | the kind | the fix |
+|---|---|---|
+| A deposed owner, still recovering, read old rows and a trimmed log | two reads are not a snapshot | check the head after reading |
+| A short poll on a deposed owner showed an old state; a list called itself complete while a shard moved | reads had weaker rules than writes | confirm ownership before showing a state; count the shards covered |
+| A host whose commits landed but whose answers were lost kept beating | a beat proved sending, not hearing | the count moves only after an answer |
+| A host cut off from one pool kept its sessions | "reaches no instance" was too coarse | beats carry the reach of each pool, and a host yields to a clearly better one |
+| A release answered to the old owner left the new one bouncing a call for ever | an answer lost in a takeover | a returned stateful call asks for the release again |
+| A lost forward hung a long poll for 36 s | silence means nothing on a long poll | the asker lists what it waits for, twice a second |
+| A timed-out drain landed after its undo | the one unguarded write | guard it |
+| Reading a session kept it from leaving memory or expiring | a read counted as use | it does not |
