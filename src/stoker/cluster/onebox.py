@@ -162,9 +162,11 @@ async def _check_models(models: Sequence[InstanceConfig], pools: list[str]) -> N
 def _ledgers(path: Path) -> list[LedgerConfig]:
     """etcd's members know each other by address, so these are chosen only once."""
     if not path.exists():
-        path.write_bytes(
-            msgspec.json.encode(plan(ClusterConfig(app=""), hosts=0, globals=0).ledgers)
-        )
+        with path.with_suffix(".draft").open("wb") as draft:
+            draft.write(msgspec.json.encode(plan(ClusterConfig(app="")).ledgers))
+            draft.flush()
+            os.fsync(draft.fileno())
+        os.replace(draft.name, path)
     return msgspec.json.decode(path.read_bytes(), type=list[LedgerConfig])
 
 
