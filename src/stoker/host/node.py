@@ -61,7 +61,7 @@ class Host:
         self._desk = FrontDesk(
             ctx,
             rt,
-            service=Service(rt, self._door, self._program_for),
+            service=Service(rt, self._door, self._program_for, lambda: self._ownership.confirmed),
             holdings=self._holdings,
             ownership=self._ownership,
             directory=self._directory,
@@ -261,6 +261,9 @@ class Host:
             if max(now - slept_s, self._ownership.silent_s) > SILENCE_S / 2:
                 rt.fleet.excuse(now)
             self._heard_s.update(dict.fromkeys(self._ownership.hosts, now))
+            if not self._ownership.confirmed:
+                for shard in rt.shards.values():
+                    shard.interrupt_polls()
             rt.tick()
             if now - summarised_s > self._ctx.tick_s - period_s / 2:
                 summarised_s = now

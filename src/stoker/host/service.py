@@ -12,7 +12,7 @@ from stoker.host.ownership import CONFIRMED_S
 from stoker.host.records import Finished, Opened, Row
 from stoker.host.runtime import Runtime
 from stoker.host.session import Session
-from stoker.host.shard import ENDINGS, Shard
+from stoker.host.shard import BARRIER, ENDINGS, Shard
 from stoker.host.steward import Steward
 from stoker.host.views import status_of, timeline_of
 from stoker.limits import INBOX_MESSAGES_MAX, MIB, SESSION_BYTES_MAX, VALUE_BYTES_MAX
@@ -34,9 +34,16 @@ class ShardMoved(StokerError):
 
 
 class Service:
-    def __init__(self, runtime: Runtime, door: Door, program_for: Callable[[str], Program]) -> None:
+    def __init__(
+        self,
+        runtime: Runtime,
+        door: Door,
+        program_for: Callable[[str], Program],
+        confirmed: Callable[[], bool],
+    ) -> None:
         self._rt = runtime
         self._door = door
+        self._confirmed = confirmed
         self._program_for = program_for
 
     async def serve(self, steward: Steward, request: rq.SessionRequest) -> rq.Reply:
@@ -94,7 +101,7 @@ class Service:
 
     async def _barrier(self, shard: Shard) -> None:
         """Return once all that was proposed is durable, and we were still the owner after now."""
-        if not await self._wait(shard, "", COMMIT_WAIT_S, commit=True):
+        if not await self._wait(shard, BARRIER, COMMIT_WAIT_S, commit=True):
             raise Unavailable("the ledger has no majority within reach")
 
     # Finding
@@ -203,6 +210,8 @@ class Service:
                 return page
             if not page.events and found.state != "parked" and left_s > 0.002:
                 woken = await self._wait(shard, id, left_s)
+                if not self._confirmed():
+                    raise ShardMoved("this host cannot confirm that it owns the shard")
                 fresh = fresh or woken or request.wait_s > 2 * CONFIRMED_S
             elif fresh:
                 return page

@@ -17,6 +17,8 @@ if TYPE_CHECKING:
     from stoker.host.runtime import Runtime
 
 ENDINGS = get_args(Ending)
+BARRIER = ""
+"""The key of the watchers that wait for a commit. Only the loss of the shard wakes them early."""
 
 
 def shard_of(session: str, shards: int) -> int:
@@ -68,6 +70,10 @@ class Shard:
     def notify(self, id: str) -> None:
         for watcher in self.watchers.pop(id, ()):
             watcher()
+
+    def interrupt_polls(self) -> None:
+        for id in [id for id in self.watchers if id != BARRIER]:
+            self.notify(id)
 
     def recovered(self) -> None:
         self.recovering = False

@@ -1,0 +1,57 @@
+"""What clients see of a host that is cut off, and of shards that are changing hands."""
+
+import asyncio
+
+import pytest
+
+from stoker.errors import Unavailable
+from stoker.host.ownership import CONFIRMED_S
+from stoker.protocol import requests as rq
+from stoker.sim.ledger import LEDGER
+from tests.host.rig import simulated, turn
+
+SESSIONS = 24
+
+
+async def open_some(c):
+    return [await c.user.open("mirror", {}, id=f"s{n}") for n in range(SESSIONS)]
+
+
+@simulated()
+async def test_a_host_without_the_ledger_ends_its_polls(c):
+    sessions, host = await open_some(c), c.hosts["host-0"]
+    polls = [asyncio.ensure_future(host.ask(rq.ReadEvents(s.id, None, 0, 60))) for s in sessions]
+    await asyncio.sleep(1)
+    with c.network.cut(["host-0"], [LEDGER]):
+        _, waiting = await asyncio.wait(polls, timeout=CONFIRMED_S + 0.5)
+        ended = [poll for poll in polls if poll not in waiting]
+        for poll in waiting:
+            poll.cancel()
+    assert len(ended) >= SESSIONS // 6, "those of its own shards"
+    for poll in ended:
+        with pytest.raises(Unavailable):
+            poll.result()
+
+
+@simulated()
+async def test_a_list_is_whole_or_says_that_it_is_not(c):
+    await open_some(c)
+    c.kill("host-1")
+    await asyncio.sleep(3)
+    c.start("host-1")
+    completeness = set()
+    for _ in range(1500):
+        page = await c.hosts["host-0"].ask(rq.ListSessions())
+        completeness.add(page.complete)
+        assert len(page.sessions) == SESSIONS or not page.complete
+        await asyncio.sleep(0.002)
+    assert completeness == {True, False}
+
+
+@simulated()
+async def test_sessions_leave_a_host_that_reaches_no_sandbox(c):
+    sandboxes = [node.name for node in c.config.nodes if node.role == "instances"]
+    sessions = [await c.user.open("counter", {}, id=f"s{n}") for n in range(SESSIONS)]
+    with c.network.cut(["host-0"], sandboxes), c.network.cut(sandboxes, ["host-0"]):
+        async with asyncio.timeout(10):
+            await asyncio.gather(*(turn(session, 1) for session in sessions))
