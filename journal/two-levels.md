@@ -108,6 +108,6 @@ host could only send them back.
 publications would save two commits a second. But two controllers that cannot hear each other would then depose each
 other for ever, and one that hears no host would publish budgets made of nothing.
 
-**An engine that answers is never probed.** A probe of 400 servers every second would cost as much as a tenth of the
-model requests at peak. One is made after a failure that blames the server, after 1 s of requests with no reply, and
+**An engine that answers is never probed.** A probe of 400 servers every second would add a seventh to the
+model requests of `peak`. One is made after a failure that blames the server, after 1 s of requests with no reply, and
 after 5 s of idleness.
