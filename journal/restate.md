@@ -1,0 +1,62 @@
+# The cost of a step, beside Restate
+
+## The target
+
+Three times Restate's steps per CPU-second on `no-op`, and with one session no more than its step overhead at
+p50 and p99. **The first is missed, at 2.8 times. The second is met on medians, and lost in one run of three.**
+
+## Method
+
+`benchmarks/restate/compare.py` runs both on the same 8 cores of an otherwise idle AMD EPYC machine,
+alternately. Restate 1.8.1 has three nodes with `default-replication = 2`, and the Python SDK 1.5.5 on granian.
+CPU counts servers, storage and workflow processes, and not the load generator. Every answer was right.
+
+The work is not quite equal, and the differences favour Restate. Its step is `ctx.run` inside the agent's own
+process. Stoker sends each step, with 1 KB of arguments, through a local controller to a sandbox's worker, keeps
+three replicas to Restate's two, and writes the benchmark's records on the way.
+
+## Giving Restate its best
+
+One run each, with 256 sessions. Journal retention, telemetry and Prometheus were off.
+
+| partitions | service processes | steps/s | steps per CPU-s |
+|---|---|---|---|
+| 24 (its default) | 4 | 5,330 | 739 |
+| 6 | 4 | 8,248 | 1,118 |
+| 3 | 2 | 5,929 | 897 |
+| **3** | **4** | **9,937** | **1,320** |
+| 3 | 6 | 8,312 | 1,141 |
+| 1 | 4 | 5,486 | 945 |
+
+Left at its default, Restate would have handed us a false 4.7 times. With one session, 3 partitions gave the
+best p99 too (9.3 ms, against 13.9 with 1 and 11.0 with 24).
+
+## Result
+
+Median and range of three runs. "Stoker" is commit 1011e5e.
+
+| | Restate | `baseline` | Stoker |
+|---|---|---|---|
+| 256 sessions: steps per CPU-s | 1,242 (1,170-1,330) | 2,822 (2,543-2,896) | 3,503 (3,241-3,590) |
+| steps/s | 9,513 (8,959-10,259) | 10,442 (10,211-10,704) | 11,398 (10,534-11,448) |
+| cores | 7.7 | 3.7 | 3.3 |
+| 1 session: p50, ms | 5.38 (5.35-5.41) | 5.18 (4.70-5.38) | 4.62 (3.78-5.84) |
+| p99, ms | 8.17 (8.10-8.23) | 7.91 (7.35-8.10) | 7.96 (6.83-8.39) |
+
+```console
+$ taskset -c 8-15 python benchmarks/restate/compare.py --server PATH
+$ taskset -c 8-15 python benchmarks/restate/compare.py --server PATH --sessions 1 --workers 1
+```
+
+A step costs Stoker about 155 us on its host, 85 in the sandbox's controller and worker, and 38 in the ledger.
+Nearly all of the gain on `baseline` is the ledger's. The host's profile is flat but for compression (9%), the
+policy (8%) and the workload itself (9%).
+
+One host instead of two gave 3,687 against 2,727 in an earlier pair of runs, through larger commits. That might
+pass the target, but a cluster that cannot lose a host is no fair match for three Restate nodes.
+
+## A wrong guess
+
+With one session a step took about two commits' time, so the eight agents seemed to be queueing behind each
+other's commits. The counters showed 6.7 steps a commit: they were already in lockstep, and a step is one commit
+and one round trip to the sandbox. A pause to gather results, or a second commit in flight, would gain nothing.
