@@ -132,6 +132,15 @@ def test_what_would_look_like_a_silent_peer_is_named_at_the_start(path, monkeypa
         check_machine(read_config(path), "models")
 
 
+def test_check_warns_of_a_missing_app_and_of_thin_pools(path, tmp_path, monkeypatch):
+    said = stoker("check", path).output
+    assert "there is no file" in said and "coder stops whenever the node models does" in said
+    monkeypatch.syspath_prepend(tmp_path)
+    (tmp_path / "thin.py").write_text("import stoker\napp = stoker.App('a')\napp.model('writer')")
+    path.write_text(GOOD.replace("app.py", "thin.py"))
+    assert "the app's pool writer has no server" in stoker("check", path).output
+
+
 def test_init_writes_a_whole_file(tmp_path):
     out = tmp_path / "cluster.toml"
     machines = ["192.0.2.1", "b.example", "2001:db8::3", "192.0.2.4"]

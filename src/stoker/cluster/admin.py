@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -20,6 +20,7 @@ from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Ledger
 from stoker.ledger.sqlite import SqliteLedger
 from stoker.policy.registry import load_policy
+from stoker.workflow.loading import load_app
 
 _TLS = credentials.tls_files(Path("tls"))
 
@@ -75,7 +76,24 @@ def check(path: Path) -> str:
     for host in dict.fromkeys(each.host for each in listeners(config) if each.key != "http"):
         if config.tls:
             check_certificate(config.tls, host)
-    return f"{path} is valid. On each machine:\n{_describe(config)}"
+    return "\n".join([f"{path} is valid. On each machine:", _describe(config), *_doubts(config)])
+
+
+def _doubts(config: ClusterConfig) -> Iterator[str]:
+    try:
+        pools = load_app(config.app).pools
+    except ConfigError as error:
+        pools = []
+        yield f"Warning: on this machine, {error}."
+    carriers: dict[str, set[str]] = {pool: set() for pool in pools}
+    for node in config.nodes:
+        for instance in node.instances:
+            carriers.setdefault(instance.pool, set()).add(node.name)
+    for pool, nodes in carriers.items():
+        if not nodes:
+            yield f"Warning: the app's pool {pool} has no server."
+        elif len(nodes) == 1:
+            yield f"Warning: the pool {pool} stops whenever the node {min(nodes)} does."
 
 
 def _describe(config: ClusterConfig) -> str:
