@@ -9,7 +9,13 @@ from stoker.ledger.binary import find_etcd
 
 EDITS = {
     "fence": [("host/committer.py", ".txn(guards, writes)", ".txn([], writes)")],
-    "early-ack": [("host/service.py", "shard.log.barrier(finish)", "finish()")],
+    "early-ack": [
+        (
+            "host/service.py",
+            "        await self._barrier(steward.shard)\n        return s",
+            "        return s",
+        )
+    ],
     "message-ids": [("host/history.py", "self.message_ids[message_id] = None", "pass")],
     "lease": [
         ("limits.py", "LEASE_S = 3.5", "LEASE_S = 60.0"),

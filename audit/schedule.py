@@ -18,6 +18,7 @@ PROFILES = {
     "bulk": "mostly on hosts, with many values of 1.5 MB",
     "clocks": "a storm, with each node's wall clock up to 8 s wrong",
     "overload": "a storm, with three slots an instance",
+    "tangle": "many links cut for good, one way or both, around a core that is whole",
     "crowd": "three slots an instance, and no fault but the last blackout",
     "quiet": "no fault but the last blackout",
 }
@@ -46,6 +47,8 @@ class Drawing:
         plan, dice = self.plan, self.dice
         if plan.profile in ("quiet", "crowd"):
             return []
+        if plan.profile == "tangle":
+            return self.tangle()
         disks = 4 if plan.profile == "ledger" else 1
         kinds = {
             self.kill: 6, self.pause: 6, self.isolate: 4, self.split: 2, self.links: 2,
@@ -134,6 +137,17 @@ class Drawing:
         names = self.plan.names("sandbox") + self.plan.names("host")
         gap = self.plan.seconds * 0.8 / len(names)
         return [Fault(5 + gap * n, gap / 3, "deploy", [name]) for n, name in enumerate(names)]
+
+    def tangle(self):
+        """The core is all that promise 5 asks for: a majority, a host, an instance of each pool."""
+        plan, dice = self.plan, self.dice
+        core = [name for each, _ in self.ledgers for name in dice.sample(each, len(each) // 2 + 1)]
+        core += [dice.choice(plan.names(role)) for role in ("host", "sandbox", "models")]
+        share, links = dice.choice([0.15, 0.3, 0.5]), []
+        for a, b in itertools.combinations(self.everyone, 2):
+            if not {a, b} <= {*core} and dice.random() < share:
+                links += dice.choice([[(a, b)], [(b, a)], [(a, b), (b, a)]])
+        return [Fault(5, FOREVER, "cut", [], links)]
 
     def lasting(self):
         """In half the runs, every session must finish while some nodes stay faulty."""
