@@ -40,6 +40,9 @@ A request that *crashes* every server it meets still looks like their fault, and
 |---|---|---|
 | vLLM ignores `priority` unless asked to use it | its request schema and engine source | **wrong** for some versions, which answer 400, "Priority scheduling is not enabled". The adapter repeats the request without, and stops sending it |
 | SGLang's `session_id` appends context, as `session_params` does | docs.sglang.io, "session radix cache" | it only labels the cache, and needs no `/open_session`. Closing it frees nothing at once |
+| any error that mentions the context size means too long a prompt | independent review of llama.cpp's source | **wrong**: when requests together overflow a shared context, each gets a 500 that says so. Only a 4xx is final now |
+| a healthy probe means a right key | the same review, on the real server | **wrong**: llama.cpp's `/health` and `/v1/models` are public. A 401 from `/props` now fails the probe |
+| blocks times block size is vLLM's cache | the same review | far off for hybrid models; `kv_cache_size_tokens` is used where it exists |
 | a stream always carries a `finish_reason` | review | not worth assuming: `[DONE]` also ends it. Otherwise such a server would be retried for ever |
 | llama.cpp aborts on a closed connection, reports hits, and says 400 for too long a context | `make test-real` | holds. Of 694 prompt tokens in a fan-out, its own counters show 287 to 356 computed |
 

@@ -111,6 +111,11 @@ FAILURES = {
     "rate limit": ((429, nested("slow down")), BUSY),
     "proxy": ((502, "<html>Bad Gateway</html>"), BUSY),
     "unknown field": ((422, {"detail": [{"msg": "extra"}]}), ("BadRequest", Retry.NEVER)),
+    "proxy timeout": ((504, "Gateway Timeout"), ("EngineError", Retry.COUNTED)),
+    "llama.cpp overflow": (
+        (500, nested("Context size has been exceeded.", code=500)),
+        ("EngineError", Retry.COUNTED),
+    ),
     "crash": ((500, nested("oops")), ("EngineError", Retry.COUNTED)),
     "redirect": (redirect, ("EngineError", Retry.COUNTED)),
     "error in a 200": (flat("The request queue is full.", 503), BUSY),
@@ -158,7 +163,9 @@ async def test_a_server_is_described_only_while_it_can_serve():
     async with engine_on(kind="llamacpp", pages=pages) as (engine, mock):
         assert mock.instance is None
         props = {"total_slots": 4, "default_generation_settings": {"n_ctx": 2048}}
-        mock.pages |= {"/health": {}, "/props": props}
+        mock.pages |= {"/health": {}, "/props": (401, nested("Invalid API Key"))}
+        assert await engine.describe() is None
+        mock.pages["/props"] = props
         assert (await engine.describe()).cache_tokens == 8192
         await mock.close()
         assert await engine.describe() is None
@@ -202,6 +209,12 @@ async def test_vllm_tells_its_cache_size_unless_it_is_stated(stated, tokens):
     async with engine_on(kind="vllm", pages=METRICS, cache_tokens=stated) as (_, mock):
         assert (mock.instance.cache_tokens, mock.instance.block_tokens) == (tokens, 16)
         assert not mock.instance.hints
+
+
+async def test_vllm_is_believed_over_its_block_count():
+    pages = {"/metrics": METRICS["/metrics"].replace('x="a,b"', 'kv_cache_size_tokens="700"')}
+    async with engine_on(kind="vllm", pages=pages) as (_, mock):
+        assert mock.instance.cache_tokens == 700
 
 
 async def test_vllm_gets_priorities_until_it_refuses_one():

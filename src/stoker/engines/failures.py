@@ -8,7 +8,10 @@ from stoker.protocol.outcomes import Retry
 
 MESSAGE_CHARS_MAX = 1_000
 
-_BUSY = frozenset({408, 429, 502, 503, 504, 529})
+UNAUTHORIZED = "Unauthorized"
+
+_BUSY = frozenset({429, 502, 503, 529})
+"""Not 504: a proxy that gave up on a long reply will give up on it again."""
 _TOO_LONG = re.compile(
     r"context[ _](length|size|window)|max(imum)?[ _](model[ _]len|allowed length)|is too long",
     re.IGNORECASE,
@@ -44,7 +47,10 @@ def from_error(status: int | None, error: object) -> EngineError:
     message = f"HTTP {status}: {error}"
     if status in _BUSY:
         return EngineError("Overloaded", message, Retry.FREE)
-    if status == 413 or _TOO_LONG.search(message):
+    if status in (401, 403):
+        return EngineError(UNAUTHORIZED, message, Retry.COUNTED)
+    # llama.cpp says 500 "Context size has been exceeded" to all when they overflow it together.
+    if status == 413 or (status < 500 and _TOO_LONG.search(message)):
         return EngineError("ContextTooLong", message, Retry.NEVER)
     if status in (400, 422):
         return EngineError("BadRequest", message, Retry.NEVER)

@@ -11,7 +11,7 @@ from yarl import URL
 
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
-from stoker.engines.failures import MESSAGE_CHARS_MAX, EngineError, from_status
+from stoker.engines.failures import MESSAGE_CHARS_MAX, UNAUTHORIZED, EngineError, from_status
 from stoker.engines.http import HttpClient, ReplyTooLarge, Response
 from stoker.engines.replies import Reply
 from stoker.errors import ConfigError
@@ -115,7 +115,11 @@ class OpenAIEngine:
         """Read a page that this version or set-up of the engine may not have."""
         try:
             return msgspec.json.decode(await self._call(path), type=kind)
-        except (EngineError, msgspec.DecodeError):
+        except msgspec.DecodeError:
+            return None
+        except EngineError as error:
+            if error.kind == UNAUTHORIZED:
+                raise
             return None
 
     def _body(self, completion: Completion) -> list[bytes]:

@@ -25,6 +25,9 @@ class VllmEngine(OpenAIEngine):
             lines = [line for line in metrics.splitlines() if line.startswith(_CACHE_INFO)]
             labels = next(iter(text_string_to_metric_families(lines[0]))).samples[0].labels
             block_tokens = int(labels["block_size"])
+            # Counting blocks is far off for hybrid models, so newer versions state the size.
+            if (tokens := labels.get("kv_cache_size_tokens", "")).isdigit():
+                return Cache(int(tokens), block_tokens)
             return Cache(int(labels["num_gpu_blocks"]) * block_tokens, block_tokens)
         except (EngineError, LookupError, ValueError):
             return Cache()
