@@ -93,6 +93,14 @@ over 3x the median" in `saturated`, where the largest tenant has a fifth of the 
 rule, and each waiting tenant is sure of half an equal share. A first version called all of a tenant's
 tickets when its share was due; a unit test counted 420 tries a session, now under 20.
 
+## Small fleets
+
+An audit sent 80 users at once to 9 slots, on real processes. Short steps ran at 30x, and when the count of
+turns fell below the door's floor of 32, it let in 43 more. The door now also has a window on working turns,
+which starts at half the slots. In the same run, later sessions came in as others left, and short p99 was
+1.1 to 2.4 in each 15 s. The first crowd is still let in (77 of 80): those sessions open idle and send their
+first message afterwards, and the door cannot tell them from sessions that will idle for an hour.
+
 ## Rejected without a run
 
 Delaying a long tool's result until its context is warm again would make the next model step look

@@ -49,12 +49,14 @@ def tool_job(expected_s, now=0.0, slack_s=0.0, movable=False):
 class Host:
     """Plays a host's part for a dispatcher."""
 
-    def __init__(self, policy=AWARE, models=4, sandboxes=4, **options):
+    def __init__(self, policy=AWARE, models=4, sandboxes=4, slots=None, **options):
         self.dispatcher = policy.dispatcher(setting(**options))
         self.now = 0.0
         self.sessions = 0
-        self.instances = [Instance(f"m{n}", "model", 64, 1 << 20, 512) for n in range(models)]
-        self.instances += [Instance(f"s{n}", "sandbox", 16) for n in range(sandboxes)]
+        self.instances = [
+            Instance(f"m{n}", "model", slots or 64, 1 << 20, 512) for n in range(models)
+        ]
+        self.instances += [Instance(f"s{n}", "sandbox", slots or 16) for n in range(sandboxes)]
         for instance in self.instances:
             self.dispatcher.instance_up(instance, 0.0)
 

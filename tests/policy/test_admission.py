@@ -102,14 +102,43 @@ def test_the_door_shuts_in_overload_and_opens_after_it(door):
 
 
 def test_a_handful_of_sessions_is_never_held_or_refused():
-    host = Host()
-    for _ in range(20):
+    host = Host(models=1, sandboxes=1, slots=1)
+    for _ in range(6):
         for instance in host.instances:
             host.dispatcher.on_load(Load(instance.name, 99, 99, strain=9.0), host.now)
         host.now += 5
         host.tick()
         assert host.dispatcher.admit("tenant", 0.0, host.now) == 0
         assert host.call(host.agent()).instance
+
+
+def crowd_in(host, count):
+    """The steps of those of a crowd that are let in. Each starts work at once."""
+    knocks = (host.dispatcher.admit("tenant", 0.0, host.now) for _ in range(count))
+    return [host.call(host.agent(), "tool") for retry_s in knocks if not retry_s]
+
+
+@pytest.mark.parametrize(("strain", "least", "most"), [(0.1, 80, 80), (2.0, 6, 9)])
+def test_a_crowd_at_a_cold_small_fleet_gets_in_only_as_fast_as_it_proves_light(strain, least, most):
+    host = Host(models=0, sandboxes=3, slots=3)
+    host.tick()
+    admitted = len(crowd_in(host, 80))
+    assert admitted == 6
+    for _ in range(30):
+        for instance in host.instances:
+            host.dispatcher.on_load(Load(instance.name, strain=strain), host.now)
+        host.now += 1
+        host.tick()
+        admitted += len(crowd_in(host, 80 - admitted))
+    assert least <= admitted <= most
+
+
+def test_sessions_that_open_and_wait_take_no_place():
+    host = Host(models=1, sandboxes=1, slots=1)
+    host.tick()
+    for _ in range(1000):
+        assert host.dispatcher.admit("tenant", 0.0, host.now) == 0
+        host.agent()
 
 
 @pytest.mark.parametrize(("strain", "held"), [(0.3, False), (1.5, True)])

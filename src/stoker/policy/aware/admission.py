@@ -10,6 +10,7 @@ from stoker.policy.aware.gate import Gate
 from stoker.policy.aware.governor import AGENTS_MIN, Governor
 from stoker.policy.aware.progress import TurnNotes
 from stoker.policy.aware.switches import Switches
+from stoker.policy.aware.window import Window
 from stoker.policy.fleet import Fleet
 from stoker.policy.interface import Setting
 from stoker.protocol.signals import Directive, Summary
@@ -19,7 +20,7 @@ DIRECTIVE_LIFE_S = 3.0
 OWN_WEIGHT = 0.8
 """How far a host's budget follows its own count of agents, and not its share of the fleet's."""
 TURNS_MIN = 32
-"""With fewer turns at work than this, nobody is refused."""
+"""With fewer turns at work than this, only the window refuses anybody."""
 DOOR_SETTLING_S = 30.0
 DOOR_MARGIN = 0.08
 """The door shuts this far above the level that it then keeps, so that it does not flap."""
@@ -38,6 +39,7 @@ class Admission:
         self._fleet = fleet
         self._switches = Switches.read(setting.options)
         self._governor = Governor(setting)
+        self._window = Window(fleet)
         self._directive = Directive()
         self._directed_s = -inf
         self._turns = 0
@@ -52,9 +54,16 @@ class Admission:
         if self._switches.directives:
             self._directive, self._directed_s = directive, real_now
 
+    def admit(self, tenant: str, waited_s: float, now: float) -> float:
+        if not self._switches.door:
+            return 0.0
+        return self.door.admit(tenant, waited_s, now, self._window.places)
+
     def turn_opened(self, turn: TurnNotes) -> None:
         """It takes its first step, and so its family is known."""
         self._fan_out.add(turn.fan_out)
+        self._window.turns += not turn.opened
+        turn.opened = True
 
     def turn_began(self, first: bool) -> None:
         self._turns += 1
@@ -64,6 +73,7 @@ class Admission:
 
     def turn_ended(self, turn: TurnNotes, finished: bool) -> None:
         self._turns -= 1
+        self._window.turns -= turn.opened
         if finished and turn.steps:
             self._freed.add(1)
             self._steps.add(turn.steps)
@@ -82,26 +92,24 @@ class Admission:
             short_per_s=self.short_steps.update(now),
             gated_short_per_s=self.gated_short_steps.update(now),
         )
-        budget = max(self._budget(summary, real_now), AGENTS_MIN * share, 1.0)
+        directive = self._current_directive(summary, real_now)
+        self._window.update(directive, share, now)
+        budget = max(_own_budget(directive, summary), AGENTS_MIN * share, 1.0)
         gate.budget = budget if self._switches.gate else inf
         door.rate = self._door_rate(budget, share, now)
         return summary
 
-    def _budget(self, mine: Summary, real_now: float) -> float:
-        directive = self._directive
-        if real_now - self._directed_s > DIRECTIVE_LIFE_S:
-            instances = [(m.instance, m.load) for m in self._fleet.members.values()]
-            directive = self._governor.plan([mine], instances, None, real_now)
-        if directive.running_agents_max is None:
-            return inf
-        beyond_share = mine.running_agents - directive.running_agents * mine.share
-        return directive.running_agents_max * mine.share + OWN_WEIGHT * beyond_share
+    def _current_directive(self, mine: Summary, real_now: float) -> Directive:
+        if real_now - self._directed_s <= DIRECTIVE_LIFE_S:
+            return self._directive
+        instances = [(member.instance, member.load) for member in self._fleet.members.values()]
+        return self._governor.plan([mine], instances, None, real_now)
 
     def _door_rate(self, budget: float, share: float, now: float) -> float | None:
         """The gate rides out bursts, and spreads their delay over all turns. The door shuts when
         too many wait there, and stays shut until its line is served."""
         freed, gate = self._freed.update(now), self.gate
-        if not self._switches.door or self._turns < TURNS_MIN * share:
+        if not self._switches.door or self._turns < TURNS_MIN * share or budget == inf:
             return None
         wanting = gate.wanting
         long = self._long_steps.value / max(self._steps.value, 1.0)
@@ -111,3 +119,10 @@ class Admission:
             return None
         room = min(budget * (1 + inside), 2 * wanting + AGENTS_MIN) - wanting
         return max(freed + room / max(self._fan_out.value, 1.0) / DOOR_SETTLING_S, 0.0)
+
+
+def _own_budget(directive: Directive, mine: Summary) -> float:
+    if directive.running_agents_max is None:
+        return inf
+    beyond_share = mine.running_agents - directive.running_agents * mine.share
+    return directive.running_agents_max * mine.share + OWN_WEIGHT * beyond_share

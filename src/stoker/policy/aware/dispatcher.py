@@ -44,7 +44,7 @@ class AwareDispatcher(StickyDispatcher):
 
     def admit(self, tenant: str, waited_s: float, now: float) -> float:
         speed = self._speed
-        return self._admission.door.admit(tenant, waited_s * speed, now * speed) / speed
+        return self._admission.admit(tenant, waited_s * speed, now * speed) / speed
 
     def turn_began(self, turn: TurnInfo, now: float) -> None:
         session = self._sessions.wake(turn.session, turn.idle_s * self._speed)

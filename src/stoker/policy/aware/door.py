@@ -9,12 +9,15 @@ from __future__ import annotations
 from bisect import bisect_left, insort
 from dataclasses import dataclass, field
 from heapq import heappop, heappush
+from math import inf
 
 LINE_MAX = 100_000
 RETRY_MIN_S, RETRY_MAX_S = 1.0, 60.0
 BURST_S = 3.0
 """Unused admissions keep this long, to wait for those who are called."""
 SURE_SHARE = 0.5
+PLACES_PER_S = 10.0
+"""A hopeful guess at how fast places come free, for when to call tickets back."""
 
 
 @dataclass(slots=True)
@@ -37,16 +40,17 @@ class Door:
     def waiting(self) -> int:
         return len(self._line)
 
-    def admit(self, name: str, waited_s: float, now: float) -> float:
-        """0, or the seconds after which to try again."""
-        if self.rate is None:
+    def admit(self, name: str, waited_s: float, now: float, places: float = inf) -> float:
+        """0, or the seconds after which to try again. `places` limits those let in just now."""
+        if self.rate is None and places >= len(self._line) + 1:
             return 0.0
         tenant = self._tenants.get(name) or _Tenant(now - waited_s)
         self.advance(now)
-        rate = max(self.rate, 1e-3)
+        rate = PLACES_PER_S if self.rate is None else max(self.rate, 1e-3)
+        credit = places if self.rate is None else min(self._credit, places)
         ticket = now - waited_s
         ahead = bisect_left(self._line, ticket)
-        by_ticket_s = (ahead + 1 - self._credit) / rate
+        by_ticket_s = (ahead + 1 - credit) / rate
         gap_s = (len(self._tenants) + 1) / rate / SURE_SHARE
         by_share_s = max(tenant.served_s + gap_s - now, 0.0) + gap_s * bisect_left(
             tenant.line, ticket
@@ -54,8 +58,8 @@ class Door:
         wait_s = min(by_ticket_s, by_share_s)
         # Rather than let credit lapse, pass over those who have been told to come back later.
         lapsing = self._credit > 1 + rate * BURST_S and wait_s < RETRY_MAX_S / 2
-        if wait_s <= 0 or lapsing:
-            self._credit -= 1
+        if (wait_s <= 0 or lapsing) and places >= 1:
+            self._credit -= self.rate is not None
             tenant.served_s = now
             return 0.0
         # Coming back early costs a request. Coming back late leaves the fleet idle.

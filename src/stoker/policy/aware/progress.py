@@ -98,6 +98,8 @@ class TurnNotes:
     began_s: float
     session: SessionNotes | None
     """None until a new session's first step."""
+    opened: bool = False
+    """It took its first step on this host."""
     agents: int = 0
     """Begun so far."""
     live: int = 0
