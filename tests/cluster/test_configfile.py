@@ -78,7 +78,7 @@ def test_a_file_saved_on_windows(path):
         ("app =", "shards = 0\napp =", "`shards` must be from 1"),
         ("app =", "speed = nan\napp =", "`speed` must be a number above 0"),
         ('"models"', "models", "not valid TOML.*line 17"),
-        ('role = "host"', 'role = "hots"', "'hots'.*host, global or instances"),
+        ('role = "host"', 'role = "hots"', "'hots'.*global, host, instances"),
         ('role = "host"', 'role = "global"', 'no node has role = "host"'),
         ('role = "instances"', 'role = "global"', 'needs role = "instances"'),
         ('"gpu"', '"host"', "the name host is used 2 times"),
