@@ -119,9 +119,10 @@ def test_errors_say_what_to_do(stoker, rig):
     stoker("list", STOKER_URL=guarded, STOKER_TOKEN=TOKENS["ann"])
 
 
-def test_the_cluster_is_found_from_the_data_folder(stoker, rig, tmp_path, monkeypatch):
+@pytest.mark.parametrize("file", ["stoker-data/cluster.toml", "cluster.toml"])
+def test_the_cluster_is_found_from_the_working_folder(stoker, rig, tmp_path, monkeypatch, file):
     host = replace(rig.ctx.node, http=rig.url.removeprefix("http://"))
-    write_config(replace(rig.ctx.cluster, nodes=[host]), tmp_path / "stoker-data/cluster.toml")
+    write_config(replace(rig.ctx.cluster, nodes=[host]), tmp_path / file)
     monkeypatch.chdir(tmp_path)
     assert "counter" in stoker("status", STOKER_URL=None)
 
@@ -134,6 +135,8 @@ def test_the_ca_comes_from_the_configuration_or_an_option(stoker, rig, tmp_path)
     stoker("list", "--config", str(path), STOKER_URL=f"127.0.0.1:{free_port()}")
     stoker("list", "--ca", tls.ca, STOKER_URL=url)
     assert "not trusted" in stoker("list", code=1, STOKER_URL=url)
+    plain = url.replace("https", "http")
+    assert "serve https?" in stoker("list", "--timeout", "0", code=1, STOKER_URL=plain)
     assert "cannot read a certificate" in stoker("list", "--ca", str(path), code=1)
 
 

@@ -40,7 +40,7 @@ async def test_a_dead_host_is_passed_over(rig):
 async def test_with_no_host_it_gives_up_and_names_the_cause():
     address = f"127.0.0.1:{free_port()}"
     async with AsyncClient(address, timeout_s=0.1) as client:
-        with pytest.raises(Unavailable, match=f"{address}: Cannot connect"):
+        with pytest.raises(Unavailable, match=f"{address}: cannot connect"):
             await client.open("same")
 
 

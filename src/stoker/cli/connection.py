@@ -19,7 +19,8 @@ if TYPE_CHECKING:
     from stoker.client import Client
 
 DEFAULT_URL = f"http://127.0.0.1:{DEFAULT_PORT}"
-DEFAULT_CONFIG = Path("stoker-data/cluster.toml")
+DEFAULT_CONFIGS = Path("stoker-data/cluster.toml"), Path("cluster.toml")
+"""Where `dev` and `up`, and where `init`, write theirs."""
 
 _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _OPTIONS = [
@@ -30,7 +31,8 @@ _OPTIONS = [
         type=_FILE,
         envvar="STOKER_CONFIG",
         show_envvar=True,
-        help=f"Take the hosts and the CA from this file.  [default: {DEFAULT_CONFIG}]",
+        help="Take the hosts and the CA from this file.  "
+        f"[default: {' or '.join(map(str, DEFAULT_CONFIGS))}]",
     ),
     click.option("--ca", type=_FILE, envvar="STOKER_CA", show_envvar=True, help="Trust this CA."),
     click.option("--tenant", help="For operators: act as this tenant."),
@@ -65,8 +67,8 @@ def connected(command: Callable[..., None]) -> Callable[..., None]:
             ParameterSource.ENVIRONMENT,
         ):
             url = None  # What was typed outranks what the shell remembers.
-        if config is None and url is None and DEFAULT_CONFIG.exists():
-            config = DEFAULT_CONFIG
+        if config is None and url is None:
+            config = next(filter(Path.exists, DEFAULT_CONFIGS), None)
         urls, config_ca = _read_hosts(config) if config else (DEFAULT_URL, None)
         token, trusted = os.environ.get("STOKER_TOKEN") or None, _trusting(ca or config_ca)
         client = Client(url or urls, token=token, tenant=tenant, timeout_s=timeout, ssl=trusted)
@@ -96,10 +98,7 @@ def _run_with_hints(command: Callable[..., None], client: Client, options: dict[
 def _read_hosts(path: Path) -> tuple[str, Path | None]:
     from stoker.cluster.configfile import parse_config
 
-    try:
-        config = parse_config(path)
-    except ConfigError as error:
-        raise ConfigError(f"{path}: {error}") from None
+    config = parse_config(path)
     scheme = "https" if config.tls else "http"
     urls = [f"{scheme}://{node.http}" for node in config.nodes if node.role == "host" and node.http]
     return ",".join(urls), Path(config.tls.ca) if config.tls else None

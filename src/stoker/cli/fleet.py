@@ -9,6 +9,7 @@ import click
 
 from stoker.cli.connection import connected
 from stoker.cli.text import echo, echo_json, echo_table
+from stoker.observe.wording import counted
 
 if TYPE_CHECKING:
     from stoker.client import Client
@@ -60,7 +61,7 @@ def _echo_figures(overview: Overview) -> None:
         "work": f"{overview.steps_per_s:,.0f} steps/s, {overview.pending_futures:,} pending",
         "door": f"{door.waiting:,} in line, {door.admitted_per_s:,.1f} admitted/s, "
         f"{door.refused_per_s:,.1f} refused/s{door_limit}",
-        "gate": f"{gate.running:,} agents running, {gate.held:,} held{gate_limit}",
+        "gate": f"{counted(gate.running, 'agent')} running, {gate.held:,} held{gate_limit}",
         "short steps": f"{short.total_late:,} of {short.total:,} took over 3x their service time",
     }
     for label, line in lines.items():

@@ -167,6 +167,11 @@ class HttpLink:
         except aiohttp.ClientConnectorCertificateError as error:
             cause = error.certificate_error
             raise ConfigError(f"{self.name} is not trusted; give its CA: {cause}") from None
+        except aiohttp.ServerDisconnectedError:
+            hint = "; does it serve https?" if self.name.startswith("http:") else ""
+            raise Unreachable(f"it closed the connection{hint}") from None
+        except aiohttp.ClientConnectorError as error:
+            raise Unreachable(f"cannot connect: {error.os_error}") from None
         except (aiohttp.ClientError, OSError) as error:
             raise Unreachable(str(error) or type(error).__name__) from None
         except msgspec.DecodeError as error:
