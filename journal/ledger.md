@@ -56,11 +56,11 @@ CPU of all three members for one commit, one run each (the client's cost, which 
 | every 100 ms | 4.2 ms | 23.7 ms |
 | and `GOMAXPROCS=4` | 5.1 ms | 21.6 ms |
 | or `GOMAXPROCS=2` | 4.5 ms | 20.8 ms |
-| **and 1 ms of timer slack** | **3.6 ms** | **13.6 ms** |
+| and 1 ms of timer slack | 3.6 ms | 13.6 ms |
 | the same with `GOMAXPROCS=1` | 3.0 ms | 11.4 ms |
 | the same with 2, every 500 ms | 3.6 ms | 11.8 ms |
 
-One thread is cheaper still, but p99 rose from 3.7 to 5.0 ms and from 16 to 27 ms, and a long read would hold up
+We kept two threads and the slack. One thread is cheaper still, but p99 rose from 3.7 to 5.0 ms and from 16 to 27 ms, and a long read would hold up
 heartbeats. 500 ms doubled the large commits' p99. On the busy machine `GOGC=400` gave nothing, and Debian's
 newer Go gave nothing. The cost is mostly fixed for each commit, so the larger lever is the hosts' pacing.
 
@@ -70,6 +70,38 @@ changed before 3.6, and with full batches they are 5 GB a member, doubled by Go'
 far more CPU. So when a 64 MB segment of the log holds under 1,000 entries, the leader's supervisor pads it with
 deletes of an absent key, in bursts that share a sync. With `--rate 60 --bytes 300000 --shards 8 --seconds 100`, side
 by side on the busy machine, the three members ended at 2.6 GB padded and 8.9 GB not, for 16.9 and 16.6 ms of CPU a commit.
+
+## A large ledger
+
+Those settings were chosen on an empty ledger, which was a mistake. The whole of `peak` makes it 3 GB, and there step
+overhead reached 1.5 s at p99. etcd applies no write while it syncs its file, and three things made the syncs long:
+
+- 3.4 scans its list of free pages for every large value. It now gets the hashed list that later versions have.
+- We compacted every 5 s. A pass walks every key, 1,000 at a time, and held the write lock 32% of the time at 1 GB.
+- A leaf holds two to four large values, and is rewritten whenever one of them comes or goes. Each member writes about six
+  times what hosts commit.
+
+`benchmarks/ledger_churn.py` (16 MB/s), three members on one 8-core VM's disk, one run each on one of two VMs:
+
+| sync every | keys a batch | pass every | p50 | p90 | p99, ms | disk, MB/s | size, GB |
+|---|---|---|---|---|---|---|---|
+| 10 ms | 1,000 | 5 s | 3.8 | 12.9 | 40 | 453 | 2.0 |
+| 10 ms | 1,000 | 60 s | 3.1 | 9.7 | 58 | 257 | 2.6 |
+| 10 ms | 100 | 30 s | 2.7 | 6.7 | 30 | 325 | 2.9 |
+| 25 ms | 50 | 60 s | 2.3 | 6.1 | 22 | 224 | 4.9 |
+
+Small batches are smoother, but etcd sleeps 10 ms between them, so they cap the rate of compaction: the last row is
+falling behind. We chose 10 ms, 250 and 30 s, with passes that never overlap. Syncing every 10 ms costs a small ledger
+10-30% more CPU than every 100 ms; the tail at peak matters more.
+
+With `stoker bench all-busy --policy sticky --scale 0.08` (2,340 steps/s, 1 GB, everything on one such VM), those
+settings gave step overhead of 16 ms at p50 and 37 ms at p99 in one run, and 36 and 79 ms in another, when the
+stand-ins too needed 45% more CPU. That drift hides any effect on latency of the rest that we tried. Folding every
+120 s left disk writes at 103 MB/s, and chunks in parts of 16 KB cut them to 87. Neither was kept, and the target of
+30 ms was not reached in these runs.
+
+What should help is not to copy young journals at all: trim the log by age, and fold only sessions whose live records
+are older than that. Deleting in order costs etcd almost nothing. This has not been built.
 
 ## Backups
 
