@@ -6,7 +6,7 @@ from stoker.bench.layout import lay_out
 from stoker.bench.plan import Plan
 from stoker.bench.records import Recorder
 from stoker.bench.remote.machine import new_rows
-from stoker.bench.runs import Course, make_job
+from stoker.bench.runs import Course, Reading, make_job
 
 
 def layout_of(name, *sets, **options):
@@ -62,3 +62,12 @@ def test_a_machine_hands_out_each_row_once(tmp_path):
     recorder.starts.add(2, 0, 0, 1e9)
     second = new_rows(tmp_path, {name: len(first)})[name]
     assert (len(first), len(second), first[0], second[0]) == (24, 24, 1, 2)
+
+
+def test_other_machines_records_are_put_on_our_clock_and_end_with_the_run(tmp_path):
+    recorder = Recorder(tmp_path / "far")
+    for step, at in enumerate([1005.0, 1056.0, 1107.0]):
+        recorder.starts.add(step, 0, 0, at)
+    clocks = {"far": [Reading(1005, 5, 0.001), Reading(1107, 7, 0.001)]}
+    course = Course(job=make_job("smoke"), ended_at=1090, clocks=clocks, skew_s=0.002)
+    assert read_evidence(course, tmp_path).starts["at"].tolist() == [1000, 1050]

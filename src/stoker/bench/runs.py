@@ -71,6 +71,14 @@ class Sample(Struct):
     """Resident memory less that of mapped files, such as the ledger's database."""
 
 
+class Reading(Struct, array_like=True):
+    """When another machine's clock showed `at`, it was `ahead_s` ahead, give or take `error_s`."""
+
+    at: float
+    ahead_s: float
+    error_s: float
+
+
 class Course(Struct, kw_only=True):
     """`epoch_at` is the wall time of the scenario's second 0."""
 
@@ -81,8 +89,10 @@ class Course(Struct, kw_only=True):
     admitted_sessions: int = 0
     generator_lag_s: float = 0.0
     """The 99th percentile of how late the slowest load generator woke, in real seconds."""
+    clocks: dict[str, list[Reading]] = {}
+    """By machine, which is the name of its folder of records."""
     skew_s: float = 0.0
-    """The most that two machines' clocks may differ by."""
+    """The most that two machines' times may differ by, once `clocks` has corrected them."""
     records_lost_at: list[float] = []
     """When machines were last heard from, whose later records are gone."""
     struck: list[Struck] = []

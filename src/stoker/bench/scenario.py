@@ -4,17 +4,17 @@ import re
 import tomllib
 from collections.abc import Sequence
 from decimal import ROUND_HALF_UP, Decimal
-from difflib import get_close_matches
 from importlib import resources
 from math import ceil, inf
 from pathlib import Path
-from typing import Annotated, Any, Literal, get_args
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta, Struct, structs
 
-from stoker.bench.distributions import TOKENS_MAX, Distribution, Table, check
+from stoker.bench.distributions import TOKENS_MAX, Distribution, check
 from stoker.bench.records import AGENTS_MAX, BIRTH, TURNS_MAX
+from stoker.cluster.tomlfile import convert, naming, read_toml
 from stoker.errors import ConfigError
 
 MODEL = "model"
@@ -234,42 +234,16 @@ def read_scenario(
 ) -> Scenario:
     """Read a file, or a bundled scenario by its name. `load.trace` comes back absolute."""
     path = _locate(Path(path))
-    try:
-        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    with naming(path):
+        document = read_toml(path)
         for assignment in sets:
             _assign(document, assignment)
-        scenario = msgspec.convert(document, Scenario, strict=False)
-    except msgspec.ValidationError as error:
-        raise ConfigError(f"{path}: {_explain(str(error))}") from None
-    except UnicodeDecodeError:
-        raise ConfigError(f"{path}: save it as UTF-8 text") from None
-    except (OSError, ValueError, RecursionError) as error:
-        raise ConfigError(f"{path}: {error}") from None
+        scenario = convert(document, Scenario, strict=False)
     if seed is not None:
         scenario.seed = seed
     if scenario.load.trace is not None:
         scenario.load.trace = str((path.parent / scenario.load.trace).resolve())
     return scale_scenario(scenario, scale)
-
-
-def _explain(message: str) -> str:
-    problem, _, place = message.removesuffix("`").partition(" - at `$.")
-    if unknown := re.match(r"Object contains unknown field `([^`]*)", problem):
-        tables: list[type[Struct]] = [Table, *_Table.__subclasses__()]
-        keys = [key for table in tables for key in table.__struct_fields__]
-        near = get_close_matches(unknown[1].lower(), keys, 1)
-        hint = (
-            "It belongs in another table"
-            if unknown[1] in keys
-            else near and f"Did you mean `{near[0]}`?"
-        )
-        problem = f"unknown key `{unknown[1]}`. {hint or ''}".strip()
-    elif problem.startswith("Invalid enum value"):
-        problem += f". Use {', '.join(get_args(Action if place.endswith('do') else Target))}"
-    elif not place:
-        problem = message
-    problem = problem.replace("Object missing required field", "missing key")
-    return f"in {place}: {problem}" if place else problem
 
 
 def _locate(path: Path) -> Path:
@@ -286,7 +260,7 @@ def _locate(path: Path) -> Path:
 def _assign(document: dict[str, Any], assignment: str) -> None:
     key, equals, text = assignment.partition("=")
     if not equals:
-        raise ValueError(f"--set {assignment}: write KEY=VALUE")
+        raise ConfigError(f"--set {assignment}: write KEY=VALUE")
     try:
         value = tomllib.loads(f"value = {text}")["value"]
     except tomllib.TOMLDecodeError:
@@ -298,7 +272,7 @@ def _assign(document: dict[str, Any], assignment: str) -> None:
             place = place[int(part)] if isinstance(place, list) else place.setdefault(part, {})
         place[int(last) if isinstance(place, list) else last] = value
     except (AttributeError, IndexError, TypeError, ValueError):
-        raise ValueError(
+        raise ConfigError(
             f"--set {key}: no such key. A list takes an index, as in kinds.0.agents"
         ) from None
 

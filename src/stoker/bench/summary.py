@@ -1,6 +1,6 @@
 """A report, for people."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 
@@ -16,6 +16,14 @@ def _number(value: float | None) -> str:
 
 def _row(figures: Mapping[str, Any], *keys: str) -> str:
     return "  ".join(f"{key} {_number(figures[key])}" for key in keys)
+
+
+def _verdict(report: Mapping[str, Any]) -> Iterator[str]:
+    if passed(report) and report["turns"]["finished"]:
+        yield (
+            f"All {report['turns']['finished']:,} answers were right. 99 turns in 100 took at most "
+            f"{_number(report['slowdown']['p99'])} times as long as they would with no waiting."
+        )
 
 
 def summarise(report: Mapping[str, Any]) -> str:
@@ -56,6 +64,7 @@ def summarise(report: Mapping[str, Any]) -> str:
             f"{report['name']}, {report['policy']}, {mode}: {_row(report, 'scale', 'speed')}"
             f"  seed {report['seed']}",
             *(f"  {label:<{width}}  {row}" for label, row in rows.items()),
+            *_verdict(report),
             *(f"error: {error}" for error in report["errors"]),
             *(f"INVALID RUN: {reason}" for reason in report["invalid"]),
         ]

@@ -51,6 +51,11 @@ class Trace:
             self.sessions: list[Recorded] = msgspec.json.Decoder(
                 Recorded, strict=False
             ).decode_lines(lines)
+        except FileNotFoundError:
+            raise ConfigError(
+                f"load.trace: there is no {path}. No trace is bundled: make one as "
+                "docs/scenarios.md says, and pass --set load.trace=FILE"
+            ) from None
         except (OSError, ValueError, msgspec.DecodeError) as error:
             raise ConfigError(f"load.trace: {path}: {error}") from None
         if not self.sessions:

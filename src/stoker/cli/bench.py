@@ -93,8 +93,8 @@ def _stop_on_sigterm() -> None:
 @click.option("--peer", help="No Stoker: another router, in front of the same stand-ins.")
 @_sim
 @click.option("--keep", is_flag=True, help="Keep the cluster's data and the raw records.")
-@_out
-def bench(out: Path, keep: bool, **options: Any) -> None:
+@click.option("--out", type=FOLDER, help="The folder to write to.  [default: out/SCENARIO]")
+def bench(out: Path | None, keep: bool, **options: Any) -> None:
     """Play a scenario, check every answer, and report the figures.
 
     SCENARIO is a TOML file, or a bundled name such as smoke or peak. The exit code is 0 if the
@@ -104,7 +104,7 @@ def bench(out: Path, keep: bool, **options: Any) -> None:
     from stoker.bench.faults import enter_own_namespaces
     from stoker.bench.harness import run_job
 
-    job = _job(**options)
+    job, out = _job(**options), out or Path("out", Path(options["scenario"]).stem)
     if not job.sim:
         enter_own_namespaces(job.scenario.faults)
     _stop_on_sigterm()

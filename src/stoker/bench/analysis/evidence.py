@@ -60,12 +60,22 @@ def read_evidence(course: Course, folder: Path, part: int = 0, parts: int = 1) -
         for path in sorted(folder.rglob(f"*{layout.suffix}")):
             rows = np.fromfile(path, row_type(layout))
             mine = (rows["step"] >> SESSION_SHIFT) % parts == part
-            found.append(rows[mine & (rows["at"] > _WRITTEN)])
+            rows = rows[mine & (rows["at"] > _WRITTEN)]
+            if readings := course.clocks.get(path.parent.name):
+                shown, ahead_s = zip(*((each.at, each.ahead_s) for each in readings), strict=True)
+                for field in layout.fields.keys() & {"at", "started_at"}:
+                    rows[field] -= np.interp(rows[field], shown, ahead_s)
+            found.append(rows)
         return np.concatenate(found)
 
+    starts = read(STARTS)
+    if course.skew_s:
+        # Other machines work on after the run, and their last records are copied at different
+        # moments. A later start may have been copied without the delivery that came before it.
+        starts = starts[starts["at"] <= course.ended_at - course.skew_s]
     return Evidence(
         read(DELIVERIES),
-        read(STARTS),
+        starts,
         read(ENDS),
         read(VISITS),
         course.skew_s,

@@ -5,8 +5,9 @@ import contextlib
 import time
 from collections import Counter
 from collections.abc import Sequence
-from math import inf
+from operator import attrgetter
 from pathlib import Path
+from statistics import median
 
 import aiohttp
 import msgspec
@@ -21,7 +22,7 @@ from stoker.bench.layout import setup_for
 from stoker.bench.plan import Plan
 from stoker.bench.remote.charter import Charter
 from stoker.bench.remote.machine import Haul
-from stoker.bench.runs import Course, Sample, Struck
+from stoker.bench.runs import Course, Reading, Sample, Struck
 from stoker.bench.usage import scrape
 from stoker.cluster.local import Launch
 from stoker.cluster.runtime import raise_file_limit
@@ -31,6 +32,9 @@ from stoker.net.tls import client_context
 _PULL_S = 0.5
 _TIMEOUT = aiohttp.ClientTimeout(sock_connect=5, sock_read=5)
 _READY_S = 300.0
+_CLOCK_PERIOD_S = 10.0
+_DRIFT_S = 0.005
+"""Allowed for what clocks do between readings."""
 
 
 class Collector:
@@ -42,8 +46,8 @@ class Collector:
         """The last from each start of the machine's server."""
         self.pulled_at = 0.0
         self.lost_at: list[float] = []
-        self.skew_s = inf
-        """The tightest bound that any pull has put on its clock's difference from ours."""
+        self.clock: dict[int, Reading] = {}
+        """The surest reading of each period, since clocks drift."""
         self._http = http
         self._url = url
         self._folder = folder
@@ -55,7 +59,12 @@ class Collector:
                 haul = msgspec.msgpack.decode(await response.read(), type=Haul)
         except (aiohttp.ClientError, TimeoutError):
             return False
-        self.skew_s = min(self.skew_s, max(haul.at - asked_at, time.time() - haul.at))
+        least_s, most_s = haul.answered_at - time.time(), haul.asked_at - asked_at
+        reading = Reading(haul.asked_at, (least_s + most_s) / 2, (most_s - least_s) / 2)
+        period = int(asked_at // _CLOCK_PERIOD_S)
+        self.clock[period] = min(
+            reading, self.clock.get(period, reading), key=attrgetter("error_s")
+        )
         if self.offsets.keys() - haul.rows.keys():
             self.lost_at.append(self.pulled_at)
         self.offsets = {name: self.offsets.get(name, 0) + len(r) for name, r in haul.rows.items()}
@@ -135,7 +144,11 @@ async def _drive(charter: Charter, out: Path, say: Say) -> Course:
             collectors, await asyncio.gather(*(each.pull() for each in collectors)), strict=True
         ):
             course.records_lost_at += collector.lost_at + ([] if reached else [collector.pulled_at])
-        course.skew_s = sum(sorted(collector.skew_s for collector in collectors)[-2:])
+        for machine, collector in zip(charter.machines, collectors, strict=True):
+            readings = list(collector.clock.values())
+            usual_s = median(reading.error_s for reading in readings)
+            course.clocks[machine] = [each for each in readings if each.error_s <= usual_s]
+            course.skew_s = max(course.skew_s, 2 * usual_s + _DRIFT_S)
         course.extras |= await scrape(http, urls, charter.token)
     course.extras |= {"machines": len(collectors), "processes": charter.layout.counts(job)}
     return course

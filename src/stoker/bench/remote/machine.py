@@ -29,7 +29,8 @@ class Haul(Struct):
 
     started_at: float
     """Tells this start of the machine's server from others."""
-    at: float
+    asked_at: float
+    answered_at: float
     sample: Sample | None
     rows: dict[str, bytes]
     """What follows, for every file that there is."""
@@ -58,7 +59,8 @@ async def serve(charter: Charter, machine: str, data: Path, records: Path, say: 
         offsets = msgspec.json.decode(await request.read(), type=dict[str, int])
         at, sample = time.time(), meter.samples[-1] if meter.samples else None
         rows = await asyncio.to_thread(new_rows, records, offsets)
-        return web.Response(body=msgspec.msgpack.encode(Haul(started_at, at, sample, rows)))
+        answer = Haul(started_at, at, time.time(), sample, rows)
+        return web.Response(body=msgspec.msgpack.encode(answer))
 
     server = web.Application()
     server.router.add_post("/records", haul)
