@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 NODES = ("ledger", "host", "global", "sandbox", "models")
 FOREVER = 1e6
+ABSENCE_S = 80
 PROFILES = {
     "storm": "every kind of fault, on every kind of node",
     "ledger": "mostly on the ledger's members and their disks",
@@ -65,7 +66,7 @@ class Drawing:
             at += dice.expovariate(1 / gap)
         if plan.profile == "deploy":
             faults += self.deploy()
-        return sorted([*faults, *self.lasting()], key=lambda fault: fault.at)
+        return sorted([*faults, *self.lasting(), *self.long_absence()], key=lambda fault: fault.at)
 
     def victim(self):
         role = self.dice.choices([*self.weights], [*self.weights.values()])[0]
@@ -137,6 +138,13 @@ class Drawing:
         names = self.plan.names("sandbox") + self.plan.names("host")
         gap = self.plan.seconds * 0.8 / len(names)
         return [Fault(5 + gap * n, gap / 3, "deploy", [name]) for n, name in enumerate(names)]
+
+    def long_absence(self):
+        """A node returns with old requests in flight, after logs have been folded and trimmed."""
+        if self.plan.seconds < ABSENCE_S + 20:
+            return []
+        at = self.dice.uniform(5, self.plan.seconds - ABSENCE_S - 10)
+        return self.dice.choice([self.pause, self.isolate])(at, ABSENCE_S)
 
     def tangle(self):
         """The core is all that promise 5 asks for: a majority, a host, an instance of each pool."""

@@ -141,6 +141,18 @@ async def single_faults(lab):
         await lab.members_running()
 
 
+async def long_outage(lab):
+    """Long enough for TCP and every retry loop to have backed off."""
+    names = [place.name for place in lab.plan.places]
+    async with Crowd(lab).talking() as crowd:
+        with lab.machine.network.cut(itertools.permutations(names, 2)):
+            await asyncio.sleep(70)
+        healed = time.time()
+        await asyncio.sleep(20)
+        longest_s = crowd.longest_turn_s(healed)
+        lab.expect(f"all resume by themselves: {longest_s:.1f} s", longest_s < PAUSE_S_MAX, True)
+
+
 async def backup_and_restore(lab):
     plan, file = lab.plan, lab.plan.folder / "ledger.backup"
     async with Crowd(lab).talking() as crowd:
@@ -178,4 +190,4 @@ async def backup_and_restore(lab):
         lab.expect(claim, [events[: len(known)] == known, carries_on], [True, True])
 
 
-PROBES = [drains, interrupted_deploy, single_faults, backup_and_restore]
+PROBES = [drains, interrupted_deploy, single_faults, long_outage, backup_and_restore]
