@@ -4,15 +4,27 @@ from importlib import import_module
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
-    from stoker.client import AsyncClient, Client
+    from stoker.client import (
+        AsyncClient,
+        AsyncSession,
+        Client,
+        Event,
+        Provisional,
+        Session,
+        SessionEnded,
+        SessionFailed,
+        Status,
+    )
     from stoker.errors import (
         BadRequest,
         ConfigError,
         Conflict,
+        Forbidden,
         NotFound,
         Refused,
         StokerError,
         TooLarge,
+        Unauthorized,
         Unavailable,
     )
     from stoker.workflow.app import App
@@ -27,16 +39,19 @@ if TYPE_CHECKING:
 __version__ = "0.1.0"
 
 __all__ = [
-    "Agent", "App", "AsyncClient", "BadRequest", "CallFailed", "Chat", "Client", "ConfigError",
-    "Conflict", "Future", "Info", "Model", "NotFound", "Refused", "Reply", "Step", "StokerError",
-    "TooLarge", "Tool", "ToolCall", "Unavailable", "emit", "info", "now", "random", "receive",
-    "restart", "step", "uuid",
+    "Agent", "App", "AsyncClient", "AsyncSession", "BadRequest", "CallFailed", "Chat", "Client",
+    "ConfigError", "Conflict", "Event", "Forbidden", "Future", "Info", "Model", "NotFound",
+    "Provisional", "Refused", "Reply", "Session", "SessionEnded", "SessionFailed", "Status", "Step",
+    "StokerError", "TooLarge", "Tool", "ToolCall", "Unauthorized", "Unavailable", "emit", "info",
+    "now", "random", "receive", "restart", "step", "uuid",
 ]  # fmt: skip
 
 # Loaded on first use, so that the command line and sandbox workers start quickly.
 _HOMES = {
-    "client": "AsyncClient Client",
-    "errors": "BadRequest ConfigError Conflict NotFound Refused StokerError TooLarge Unavailable",
+    "client": "AsyncClient AsyncSession Client Event Provisional Session Status",
+    "client.errors": "SessionEnded SessionFailed",
+    "errors": "BadRequest ConfigError Conflict Forbidden NotFound Refused StokerError TooLarge "
+    "Unauthorized Unavailable",
     "workflow.app": "App",
     "workflow.chats": "Chat Model",
     "workflow.failures": "CallFailed",

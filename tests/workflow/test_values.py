@@ -1,5 +1,7 @@
 import datetime
 import enum
+import subprocess
+import sys
 import textwrap
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -181,6 +183,14 @@ def test_a_broken_app_is_refused_with_its_cause(tmp_path, monkeypatch, body, wor
     (tmp_path / "broken.py").write_text("import stoker\n" + textwrap.dedent(body))
     with pytest.raises(stoker.ConfigError, match=words):
         load_app(str(tmp_path / "broken.py"))
+
+
+def test_an_apps_own_module_outranks_an_installed_one(tmp_path):
+    (tmp_path / "h2.py").write_text("NAME = 'mine'")
+    (tmp_path / "main.py").write_text("import h2, stoker\napp = stoker.App(h2.NAME)")
+    script = "import sys, stoker.workflow.loading as it; print(it.load_app(sys.argv[1]).name)"
+    said = subprocess.check_output([sys.executable, "-c", script, tmp_path / "main.py"], text=True)
+    assert said == "mine\n"
 
 
 def test_every_export_exists():

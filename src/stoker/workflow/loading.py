@@ -5,6 +5,7 @@ from __future__ import annotations
 import importlib
 import importlib.util
 import os
+import site
 import sys
 import traceback
 from pathlib import Path
@@ -46,9 +47,16 @@ def _explain(error: Exception) -> str:
     return f"{type(error).__name__}: {error}{where}"
 
 
+def _search(folder: str) -> None:
+    """The app's own modules outrank installed ones, as a script's do, but not Python's."""
+    if folder not in sys.path:
+        installed = {*site.getsitepackages(), site.getusersitepackages()}
+        first = next((at for at, path in enumerate(sys.path) if path in installed), len(sys.path))
+        sys.path.insert(first, folder)
+
+
 def _import_module(name: str) -> ModuleType:
-    if os.getcwd() not in sys.path:
-        sys.path.append(os.getcwd())
+    _search(os.getcwd())
     return importlib.import_module(name)
 
 
@@ -56,8 +64,7 @@ def _import_file(path: Path) -> ModuleType:
     if not path.is_file():
         raise ConfigError(f"there is no file {path}")
     path = path.resolve()
-    if str(path.parent) not in sys.path:
-        sys.path.append(str(path.parent))
+    _search(str(path.parent))
     name = path.stem
     while name in sys.modules or name in sys.stdlib_module_names:
         if getattr(sys.modules.get(name), "__file__", None) == str(path):
