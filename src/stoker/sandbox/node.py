@@ -121,8 +121,7 @@ class SandboxNode:
 
     def fuse_blew(self) -> None:
         self._ctx.counters["sandbox_fuses_blown"] += 1
-        self.keeper.lapse()
-        self._flush_soon()
+        self._check_lease(inf)
 
     def _time_out(self, due: int) -> None:
         paused = self._now() - due * TIMEOUT_TICK_S > PAUSED_S
