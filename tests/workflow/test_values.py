@@ -24,6 +24,12 @@ class Colour(enum.Enum):
     RED = "red"
 
 
+class Login(pydantic.BaseModel):
+    keys: list[pydantic.SecretStr] = []
+    tries: int = pydantic.Field(0, exclude=True)
+    seen: list[str] = pydantic.Field([], exclude=True)
+
+
 class Cat(pydantic.BaseModel):
     name: str = pydantic.Field(alias="Name")
     born: datetime.date | None = None
@@ -88,6 +94,9 @@ def test_values_keep_their_annotated_types(kind, value):
         (Any, float("nan"), "nan is not a JSON number"),
         (Plain, Plain(Colour.RED), "a Colour would come back as a str"),
         (Home, Mansion([]), "a Mansion would come back as a Home"),
+        (Login, Login(keys=["hunter2"]), "holds a secret"),
+        (Login, Login(tries=3), "`tries` of a Login would come back with another value"),
+        (Login, Login(seen=["a"]), "`seen` of a Login"),
         (int, "1", "Expected `int`"),
         (Cat, {"Name": 1}, "validation error"),
         (str, "\ud800", "cannot be encoded"),

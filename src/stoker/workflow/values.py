@@ -21,6 +21,7 @@ HOLE = b"\0"
 
 _LARGE_BYTES = 1 << 18
 _JSON_TYPES = (str, int, float, bool, list, dict)
+_PYDANTIC_MASK = '"**********"'
 _encode_plain = msgspec.json.Encoder().encode
 _UNENCODABLE = (TypeError, ValueError, OverflowError, RecursionError, msgspec.EncodeError)
 
@@ -57,17 +58,24 @@ def _sort_sets(plain: Any, rich: Any) -> Any:
 
 
 @lru_cache(maxsize=4096)
-def _model_may_hold_set(model: Any) -> bool:
-    return "set'" in repr(model.__pydantic_core_schema__)
+def _schema_mentions(model: Any, word: str) -> bool:
+    return word in repr(model.__pydantic_core_schema__)
+
+
+def _dump_model(value: Any) -> Any:
+    kind: Any = type(value)
+    data = value.model_dump_json(by_alias=True, round_trip=True)
+    if _schema_mentions(kind, "Secret") and _PYDANTIC_MASK in data:
+        raise TypeError(f"a {kind.__name__} holds a secret, which would arrive as asterisks")
+    if not _schema_mentions(kind, "set'"):
+        return msgspec.Raw(data)
+    plain = value.model_dump(mode="json", by_alias=True, round_trip=True)
+    return _sort_sets(plain, value.model_dump(by_alias=True, round_trip=True))
 
 
 def _to_plain(value: Any) -> Any:
-    kind: Any = type(value)
-    if _is_model(kind):
-        if not _model_may_hold_set(kind):
-            return msgspec.Raw(value.model_dump_json(by_alias=True, round_trip=True))
-        plain = value.model_dump(mode="json", by_alias=True, round_trip=True)
-        return _sort_sets(plain, value.model_dump(by_alias=True, round_trip=True))
+    if _is_model(value.__class__):
+        return _dump_model(value)
     if isinstance(value, PurePath):
         return str(value)
     if isinstance(value, Owned):
@@ -126,6 +134,15 @@ def _fields(value: Any) -> list[str] | None:
     return list(type(value).model_fields) if _is_model(value.__class__) else None
 
 
+def _differs(sent: Any, back: Any) -> bool:
+    """For what a field's `exclude`, serializer or validator may have altered."""
+    if type(sent) is not type(back):
+        return sent is None
+    if isinstance(sent, list | tuple | dict | set | frozenset):
+        return len(sent) != len(back)
+    return isinstance(sent, str | bytes | int | float) and sent != back
+
+
 def _change(sent: Any, back: Any) -> str | None:
     """How a trip through JSON altered a value. Plain data may become its annotated type."""
     if isinstance(sent, list | tuple) and isinstance(back, list | tuple):
@@ -136,6 +153,9 @@ def _change(sent: Any, back: Any) -> str | None:
                 return f"the key {key!r} would come back as a string"
         pairs = [(item, back[key]) for key, item in sent.items() if key in back]
     elif type(sent) is type(back) and (names := _fields(sent)) is not None:
+        for name in names:
+            if _differs(getattr(sent, name), getattr(back, name)):
+                return f"`{name}` of a {type(sent).__name__} would come back with another value"
         pairs = [(getattr(sent, name), getattr(back, name)) for name in names]
     elif (type(sent) in _JSON_TYPES and back is not None) or type(sent) is type(back):
         return None
