@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
+from stoker.host.patience import Patience
 from stoker.ledger.directory import Member
 from stoker.limits import SILENCE_S
 from stoker.policy.interface import Dispatcher
@@ -17,6 +18,7 @@ UNANSWERED_S = 3.5
 @dataclass(slots=True, eq=False)
 class Node:
     member: Member
+    joined_s: float
     answered_s: float
     answered_round: int = 0
     servers: list["Server"] = field(default_factory=list)
@@ -48,6 +50,7 @@ class Fleet:
         """By address."""
         self.pools: set[str] = set()
         self._policy = policy
+        self._patience = Patience(SILENCE_S)
         self._newly_lost: set[str] = set()
 
     def on_directory(
@@ -59,7 +62,7 @@ class Fleet:
             if member is None or member.incarnation != node.member.incarnation:
                 self._remove(self.nodes.pop(address), now)
         for address, member in current.items():
-            node = self.nodes.setdefault(address, Node(member, now))
+            node = self.nodes.setdefault(address, Node(member, now, now))
             node.member = member
             for instance in member.instances:
                 server = self._server(node, instance, now)
@@ -75,6 +78,8 @@ class Fleet:
         for server in node.servers:
             server.load = load = loads.get(server.instance.name)
             if load is not None and hears_us:
+                if server.lost and server.heard_s > node.joined_s:
+                    self._patience.came_back(now)
                 server.heard_s = now
                 server.lost = False
             self._tell(server, now)
@@ -87,12 +92,14 @@ class Fleet:
             if node.heard:
                 node.answered_s = now
         for server in self.servers.values():
-            server.heard_s = now
+            if not server.lost:
+                server.heard_s = now
 
     def take_lost(self, now: float) -> set[str]:
         """The instances that were lost since the last call."""
+        limit_s = self._patience.limit_s(now)
         for name, server in self.servers.items():
-            if not server.lost and now - server.heard_s > SILENCE_S:
+            if not server.lost and now - server.heard_s > limit_s:
                 server.lost = True
                 self._newly_lost.add(name)
                 self._tell(server, now)

@@ -21,6 +21,7 @@ OWNER_WAIT_S = 5.0
 """How long a request waits for its shard to have an owner that serves."""
 GATHER_WAIT_S = 1.5
 RETRY_S = 0.02
+RETRY_MAX_S = 0.4
 
 _SESSION_ID = re.compile(rf"[A-Za-z0-9._:@-]{{1,{NAME_CHARS_MAX}}}")
 
@@ -57,6 +58,7 @@ class FrontDesk:
         shard = shard_of(request.session, self._ctx.cluster.shards)
         wait_s = request.wait_s if isinstance(request, rq.Describe | rq.ReadEvents) else 0.0
         deadline_s = self._rt.now() + wait_s + OWNER_WAIT_S
+        retry_s = RETRY_S
         while self._rt.now() < deadline_s:
             self._require_ledger()
             address = self._ownership.owner_address(shard)
@@ -67,7 +69,9 @@ class FrontDesk:
                     return await self._forwarder.ask(address, request, shard)
             except ShardMoved:
                 self._ctx.counters["requests_rerouted"] += 1
-            await asyncio.sleep(RETRY_S)
+            # Thousands of polls may be here at once, while the hosts are at their busiest.
+            await asyncio.sleep(retry_s * self._rt.rng.uniform(0.5, 1))
+            retry_s = min(2 * retry_s, RETRY_MAX_S)
         raise Unavailable("the session's shard has no owner that serves yet")
 
     async def answer(self, request: rq.Request, own: bool = False) -> rq.Reply:
@@ -85,7 +89,9 @@ class FrontDesk:
                     shards + overview.still_held(self._rt, request.name), self._served()
                 )
         steward = self._holdings.stewards.get(shard_of(request.session, self._ctx.cluster.shards))
-        if steward is None or steward.shard.recovering or not self._ownership.confirmed:
+        if steward is not None and steward.shard.recovering:
+            await steward.settled.wait()
+        if steward is None or not steward.shard.owned or not self._ownership.confirmed:
             raise ShardMoved("this host does not serve the session's shard now")
         reply = await self._service.serve(steward, request)
         self._require_ledger()

@@ -57,7 +57,9 @@ class Holdings:
         return {number: log.head.epoch for number, log in self._logs.items()}
 
     def busy(self, shard: int) -> bool:
-        return shard in self._rt.shards and bool(self._rt.shards[shard].sessions)
+        return shard in self._rt.shards and any(
+            session.turn for session in self._rt.shards[shard].sessions.values()
+        )
 
     def acquire(self, shard: int, head: Head) -> None:
         cluster = shard % len(self._ctx.ledgers)
@@ -86,6 +88,7 @@ class Holdings:
         if (steward := self.stewards.pop(shard, None)) is not None:
             self._tasks.pop(shard).cancel()
             steward.shard.abandon()
+            steward.settled.set()
 
     async def keep_in_sync(self) -> None:
         while True:

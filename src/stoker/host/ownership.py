@@ -8,12 +8,14 @@ import asyncio
 import logging
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import Protocol
 
 from msgspec import Struct
 
 from stoker.context import NodeContext
 from stoker.host import placement
+from stoker.host.patience import Patience
 from stoker.host.records import HEADS, Head, head_key
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range, ledger_of
 from stoker.protocol import stored
@@ -26,8 +28,9 @@ CONFIRMED_S = 2.0
 """A host that has not heard from the ledger for this long refuses requests."""
 BEATS_BEHIND_MAX = 4
 """Hosts notice a lost instance at slightly different times, so a difference must last."""
-BUSY_SHARDS_GIVEN = 2
-"""At each beat, so that their next owners replay a few at a time."""
+BALANCE_GAP_S = 1.0
+"""A working shard costs its next owner a replay, so it moves for balance only when no shard has
+changed hands for this long."""
 _BEATS = b"beat/"
 
 
@@ -39,6 +42,13 @@ class Beat(Struct, array_like=True):
     home: int
     reach: dict[str, int]
     """How many instances of each pool it reaches. Empty while it drains."""
+
+
+@dataclass(slots=True)
+class _Watch:
+    beat: Beat
+    silent_s: float = 0.0
+    dead: bool = False
 
 
 class Holder(Protocol):
@@ -64,7 +74,9 @@ class Ownership:
         self._holder = holder
         self._on_moved = on_moved
         self._values: list[bytes | None] = [None] * ctx.cluster.shards
-        self._silences: dict[bytes, tuple[bytes, float]] = {}
+        self._watches: dict[bytes, _Watch] = {}
+        self._patience = Patience(SUSPECT_S)
+        self._moved_s = -BALANCE_GAP_S
         self._count = 0
         self._beats_behind = 0
         names = [node.name for node in ctx.cluster.nodes if node.role == "host"]
@@ -98,10 +110,8 @@ class Ownership:
                 await self._move_shards()
             except LedgerUnavailable:
                 # The others are probably stalled too, so their silence means nothing yet.
-                self._silences = {
-                    key: (value, silent_s if silent_s > SUSPECT_S else 0.0)
-                    for key, (value, silent_s) in self._silences.items()
-                }
+                for watch in self._watches.values():
+                    watch.silent_s = 0.0
                 await asyncio.sleep(BEAT_S / 4)
                 continue
             with suppress(TimeoutError):
@@ -136,13 +146,22 @@ class Ownership:
             self._observe_head(int(key[len(HEADS) :]), value)
 
     def _observe_beats(self, beats: list[tuple[bytes, bytes]], elapsed_s: float) -> None:
+        now = asyncio.get_running_loop().time()
+        limit_s = self._patience.limit_s(now)
         self.hosts = {}
         for key, value in beats:
-            last, silent_s = self._silences.get(key, (b"", 0.0))
-            silent_s = silent_s + elapsed_s if value == last else 0.0
-            self._silences[key] = value, silent_s
-            if silent_s <= SUSPECT_S:
-                beat = stored.decode(value, Beat)
+            beat, watch = stored.decode(value, Beat), self._watches.get(key)
+            if watch is None or watch.beat.incarnation != beat.incarnation:
+                watch = self._watches[key] = _Watch(beat)
+            elif watch.beat.count != beat.count:
+                if watch.dead:
+                    self._patience.came_back(now)
+                watch.silent_s, watch.dead = 0.0, False
+            else:
+                watch.silent_s += elapsed_s
+                watch.dead = watch.dead or watch.silent_s > limit_s
+            watch.beat = beat
+            if not watch.dead:
                 self.hosts[beat.incarnation] = beat
 
     def _observe_head(self, shard: int, value: bytes) -> None:
@@ -153,6 +172,7 @@ class Ownership:
         if (old.epoch, old.owner) != (new.epoch, new.owner):
             if self._holder.held().get(shard, new.epoch) < new.epoch:
                 self._holder.lose(shard)
+            self._moved_s = asyncio.get_running_loop().time()
             self._on_moved(shard)
 
     async def _move_shards(self) -> None:
@@ -165,14 +185,21 @@ class Ownership:
         unfinished = [s for s, head in enumerate(self.heads) if head.owner == me and s not in held]
         hosts = {name: placement.Candidate(b.fit, b.home) for name, b in self.hosts.items()}
         moves = placement.plan(owners, hosts, len(self._ctx.ledgers), me)
-        busy_given, urgent = 0, self._beats_behind and not self._holder.draining()
-        for shard in moves.give:
-            busy = self._holder.busy(shard)
-            busy_given += busy
-            if not busy or busy_given <= BUSY_SHARDS_GIVEN or urgent:
-                self._holder.give_up(shard)
+        self._give(moves.give, hosts[me].fit if me in hosts else True)
         wanted = [shard for shard in sorted({*moves.take, *unfinished}) if shard not in held]
         await asyncio.gather(*map(self._take, wanted))
+
+    def _give(self, shards: list[int], fit: bool) -> None:
+        now, holder = asyncio.get_running_loop().time(), self._holder
+        busy = [shard for shard in shards if holder.busy(shard)]
+        if fit:
+            calm = now - self._moved_s > BALANCE_GAP_S * self._patience.limit_s(now) / SUSPECT_S
+            allowed = 1 if calm else 0
+        else:
+            allowed = 1 if holder.draining() else len(busy)
+        for shard in shards:
+            if shard not in busy[allowed:]:
+                holder.give_up(shard)
 
     async def _take(self, shard: int) -> None:
         old, key = self.heads[shard], head_key(shard)

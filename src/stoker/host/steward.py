@@ -51,6 +51,8 @@ class Steward:
         spawn: Callable[[Coroutine[None, None, None]], object],
     ) -> None:
         self.shard = shard
+        self.settled = asyncio.Event()
+        """Set once the shard has recovered, or has been abandoned."""
         self._rt = runtime
         self._ledger = ledger
         self._spawn = spawn
@@ -64,6 +66,7 @@ class Steward:
         if self.shard.orphans:
             await reconcile()
         self.shard.recovered()
+        self.settled.set()
         while True:
             due_s = self._rt.now() + FOLD_EVERY_S * self._rt.rng.uniform(0.5, 1.5)
             while self._rt.now() < due_s and self.shard.log.unfolded_bytes < FOLD_BYTES:  # noqa: ASYNC110
