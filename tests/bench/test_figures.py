@@ -131,13 +131,16 @@ def test_only_time_without_a_majority_is_left_out(tmp_path, victims, stall_s):
     assert report["turn_s"]["max"] == approx(21.5)
 
 
-def test_a_killed_attempt_is_in_service_only_until_the_kill(tmp_path):
+@pytest.mark.parametrize(
+    ("hit", "stall_s"), [({"models": [0]}, 9), ({"models": [1]}, 8.5), ({"sandboxes": [0]}, 8.5)]
+)
+def test_an_attempt_with_no_end_is_in_service_until_its_instance_is_hit(tmp_path, hit, stall_s):
     story, opening = Story(tmp_path, ended_s=10), step_id(0, 0)
-    story.course.struck = [Struck("kill", story.wall(1), story.wall(2), "model")]
+    story.course.struck = [Struck("kill", story.wall(1), story.wall(2), **hit)]
     story.see(Seen.ASKED, opening, 0)
     story.deliver(opening | WHOLE, 0)
     story.start(opening, 0)
-    assert story.report()["longest_stall_s"] == approx(9)
+    assert story.report()["longest_stall_s"] == approx(stall_s)
 
 
 def test_cost_leaves_out_the_harness(tmp_path):

@@ -48,6 +48,8 @@ class Conductor:
         await asyncio.sleep(course.wall_at(fault.at_s) - self._wall())
         self._say(f"{fault.at_s:7.0f} s  {fault.do} {fault.target or ''} {' '.join(strike.names)}")
         struck = Struck(fault.do, self._wall(), inf, fault.target, strike.names)
+        if fault.do != "drop-cache":
+            struck.models, struck.sandboxes = strike.models, list(strike.sandboxes)
         course.struck.append(struck)
         for_s = None if fault.for_s is None else fault.for_s / course.job.speed
         try:

@@ -33,6 +33,7 @@ class Strike(NamedTuple):
     names: list[str]
     """Processes: nodes, stand-in model servers and load generators."""
     models: list[int]
+    sandboxes: Sequence[int] = ()
 
 
 @dataclass(slots=True)
@@ -251,4 +252,5 @@ def _strike(layout: Layout, fault: Fault, hit: dict[str, set[int]]) -> Strike:
         *map(standins_name, holding(layout.standin_groups, "model")),
         *map(generator_name, holding((crowd.seats for crowd in layout.crowds), "seat")),
     ]
-    return Strike(fault, [] if fault.do == "drop-cache" else names, sorted(hit.get("model", ())))
+    models, sandboxes = (sorted(hit.get(pool, ())) for pool in ("model", "sandbox"))
+    return Strike(fault, [] if fault.do == "drop-cache" else names, models, sandboxes)

@@ -59,6 +59,9 @@ class Struck(Struct):
     ended_at: float
     target: str | None = None
     victims: list[str] = []
+    models: list[int] = []
+    sandboxes: list[int] = []
+    """The instances whose running steps it may have ended."""
 
 
 class Sample(Struct):

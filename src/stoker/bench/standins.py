@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+import time
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
@@ -18,6 +19,8 @@ from stoker.cluster.processes import Child
 from stoker.errors import Unavailable
 from stoker.standins.server import Fleet, Served, serving
 from stoker.standins.spec import ModelSpec
+
+_READY_S = 120.0
 
 
 class Posting(Struct):
@@ -83,13 +86,16 @@ class Standins:
                 raise Unavailable(f"{name} exited with {child.exit_code}:\n{child.log_tail()}")
 
     async def wait_ready(self, urls: Iterable[str]) -> None:
-        waiting = list(urls)
-        async with aiohttp.ClientSession(raise_for_status=True) as http:
+        waiting, deadline = list(urls), time.monotonic() + _READY_S
+        timeout = aiohttp.ClientTimeout(total=5)
+        async with aiohttp.ClientSession(raise_for_status=True, timeout=timeout) as http:
             while waiting:
+                if time.monotonic() > deadline:
+                    raise Unavailable(f"the stand-in at {waiting[-1]} does not answer")
                 try:
                     async with http.get(f"{waiting[-1]}/health"):
                         waiting.pop()
-                except aiohttp.ClientError:
+                except (aiohttp.ClientError, TimeoutError):
                     self.check()
                     await asyncio.sleep(0.05)
 

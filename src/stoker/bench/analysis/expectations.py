@@ -27,7 +27,7 @@ class Expectations:
     turn_of: Array
     """Each step's row in `turns`."""
     name: Array
-    """Each step's index in `step_names`."""
+    """Each step's index in `step_names`, so 0 for a model."""
     warm_s: Array
     known_tokens: Array
     consumers: Array

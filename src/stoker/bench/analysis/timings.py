@@ -158,18 +158,20 @@ def _service(
     evidence: Evidence, expected: Expectations, clock: Clock
 ) -> tuple[Array, Array, Array]:
     """Every attempt's step, start and end. One with no recorded end was still running, or was
-    killed: it counts for its warm time, or until the next fault that could have killed it."""
+    killed: it counts for its warm time, or until the next fault on its instance."""
     starts, ends = evidence.starts, evidence.ends
     ended = ends["step"] ^ ends["started_at"].view("i8")
     open_ = starts[~np.isin(starts["step"] ^ starts["at"].view("i8"), ended)]
     index = np.minimum(np.searchsorted(expected.steps, open_["step"]), len(expected.steps) - 1)
-    kills = [
-        struck.began_at
-        for struck in clock.course.struck
-        if struck.do != "drop-cache" and struck.target in ("model", "sandbox", None)
-    ]
-    killed_at = np.array([*sorted(kills), np.inf])[np.searchsorted(sorted(kills), open_["at"])]
-    open_until = np.minimum(open_["at"] + expected.warm_s[index] / clock.speed, killed_at)
+    open_until = open_["at"] + expected.warm_s[index] / clock.speed
+    for struck in clock.course.struck:
+        hit = np.where(
+            expected.name[index] == 0,
+            np.isin(open_["instance"], struck.models),
+            np.isin(open_["instance"], struck.sandboxes),
+        )
+        hit &= open_["at"] <= struck.began_at
+        open_until[hit] = np.minimum(open_until[hit], struck.began_at)
     return (
         np.concatenate([ends["step"], open_["step"]]),
         clock.at_s(np.concatenate([ends["started_at"], open_["at"]])),
