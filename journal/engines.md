@@ -43,6 +43,7 @@ A request that *crashes* every server it meets still looks like their fault, and
 | any error that mentions the context size means too long a prompt | independent review of llama.cpp's source | **wrong**: when requests together overflow a shared context, each gets a 500 that says so. Only a 4xx is final now |
 | a healthy probe means a right key | the same review, on the real server | **wrong**: llama.cpp's `/health` and `/v1/models` are public. A 401 from `/props` now fails the probe |
 | blocks times block size is vLLM's cache | the same review | far off for hybrid models; `kv_cache_size_tokens` is used where it exists |
+| any order of roles is accepted | the same review | **wrong** for Gemma's, Mistral's and Llama 2's templates, and `ask(a, b)` sends two user messages. After one refusal the adapter joins them. Always joining would mean decoding every prompt |
 | a stream always carries a `finish_reason` | review | not worth assuming: `[DONE]` also ends it. Otherwise such a server would be retried for ever |
 | llama.cpp aborts on a closed connection, reports hits, and says 400 for too long a context | `make test-real` | holds. Of 694 prompt tokens in a fan-out, its own counters show 287 to 356 computed |
 

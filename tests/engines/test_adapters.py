@@ -76,6 +76,19 @@ async def test_tool_calls_read_the_same_whole_and_streamed():
     assert results[1].timing.prompt_tokens > 0, "counts that are left out are estimated"
 
 
+async def test_messages_are_joined_for_a_template_that_needs_roles_to_alternate():
+    image, tool = {"type": "image_url"}, {"role": "tool", "tool_call_id": "c1", "content": "5"}
+    chat = [HELLO, HELLO, tool, tool, HELLO, {"role": "user", "content": [image]}]
+    refusal = (400, nested("Conversation roles must alternate user/assistant/user/assistant/..."))
+    async with engine_on(refusal, said(), refusal) as (engine, mock):
+        completion = Completion("chat", [json.dumps(each).encode() for each in chat], b"{}")
+        assert (await engine.complete(completion)).status is Status.OK
+        assert failure(await engine.complete(completion)) == ("BadRequest", Retry.NEVER)
+    mixed = [{"type": "text", "text": "hello"}, image]
+    joined = [HELLO | {"content": "hello\n\nhello"}, tool, tool, HELLO | {"content": mixed}]
+    assert [each["messages"] for each in mock.chats] == [chat, joined, joined]
+
+
 async def test_a_server_that_will_not_stream_is_still_heard():
     async with engine_on() as (engine, _):
         heard = []

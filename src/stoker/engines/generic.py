@@ -14,6 +14,7 @@ from stoker.control.executors import Completion
 from stoker.engines.failures import MESSAGE_CHARS_MAX, UNAUTHORIZED, EngineError, from_status
 from stoker.engines.http import HttpClient, ReplyTooLarge, Response
 from stoker.engines.replies import Reply
+from stoker.engines.turns import REFUSAL, join_turns
 from stoker.errors import ConfigError
 from stoker.policy.interface import Evict, Rank
 from stoker.protocol.outcomes import Result, Retry, failed
@@ -52,6 +53,7 @@ class OpenAIEngine:
         self._http = HttpClient(_base_url(config), self._key, self.keepalive_s)
         self._cache: Cache | None = None
         self._trouble = ""
+        self._joins_turns = False
 
     async def describe(self) -> Instance | None:
         config = self._config
@@ -134,9 +136,21 @@ class OpenAIEngine:
         options = completion.options.strip()[1:-1].strip()
         ours = msgspec.json.encode(fields)[1:-1]
         opening = b'{%b%b,"messages":[' % (options + b"," if options else b"", ours)
-        return [opening, b",".join(completion.messages), b"]}"]
+        messages = join_turns(completion.messages) if self._joins_turns else completion.messages
+        return [opening, b",".join(messages), b"]}"]
 
     async def _exchange(self, completion: Completion) -> Result:
+        """Only a refusal shows that the model's template needs its roles to alternate."""
+        joined = self._joins_turns
+        try:
+            return await self._send(completion)
+        except EngineError as error:
+            if joined or REFUSAL not in str(error):
+                raise
+        self._joins_turns = True
+        return await self._send(completion)
+
+    async def _send(self, completion: Completion) -> Result:
         body, reply = self._body(completion), Reply(completion.on_text)
         listener = reply.feed_events if completion.on_text else None
         response = await self._http.request(b"v1/chat/completions", body, listener)
