@@ -1,15 +1,16 @@
 # Every target does its own set-up, inside the checkout: .venv for Python, .tools for etcd.
 PYTHON ?= python3
 BIN := .venv/bin
+DEMO := $(BIN)/stoker bench scenarios/smoke.toml --set run.warmup_s=10 --set run.measure_s=15 --out out/demo
 
 .PHONY: demo test lint test-real etcd proto
 
 demo: .venv/.stoker  ## A small Quillhaven on a replicated cluster, in about a minute
 	@if scripts/get-etcd.sh; then \
-	  $(BIN)/stoker bench scenarios/smoke.toml --out out/demo; \
+	  $(DEMO); \
 	else \
 	  echo "Running embedded instead: one process and one replica."; \
-	  $(BIN)/stoker bench scenarios/smoke.toml --set cluster.ledgers=0 --out out/demo; \
+	  $(DEMO) --set cluster.ledgers=0; \
 	fi
 
 test: .venv/.stoker-dev  ## All the tests but those on a real model; ARGS go to pytest
