@@ -28,9 +28,12 @@ class CuttableLedger(MemoryLedger):
     cut = False
 
     async def read(self, ranges):
+        return (await self.txn([], [], ranges)).reads
+
+    async def txn(self, guards, writes, reads=()):
         if self.cut:
             raise LedgerUnavailable("cut off")
-        return await super().read(ranges)
+        return await super().txn(guards, writes, reads)
 
 
 def step(name, args=None, *, target=None, timeout_s=None, key=None, session="s", instance=BOX):

@@ -2,12 +2,13 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Sequence
 from math import ceil, inf
+from typing import TypeVar
 
 from stoker.context import NodeContext
 from stoker.control.executors import Sandboxes, SandboxListener
-from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Range, ledger_of
+from stoker.ledger.interface import Ledger, LedgerUnavailable, Range, ledger_of
 from stoker.limits import LEASE_S
 from stoker.protocol import stored
 from stoker.protocol.bindings import Binding, binding_key, revocations_prefix
@@ -26,6 +27,8 @@ SWEEP_S = 30.0
 TIMEOUT_TICK_S = 0.02
 PAUSED_S = 1.0
 """A timeout that is noticed this late is blamed on the node and not on the tool."""
+
+T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
@@ -170,9 +173,12 @@ class SandboxNode:
                 # Nothing stateful runs, and no lease to come ends sooner: keep workers warm.
                 self._fuse_until = None
                 self._runner.allow(fuse_until)
-            found = await _read_all([(ledger, prefix) for ledger in self._ctx.ledgers])
+            # A transaction has one short try. `read` allows for large answers, and so can still be
+            # waiting on a member that is cut off when the lease ends.
+            found = await _all_of([ledger.txn([], [], prefix) for ledger in self._ctx.ledgers])
             if found is not None:
-                revoked = [stored.decode(item[1], Binding) for (items,) in found for item in items]
+                values = (value for answer in found for _, value in answer.reads[0])
+                revoked = [stored.decode(value, Binding) for value in values]
                 self._ctx.counters["sandbox_revocations_read"] += len(revoked)
                 self._check_lease()
                 if self.keeper.renewed(sent_at, self._now(), revoked):
@@ -208,9 +214,9 @@ class SandboxNode:
             for read in self.keeper.take_reads():
                 batches.setdefault(ledger_of(self._ctx.ledgers, read.shard), []).append(read)
             reads = [read for batch in batches.values() for read in batch]
-            found = await _read_all(
+            found = await _all_of(
                 [
-                    (ledger, [Range.key(binding_key(read.session)) for read in batch])
+                    ledger.read([Range.key(binding_key(read.session)) for read in batch])
                     for ledger, batch in batches.items()
                 ]
             )
@@ -232,11 +238,9 @@ class SandboxNode:
             self._flush_soon()
 
 
-async def _read_all(reads: list[tuple[Ledger, list[Range]]]) -> list[list[Items]] | None:
+async def _all_of(calls: Sequence[Awaitable[T]]) -> list[T] | None:
     """None unless every ledger answered."""
     try:
-        if len(reads) == 1:
-            return [await reads[0][0].read(reads[0][1])]
-        return await asyncio.gather(*(ledger.read(ranges) for ledger, ranges in reads))
+        return [await calls[0]] if len(calls) == 1 else await asyncio.gather(*calls)
     except LedgerUnavailable:
         return None
