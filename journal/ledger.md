@@ -41,7 +41,8 @@ Owning the client has had a price. A review found that it ignored the server's l
 3.4.16 with TLS, so a burst of reads was reset. Reads and writes are now each limited to 48 at once.
 
 A fixed deadline either finds a dead leader slowly or never succeeds on a slow machine. It starts at 300 ms, doubles
-when every member in turn has missed it, and decays. A timeout first takes one more look at the socket, since
+when every member in turn has missed it twice, and decays. (Doubling after one lap went back to a cut-off leader with a
+long deadline, and stretched slow elections past a sandbox's lease.) A timeout first takes one more look at the socket, since
 the process that was late may be the caller.
 
 ## The server
@@ -96,7 +97,8 @@ falling behind. We chose 10 ms, 250 and 30 s, with passes that never overlap. Sy
 
 With `stoker bench all-busy --policy sticky --scale 0.08` (2,340 steps/s, 1 GB, everything on one such VM), those
 settings gave step overhead of 16 ms at p50 and 37 ms at p99 in one run, and 36 and 79 ms in another, when the
-stand-ins too needed 45% more CPU. That drift hides any effect on latency of the rest that we tried. Folding every
+stand-ins too needed 45% more CPU. That drift hides any effect on latency of the rest that we tried: syncing every 25 ms, with or
+without rarer passes, gave 83 to 114 ms on the slowed VMs. Folding every
 120 s left disk writes at 103 MB/s, and chunks in parts of 16 KB cut them to 87. Neither was kept, and the target of
 30 ms was not reached in these runs.
 

@@ -109,6 +109,10 @@ def test_steering_moves_on_once_and_learns_patience():
     for member in (0, 0, 0, 1):
         steering.failed(member, timed_out=True)
     assert (steering.member, steering.deadline_s(0)) == (2, short)
+    for member in (2, 1, 2):  # A long election: neither the lost leader again, nor a longer wait.
+        assert (steering.member, steering.deadline_s(0)) == (member, short)
+        steering.failed(member, timed_out=True)
+    assert steering.member == 0
     for _ in range(30):
         steering.failed(steering.member, timed_out=True)
     assert 10 * short < steering.deadline_s(0) <= 4

@@ -7,7 +7,7 @@ _SLOWEST_BYTES_PER_S = 5e6
 
 class Steering:
     """A short deadline finds a dead leader quickly. It stretches when every member in turn has
-    missed it, or when answers come slowly, so a slow cluster is not taken for a dead one."""
+    missed it twice, or when answers come slowly, so a slow cluster is not taken for a dead one."""
 
     def __init__(self, members: int) -> None:
         self.member = 0
@@ -26,8 +26,10 @@ class Steering:
     def failed(self, member: int, timed_out: bool) -> None:
         if member != self.member:  # Calls that fail together move on only once.
             return
-        self.member = (member + 1) % self._members
         self._timeouts += timed_out
-        if self._timeouts >= self._members:
+        # The first to fall silent is likely the lost leader, so the second lap leaves it for last.
+        lapped = timed_out and self._timeouts == self._members
+        self.member = (member + 1 + lapped) % self._members
+        if self._timeouts >= 2 * self._members:
             self._timeouts = 0
             self._patience_s = min(2 * self._patience_s, _PATIENCE_MAX_S)
