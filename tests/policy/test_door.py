@@ -51,3 +51,11 @@ def test_a_flood_from_one_tenant_does_not_starve_another():
     waits, _ = play(flood + [(60.0 + 10 * n, "quiet") for n in range(30)], 2.0, 400)
     assert median(waits[5000 + n] for n in range(30)) < 10
     assert len(waits) > 0.95 * 2 * 400
+
+
+def test_a_shut_door_calls_the_head_of_its_line_back_soon():
+    door = Door()
+    door.rate = 0.0
+    retries = [door.admit("a", 0.0, n / 1000) for n in range(200)]
+    assert retries[0] == 1
+    assert retries[-1] == 60

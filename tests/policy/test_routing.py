@@ -66,6 +66,21 @@ def test_siblings_with_a_long_common_prefix_run_together():
     assert len({host.call(host.agent(), transcript=each).instance for each in prompts}) == 1
 
 
+def test_hosts_that_bind_many_sessions_at_once_do_not_all_fill_one_empty_sandbox():
+    agents = 0
+    for _ in range(3):
+        host = Host(sandboxes=8, slots=100)
+        busy = {f"s{n}": {"running": 60} for n in range(1, 8)}
+        for _ in range(30):
+            report(host, **busy)
+        host.dispatcher.summary(1 / 3, 0, host.now)
+        for _ in range(14):
+            root = host.agent()
+            children = [host.agent(root.turn, root) for _ in range(6)]
+            agents += 6 * (host.call(children[0], "tool", stateful=True).instance == "s0")
+    assert 0 < agents <= 110
+
+
 def test_slow_instances_are_shunned_and_a_chat_leaves_one():
     host = Host()
     report(host, m0={"pace": 2.0, "cache_fill": 0.0, "contexts": 0}, s0={"pace": 2.0})

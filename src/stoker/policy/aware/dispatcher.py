@@ -39,7 +39,7 @@ class AwareDispatcher(StickyDispatcher):
         self._admission.on_directive(directive, now)
 
     def summary(self, share: float, sessions: int, now: float) -> Summary:
-        self._router.review(now * self._speed)
+        self._router.review(share, now * self._speed)
         return self._admission.tick(share, now)
 
     def admit(self, tenant: str, waited_s: float, now: float) -> float:

@@ -16,6 +16,8 @@ RETRY_MIN_S, RETRY_MAX_S = 1.0, 60.0
 BURST_S = 3.0
 """Unused admissions keep this long, to wait for those who are called."""
 SURE_SHARE = 0.5
+RECOVERED_RATE = 1.0
+"""A door that is all but shut may admit this many a second again at any moment."""
 PLACES_PER_S = 10.0
 """A hopeful guess at how fast places come free, for when to call tickets back."""
 
@@ -63,7 +65,8 @@ class Door:
             tenant.served_s = now
             return 0.0
         # Coming back early costs a request. Coming back late leaves the fleet idle.
-        retry_s = max(RETRY_MIN_S, min(0.6 * wait_s, RETRY_MAX_S))
+        soonest_s = min(wait_s, (ahead + 1) / RECOVERED_RATE)
+        retry_s = max(RETRY_MIN_S, min(0.6 * soonest_s, RETRY_MAX_S))
         if len(self._line) < LINE_MAX:
             self._tenants[name] = tenant
             insort(tenant.line, ticket)

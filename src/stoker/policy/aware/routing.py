@@ -23,6 +23,7 @@ WORKSPACE_SAMPLE = 32
 SETTLING_S = 8.0
 """About how long a newly bound turn takes to show in its sandbox's load."""
 AGENT_DUTY = 0.7
+HOSTS_MAX = 16
 
 
 class Router:
@@ -33,9 +34,11 @@ class Router:
         self._prefixes: OrderedDict[int, Member] = OrderedDict()
         self._reviewed_s = 0.0
         self._passed_over = 0
+        self._hosts = 1.0
 
-    def review(self, now: float) -> None:
+    def review(self, share: float, now: float) -> None:
         """Compare each pool's members, about once a second."""
+        self._hosts = 1 / max(share, 1 / HOSTS_MAX)
         if now < self._reviewed_s + 1.0:
             return
         fading = exp((self._reviewed_s - now) / SETTLING_S)
@@ -95,7 +98,8 @@ class Router:
             default=None,
         )
         if best is not None:
-            best.promised += agents * AGENT_DUTY
+            # Other hosts see the same loads, and after a failure all bind many sessions at once.
+            best.promised += agents * AGENT_DUTY * self._hosts
         return best
 
     def _warm_bytes(
