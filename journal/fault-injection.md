@@ -44,3 +44,24 @@ show it. The policy now counts a lane as busy only as far as steps are seen to w
 A compressed `chaos.toml` on a machine with a load average near 100 broke no promise, but left 33 turns unfinished and one
 session stalled for 222 real seconds. Two ways to starve in the model scheduler were fixed around then; that run was not
 traced to either. All figures below are from otherwise quiet machines.
+
+## Pauses
+
+`python benchmarks/fault_pauses.py OUT --seeds 11 12 13` at b76f2fc, on an 8-core AMD EPYC VM, two runs at a time. Each figure is the longest
+time that any of 300 sessions had no step in service. No run had a violation or an unfinished turn.
+
+| victim | target, s | killed | paused | isolated | muted |
+|---|---|---|---|---|---|
+| host | 2 killed, else 3 | 1.09, 1.21, 1.26 | 1.14, 1.16, 0.97 | 1.12, 1.28, 1.21 | 1.23, 1.16, 1.37 |
+| ledger leader | 2 killed, else 3 | 0.96, 0.74, 1.25 | 2.26, 1.00, 1.84 | 0.72, 0.71, 1.73 | 0.72, 1.38, 1.83 |
+| sandbox | 7 | 6.12, 6.32, 6.26 | 6.28, 6.33, 6.19 | 6.38, 6.16, 6.15 | 6.32, 6.26, 6.16 |
+| model server | | 1.35, 1.36, 1.13 | 1.23, 1.34, 1.17 | 1.21, 1.33, 1.12 | |
+| global controller | | 0.31, 0.17, 0.20 | | | |
+
+A wiped or rolled-back follower gave 0.12 to 0.19 s. A sandbox's pause is 1.25 s of silence, the 4 s wait and the scenario's 1 s restore.
+On the shared machine at a load average near 90, a killed host took 2.57 s.
+
+## Overlapping faults
+
+`python -m tests.faults.storm OUT --first N --count K` plays 14 faults in 22 s, on one, two or all of a kind, with a split and a lost disk among
+them. Seeds 1 to 36 at 987ff1f, and 18 seeds from 1000 at 72ec537, had no violation, no unfinished turn and no traceback.

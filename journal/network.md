@@ -31,6 +31,7 @@ A 16 MiB value must not delay a heartbeat past the 1.25 s after which a node cou
 travel in pieces, with a batch of small ones between each two. `TCP_NOTSENT_LOWAT` keeps the backlog in the outbox,
 where it can be overtaken, and out of the kernel. With 96 MiB always in flight, the slowest heartbeat's round trip
 was 67 ms. Small messages of 1,000 bytes made 161,000 round trips a second, at 2.8 us of CPU to send and receive one.
+On a quiet 8-core AMD EPYC VM these were 34 ms, 1,040,000 a second and 1.0 us, and healing took 0.32 to 0.40 s.
 
 The price is that a small message can overtake a large one, which the protocol allows. The pipe to a worker shares the
 framing but must keep order (a stop must not pass its start), so it flushes around each large message.

@@ -55,3 +55,19 @@ the two were within the noise: 12 to 24 us a call against 11 to 17.
   everything, since a revoked holder must have no effects.
 - **That a synchronous tool could be called from the worker's loop.** `asyncio.run` inside it failed. The worker now stops its loop
   for the call, which keeps the tool on the main thread.
+
+## Cost
+
+`python benchmarks/tool_calls.py` at b76f2fc, on a quiet 8-core AMD EPYC VM, with two shared workers and values of 1,000 bytes:
+
+| calls | a second | node, us | workers, us |
+|---|---|---|---|
+| async no-op, 2,048 at once | 145,700 | 5.1 | 11.4 |
+| stateful no-op, 2,048 at once | 78,300 | 5.9 | 12.2 |
+| asleep for 1.2 s, 36,000 at once | 29,400 | 6.0 | 36.5 |
+| async no-op, one at a time | 8,000 | 47 | 60 |
+| synchronous no-op, 8 at once | 35,000 | 27 | 68 |
+| 8 MB each way, one at a time | 28 | 14,800 | 26,400 |
+
+The aim was 25 us for a no-op on both sides together. Batched it is 16.5; alone, the four wake-ups make it 107. On the shared machine at a
+load average of 24, the batched figure was 41.
