@@ -1,6 +1,7 @@
 """The HTTP client, against servers that write raw bytes."""
 
 import asyncio
+import socket
 import ssl
 from contextlib import asynccontextmanager, closing
 
@@ -75,6 +76,14 @@ async def test_a_connection_is_not_reused_once_stale_or_spoken_on(until):
         writers[0].write(b"HTTP/1.1 408 Timeout\r\nContent-Length: 0\r\n\r\n")
         await until(writers[0].is_closing)
         assert await client.request(b"x") == (200, b"ok")
+
+
+async def test_the_kernel_watches_for_a_server_that_vanishes():
+    async with talking(OK) as (client, _, _):
+        await client.request(b"x")
+        tcp = client._idle[0].transport.get_extra_info("socket")
+        assert tcp.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+        assert tcp.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) == 5
 
 
 async def test_https_checks_the_certificate(tmp_path, monkeypatch):

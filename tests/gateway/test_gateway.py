@@ -236,12 +236,12 @@ async def test_bad_requests_are_named_and_harm_nothing(gateway):
             await create(client, {"role": ["user"], "content": "x"})
         with pytest.raises(openai.BadRequestError, match="`n`"):
             await create(client, n=2)
-        with pytest.raises(openai.BadRequestError, match="self"):
-            await create(client, extra_body={"self": 1})
         with pytest.raises(openai.AuthenticationError):
             await create(cluster.client(tenant="nobody"))
-        await create(client, temperature=0.5, extra_body={"priority": -9, "cache_salt": "x"})
-    assert set(mock.chats[-1]) & {"priority", "cache_salt", "temperature"} == {"temperature"}
+        await create(
+            client, temperature=0.5, extra_body={"priority": -9, "cache_salt": "x", "rid": "1"}
+        )
+    assert set(mock.chats[-1]) & {"priority", "cache_salt", "rid", "temperature"} == {"temperature"}
 
 
 @pytest.mark.parametrize("streams", [False, True])

@@ -4,9 +4,11 @@ httptools does the parsing. There are no redirects, cookies, proxies or content 
 """
 
 import asyncio
+import socket
 import ssl
 from collections import deque
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import cache
 from typing import NamedTuple, cast
 
@@ -18,6 +20,10 @@ from stoker import limits
 CONNECT_TIMEOUT_S = 5.0
 STREAM_BYTES_MAX = 8 * limits.VALUE_BYTES_MAX
 """A stream wraps each token in some 200 bytes."""
+
+_TCP_PROBES = {"TCP_KEEPIDLE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 3, "TCP_USER_TIMEOUT": 11_000}
+"""A server whose machine lost power says nothing, as one that is thinking does. With these the
+kernel tells them apart in about 11 s."""
 
 Listener = Callable[[bytes], None]
 
@@ -92,6 +98,12 @@ class _Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        tcp = transport.get_extra_info("socket")
+        with suppress(OSError):  # It may be closed already.
+            tcp.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            for name, value in _TCP_PROBES.items():
+                if hasattr(socket, name):
+                    tcp.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
     def data_received(self, data: bytes) -> None:
         exchange, outcome = self._exchange, self._outcome

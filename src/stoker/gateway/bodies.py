@@ -16,14 +16,17 @@ from stoker.errors import BadRequest, NotFound
 from stoker.gateway.orders import Answered, Failed, Message, chain
 
 _ROLES = ("system", "developer", "user", "assistant", "tool", "function")
-_NOT_PASSED_ON = frozenset(
+_PASSED_ON = frozenset(
     {
-        *("model", "messages", "stream", "stream_options"),
-        *("retries", "timeout", "returns"),  # These would be taken for a chat's own arguments.
-        # Stoker's to set: with these a caller could jump the queue or read another's cache.
-        *("priority", "cache_salt", "extra_key", "id_slot", "session_id", "context", "ranks"),
+        "chat_template_kwargs", "frequency_penalty", "ignore_eos", "logit_bias",
+        "max_completion_tokens", "max_tokens", "min_p", "min_tokens", "parallel_tool_calls",
+        "presence_penalty", "reasoning_effort", "repeat_penalty", "repetition_penalty",
+        "response_format", "seed", "stop", "structured_outputs", "temperature", "tool_choice",
+        "tools", "top_k", "top_p", "user", "verbosity",
     }
-)
+)  # fmt: skip
+"""Engines have other fields with which a caller could jump the queue, read another's cache, or
+make the engine dial out."""
 _ERRORS = {
     "ContextTooLong": (400, "context_length_exceeded"),
     "BadRequest": (400, "bad_request"),
@@ -84,7 +87,7 @@ def read_request(body: bytes, pools: Collection[str]) -> ChatRequest:
         if message.get("role") not in _ROLES:
             raise BadRequest(f"the role of messages[{number}] must be one of {', '.join(_ROLES)}")
         digests.append(chain(digests[-1], message))
-    options = {name: value for name, value in fields.items() if name not in _NOT_PASSED_ON}
+    options = {name: value for name, value in fields.items() if name in _PASSED_ON}
     return ChatRequest(
         known.model,
         known.messages,
