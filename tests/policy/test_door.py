@@ -59,3 +59,19 @@ def test_a_shut_door_calls_the_head_of_its_line_back_soon():
     retries = [door.admit("a", 0.0, n / 1000) for n in range(200)]
     assert retries[0] == 1
     assert retries[-1] == 60
+
+
+@pytest.mark.parametrize("rate", [None, 2.0])
+def test_tickets_left_by_impatient_clients_do_not_keep_an_idle_door_shut(rate):
+    door = Door()
+    door.rate = 0.0
+    for second in range(100):
+        assert all(door.admit("a", second - n / 100, second + 1, 0) for n in range(30))
+    door.rate, waiting = rate, list(range(30))
+    for tenth in range(1000, 1600):
+        if waiting and not door.admit("a", tenth / 10 - waiting[0] / 100, tenth / 10 + 1, 5):
+            waiting.pop(0)
+        waiting = waiting[1:] + waiting[:1]
+        if tenth == 1250:
+            assert len(waiting) < 5
+    assert not waiting

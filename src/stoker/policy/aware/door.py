@@ -34,6 +34,7 @@ class Door:
         """Admissions a second. None: open."""
         self._credit = 0.0
         self._credited_s = 0.0
+        self._used_s = 0.0
         self._line: list[float] = []
         self._due: list[tuple[float, float, str]] = []
         self._tenants: dict[str, _Tenant] = {}
@@ -54,13 +55,9 @@ class Door:
         ahead = bisect_left(self._line, ticket)
         by_ticket_s = (ahead + 1 - credit) / rate
         gap_s = (len(self._tenants) + 1) / rate / SURE_SHARE
-        by_share_s = max(tenant.served_s + gap_s - now, 0.0) + gap_s * bisect_left(
-            tenant.line, ticket
-        )
-        wait_s = min(by_ticket_s, by_share_s)
-        # Rather than let credit lapse, pass over those who have been told to come back later.
-        lapsing = self._credit > 1 + rate * BURST_S and wait_s < RETRY_MAX_S / 2
-        if (wait_s <= 0 or lapsing) and places >= 1:
+        own_ahead = bisect_left(tenant.line, ticket)
+        wait_s = min(by_ticket_s, max(tenant.served_s + gap_s - now, 0.0) + gap_s * own_ahead)
+        if (self._lapsing(wait_s, places, now) or wait_s <= 0) and places >= 1:
             self._credit -= self.rate is not None
             tenant.served_s = now
             return 0.0
@@ -85,3 +82,12 @@ class Door:
                 del line[bisect_left(line, ticket)]
             if not self._tenants[name].line:
                 del self._tenants[name]
+
+    def _lapsing(self, wait_s: float, places: float, now: float) -> bool:
+        """Rather than leave room unused, pass over those who were told to come back later. They may
+        be in already, since a client that retries early leaves a ticket in the line each time."""
+        unused = inf if self.rate is None else (self._credit - 1) / max(self.rate * BURST_S, 1e-3)
+        if places < 1 or unused < 0.5:
+            self._used_s = now
+        near = self.rate is not None and wait_s < RETRY_MAX_S / 2
+        return unused > 1 and (near or now - self._used_s > BURST_S)
