@@ -63,6 +63,9 @@ not answer.
 | All restart, until all vote | 3.6 |
 | Reading the 500 MiB, and backing it up | 2.6 and 4.4 |
 
+A later run with 20 MiB, on the final settings and a busier machine, gave stalls of 0.53 to 1.09 s and 0.82 to 1.22 s,
+and 7.0 s for the empty member. Rejoining takes about 6 s longer now and then, which matches etcd's own retry period.
+
 `tests/ledger/test_random_faults.py` overlaps kills, pauses, wipes and rollbacks under a writer. With
 `LEDGER_FAULT_ROUNDS=40` it lost nothing and always recovered, on three and on five members, with etcd 3.4.23 and 3.5.30.
 
