@@ -14,7 +14,7 @@ depend on which session finished first, and so on the policy. The agents' logic 
 and played by Stoker, by the peers' driver and by the sequential reference. The policy's queueing model reads
 the same plan. Planning costs about 4 us a step.
 
-The plan of a turn travels in the user's message, about 12 KB for `peak`. The alternative, to draw it again
+The plan of a turn travels in the user's message. The alternative, to draw it again
 from the seed inside the agent, makes messages unrealistically small and needs the scenario on every host.
 
 All kinds of session use the same two agent names. Real apps would differ there, and a policy may learn from
@@ -29,8 +29,8 @@ names; withholding them is the harder test.
 | Buffered files | SIGKILL loses the tail, and a lost delivery looks like an early start |
 | **Fixed rows in memory-mapped files** | No system call, and the kernel keeps them through SIGKILL. The time is the last field, so a torn row is recognised. `Table.add` is 0.6% of a host's profile in `no-op` |
 
-A step leaves 116 bytes. Analysis is numpy over sorted arrays, split by session number across processes; no
-check spans two sessions. The sequential reference dominates its time.
+A step leaves about 115 bytes. Analysis is numpy over sorted arrays, split by session number across processes; no
+check spans two sessions.
 
 ## What the checkers needed
 
@@ -57,6 +57,8 @@ Each checker has a test in which it fires, and one for its nearest innocent case
 - `no-op` first sized itself to 11 hosts, since its guessed step rate is unbounded, and got 1,920 steps per
   CPU-second against 3,780 on two. Load that only the runtime limits now gets the fewest processes.
 - Turning SIGTERM into SIGINT did nothing under `&` in a script, where SIGINT is inherited as ignored.
+- An attempt with no recorded end was cut off at the next fault on *any* instance. In `chaos` that turned a
+  healthy ten-minute test run into a stall of 207 s. Only a fault on its own instance ends it now.
 - A perfect cache was expected to show a hit rate of 1. Only whole blocks are reused, so `peak` tops out near
   0.98. The denominator stays as the contract has it.
 
@@ -73,8 +75,8 @@ item: 5.6 of 33.2 CPU seconds with the default thresholds, and 0.6 of 29.3 with 
 ## Many machines
 
 The driver pulls records twice a second. Fetching them at the end would lose all of a destroyed machine's, and
-every step that it had delivered would look started early. Each pull also bounds that machine's clock offset,
-and the checkers allow for the sum of the two worst bounds.
+every step that it had delivered would look started early. Each pull also reads that machine's clock offset,
+by which its records are corrected. See [scaling-out.md](scaling-out.md) for what the first version got wrong.
 
 ## Scenario files as people save them
 
