@@ -35,7 +35,9 @@ async def complete(request):
         return _whole("warming#0")
     _, label, seconds, *trouble = messages[-1]["content"].split()
     value = fresh(label)
-    inputs = [each for message in messages for each in VALUE.findall(message["content"])]
+    # A probe's chats run to hundreds of turns, and nothing reads their inputs.
+    recent = messages[-2:] if trouble else messages
+    inputs = [each for message in recent for each in VALUE.findall(message["content"])]
     fields = {"digest": digest(messages), "heat": body.get("temperature"), "server": request.host}
     note("asked", value=value, inputs=inputs, **fields)
     if trouble and time.time() < float(trouble[1]):

@@ -43,7 +43,7 @@ class Store:
         self.bulk = ""
 
     async def write(self, label: str, seconds: float = 0, size: int = 0) -> list[str]:
-        attempt = Attempt(label, [self.bulk] if self.bulk else [], self.lines)
+        attempt = Attempt(label, [self.bulk] if self.bulk else [])
         self.lines.append(attempt.value)
         self.bulk = padded(fresh(label), size)
         await attempt.wait(seconds)

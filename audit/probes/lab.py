@@ -3,13 +3,13 @@
 import asyncio
 import contextlib
 import itertools
+import json
 import subprocess
 import time
 import tomllib
 
 import tomli_w
 
-from audit import record
 from audit.plan import STOKER
 
 
@@ -17,6 +17,7 @@ class Lab:
     def __init__(self, plan, wire, machine):
         self.plan, self.wire, self.machine = plan, wire, machine
         self.held = []
+        self._entries, self._read_bytes = [], 0
         self._numbers = itertools.count()
 
     def expect(self, claim, got, wanted):
@@ -75,7 +76,14 @@ class Lab:
                 return values
 
     def record(self):
-        return record.load(self.plan.folder / "records")
+        """The record so far. Only what is new is read."""
+        (path,) = (self.plan.folder / "records").glob("*.jsonl")
+        with path.open("rb") as file:
+            file.seek(self._read_bytes)
+            lines = [line for line in file if line.endswith(b"\n")]
+        self._read_bytes += sum(map(len, lines))
+        self._entries += map(json.loads, lines)
+        return self._entries
 
     def noted(self, label, *kinds):
         mine = [e for e in self.record() if e["kind"] in (kinds or ("begin", "asked"))]
