@@ -97,9 +97,13 @@ tickets when its share was due; a unit test counted 420 tries a session, now und
 
 An audit sent 80 users at once to 9 slots, on real processes. Short steps ran at 30x, and when the count of
 turns fell below the door's floor of 32, it let in 43 more. The door now also has a window on working turns,
-which starts at half the slots. In the same run, later sessions came in as others left, and short p99 was
-1.1 to 2.4 in each 15 s. The first crowd is still let in (77 of 80): those sessions open idle and send their
-first message afterwards, and the door cannot tell them from sessions that will idle for an hour.
+which starts at half the slots. The first crowd is still let in (79 of 80, short p99 20x over the run): those
+sessions open idle and send their first message afterwards, and the door cannot tell them from sessions that
+will idle for an hour. Once they have gone, short p99 is 1.4 to 4.1 in each 15 s.
+
+The first window then kept an idle fleet shut for 45 s. The audit's clients retry before `Retry-After`, and
+each try left a ticket in the line, which those behind waited for. Room that is unused for 3 s now goes to
+whoever asks.
 
 ## Rejected without a run
 
