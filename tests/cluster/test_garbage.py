@@ -18,3 +18,10 @@ def test_a_large_heap_is_left_alone_until_it_has_grown_a_great_deal():
     full.live_blocks = 40_000_000
     assert not full.due(57_000_000)
     assert full.due(61_000_000)
+
+
+def test_growth_that_comes_with_more_work_is_not_taken_for_garbage():
+    full = FullCollections()
+    assert not any(full.due(work * 800, work) for work in range(1000, 60_000, 1000))
+    assert not full.due(60_000_000, 59_000)
+    assert full.due(80_000_000, 59_000)

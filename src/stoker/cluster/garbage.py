@@ -8,6 +8,7 @@ import asyncio
 import gc
 import logging
 import sys
+from collections.abc import Callable
 
 log = logging.getLogger(__name__)
 
@@ -27,15 +28,19 @@ class FullCollections:
 
     def __init__(self) -> None:
         self.live_blocks = 0
+        self._most_work = 0
 
-    def due(self, blocks: int) -> bool:
+    def due(self, blocks: int, work: int = 0) -> bool:
+        """`work` counts whatever the process holds for its users."""
+        if blocks > self.QUICK_BLOCKS and work > 1.1 * self._most_work:
+            self.live_blocks, self._most_work = blocks, work  # the load explains this growth
         growth = blocks - self.live_blocks
         if growth < max(self.GROWTH_BLOCKS_MIN, self.live_blocks // 2):
             return False
         return blocks <= self.QUICK_BLOCKS or growth >= self.GROWTH_BLOCKS_MAX
 
 
-async def collect_garbage() -> None:
+async def collect_garbage(work: Callable[[], int]) -> None:
     """Each period, the objects made in it are frozen: that takes constant time, and keeps the
     next young collection from visiting them."""
     gc.collect()
@@ -47,7 +52,7 @@ async def collect_garbage() -> None:
             await asyncio.sleep(PERIOD_S)
             if paying or period == 0:
                 paying = gc.collect(0) >= WORTHWHILE_OBJECTS
-        if full.due(sys.getallocatedblocks() - base):
+        if full.due(sys.getallocatedblocks() - base, work()):
             _collect_all()
             full.live_blocks = sys.getallocatedblocks() - base
 

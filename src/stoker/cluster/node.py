@@ -54,7 +54,7 @@ async def run_nodes(
             if host := _start(ctx, tasks, stack):
                 hosts.append(host)
             log.debug("started", extra={"incarnation": incarnation, "address": node.address})
-        tasks.create_task(collect_garbage())
+        tasks.create_task(collect_garbage(lambda: sum(host.work for host in hosts)))
         while not all(host.ready for host in hosts):  # noqa: ASYNC110
             await asyncio.sleep(0.05)
         on_ready()

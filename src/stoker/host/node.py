@@ -109,6 +109,12 @@ class Host:
         owned = all(head.owner in ownership.hosts for head in ownership.heads)
         return ownership.confirmed and owned
 
+    @property
+    def work(self) -> int:
+        """A rough measure of what it holds in memory."""
+        resident = sum(len(shard.sessions) for shard in self._rt.shards.values())
+        return resident + len(self._rt.dispatch.steps)
+
     def stats(self) -> rq.HostStats:
         rt = self._rt
         latencies = [s * 1000 for c in self._holdings.committers for s in c.latencies_s]
