@@ -135,6 +135,14 @@ async def test_an_engine_that_is_down_is_not_reported_and_its_queue_goes_back(wo
     assert (await world.hear(Report, 2))[-1].loads
 
 
+@simulated
+async def test_an_engine_that_is_down_does_not_keep_its_requests(world):
+    world.run("running")
+    world.engine.description = None
+    (done,) = await world.hear(Done, 2.5)
+    assert done.result.retry is Retry.FREE and world.engine.aborted == 1
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause", "no ledger", "no hosts"])
 def test_a_standby_takes_over_with_a_higher_election(fault):
     @simulated

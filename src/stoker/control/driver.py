@@ -38,15 +38,16 @@ class EngineDriver:
         self._flush = flush
         self._changed = changed
         self._now = asyncio.get_running_loop().time
-        self._requests: dict[str, asyncio.Task[None]] = {}
+        self._requests: dict[str, tuple[Run, asyncio.Task[None]]] = {}
         self._suspect = asyncio.Event()
         self._answered_s = float("-inf")
 
     def start(self, start: Start) -> None:
-        self._requests[start.run.key] = self._tasks.create_task(self._complete(start))
+        self._requests[start.run.key] = start.run, self._tasks.create_task(self._complete(start))
 
     def abort(self, run: Run) -> None:
-        self._requests.pop(run.key).cancel()
+        _, request = self._requests.pop(run.key)
+        request.cancel()
 
     def warm(self, start: StartWarm) -> None:
         self._tasks.create_task(self._warm(start))
@@ -67,7 +68,7 @@ class EngineDriver:
             )
         )
         now = self._now()
-        if self._requests.get(run.key) is asyncio.current_task():
+        if self._requests.get(run.key) == (run, asyncio.current_task()):
             del self._requests[run.key]
         if result.status is Status.OK:
             self._answered_s = now
@@ -123,4 +124,16 @@ class EngineDriver:
             controller = self._board.equip(instance, self._now())
         if controller is not None and controller.serving != serving:
             controller.serving = serving
+            if not serving:
+                self._give_up_requests()
             self._changed()
+
+    def _give_up_requests(self) -> None:
+        """Their connections may stay silent long after the engine is back. A host that is cut off
+        too would never recall them."""
+        controller = self._board.controllers[self._name]
+        for run, _ in list(self._requests.values()):
+            self.abort(run)
+            result = failed("EngineDown", f"{self._name} stopped answering", Retry.FREE)
+            controller.on_finished(run, result, self._now())
+        self._flush()
