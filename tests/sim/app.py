@@ -23,6 +23,8 @@ EFFECT_EVERY_S = 0.25
 FLAKY_TIMEOUT_S = 0.5
 OWN_FAILURES = ("RuntimeError", "Timeout", "Cancelled")
 
+text("", 1)  # Builds the corpus, which takes longer than an agent may.
+
 Parts = namedtuple("Parts", "model work box helper")
 
 
