@@ -158,6 +158,14 @@ def test_straying_from_the_journal_names_both_calls(second, words):
         Driver(main).feed(first.journal[0], replaying=True)
 
 
+def test_a_failed_session_is_logged_once_without_its_message(caplog):
+    async def main():
+        raise KeyError("private")
+
+    Driver(main), Driver(main, replaying=True), Driver(main, path="0.1")
+    assert caplog.messages == ["session s fails with KeyError: see `stoker show`"]
+
+
 async def sleeps():
     time.sleep(600)  # noqa: ASYNC251
 

@@ -194,6 +194,12 @@ def test_a_broken_app_is_refused_with_its_cause(tmp_path, monkeypatch, body, wor
         load_app(str(tmp_path / "broken.py"))
 
 
+@pytest.mark.parametrize("spec", [".", "../folder", "app.txt/", ""])
+def test_a_folder_is_not_an_app(spec):
+    with pytest.raises(stoker.ConfigError, match="PACKAGE"):
+        load_app(spec)
+
+
 def test_an_apps_own_module_outranks_an_installed_one(tmp_path):
     (tmp_path / "h2.py").write_text("NAME = 'mine'")
     (tmp_path / "main.py").write_text("import h2, stoker\napp = stoker.App(h2.NAME)")

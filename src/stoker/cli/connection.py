@@ -13,7 +13,7 @@ import click
 from click.core import ParameterSource
 
 from stoker.config import DEFAULT_PORT
-from stoker.errors import ConfigError, Unauthorized, Unavailable
+from stoker.errors import ConfigError, StokerError, Unauthorized, Unavailable
 
 if TYPE_CHECKING:
     from stoker.client import Client
@@ -82,10 +82,14 @@ def connected(command: Callable[..., None]) -> Callable[..., None]:
 
 
 def _run_with_hints(command: Callable[..., None], client: Client, options: dict[str, Any]) -> None:
-    from stoker.client.errors import Unreachable
+    from stoker.client.errors import SessionFailed, Unreachable
 
     try:
         command(client, **options)
+    except SessionFailed as error:
+        if not (error.status.error and error.status.error.traceback):
+            raise
+        raise StokerError(f"{error}\n`stoker show {error.status.id}` has the traceback.") from None
     except Unauthorized as error:
         raise Unauthorized(f"{error}\nPut the token in STOKER_TOKEN.") from None
     except Unavailable as error:

@@ -56,6 +56,8 @@ def _search(folder: str) -> None:
 
 
 def _import_module(name: str) -> ModuleType:
+    if not all(part.isidentifier() for part in name.split(".")):
+        raise ConfigError(f"{name!r} is not an app: name it as FILE.py or PACKAGE.MODULE")
     _search(os.getcwd())
     return importlib.import_module(name)
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import logging
 import math
 from collections.abc import Callable, Sequence
 from contextvars import Context
@@ -23,6 +24,8 @@ from stoker.workflow.mailbox import UNREAD, Mailbox
 from stoker.workflow.signatures import Signature, split_object
 from stoker.workflow.values import fill
 from stoker.workflow.watchdog import BLOCKING_S_MAX, WATCHDOG
+
+_log = logging.getLogger("stoker.workflow")
 
 _UNWIND_ROUNDS_MAX = 200
 _DETERMINISM = "An agent must take time, chance and outside data from Stoker or from a tool"
@@ -204,7 +207,12 @@ class Run(AgentLoop):
             error.__traceback__ = None
 
     def _fail(self, error: BaseException) -> None:
-        self._outcome = Status.FAILED, msgspec.json.encode(describe(error)), ()
+        failure, origin = describe(error), self.origin
+        if "." not in origin.agent and not self.replaying:  # Its message may hold a user's data.
+            _log.warning(
+                "session %s fails with %s: see `stoker show`", origin.session, failure.kind
+            )
+        self._outcome = Status.FAILED, msgspec.json.encode(failure), ()
         self._stopping = min(self._stopping, 1)
 
     def _stop(self) -> None:
