@@ -1,0 +1,64 @@
+# A newcomer's review
+
+A model that wrote none of the code used it from the docs alone, read it against its dependencies, and read
+it for design. The machine was busy throughout, with a load of 12 to 90 on 32 cores.
+
+## What was tried
+
+| Trial | Result |
+|---|---|
+| A fresh clone: `make demo`, `make lint`, `make test` | 75 s with set-up; clean; 1,059 passed and 4 skipped in 4.5 min |
+| A wheel on Python 3.11, `git+file://` with `[bench]`, and the source on 3.13, each outside the checkout | `dev` ran from the wheel. `up` ran from git, and carried its sessions on after a restart. On 3.13, `init`'s cluster ran with TLS on three loopback addresses |
+| Every direct dependency at its lower bound, on 3.12 | 490 of 496 tests passed. The rest needed click 8.2, which is now the bound. The page's, the gateway's and the traces' tests were not run |
+| A workflow of one's own, and 19 wrong agents | Each error named its cause, but see "Left" |
+| Config and scenario files with a BOM, CRLF, UTF-16, curly quotes and wrong keys; malformed and oversized bodies | All read, or refused at once with the cause |
+| 25 annotated types through a tool | One came back wrong in silence |
+| The page in Chromium, and `stoker show`, on a session slowed by retries | Right before a takeover, and wrong after one |
+| `vulture` and a duplicate finder; sizes; the docs' links | No dead code, no source file over 400 lines or function over 70. One piece of logic was written twice |
+
+## What was found and fixed, worst first
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| An agent in C code that holds the GIL was never stopped, and stalled each host that took it over | One 5 s call took a two-host cluster out for about 26 s. A backtracking regular expression has no end | Below |
+| The README's first workflow failed on models whose templates want alternating roles, since each part is a message | vLLM's reports on Gemma and Mistral, then llama.cpp with a strict template | The adapter joins neighbouring messages once an engine objects |
+| A Pydantic secret arrived as `**********`, and an excluded field as its default | The trial of types. The check for changed values passed any two of one type | Both are refused where they are passed |
+| The ledger's client ignored HTTP/2's limit on streams, which is 250 for etcd 3.4.16 with TLS | 400 reads at once: 103 dropped | Calls in flight are bounded |
+| Requests stayed on dead connections after their engine was marked down | The audit's 70 s outage left sessions stuck for over 32 s | The driver gives them up. With keepalives too, the same probe resumes in 6.3 s |
+| After a takeover, the page said that a 9.4 s turn was "its own work, above all 7 ms" | The calls of agents that have ended are not replayed | It says how much is not on record |
+| Nothing held the stored formats | A data folder from seven minutes earlier crashed every host | `tests/formats` carries on the sessions of a recorded ledger. It passes on 3.11 to 3.13 |
+| llama.cpp's 500 for a full shared cache counted as too long a context; a wrong key passed its health check; a proxy's 504 was retried for ever; vLLM's cache size was wrong for hybrid models | The key, on a real server. The rest from reports and reading | In the adapters |
+| The gateway passed on any field that it did not know | Reading | It passes a list of known ones |
+| `SessionFailed` and the client's other types were not exported; a failed session was logged nowhere; commands did not find `init`'s file; an installed package outranked an app's own module; the demo printed 0 turns an hour | Use, and reading | Each as expected |
+| The config and scenario readers each had their own TOML errors | Reading | `cluster/tomlfile.py` |
+
+### The watchdog and the GIL
+
+The watchdog's thread cannot run while C code holds the GIL. A timer of CPU time needs no thread, and `re`
+and big integers check for signals, so such an agent now parks in under a second.
+
+A call that ignores signals can only be judged afterwards, by a tick that comes late. Parking on the first late
+tick was rejected, because a paused virtual machine may be charged its pause as CPU time. So it takes two on one
+line. By then the host has usually lost the shard and cannot commit the verdict, so it keeps a copy for when the
+session comes back. With three hosts, a call of a few seconds parked its session after 11 s.
+
+On one core beside 20 spinning processes, 207 steps of 1 to 300 ms of CPU took up to 6.5 s each, and none was
+parked. One of 1.5 s was. The timer did catch the fault trials' app, which built a 5 MB corpus inside an agent.
+
+### A change to the benchmark's checker
+
+After false reports of `early_start` on several machines, remote records are corrected for clock offsets and end
+with the run. On reading, that is sound, and one-machine and simulated runs are unaffected. It is not exactly as
+strict: starts after the run go unchecked, and the tolerance gains 5 ms.
+
+## Left
+
+- A call that ignores signals and never returns still stops each host in turn. Only running agents in processes of
+  their own would cure that.
+- `if tool(x):` with no `await` is true, as for any asyncio future. Raising there would break `if task:`.
+- `Iterable[int]` and `Counter[str]` are refused at the first call, not when the app loads. `str | Path` is refused.
+- A request that crashes its engine is retried without limit.
+- A pool whose controllers are all on one machine stops with that machine.
+- etcd 3.6 and 3.7 have not been run. 3.7 keeps `--snapshot-count`, which 3.6 had marked for removal.
+- The recorded ledger has no gateway session, and no test mixes two releases' nodes.
+- `bench/` and `sandbox/` are flat folders of over 20 files each, and would read better in groups.
