@@ -17,7 +17,7 @@ import json, sys, time
 from audit.record import note
 fields, end = json.loads(sys.argv[1]), time.time() + float(sys.argv[2])
 while time.time() < end:
-    note("tick", **fields)
+    note("tick", child=True, **fields)
     time.sleep({TICK_S})
 """
 

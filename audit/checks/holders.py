@@ -22,8 +22,9 @@ def one_holder(record):
             continue
         same = (entry["fence"], entry["instance"]) == (holder["fence"], holder["instance"])
         if not same and entry["t"] - holder["t"] >= record.skew_s:
+            who = f"{'a subprocess of ' if entry.get('child') else ''}{entry['value']}"
             yield (
-                f"{entry['value']} acted on {entry['instance']} with fence {entry['fence']} "
+                f"{who} acted on {entry['instance']} with fence {entry['fence']} "
                 f"after {holder['instance']} began with {holder['fence']} "
                 f"at {record.when(holder)}"
             )
