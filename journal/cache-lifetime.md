@@ -46,10 +46,10 @@ second. With slicing it ran at full rate. Slices put cold work last, so thrash n
 
 ## Re-warming: a wrong guess
 
-We expected warming just in time to be the new idea that beats clairvoyant eviction. It earns about 2% on
-short p99 in `peak`, and 7% where tests are steady. A test's end is too uncertain: warming early gives back
+We expected warming just in time to be the new idea that beats clairvoyant eviction. It earns nothing in
+`peak`, and 12% on short p99_warm where tests are steady. A test's end is too uncertain: warming early gives back
 the memory that eviction bought, and when misses are common the lane has no idle time. It stays for steady
-tools, stock engines and agents that the gate has held.
+tools, lost caches and agents that the gate has held.
 
 ## Stock engines
 
@@ -65,6 +65,14 @@ sessions with no gate, short p99_warm is 18.5 without refreshes and 2.8 with the
   `cached_tokens`, refreshes came too late and turned into unsliced misses: 5.86.
 - A random-event test found refreshes that starved cold jobs for ever. They now go last, at most one for a
   context every 3 s.
+
+## A lost cache
+
+In `chaos` on real processes, a dropped cache stalled sessions for 13 to 15 s. The mirror still predicted
+hits, so each miss went unsliced to the same lane. Now two surprising misses close together clear the mirror
+of everything older, and those contexts are re-warmed, sliced or moved. In the model, with three drops in
+300 s, steps delayed by over 5 s fell from 188 to 6, and short p99_warm from 3.1 to 1.7. Waiting for a third
+miss left 34. Runs of `peak`, `stock` and `trace` without faults did not change.
 
 ## Learning speeds
 

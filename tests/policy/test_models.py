@@ -92,6 +92,21 @@ def test_predicted_and_observed_hits_part_when_the_engine_forgets():
     assert server.load.hit_rate_observed == 0
 
 
+def test_when_the_engine_loses_its_cache_the_contexts_still_away_are_warmed_again():
+    server, chats = trained(), {f"chat {n}": chat((n, 8000)) for n in range(6)}
+    for name, each in chats.items():
+        server.answer(name, each)
+        server.advise(name, each, 0.05)
+    server.wait(1)
+    server.engine.drop_cache()
+    hits = []
+    for name, each in chats.items():
+        each.append(message("more", 100))
+        hits.append(server.answer(name, each).recompute_s == 0)
+        server.wait(3)
+    assert hits == [False, False, True, True, True, True]
+
+
 def test_a_full_server_offers_a_cold_job_to_an_idle_peer_and_keeps_it_if_declined():
     server = trained(slots=2)
     server.peers = {"idle": Load("idle"), "busy": Load("busy", running=2, queued=5)}

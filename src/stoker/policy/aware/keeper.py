@@ -28,6 +28,8 @@ CYCLE = 0.055
 REFRESH_GAP_S = 3.0
 REWARM_GAIN = 2.5
 """A lost context is warmed again once it ranks this many times above what it would push out."""
+AMNESIA_SHARE = 0.2
+"""Of the last eight or so steps. It takes two surprises close together."""
 SOON_RANK = 0.01
 """A context of this rank or more counts in full as demand for memory."""
 
@@ -53,6 +55,9 @@ class Keeper:
         """Those that were then left to go, and their tokens."""
         self._doomed_tokens = 0
         self._priced_s = 0.0
+        self._surprises = 0.0
+        self._surprised_s = 0.0
+        """When the first of a run of surprising misses was sent."""
 
     @property
     def tokens_per_byte(self) -> float:
@@ -93,6 +98,7 @@ class Keeper:
 
     def rest(self, context: Context, now: float) -> None:
         """A request of this context has ended."""
+        context.used_s = now
         if context.jobs or context.warming:
             return
         if self._ranked and context.transcript is None:
@@ -102,6 +108,18 @@ class Keeper:
             if not self._ranked:
                 self._unreviewed[context] = now
         self._note_loss(context)
+
+    def check_hit(self, predicted: int, observed: int, sent_s: float) -> None:
+        """When steps in a row miss against the prediction, the engine has lost its cache."""
+        surprised = observed < predicted * 0.6 - 2 * self.mirror.block
+        self._surprises += (surprised - self._surprises) / 8
+        if surprised and self._surprises < 0.15:
+            self._surprised_s = sent_s
+        if surprised and self._surprises > AMNESIA_SHARE:
+            for context in [c for c in self.mirror.idle if c.used_s < self._surprised_s]:
+                self.take(context)
+                self.mirror.drop(context)
+                self._note_loss(context)
 
     def advise(self, context: Context, ranks: Ranks, now: float) -> None:
         if not context.jobs and context.transcript is not None:

@@ -52,6 +52,7 @@ class Context:
     """Warmings since its last step that were of no use."""
     priority: int = 0
     """Of its last request."""
+    used_s: float = 0.0
     rank: float = inf
     sent_rank: float = inf
     ranks: Ranks = ()

@@ -127,6 +127,7 @@ class ModelScheduler(BaseScheduler):
         if self._ended(request, result, time) and result:
             timing = result.timing
             cached = timing.cached_tokens if timing.cached_tokens >= 0 else request.cached
+            self._keeper.check_hit(request.cached, cached, request.sent_s)
             lost = max(self._mirror.whole(request.known) - cached, 0)
             timing.recompute_s = min(lost * lane.prefill_s / self._speed, timing.service_s)
             warm_s = (request.tokens - request.known) * lane.prefill_s
