@@ -60,5 +60,5 @@ strict: starts after the run go unchecked, and the tolerance gains 5 ms.
 - A request that crashes its engine is retried without limit.
 - A pool whose controllers are all on one machine stops with that machine.
 - etcd 3.6 and 3.7 have not been run. 3.7 keeps `--snapshot-count`, which 3.6 had marked for removal.
-- The recorded ledger has no gateway session, and no test mixes two releases' nodes.
+- No test mixes two releases' nodes.
 - `bench/` and `sandbox/` are flat folders of over 20 files each, and would read better in groups.

@@ -1,11 +1,13 @@
 """Every release must carry on the sessions that an earlier one stored.
 
-`ledger-N.json` is a whole ledger in format N, caught in mid-work. Never record one again: when a
-format changes, raise its number, and add a file with `python -m tests.formats.test_old_ledgers`.
+Each `*-N.json` is a whole ledger in format N, caught in mid-work. Never record one again: when a
+format changes, raise its number, and add files with `python -m tests.formats.test_old_ledgers`.
 """
 
 import asyncio
 import json
+from contextlib import asynccontextmanager
+from functools import reduce
 from pathlib import Path
 
 import pytest
@@ -13,18 +15,21 @@ import pytest
 import stoker
 from stoker import sim
 from stoker.config import InstanceConfig
+from stoker.gateway import orders
+from stoker.gateway.agent import app as gateway_app
 from stoker.ledger.interface import Put
 from stoker.protocol.stored import FORMAT
 from tests.formats.app import app
 from tests.host.rig import Parrot, turn
 
 FOLDER = Path(__file__).parent
+NUMBERS = range(1, FORMAT + 1)
 RECORDED_BY_S = 300
 
 
-def cluster(seed):
+def cluster(served, seed):
     instances = [[InstanceConfig(name="model", pool="model"), InstanceConfig(name="box")]]
-    return sim.SimCluster(sim.layout("formats", instances, shards=2), app, Parrot, seed)
+    return sim.SimCluster(sim.layout("formats", instances, shards=2), served, Parrot, seed)
 
 
 async def open_sessions(client, prefix):
@@ -39,42 +44,77 @@ async def open_sessions(client, prefix):
     await (await client.open("talker", id=f"{prefix}-cancelled")).cancel()
 
 
-async def record():
-    async with cluster(seed=1) as c:
-        await open_sessions(c.client(), "folded")
-        await asyncio.sleep(200)
-        await open_sessions(c.client(), "logged")
+async def fill_ledger(client):
+    await open_sessions(client, "folded")
+    await asyncio.sleep(200)
+    await open_sessions(client, "logged")
+
+
+async def ask_gateway(session, said, text):
+    """Sends only the new message, as a host does, and adds it and its reply to `said`."""
+    message, digest = {"role": "user", "content": text}, reduce(orders.chain, said, "")
+    await session.send(orders.Ask(text, "model", "", len(said), digest, [message], "none", {}))
+    answer = (await session.next_event(orders.Notice)).value
+    said += [message, answer.message]
+    return answer.message["content"]
+
+
+async def fill_gateway(client):
+    await ask_gateway(await client.open(orders.AGENT, {"quiet_s": 3600}, id="chat"), [], "one")
+
+
+async def record(name, served, fill):
+    async with cluster(served, seed=1) as c:
+        await fill(c.client())
         items = {key.decode(): value.hex() for key, value in c.ledgers[0].store.items.items()}
-    assert {"log", "row", "chunk", "binding"} <= {key.partition("/")[0] for key in items}
     assert asyncio.get_running_loop().time() < RECORDED_BY_S
-    with (FOLDER / f"ledger-{FORMAT}.json").open("x") as file:
-        print(json.dumps(items, indent=0), file=file)
+    (FOLDER / name).write_text(json.dumps(items, indent=0) + "\n")
 
 
-async def carry_on(items, prefix):
+@asynccontextmanager
+async def restarted(name, served):
     await asyncio.sleep(RECORDED_BY_S)
-    c = cluster(seed=2)
-    for key, value in items.items():
+    c = cluster(served, seed=2)
+    for key, value in json.loads((FOLDER / name).read_text()).items():
         c.ledgers[0].store.apply([], [Put(key.encode(), bytes.fromhex(value))])
     async with c, asyncio.timeout(7200):
-        client = c.client()
+        yield c.client()
+
+
+async def carry_on(name, prefix):
+    async with restarted(name, app) as client:
         talker = client.session(f"{prefix}-talker")
         await talker.send("two", id="repeated")
         await talker.send("three")
         await talker.send("bye")
         events = [event.value async for event in talker.events()]
         assert events == [[1, 2, "2:one"], [1, 3, "4:two"], [1, 4, "6:three"]]
-        for name in ("done", "patient", "asleep"):
-            assert await client.session(f"{prefix}-{name}").result() == "1:late 2001-02-03 ['a'"
+        for each in ("done", "patient", "asleep"):
+            assert await client.session(f"{prefix}-{each}").result() == "1:late 2001-02-03 ['a'"
         with pytest.raises(stoker.SessionFailed, match="cancelled"):
             await client.session(f"{prefix}-cancelled").result()
 
 
+async def chat_on(name):
+    async with restarted(name, gateway_app) as client:
+        session = client.session("chat")
+        first = (await session.next_event(orders.Notice)).value
+        said = [{"role": "user", "content": "one"}, first.message]
+        assert await ask_gateway(session, said, "two") == "3:two"
+
+
 @pytest.mark.parametrize("prefix", ["folded", "logged"])
-@pytest.mark.parametrize("number", range(1, FORMAT + 1))
+@pytest.mark.parametrize("number", NUMBERS)
 def test_sessions_carry_on(number, prefix):
-    sim.run(carry_on(json.loads((FOLDER / f"ledger-{number}.json").read_text()), prefix))
+    sim.run(carry_on(f"ledger-{number}.json", prefix))
+
+
+@pytest.mark.parametrize("number", NUMBERS)
+def test_the_gateways_own_agent_carries_on(number):
+    sim.run(chat_on(f"gateway-{number}.json"))
 
 
 if __name__ == "__main__":
-    sim.run(record())
+    for kind, *how in ("ledger", app, fill_ledger), ("gateway", gateway_app, fill_gateway):
+        if not (FOLDER / (name := f"{kind}-{FORMAT}.json")).exists():
+            sim.run(record(name, *how))
