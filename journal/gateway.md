@@ -52,3 +52,33 @@ etcd members and a shared machine.
 - The host keeps a refused client's ticket for it, since the client does not know to bring one.
 - Found in review: a session that always had a call under way never shed its history, and one that was full left
   its requests waiting for an event that could not be stored. Now new requests pause, and the session fails.
+
+## What it gains on `stock`
+
+**On real processes it has not shown a gain in slowdown.** It keeps more of the cache and, on a quiet machine, has better
+short steps. `stoker bench stock --scale 0.02 --speed 2.5 --set run.drain_s=1500 --peer NAME`, one run each, as
+`slowdown.p99` / `short_steps.p99_warm` / hit rate:
+
+| sessions | gateway | sglang | vllm-sticky |
+|---|---|---|---|
+| 28,000 | 1.09 / 2.16 / 0.981 | 1.09 / 2.66 / 0.971 (busy) | 1.09 / 2.47 / 0.970 |
+| 34,000 | 1.66 / 3.51 / 0.975 | 1.22 / 6.34 / 0.943 (busy) | 1.58 / 13.5 / 0.931 |
+| 34,000, seed 2 | 2.83 / 17.2 / 0.974 (busy) | 1.26 / 7.35 / 0.938 (busy) | |
+
+"Busy" ran on a shared 32-core machine at a load of up to 90, which hurts three commits far more than one hop. The others
+ran on an 8-core AMD EPYC VM.
+
+The lost slowdown is before a turn's first call: `first_step_s.p99` was 180 s and 577 s. That points to the door, since the gate
+never holds a session that has taken a step. The policy sees a gateway session as many tiny turns of one agent, so the door is
+its only brake, and the newcomers that it refuses become the tail. At speed 10, where the commits count tenfold, the gateway gave
+1.29 / 6.58 at 30,000 against vllm-sticky's 1.11 / 3.60.
+
+**Simulated**, with `experiments/gateway/simulated.py` at scale 0.02 and speed 1, the door never shut:
+
+| sessions | gateway, `aware` | gateway, `sticky` |
+|---|---|---|
+| 30,000 | 1.09 / 2.20 / 0.978 | 1.10 / 3.33 / 0.962 |
+| 34,000 | 1.10 / 2.74 / 0.974 | 1.16 / 5.40 / 0.944 |
+
+So the gain is there if the door stays open. Why it shuts on real processes is not known; overhead that a higher speed magnifies
+may be counted as late short steps. Next: a real run at speed 1, and telling the policy that each chat is an agent.
