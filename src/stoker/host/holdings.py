@@ -14,8 +14,10 @@ from stoker.host.steward import Steward
 from stoker.protocol.steps import Holding, Sync
 
 SYNC_S = 1.0
-CLAIMS_WAIT_S = 0.5
-"""How long a new owner waits for live nodes to say which of its steps they hold."""
+CLAIMS_WAIT_S = 2.0
+"""How long a new owner waits for a node that is not lost to say which of its steps it holds.
+Giving up on a slow one would run those steps twice."""
+ASK_AGAIN_S = 0.5
 PACE_S = 0.01
 PACED_SESSIONS_MIN = 16
 
@@ -113,9 +115,12 @@ class Holdings:
 
     async def _await_claims(self, shard: Shard) -> None:
         """Ask about one shard, out of turn: a negative round proves nothing about the others."""
-        nodes = self._rt.fleet.nodes.items()
-        shard.unheard = {a for a, node in nodes if node.heard}
-        self._sync({shard.number: shard.epoch}, round=-shard.number - 1)
-        deadline_s = self._rt.now() + CLAIMS_WAIT_S
-        while shard.unheard and self._rt.now() < deadline_s:  # noqa: ASYNC110
+        nodes, now = self._rt.fleet.nodes, self._rt.now
+        shard.unheard = set(nodes)
+        ask_s = now()
+        deadline_s = ask_s + CLAIMS_WAIT_S
+        while now() < deadline_s and any(n.heard for a, n in nodes.items() if a in shard.unheard):
+            if now() >= ask_s:
+                ask_s = now() + ASK_AGAIN_S
+                self._sync({shard.number: shard.epoch}, round=-shard.number - 1)
             await asyncio.sleep(0.005)
