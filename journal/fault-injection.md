@@ -64,4 +64,40 @@ On the shared machine at a load average near 90, a killed host took 2.57 s.
 ## Overlapping faults
 
 `python -m tests.faults.storm OUT --first N --count K` plays 14 faults in 22 s, on one, two or all of a kind, with a split and a lost disk among
-them. Seeds 1 to 36 at 987ff1f, and 18 seeds from 1000 at 72ec537, had no violation, no unfinished turn and no traceback.
+them. Seeds 1 to 36 at 987ff1f, 18 seeds from 1000 at 72ec537, and 2000 to 2017 at 72a3d97 had no violation, no unfinished turn and no traceback.
+
+## `chaos.toml --scale 0.1` at speed 1
+
+Each run had an 8-core AMD EPYC VM to itself during its window. A run takes 80 minutes or more, so both are of early commits. The figures were
+read from the records after the window had closed, while the last long turns were still draining.
+
+| | seed 1, read at 3,929 s | seed 2 (9a6b8e0), read at 3,767 s |
+|---|---|---|
+| turns finished, still running, wrong | 3,603, 72, 0 | 3,471, 176, 0 |
+| violations before the reading | 0 | 0 |
+| `short_steps.p99`, target 3 | 1.69 | 1.69 |
+| `longest_stall_s`, target 15 | **28.9** | 13.2 |
+| `slowdown.p99` | 1.15 | 1.11 |
+| `overhead_ms` p50, p99 | 15, 47 | 15, 56 |
+| `cache_hit_rate`, `repeated_runs` | 0.983, 1,172 | 0.984, 1,029 |
+
+Reading live records also flagged 58 early starts on seed 1. All began after the reading's cut-off, where their dependencies count as unresolved.
+
+Three things came out of them.
+
+- **A false stall of 207 s.** The analysis ended an attempt with no end record at the next fault on any instance, so a long test killed at 1,900 s
+  seemed to stop at 1,700 s. It now looks at the attempt's own instance, and the figures above are from the same records with that correction.
+- **Isolating the ledger's leader lapsed two healthy sandboxes' leases** (seed 1). By my reading of the client, a prefix read gave each member 0.5 s, then went
+  back to the silent one with twice that. Renewals are now read-only transactions with tries of 0.3 s, and the client leaves a silent member for last.
+- **Those sandboxes came back empty just as their sessions were being rebound,** and each of three hosts filled one of them up to the average. It took 19 sessions
+  in 6 s and queued test runs for up to 36 s, which is the stall of 28.9 s. Hosts now assume that the others are choosing alike.
+
+To check both fixes at e1eb79d, the same 13 faults and a 4 s pause of sandboxes were played at speed 1 within 450 s, each for at most 30 s, with no drain:
+
+| seed | violations, wrong answers | `short_steps.p99` | stall after the isolated leader | after the 4 s pause | `longest_stall_s` |
+|---|---|---|---|---|---|
+| 1 | 0, 0 | 2.08 | 0.8 | 5.1 | 10.9 |
+| 3 | 0, 0 | 2.27 | 0.9 | 6.3 | **16.8** |
+
+**Still open:** the longest stalls now follow `drop-cache`, at 11 to 17 s against a target of 15, with short steps at 7 to 12 times their service for about
+30 s. I did not trace them. Steps probably keep going to a server that has forgotten their contexts, and queue in its one prefill lane.
