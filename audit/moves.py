@@ -18,7 +18,10 @@ class Moves:
         self.talk = talk or Talk(me, parts.model.chat(system=SYSTEM), system)
         self.depth = me.name.count("/")
         self._boxes = {}
-        self._bulky, self._clinging = me.name.startswith("bulk"), me.name.startswith("sandboxes")
+        self._bulky, self._clinging = (
+            me.name.startswith("bulk"),
+            me.name.startswith(("sandboxes", "holders")),
+        )
         """A session is named after its run's profile."""
 
     async def turn(self):

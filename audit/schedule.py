@@ -21,6 +21,7 @@ PROFILES = {
     "overload": "a storm, with three slots an instance",
     "tangle": "many links cut for good, one way or both, around a core that is whole",
     "crowd": "three slots an instance, and no fault but the last blackout",
+    "holders": "long calls on objects, and no fault, for use with faults of your own",
     "quiet": "no fault but the last blackout",
 }
 
@@ -46,7 +47,7 @@ class Drawing:
 
     def draw(self):
         plan, dice = self.plan, self.dice
-        if plan.profile in ("quiet", "crowd"):
+        if plan.profile in ("quiet", "crowd", "holders"):
             return []
         if plan.profile == "tangle":
             return self.tangle()
