@@ -99,5 +99,7 @@ To check both fixes at e1eb79d, the same 13 faults and a 4 s pause of sandboxes 
 | 1 | 0, 0 | 2.08 | 0.8 | 5.1 | 10.9 |
 | 3 | 0, 0 | 2.27 | 0.9 | 6.3 | **16.8** |
 
-**Still open:** the longest stalls now follow `drop-cache`, at 11 to 17 s against a target of 15, with short steps at 7 to 12 times their service for about
-30 s. I did not trace them. Steps probably keep going to a server that has forgotten their contexts, and queue in its one prefill lane.
+The longest stalls then followed `drop-cache`, at 11 to 17 s, with short steps at 7 to 12 times their service for about 30 s. The policy now forgets
+what it believed of a server's cache after two surprising misses. With that fault alone at 345 s, at bf64f02, the stall was 3.0 s on seed 1 and 6.9 s on
+seed 3, and short steps during it about 4 times their service. The fleet was still filling then (about 640 turns at work, against 780), so this is
+evidence and not proof. **The whole scenario has not been run at speed 1 with these fixes.**
