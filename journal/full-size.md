@@ -33,7 +33,7 @@ saved nothing: 1.91.) I kept that, at 10 ms. None of it touched the stalls.
 **The cause was bbolt.** Three things, in order of size:
 
 1. etcd 3.4's free list is an array that is searched for every large value. Later versions use a map. With the map and a
-   10 ms backend batch, commits over 35 ms fell from about 320 to 50 in the same 95 s.
+   10 ms backend batch, commits over 35 ms fell from about 330 to 60 in the same 95 s.
 2. A leaf holds two to four values however large they are, and is rewritten whole when one changes. Every commit wrote a
    tiny head revision *between* two large log values, so compacting the heads rewrote the log. The design's "a key a
    batch" had also become nearly a key a record: 13 steps a commit over 16 shards. Now a commit that only appends leaves
@@ -68,3 +68,11 @@ looked at; if that finds cycles, as a user's code may make, every period is look
 - A fan-out of 10,000 stalled its neighbours for 0.7 s. Children now start 200 at a time.
 
 `docs/benchmarks.md` has where the figures stand.
+
+## Where it ended
+
+Memory did not reach its target. A working session costs its host about 1 MB: its agents' chats, the same tool results again in their
+journals, and the workload's own decoded plans. Dropping journal values once they are folded would save a quarter of that.
+
+The full collection's threshold of 16 million new blocks was meant for leaks, and live growth reached it in `all-busy`
+(`scaling-out.md`). Growth that comes with a new high in a host's work is now excused. `all-busy` was not run again after that.

@@ -47,7 +47,7 @@ What is new is small:
   or a frozen bucket whose move is redone. Bindings are released first. That pauses one session in 4,096 for a few seconds.
 
 What it costs: a cell cannot borrow a neighbour's idle slots within a minute, and each warms its own copy of the system
-prompts. Runs at a tenth of today's fleet reach the same slowdown as the whole, which suggests that pooling beyond a cell is
+prompts. A tenth of today's fleet already has a slowdown p99 under 1.05, which suggests that pooling beyond a cell is
 worth little.
 
 The option that lost is to keep one cluster and thin the quadratic paths: gossip for loads, a tree for beats. It needs no
