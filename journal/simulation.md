@@ -79,6 +79,7 @@ seeds of that kind would have found little. Changing the trial found the rest:
 | 0 to 4,999 | `a4a91c4` | 4: three in deploys, and the lease timer |
 | from 0, stopped part-way | `f636134` | 1: the step that moved for ever |
 | 10,000 to 19,999 | `548a529` | 1: the missing model of the kernel's timer |
+| 20,000 to 29,999 | `522b173` | none |
 
     python -m tests.sim.campaign --first 10000 --count 10000 --jobs 8
 
