@@ -77,7 +77,8 @@ class Workspace:
 
     def _unpack(self, saved: bytes) -> None:
         with tarfile.open(fileobj=io.BytesIO(saved)) as archive:
-            archive.extractall(self._root, filter="data")
+            archive.extraction_filter = getattr(tarfile, "data_filter", None)  # From Python 3.11.4.
+            archive.extractall(self._root)
 
     async def _run(self, *command: str, stdin: str = "") -> Report:
         """The code under test is a model's, so it gets none of the node's environment."""
