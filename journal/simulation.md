@@ -80,6 +80,7 @@ seeds of that kind would have found little. Changing the trial found the rest:
 | from 0, stopped part-way | `f636134` | 1: the step that moved for ever |
 | 10,000 to 19,999 | `548a529` | 1: the missing model of the kernel's timer |
 | 20,000 to 29,999 | `522b173` | none |
+| 30,000 to 31,999 | `0088c67` | none |
 
     python -m tests.sim.campaign --first 10000 --count 10000 --jobs 8
 
