@@ -15,6 +15,9 @@ it for design. The machine was busy throughout, with a load of 12 to 90 on 32 co
 | 25 annotated types through a tool | One came back wrong in silence |
 | The page in Chromium, and `stoker show`, on a session slowed by retries | Right before a takeover, and wrong after one |
 | `vulture` and a duplicate finder; sizes; the docs' links | No dead code, no source file over 400 lines or function over 70. One piece of logic was written twice |
+| `.ci/run` in a fresh clone of d358935 | Clean, with 1,103 passed and 4 skipped, in 7.6 min |
+| The same on two cores, at e2102df | Clean, with 1,102 passed and 4 skipped, in 20 min |
+| The tests as `nobody` on Debian's Python 3.11.2, without the seeded trials and mutations | 1,085 passed. The coding agent failed, on an argument of `tarfile` from 3.11.4, and passes now |
 
 ## What was found and fixed, worst first
 
@@ -43,11 +46,11 @@ line. By then the host has usually lost the shard and cannot commit the verdict,
 session comes back. With three hosts, a call of a few seconds parked its session after 11 s.
 
 On one core beside 20 spinning processes, 207 steps of 1 to 300 ms of CPU took up to 6.5 s each, and none was
-parked. One of 1.5 s was. The timer did catch the fault trials' app, which built a 5 MB corpus inside an agent.
+parked. One of 1.5 s was. The watchdog did catch the fault trials' app, which built a 5 MB corpus inside an agent.
 
 ### A change to the benchmark's checker
 
-After false reports of `early_start` on several machines, remote records are corrected for clock offsets and end
+After reports of `early_start` on several machines (`scaling-out.md`), remote records are corrected for clock offsets and end
 with the run. On reading, that is sound, and one-machine and simulated runs are unaffected. It is not exactly as
 strict: starts after the run go unchecked, and the tolerance gains 5 ms.
 
