@@ -1,0 +1,136 @@
+# What the policy achieves, and what each mechanism is worth
+
+Figures are written `slowdown.p99` / `short_steps.p99_warm` unless a column says otherwise.
+
+## On real processes
+
+    stoker bench SCENARIO --scale 0.1 --speed 3 --seed N [--set load.sessions=N] --out DIR
+
+Seeds 1, 2 and 3, on 8-core AMD EPYC VMs, one run to a VM except where noted. All were valid, with no wrong answer, no
+violation and no repeated run. The rows are in `benchmarks/results/policy.jsonl`; peers are in [peers.md](peers.md).
+At speed 3 the runtime's own 10 to 40 ms a step count three times over, which shows in every short-step figure.
+
+| Scenario | Must show | Measured | Verdict | Commit |
+|---|---|---|---|---|
+| `peak`, 40,000 | 1.1 / 3 | 1.05 / 2.68, 1.03 / 2.14, 1.04 / 2.33 | Met | `8f8f256` |
+| | | seed 4: 1.05 / 2.93 | Met | `ca43cb1` |
+| | 3x below capped rivals | best peer 3.4; `sticky` at cap 7,000: 3.61 / 3.21 | Met: 3.2x | |
+| Capacity | 42,000, and 1.4x the best peer | at 44,000: 1.05 / 2.91, 1.16 / 2.68, 1.04 / 2.62 | 42,000 met. The best peer holds 30,000 and fails 32,000, so the ratio is at least 1.375 and is 1.47 on loads that passed | `8f8f256` |
+| `head-of-line` | slowdown 1.25, short p99 3 | 1.10, 2.13; 1.11, 1.78; 1.10, 1.94 | Met | `ca43cb1` |
+| `cache-thrash` | hit rate 0.98, slowdown 1.1 | 0.983, 1.03; 0.984, 1.02; 0.983, 1.03 | Met | `ca43cb1` |
+| `saturated` | 72,000 turns an hour | 81,500; 82,000; 83,300 | Met | `8f8f256`; seed 3 `ca43cb1` |
+| | longest turn within 3x the median | 2.14, 2.63, 2.20 (the last a lower bound) | Met | |
+| | short p99 3 | **3.36, 3.66, 3.03** | **Missed** | |
+| `stock` | 1.2 / 3 | 1.10 / 2.33, 1.10 / 2.34, 1.10 / 2.27 | Met | `e1eb79d` |
+| `trace` | better than every peer (3.29, 4.38); short p99 3 | slowdown and short p99: 2.57, 1.88; 2.68, 1.75; 3.11, 1.55 | Met at this load | `8f8f256`; seeds 2, 3 `ca43cb1` |
+| `trace`, 44,000 | no collapse | seed 1, speed 4: 62, 2.64; 135,000 turns an hour (best peer 173, 58; 77,000) | Met | `ca43cb1` |
+
+- In `saturated`, the hosts were short of CPU at speed 3 (overhead p99 of 73 to 144 ms), and the docs tool, which the
+  policy does not delay, was itself at 2.7 to 3.6. The model gives 2.6. It was not run at speed 1, so the miss stands.
+  Seed 1 shared its VM with `trace` seed 1, and seeds 1 and 2 shared theirs with one more run during the warm-up.
+- Runs at `ca43cb1` but `cache-thrash` at its stated load had `run.drain_s` cut to 1,100 or 2,400. Unfinished turns
+  count with the time that they had reached: up to 15 in `peak` and `stock`, 42 in `trace` and capped `sticky`, 100 in
+  `saturated`, and 432 in `trace` at 44,000. With the full drain, up to 2 `peak` turns and 12 `trace` turns outlasted it.
+- `trace` was not run at 11,000, where the peers give about 1.5, so "better at each load" is not shown there.
+- `peak` at 20,000 and 30,000 (scale 0.04, speed 5) ran on a busy shared machine: 1.11 / 3.96 and 1.14 / 4.74, with
+  overhead p99 of 220 and 320 ms. They show the machine, and are drawn apart in the chart.
+- Later commits changed the door on small fleets, the choice of sandbox with several hosts, the worth of long prefixes,
+  and the handling of a lost cache. In the model these did not move the bundled scenarios beyond noise.
+
+| Reach for | Measured | Verdict |
+|---|---|---|
+| `peak` p999 within 1.2, and each kind of step within 3x | 1.04 to 1.07; worst kind 2.72, 2.45, 2.42, and 3.02 on seed 4 | Met on seeds 1 to 3 |
+| Capacity 2x | about 1.4x | Missed, and out of reach (below) |
+| `head-of-line` within 2x | 2.13, 1.78, 1.94. Short test runs by themselves: 9 to 16 | Two seeds of three |
+| `cache-thrash` at 42,000 | seed 1: hit rate 0.977, slowdown 1.20 | Missed |
+| `saturated` 80,000 | above | Met |
+| `stock` at 90% of the capacity with hints | at 40,000: 1.13 / 3.26, 1.18 / 2.77, 1.11 / 2.56 | Two seeds of three |
+| `trace` at half the best peer's slowdown | 0.78 to 0.94 of it | Missed |
+
+![Slowdown, short steps and throughput against live sessions](../docs/images/curve.png)
+
+The chart's simulated lines are the quick model's. `experiments/policy_model/curve.py` draws it.
+
+## Agreement
+
+| Same seed and scale | `--sim` | Real, speed 3 | Quick model |
+|---|---|---|---|
+| `peak`, scale 0.04, shortened | 1.015 / 1.74; 69,600 an hour | 1.044 / 2.64; 69,600 | |
+| `stock`, scale 0.04, shortened | 1.080 / 1.71; 57,600 | 1.096 / 2.50; 57,100 | |
+| `trace`, scale 0.1 | 2.63 / 1.41; 74,600 | 2.68 / 1.76; 74,600 | 2.59 / 1.42; 74,600 |
+| `peak`, scale 0.1 | | 1.031 / 2.14; 74,200 | 1.019 / 1.92; 74,200 |
+| `peak` at 44,000, scale 0.1 | | 1.160 / 2.68; 81,400 | 1.105 / 2.48; 81,500 |
+| `head-of-line`, scale 0.1 | | 1.114 / 1.83; 48,000 | 1.113 / 1.74; 48,200 |
+
+Slowdown agrees within 5%, and throughput within 1%. **Short steps miss the 10%:** real runs are 25 to 52% above `--sim`.
+The simulator runs at speed 1 with about 10 ms of overhead a step; these real runs had 11 to 29 ms, tripled.
+
+## Why capacity cannot be twice the best peer's
+
+A turn of `peak` uses 7.5 agents x 190 s of sandbox time. The 36,000 slots therefore finish at most 25.2 turns a
+second, and a session asks for one every 2,020 s. That is 51,000 sessions with every slot always busy and no burst:
+1.65 times the best peer's 31,000. Memory gives way first, near 45,000 ([cache-lifetime.md](cache-lifetime.md)).
+
+## Each mechanism taken away (simulated)
+
+From the quick model, which drives the real policy objects and the stand-in's core, with no text, hosts or ledger.
+Commit `8f8f256`, scale 0.04, seed 1, one run each, so differences under 0.05 in slowdown or 0.1 in short steps are
+noise. The rows are in `benchmarks/results/policy-model-ablations.jsonl`.
+
+    python experiments/policy_model/run.py "peak n=46000" "peak n=46000 slicing=0"
+
+| Without | Scenario | With it | Without it |
+|---|---|---|---|
+| Gate and door | `saturated` | short p99 2.6; 81,900 turns an hour | 747; 63,250 |
+| | `surge` | 1.62 / 2.6 | 1.41 / 17.1 |
+| | `peak`, 46,000 | 1.17 / 3.03 | 1.09 / 3.51 |
+| The door alone | `saturated` | short p99 2.6; 81,900 | 2.7; 81,350, with the whole line waiting inside |
+| Slicing | `peak`, 46,000 | 1.17 / 3.03 | 1.45 / 3.44 |
+| | `stock`, 41,000 | 1.13 / 2.81 | 1.30 / 3.68 |
+| | `trace` | 2.97 / 1.42 | 3.06 / 3.75 |
+| Ranks and releases (refreshes remain) | `peak`, 46,000 | 1.17 / 3.03 | 1.40 / 3.44 |
+| | `cache-thrash`, 42,000 | 1.12 / 2.38 | 1.33 / 3.36 |
+| Refreshes | `stock`, 41,000 | 1.13 / 2.81 | 1.79 / 3.49 |
+| Shared prefixes | `peak`, 46,000 | 1.17 / 3.03 | 1.27 / 3.27 |
+| | `long-prefixes` | lanes 28% busy | 50% |
+| Routing (`sticky`'s instead) | `slow-instances` | 1.02 / 1.94 | 1.94 / 2.66 |
+| | `peak`, 46,000 | 1.17 / 3.03 | 1.20 / 3.25 |
+| | `trace` | 2.97 / 1.42 | 2.62 / 1.42 |
+| Priority | `head-of-line` | 1.14 / 1.82 | 1.49 / 1.74 |
+| | `peak`, 46,000 | 1.17 / 3.03 | 1.21 / 3.31 |
+| Migration | `head-of-line` | 1.14 / 1.82 | 1.15 / 2.53 |
+| | `peak`, 46,000 | 1.17 / 3.03 | 1.16 / 3.25 |
+| Re-warming | `cache-thrash`, 42,000 | 1.12 / 2.38 | 1.13 / 2.69 |
+| | `peak`, 46,000; `stock`, 41,000 | 3.03; 2.81 | 3.02; 2.82 |
+| The global controller | `saturated`, 4 hosts | slowdown 11.0; 81,900 | 20.0; 77,600 |
+| | `peak`, 46,000 | 1.17 / 3.03 | 1.16 / 2.98 |
+
+The gate buys short steps with slowdown, and it hides the loss of other mechanisms: without one of them it holds more
+turns, so the loss shows as slowdown. In `trace`, slowdown p99 ranged from 2.6 to 3.0 over runs that differed in nothing
+that should matter, and only slicing clearly earns anything.
+
+Deleted for earning nothing: ranks weighted by size or by the next turn's length, pipelined slices, an unsliced last
+piece, and holding agents before their first long tool.
+
+## Scenarios of our own (simulated)
+
+`scenarios/varied/`, in the same model and on the same defaults. They were used in tuning, so they are not a test of
+unseen work.
+
+| Scenario | `aware` | `sticky` |
+|---|---|---|
+| `slow-instances` | 1.02 / 1.94 | 1.95 / 9.1 |
+| `misleading-names` | 1.23 / 1.62 | 1.52 / 28 |
+| `mixed-kinds` | 1.21 / 1.61 | 1.78 / 4.0 |
+| `long-prefixes` | 1.02 / 1.99 | 6.7 / 98 |
+| `no-long-tools` | 1.17 / 1.97 | 1.20 / 2.6 |
+| `surge` | 1.62 / 2.63 | 13.7 / 611 |
+| `hot-tenant` (overload) | 4.1 / 2.95; 84,800 turns an hour | 23 / 1,060; 4,900 |
+| `cold-start` (overload) | 7.2 / 3.35 (short p99 2.93) | 14 / 1,051; no turn ends |
+| `long-lived` (overload) | 3.1 / **4.7** (short p99 3.7) | 4.2 / 660; no turn ends |
+| `cold-chats` | 2.8 / **5.5** (short p99 5.2) | 5.6 / 12.6 |
+
+The last two break the 3x on short steps. In both, one miss on a large context is enough to make a step late.
+
+In `surge`, admitted sessions wake three times as fast for 300 s, and the median turn over the window is untouched
+(1.008). Recovery from overload was not measured on real processes.
