@@ -49,7 +49,8 @@ At speed 3 the runtime's own 10 to 40 ms a step count three times over, which sh
 
 ![Slowdown, short steps and throughput against live sessions](../docs/images/curve.png)
 
-The chart's simulated lines are the quick model's. `experiments/policy_model/curve.py` draws it.
+The chart's simulated lines are the quick model's. vllm-program is drawn at its first settings; at its best it gave
+6.28 / 255 at 40,000. `experiments/policy_model/curve.py` draws the chart.
 
 ## Agreement
 
