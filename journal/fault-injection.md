@@ -83,6 +83,9 @@ read from the records after the window had closed, while the last long turns wer
 
 Reading live records also flagged 58 early starts on seed 1. All began after the reading's cut-off, where their dependencies count as unresolved.
 
+Seed 2 then ran to its end: 3,647 turns, none unfinished or wrong, no violation, short steps 1.69, and a longest stall of 13.2 s by the corrected
+analysis (206 s by its own commit's). Seed 1 was read again at 5,242 s, with one long turn still running, and the same figures.
+
 Three things came out of them.
 
 - **A false stall of 207 s.** The analysis ended an attempt with no end record at the next fault on any instance, so a long test killed at 1,900 s
