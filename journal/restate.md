@@ -55,6 +55,26 @@ policy (8%) and the workload itself (9%).
 One host instead of two gave 3,687 against 2,727 in an earlier pair of runs, through larger commits. That might
 pass the target, but a cluster that cannot lose a host is no fair match for three Restate nodes.
 
+## Again on the final code
+
+`baseline` against `0ba790e`, alternately, three runs each, on 8 cores of an otherwise idle 32-core AMD EPYC VM.
+Every run was valid and every answer right. Restate was not run here, so these give no new ratio to it.
+
+| 256 sessions: median and range | `baseline` | `0ba790e` |
+|---|---|---|
+| steps per CPU-s | 3,011 (2,736-3,207) | 3,703 (3,306-3,965) |
+| steps/s | 11,111 (10,768-11,745) | 11,735 (10,705-12,576) |
+| cores | 3.69 (3.66-3.94) | 3.17 (3.17-3.24) |
+| of which the ledger | 0.73 (0.72-1.19) | 0.42 (0.42-0.43) |
+| memory, GB | 4.1 (3.9-4.2) | 2.2 (2.0-2.3) |
+
+```console
+$ taskset -c 0-7 stoker bench scenarios/no-op.toml --out DIR \
+    --set cluster.hosts=2 --set cluster.sandbox_nodes=1 --set cluster.model_nodes=1
+```
+
+A step is 1.23 times cheaper, with ranges that do not overlap. The gain in throughput is within the noise.
+
 ## A wrong guess
 
 With one session a step took about two commits' time, so the eight agents seemed to be queueing behind each
