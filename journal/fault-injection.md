@@ -106,3 +106,7 @@ The longest stalls then followed `drop-cache`, at 11 to 17 s, with short steps a
 what it believed of a server's cache after two surprising misses. With that fault alone at 345 s, at bf64f02, the stall was 3.0 s on seed 1 and 6.9 s on
 seed 3, and short steps during it about 4 times their service. The fleet was still filling then (about 640 turns at work, against 780), so this is
 evidence and not proof. **The whole scenario has not been run at speed 1 with these fixes.**
+
+On the final code (d358935), the same 13 faults were played at speed 1 and scale 0.1 on seed 77, between seconds 410 and 905, each for at most 40 s, with
+no burst and 120 s of drain: 890 turns right, 601 still running, no violation, short steps 2.01, and a longest stall of 13.0 s, in the split. One
+`--sim` run at scale 0.02 stalled for 30.7 s in the split, and was not explained. 6,000 fresh seeds of the simulated trials, from 100,000, had no failure there.
