@@ -47,6 +47,69 @@ So a clean random run says little about a rare ordering of disk faults. The prob
 | 6 | `a2a1b10` | An ended session outlived `retention_s` for as long as anyone read it | Fixed in `999558e` |
 | 7 | `260cbeb` | **Promise 5's 3x.** 80 users arrived at once on 9 sandbox slots, and all were admitted. With no faults, short steps ran at a median of 4.2x and a p99 of 30x | Half fixed: no second wave is admitted. The first still is, and that is now a stated limit |
 | 8 | `f2cfe7c` | A host that had lost the ledger left its streams open and silent | Fixed |
+| 9 | `2ea9e0f`, twice of two | **Promise 5.** After a 70 s cut of every link, sessions with a model request in flight stayed stuck, for over 32 s in one run. The request sat on its old connection, and no host had been able to recall it | Fixed: a controller gives up a down engine's requests (`cfe512a`), and engine sockets have keepalives |
 
-Faults of the audit itself: nodes shared the runner's process group, so in two runs paused nodes got SIGHUP from outside,
-which `no_node_exits` reported. The first probe of single faults sometimes hit an instance that no session used.
+No run lost or changed a value, started a step early, or sent a wrong prompt or state. Most findings came from probes and
+from checks on clients' replies, and not from the checks on futures that the simulator already had. Between the first
+pass and the last, 32 random runs on `999558e` (164,000 futures) found nothing.
+
+Faults of the audit itself:
+
+- Nodes shared the runner's process group. In two runs the paused nodes, the mock among them, got SIGHUP from outside at
+  the same instant, and `no_node_exits` reported it. Each node now has its own session.
+- The first probe of single faults sometimes hit an instance that no session used. One run's five freezes hit no running
+  method, hence the `holders` profile.
+- In the last pass `full_disks` raced etcd for the last blocks and failed in its own filler, and `drains` could not have
+  seen a drained model node being used. Both were mended and run again.
+
+## The last pass, on `d358935`
+
+Every seed was fresh, and every run is listed. All 25 checks held in each. The machines were busy.
+
+| Machines | Profile | Seconds | Seed | Futures |
+|---|---|---|---|---|
+| 5 | `storm`, with 5 partitions and 3 power cuts, one of all four servers | 170 | 349639937 | 13,600 |
+| 5 | `holders`, with a partition and 5 cgroup freezes, which caught 35 running methods, 6 in a subprocess | 110 | 89024909 | 7,128 |
+| 1 | `storm` | 130 | 39532639 | 4,160 |
+| 1 | `storm --ledgers 2` | 130 | 58473493 | 2,419 |
+| 1 | `ledger` | 130 | 938816290 | 1,674 |
+| 1 | `ledger --members 5` | 130; 100 | 659727099; 806880656 | 4,544; 8,832 |
+| 1 | `hosts` | 130; 260 | 480419033; 811675272 | 8,379; 16,643 |
+| 1 | `sandboxes` | 130 | 539392257 | 2,955 |
+| 1 | `deploy` | 130 | 750341069 | 2,922 |
+| 1 | `bulk` | 130 | 802064100 | 2,028 |
+| 1 | `clocks` | 130 | 548647663 | 3,272 |
+| 1 | `overload` | 130 | 740387605 | 4,996 |
+| 1 | `tangle` | 25; 25 | 169039996; 602673028 | 2,654; 2,725 |
+| 1 | `crowd --users 80` | 60 | 649910421 | 5,536 |
+
+All 27 probes held. **The 3x of promise 5 is still missed in the `crowd` run**: median 4.0x, p99 40x. The docs now put
+that case outside the promise; the design did not. Under the overlapping faults of the five-machine storm the p99 was 14x.
+
+The longest turn during one fault of 20 s (`python -m audit probe FOLDER single_faults`, one run). It includes a turn of
+0.2 s, and clients that try hosts at random with a 0.7 s limit. The probe allows 15 s, so it does not confirm the docs'
+simulated pauses, and several of these exceed them.
+
+| Fault | s |
+|---|---|
+| A host is killed; paused; not heard | 1.2; 4.8; 2.3 |
+| A host loses the ledger; the sandboxes; the model nodes; the other hosts | 2.4; 4.0; 2.3; 8.9 |
+| A sandbox is killed, paused or cut off, for stateful sessions | 5.2 to 5.5 |
+| A sandbox's workers are paused | 9.9 |
+| A model node is killed, paused or not heard | 1.3 to 2.5 |
+| An engine is killed; paused or not heard | 0.3; 6.6 to 7.0 |
+| A ledger member is killed, paused or not heard | 0.2 to 0.8. In an earlier run at a load average of 90, up to 5.6 |
+| Each member in turn loses only its peers | 0.8, 9.4 and 7.2. The cause of the long two was not traced |
+| Both global controllers are killed | 0.3 |
+| After every link was cut for 70 s | 1.1 from the heal |
+
+## Still untested
+
+- Scale: runs had at most 80 users, 3 hosts and 5 instances. The 3x figure was not measured on a large fleet.
+- Delay, reordering and partial loss of packets (the kernel had no `netem`), and slow disks.
+- Clocks that run at different rates, and a hypervisor's freeze. Only wall-clock offsets of up to 8 s were tried.
+- Real engines. The mock has no cache, so promise 4 was checked as "the request never varies".
+- The Python client, the session commands, the page, metrics and traces, and the content of provisional tokens.
+- Upgrades of Stoker or etcd, etcd other than 3.4.16, renewing certificates, and adding a node to a running cluster.
+- Expiry, backups and full disks during overlapping faults; the ledger's hard quota; fairness among tenants at the door.
+- A stopped forker process, which is known to stall its sandbox's calls. The audit has not been run as a plain user.

@@ -1,6 +1,7 @@
 """The docs' table of what befalls the ledger."""
 
 import asyncio
+import contextlib
 import itertools
 import os
 import subprocess
@@ -126,9 +127,10 @@ async def full_disks(lab):
 
 
 def _fill(folder):
-    with (folder / "filler").open("wb") as file:
-        room = os.statvfs(folder)
-        os.posix_fallocate(file.fileno(), 0, (room.f_bavail - 2000) * room.f_bsize)
+    """In slices, since the member is taking room too."""
+    with (folder / "filler").open("wb") as file, contextlib.suppress(OSError):
+        for offset in itertools.count(0, 8 << 20):
+            os.posix_fallocate(file.fileno(), offset, 8 << 20)
 
 
 async def replacing_a_member(lab):

@@ -43,15 +43,18 @@ class Crowd:
 
     def victim(self, role):
         """A node of that role or name. An instance is one that the sessions are using."""
-        nodes = self.lab.machine.nodes
+        lab = self.lab
         if role == "sandbox":
-            held = [entry for entry in self.lab.noted(self.label, "begin") if entry["object"]]
-            return nodes[held[-1]["instance"].removesuffix("-i")]
+            return self.node_of([e for e in lab.noted(self.label, "begin") if e["object"]][-1])
         if role in ("models", "mock"):
-            servers = [place.address() for place in self.lab.plan.of("mock")]
-            last = self.lab.noted(self.label, "asked")[-1]
-            return self.lab.nodes(role)[servers.index(last["server"])]
-        return nodes.get(role) or self.lab.nodes(role)[0]
+            return self.node_of(lab.noted(self.label, "asked")[-1], role)
+        return lab.machine.nodes.get(role) or lab.nodes(role)[0]
+
+    def node_of(self, attempt, model_role="models"):
+        if "instance" in attempt:
+            return self.lab.machine.nodes[attempt["instance"].removesuffix("-i")]
+        servers = [place.address() for place in self.lab.plan.of("mock")]
+        return self.lab.nodes(model_role)[servers.index(attempt["server"])]
 
     def longest_turn_s(self, since):
         turns = [*self.turns, *((began, time.time()) for began in self._began.values())]
@@ -74,8 +77,9 @@ async def drains(lab):
             lab.expect("  and is not missed", crowd.longest_turn_s(since) < 4, True)
             await lab.wire.ready()
             await asyncio.sleep(4)
-            begun = [e for e in lab.noted(crowd.label, "begin") if e["t"] > since]
-            lab.expect("  nor used", [e for e in begun if e["instance"] == f"{name}-i"], [])
+            if role != "host":
+                used = {crowd.node_of(e).name for e in lab.noted(crowd.label) if e["t"] > since}
+                lab.expect("  nor used once it is back", name in used, False)
             await lab.call("DELETE", path, tenant="operator")
     labels = [entry["value"].partition("#")[0] for entry in lab.noted(crowd.label)]
     lab.expect("no step ran twice", len(labels) - len(set(labels)), 0)
