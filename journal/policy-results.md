@@ -28,6 +28,8 @@ At speed 3 the runtime's own 10 to 40 ms a step count three times over, which sh
 - In `saturated`, the hosts were short of CPU at speed 3 (overhead p99 of 73 to 144 ms), and the docs tool, which the
   policy does not delay, was itself at 2.7 to 3.6. The model gives 2.6. It was not run at speed 1, so the miss stands.
   Seed 1 shared its VM with `trace` seed 1, and seeds 1 and 2 shared theirs with one more run during the warm-up.
+- A short `saturated` run on a shared 32-core machine (scale 0.04, speed 2.5, 300 s measured after 600 s) gave short p99
+  2.67, with overhead p99 of 32 ms. It is too small and short to replace the row.
 - Runs at `ca43cb1` but `cache-thrash` at its stated load had `run.drain_s` cut to 1,100 or 2,400. Unfinished turns
   count with the time that they had reached: up to 15 in `peak` and `stock`, 42 in `trace` and capped `sticky`, 100 in
   `saturated`, and 432 in `trace` at 44,000. With the full drain, up to 2 `peak` turns and 12 `trace` turns outlasted it.
