@@ -20,3 +20,13 @@ which alone breaks the promise on short steps.
 
 What was not yet in it: the lint, type and import checks were not wired into CI, and nothing had run at full size.
 `whole-peak-runs.md` and `benchmark.md` have the alternating runs against later code.
+
+## Against the final code
+
+`stoker bench peak --scale 0.04 --speed 7 --seed 99 --set run.drain_s=900`, one run each, side by side on two 8-core VMs. At speed 7 the
+runtime's overhead counts seven times, which is why short steps pass 3 here.
+
+| | slowdown p99 | short steps p99 warm | overhead p50 / p99, ms | refusals | turns an hour | wrong, violations |
+|---|---|---|---|---|---|---|
+| `baseline` | 4.6 | 7.78 | 27 / 196 | 1,418 | 2,254 | 0, 0 |
+| final (source as at d358935) | 1.08 | 3.28 | 16.5 / 44 | 0 | 2,974 | 0, 0 |
