@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from stoker.errors import Unavailable
+from stoker.errors import Conflict, Unavailable
 from stoker.host.ownership import CONFIRMED_S
 from stoker.protocol import requests as rq
 from stoker.sim.ledger import LEDGER
@@ -55,3 +55,18 @@ async def test_sessions_leave_a_host_that_reaches_no_sandbox(c):
     with c.network.cut(["host-0"], sandboxes), c.network.cut(sandboxes, ["host-0"]):
         async with asyncio.timeout(10):
             await asyncio.gather(*(turn(session, 1) for session in sessions))
+
+
+@simulated()
+async def test_a_send_is_not_refused_for_an_end_that_never_commits(c):
+    sessions, host = await open_some(c), c.hosts["host-0"]
+    with c.network.cut(["host-0"], [LEDGER]):
+        closes = [asyncio.ensure_future(host.ask(rq.Close(s.id, None))) for s in sessions]
+        await asyncio.sleep(0.1)
+        sends = (host.ask(rq.Send(s.id, None, "m", b"1")) for s in sessions)
+        answers = await asyncio.gather(*sends, return_exceptions=True)
+        await asyncio.gather(*closes, return_exceptions=True)
+    states = [(await session.status()).state for session in sessions]
+    assert set(states) == {"closed", "waiting"}
+    for answer, state in zip(answers, states, strict=True):
+        assert isinstance(answer, Conflict if state == "closed" else Unavailable)

@@ -58,6 +58,8 @@ class Service:
             case rq.ReadTimeline():
                 return timeline_of(self._rt, session)
             case rq.Send():
+                while session.finishing and session.history.finished is None:
+                    await self._barrier(steward.shard)  # an end is a fact only once it commits
                 self._send(session, request)
             case rq.Cancel():
                 session.wake()
