@@ -11,6 +11,7 @@ from stoker.host.records import Head
 from stoker.host.runtime import Runtime
 from stoker.host.shard import Shard
 from stoker.host.steward import Steward
+from stoker.ledger.interface import ledger_of
 from stoker.protocol.steps import Holding, Sync
 
 SYNC_S = 1.0
@@ -64,11 +65,10 @@ class Holdings:
         )
 
     def acquire(self, shard: int, head: Head) -> None:
-        cluster = shard % len(self._ctx.ledgers)
-        log = self._logs[shard] = ShardLog(shard, head, self.committers[cluster].wake)
+        log = self._logs[shard] = ShardLog(shard, head, ledger_of(self.committers, shard).wake)
         log.on_lost = partial(self._stop, shard)
         owned = self._rt.shards[shard] = Shard(self._rt, log)
-        steward = Steward(self._rt, owned, self._ctx.ledgers[cluster], self._spawn)
+        steward = Steward(self._rt, owned, ledger_of(self._ctx.ledgers, shard), self._spawn)
         self.stewards[shard] = steward
         self._tasks[shard] = self._spawn(steward.run(partial(self._await_claims, owned)))
         self._poke_hosts()

@@ -232,9 +232,9 @@ class Session:
         if not size or self.history.size + size <= SESSION_BYTES_MAX:
             return False
         message = f"a session may hold {SESSION_BYTES_MAX} bytes of events and journals"
-        if self.history.size > 2 * SESSION_BYTES_MAX:  # the agent ignores these failures
-            self._rt.clock.call_later(0, self.finish_failed, failed("TooLarge", message).value)
         value = failed("TooLarge", message).value
+        if self.history.size > 2 * SESSION_BYTES_MAX:  # the agent ignores these failures
+            self._rt.clock.call_later(0, self.finish_failed, value)
         self._propose_entry(future, Status.FAILED, value, self._rt.wall())
         return True
 

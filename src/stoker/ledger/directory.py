@@ -71,19 +71,19 @@ class Directory:
         version = stored.encode((self._incarnation, self._changes))
         return (await self._ledger.txn(guards, [write, Put(_VERSION, version)])).ok
 
-    async def refresh(self) -> bool:
-        """Catch up, and say whether anything changed. Raises `LedgerUnavailable`."""
+    async def refresh(self) -> None:
+        """Catch up. Raises `LedgerUnavailable`."""
         known = self._version
         (found,) = await self._ledger.read([Range.key(_VERSION)])
         version = found[0][1] if found else None
         if version == self._version:
-            return False
+            return
         members, drains = await self._ledger.read([Range.prefix(_MEMBERS), Range.prefix(_DRAINING)])
         if self._version != known:  # another refresh overtook this one, and may be the older
-            return await self.refresh()
+            await self.refresh()
+            return
         decoded = (stored.decode(value, Member) for _, value in members)
         self.members = {member.name: member for member in decoded}
         self.draining = frozenset(stored.decode(value, str) for _, value in drains)
         self._version = version
         self._on_change()
-        return True

@@ -1,9 +1,11 @@
 """A linearizable key-value store with guarded transactions."""
 
 from collections.abc import Sequence
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, TypeVar
 
 from stoker.errors import Unavailable
+
+T = TypeVar("T")
 
 TXN_BYTES_MAX = 1_000_000
 TXN_OPS_MAX = 100
@@ -85,7 +87,7 @@ class Ledger(Protocol):
     async def close(self) -> None: ...
 
 
-def ledger_of(ledgers: Sequence[Ledger], shard: int) -> Ledger:
+def ledger_of(ledgers: Sequence[T], shard: int) -> T:
     """The map from shards to clusters. The first cluster also holds the membership."""
     return ledgers[shard % len(ledgers)]
 
