@@ -113,3 +113,10 @@ simulated pauses, and several of these exceed them.
 - Upgrades of Stoker or etcd, etcd other than 3.4.16, renewing certificates, and adding a node to a running cluster.
 - Expiry, backups and full disks during overlapping faults; the ledger's hard quota; fairness among tenants at the door.
 - A stopped forker process, which is known to stall its sandbox's calls. The audit has not been run as a plain user.
+
+## After the last pass
+
+A last reading of the host found one more fault. A host cut off from the ledger answered a `send` with "has ended" when it had only proposed the
+close, which then never committed. The send now waits for that commit; `tests/host/test_cut_off.py` holds it. With that fix and a small tidying, one
+further run (`python -m audit run DIR`, profile `storm`, seed 218235090, 5,858 futures, beside the test suite) held all 25 checks. Its short steps were at
+19.4x at p99, through 86 faults. The probes and the runs on several machines were not repeated.
