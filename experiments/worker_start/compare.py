@@ -18,7 +18,7 @@ WORKERS = 16
 
 
 def import_runtime():
-    importlib.import_module("stoker.sandbox.worker")
+    importlib.import_module("stoker.sandbox.worker.calls")
 
 
 def import_app():

@@ -10,8 +10,8 @@ import pytest
 from stoker.errors import ConfigError
 from stoker.limits import MIB, VALUE_BYTES_MAX
 from stoker.protocol.outcomes import Retry, Status
-from stoker.sandbox import crew
 from stoker.sandbox.node import open_sandboxes
+from stoker.sandbox.pool import crew
 from tests.sandbox.rig import Rig, alive, failure, pids_in, sandboxes, step, until, value
 from tests.sandbox.tools_app import TREE_SIZE
 

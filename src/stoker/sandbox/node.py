@@ -17,7 +17,7 @@ from stoker.protocol.steps import Discard, Release, Run
 from stoker.sandbox.inline import InlineRunner
 from stoker.sandbox.jobs import Job, LeasedRunner, Refusal
 from stoker.sandbox.keeper import BindingRead, Freed, Keeper
-from stoker.sandbox.pool import WorkerPool
+from stoker.sandbox.pool.runner import WorkerPool
 from stoker.workflow.app import App
 
 RENEW_S = 0.4

@@ -4,7 +4,7 @@ import socket
 import subprocess
 import sys
 
-from stoker.sandbox.tether import Tether
+from stoker.sandbox.killing.tether import Tether
 
 
 class Forker:
@@ -31,7 +31,7 @@ class Forker:
     def _start(self) -> None:
         self._socket, theirs = socket.socketpair()
         self._socket.setblocking(False)
-        module = "stoker.sandbox.forker_main"
+        module = "stoker.sandbox.worker.forker_main"
         with theirs:
             self._process = subprocess.Popen(
                 [sys.executable, "-u", "-m", module, self._app, str(theirs.fileno())],

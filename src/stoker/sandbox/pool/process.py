@@ -12,11 +12,11 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
 
-from stoker.sandbox.forker import Forker
-from stoker.sandbox.fuse import Fuse
 from stoker.sandbox.jobs import Job
+from stoker.sandbox.killing.fuse import Fuse
+from stoker.sandbox.killing.tether import Tether, children_of, kill_tree
 from stoker.sandbox.pipe import SLOT_BYTES, FromWorker, Pipe
-from stoker.sandbox.tether import Tether, children_of, kill_tree
+from stoker.sandbox.pool.forker import Forker
 
 
 def _shared_file() -> int:

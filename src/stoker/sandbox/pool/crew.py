@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import Callable
 
 from stoker.sandbox.jobs import Job
-from stoker.sandbox.process import Worker
+from stoker.sandbox.pool.process import Worker
 
 SPARES = 2
 """Kept warm if the app has routines that need a worker of their own."""

@@ -15,7 +15,7 @@ import sys
 import traceback
 from typing import NoReturn
 
-from stoker.sandbox.worker import serve
+from stoker.sandbox.worker.calls import serve
 
 
 def main() -> None:

@@ -9,14 +9,14 @@ from functools import partial
 from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
 from stoker.errors import ConfigError
-from stoker.sandbox.blame import STRIKES_TO_ISOLATE, Suspects, crashed, worker_lost
-from stoker.sandbox.crew import CORES, SPARES, Crew
-from stoker.sandbox.forker import Forker
-from stoker.sandbox.fuse import Fuse, fuse_clock
 from stoker.sandbox.jobs import Job, Prepare, RunnerEvents
+from stoker.sandbox.killing.fuse import Fuse, fuse_clock
+from stoker.sandbox.killing.tether import KERNEL_TETHERS
 from stoker.sandbox.pipe import Begin, Broken, Catalog, Ended, Forget, FromWorker, Gone, Stop
-from stoker.sandbox.process import Worker
-from stoker.sandbox.tether import KERNEL_TETHERS
+from stoker.sandbox.pool.blame import STRIKES_TO_ISOLATE, Suspects, crashed, worker_lost
+from stoker.sandbox.pool.crew import CORES, SPARES, Crew
+from stoker.sandbox.pool.forker import Forker
+from stoker.sandbox.pool.process import Worker
 
 GRACE_S = 2.0
 """A shared worker has this long to end a stopped call before it is killed."""

@@ -8,8 +8,8 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import Context, ContextVar
 from typing import Any, ParamSpec, TypeVar
 
-from stoker.sandbox.children import Child, kill_all, prune, spawn
 from stoker.sandbox.relay import Relay
+from stoker.sandbox.worker.children import Child, kill_all, prune, spawn
 
 THREADS_MAX = 256
 _POLL_S = 0.005

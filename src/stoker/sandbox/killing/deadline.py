@@ -10,8 +10,8 @@ import os
 import signal
 import threading
 
-from stoker.sandbox.fuse import fuse_clock
-from stoker.sandbox.fuse_main import KernelTimer
+from stoker.sandbox.killing.fuse import fuse_clock
+from stoker.sandbox.killing.fuse_main import KernelTimer
 
 
 def enforce(deadline: "memoryview[float]") -> None:

@@ -18,7 +18,7 @@ from weakref import WeakValueDictionary
 
 import psutil
 
-from stoker.sandbox.tether import KERNEL_TETHERS, Tether, children_of, kill_tree
+from stoker.sandbox.killing.tether import KERNEL_TETHERS, Tether, children_of, kill_tree
 
 _MARK = "STOKER_CALL"
 _PR_SET_CHILD_SUBREAPER = 36

@@ -14,10 +14,8 @@ from typing import Any, NoReturn
 from stoker.errors import ConfigError
 from stoker.protocol.outcomes import failed
 from stoker.protocol.steps import Invoke
-from stoker.sandbox import children, deadline, scopes
-from stoker.sandbox.children import Child
 from stoker.sandbox.execution import execute
-from stoker.sandbox.offloop import OffLoop
+from stoker.sandbox.killing import deadline
 from stoker.sandbox.pipe import (
     PULSE_S,
     SLOT_BYTES,
@@ -30,7 +28,10 @@ from stoker.sandbox.pipe import (
     Stop,
     ToWorker,
 )
-from stoker.sandbox.scopes import Scope, Watched
+from stoker.sandbox.worker import children, scopes
+from stoker.sandbox.worker.children import Child
+from stoker.sandbox.worker.offloop import OffLoop
+from stoker.sandbox.worker.scopes import Scope, Watched
 from stoker.workflow.app import App
 from stoker.workflow.loading import load_app
 

@@ -14,7 +14,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from stoker.sandbox.tether import Tether
+from stoker.sandbox.killing.tether import Tether
 
 _SCRIPT = str(Path(__file__).with_name("fuse_main.py"))
 
