@@ -1,16 +1,18 @@
 """One stand-in's HTTP face: the OpenAI chat API in vLLM's dialect, and retention hints."""
 
+import asyncio
 import time
+from collections.abc import Callable
 from contextlib import aclosing
+from functools import partial
 from typing import Annotated, Any
 
 import msgspec
-from aiohttp import web
-from aiohttp.typedefs import Handler
 from msgspec import Meta, Struct
 
-from stoker import limits
+from stoker.standins.core import Phase
 from stoker.standins.generation import Generation, Message, Options, read_prompt
+from stoker.standins.http import TEXT, Connection
 from stoker.standins.runner import Runner
 
 MODEL = "standin"
@@ -40,23 +42,12 @@ class _TokenizeRequest(Struct, gc=False):
 
 
 _decode_chat = msgspec.json.Decoder(_ChatRequest).decode
+_encode = msgspec.json.encode
 
 
-def _json(body: object, status: int = 200) -> web.Response:
-    encoded = msgspec.json.encode(body)
-    return web.Response(body=encoded, status=status, content_type="application/json")
-
-
-def _bad_request(message: str) -> web.Response:
-    return _json({"error": {"message": message, "type": "BadRequestError", "code": 400}}, 400)
-
-
-@web.middleware
-async def _refuse_malformed(request: web.Request, handler: Handler) -> web.StreamResponse:
-    try:
-        return await handler(request)
-    except msgspec.DecodeError as error:
-        return _bad_request(str(error))
+def _refuse(client: Connection, message: str) -> None:
+    error = {"message": message, "type": "BadRequestError", "code": 400}
+    client.reply(_encode({"error": error}), 400)
 
 
 def _usage(generation: Generation) -> dict[str, Any]:
@@ -68,35 +59,41 @@ def _usage(generation: Generation) -> dict[str, Any]:
     }
 
 
+def _answer(client: Connection, generation: Generation, head: dict[str, Any]) -> None:
+    message = {"role": "assistant", "content": generation.reply}
+    choice = {"index": 0, "message": message, "finish_reason": generation.finish_reason}
+    client.reply(_encode({**head, "choices": [choice], "usage": _usage(generation)}))
+
+
 class Routes:
     def __init__(self, runner: Runner) -> None:
         self._runner = runner
         self._requests = 0
+        self._handlers: dict[bytes, Callable[[Connection, bytes], None]] = {
+            b"POST /v1/chat/completions": self._chat,
+            b"GET /v1/models": self._models,
+            b"GET /health": self._health,
+            b"GET /metrics": self._metrics,
+            b"POST /tokenize": self._tokenize,
+            b"POST /ranks": self._ranks,
+            b"POST /reset_prefix_cache": self._reset,
+        }
 
-    def application(self) -> web.Application:
-        app = web.Application(
-            client_max_size=limits.FRAME_BYTES_MAX, middlewares=[_refuse_malformed]
-        )
-        app.add_routes(
-            [
-                web.post("/v1/chat/completions", self._chat),
-                web.get("/v1/models", self._models),
-                web.get("/health", self._health),
-                web.get("/metrics", self._metrics),
-                web.post("/tokenize", self._tokenize),
-                web.post("/ranks", self._ranks),
-                web.post("/reset_prefix_cache", self._reset),
-            ]
-        )
-        return app
+    def handle(self, client: Connection, route: bytes, body: bytes) -> None:
+        if (handler := self._handlers.get(route)) is None:
+            return client.reply(b"404: Not Found", 404, TEXT)
+        try:
+            handler(client, body)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            _refuse(client, str(error))
 
-    async def _chat(self, request: web.Request) -> web.StreamResponse:
-        runner, chat = self._runner, _decode_chat(await request.read())
+    def _chat(self, client: Connection, body: bytes) -> None:
+        runner, chat = self._runner, _decode_chat(body)
         self._apply(chat.ranks or {})
         prompt = read_prompt(chat.messages, chat.cache_salt, runner.spec)
         generation = Generation(prompt, chat, runner.spec, chat.priority or 0, chat.context)
         if refusal := runner.refusal(generation):
-            return _bad_request(refusal)
+            return _refuse(client, refusal)
         self._requests += 1
         head = {
             "id": f"chatcmpl-{runner.name}-{self._requests}",
@@ -106,34 +103,32 @@ class Routes:
         }
         if chat.stream:
             with_usage = bool(chat.stream_options and chat.stream_options.include_usage)
-            return await self._stream(request, generation, head, with_usage)
-        del chat
-        await runner.complete(generation)
-        message = {"role": "assistant", "content": generation.reply}
-        choice = {"index": 0, "message": message, "finish_reason": generation.finish_reason}
-        return _json({**head, "choices": [choice], "usage": _usage(generation)})
+            streaming = self._stream(client, generation, head, with_usage)
+            client.abandoned = asyncio.create_task(streaming).cancel
+        else:
+            client.abandoned = partial(runner.leave, generation)
+            runner.watch(generation, Phase.FINISHED, partial(_answer, client, generation, head))
+            runner.submit(generation)
 
     async def _stream(
-        self, request: web.Request, generation: Generation, head: dict[str, Any], with_usage: bool
-    ) -> web.StreamResponse:
-        response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
+        self, client: Connection, generation: Generation, head: dict[str, Any], with_usage: bool
+    ) -> None:
+        def send(**fields: object) -> None:
+            client.stream(b"data: %b\n\n" % _encode(head | fields))
 
-        async def send(**fields: object) -> None:
-            await response.write(b"data: %b\n\n" % msgspec.json.encode(head | fields))
-
-        await response.prepare(request)
+        client.begin_stream()
         role = {"role": "assistant"}
         async with aclosing(self._runner.stream(generation)) as pieces:
             async for piece in pieces:
                 delta, role = {**role, "content": piece}, {}
-                await send(choices=[{"index": 0, "delta": delta, "finish_reason": None}])
-        await send(choices=[{"index": 0, "delta": {}, "finish_reason": generation.finish_reason}])
+                send(choices=[{"index": 0, "delta": delta, "finish_reason": None}])
+        send(choices=[{"index": 0, "delta": {}, "finish_reason": generation.finish_reason}])
         if with_usage:
-            await send(choices=[], usage=_usage(generation))
-        await response.write_eof(b"data: [DONE]\n\n")
-        return response
+            send(choices=[], usage=_usage(generation))
+        client.stream(b"data: [DONE]\n\n")
+        client.stream(b"")
 
-    async def _models(self, _: web.Request) -> web.Response:
+    def _models(self, client: Connection, body: bytes) -> None:
         spec = self._runner.spec
         model = {
             "id": MODEL,
@@ -143,12 +138,12 @@ class Routes:
             "max_model_len": spec.cache_tokens,
             "retention_hints": spec.retention_hints,
         }
-        return _json({"object": "list", "data": [model]})
+        client.reply(_encode({"object": "list", "data": [model]}))
 
-    async def _health(self, _: web.Request) -> web.Response:
-        return web.Response()
+    def _health(self, client: Connection, body: bytes) -> None:
+        client.reply()
 
-    async def _metrics(self, _: web.Request) -> web.Response:
+    def _metrics(self, client: Connection, body: bytes) -> None:
         """As in vLLM, idle cached blocks count as free."""
         runner, core = self._runner, self._runner.core
         values = {
@@ -162,25 +157,27 @@ class Routes:
         lines = [f"vllm:{name}{{{labels}}} {float(value)}" for name, value in values.items()]
         sizes = f'block_size="{runner.spec.block_tokens}",num_gpu_blocks="{core.cache.capacity}"'
         lines.append(f'vllm:cache_config_info{{engine="0",{sizes}}} 1.0\n')
-        return web.Response(text="\n".join(lines))
+        client.reply("\n".join(lines).encode(), kind=TEXT)
 
-    async def _tokenize(self, request: web.Request) -> web.Response:
+    def _tokenize(self, client: Connection, body: bytes) -> None:
         """A token's id is its bytes, read as a number."""
-        asked = msgspec.json.decode(await request.read(), type=_TokenizeRequest)
+        asked = msgspec.json.decode(body, type=_TokenizeRequest)
         whole = asked.prompt.encode() + b"".join(message.encoded() for message in asked.messages)
         spec, step = self._runner.spec, self._runner.spec.bytes_per_token
         tokens = [
             int.from_bytes(whole[at : at + step]) % (1 << 31) for at in range(0, len(whole), step)
         ]
-        return _json({"count": len(tokens), "max_model_len": spec.cache_tokens, "tokens": tokens})
+        client.reply(
+            _encode({"count": len(tokens), "max_model_len": spec.cache_tokens, "tokens": tokens})
+        )
 
-    async def _ranks(self, request: web.Request) -> web.Response:
-        self._apply(msgspec.json.decode(await request.read(), type=Ranks))
-        return web.Response()
+    def _ranks(self, client: Connection, body: bytes) -> None:
+        self._apply(msgspec.json.decode(body, type=Ranks))
+        client.reply()
 
-    async def _reset(self, _: web.Request) -> web.Response:
+    def _reset(self, client: Connection, body: bytes) -> None:
         self._runner.core.drop_cache()
-        return web.Response()
+        client.reply()
 
     def _apply(self, ranks: Ranks) -> None:
         for context, rank in ranks.items():

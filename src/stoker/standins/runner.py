@@ -39,7 +39,7 @@ class Runner:
         self._clock = clock
         self._wall = wall
         self._record = record
-        self._waiters: dict[Generation, tuple[Phase, asyncio.Future[None]]] = {}
+        self._waiters: dict[Generation, tuple[Phase, Callable[[], None]]] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._timer_s = 0.0
 
@@ -51,6 +51,21 @@ class Runner:
             f"This model's maximum context length is {self.spec.cache_tokens} tokens. However, "
             f"you requested {generation.prompt_tokens + generation.reply_tokens} tokens."
         )
+
+    def submit(self, generation: Generation) -> None:
+        self.core.submit(generation, self._clock())
+        self._settle()
+
+    def watch(self, generation: Generation, phase: Phase, reached: Callable[[], None]) -> None:
+        """`reached` is called once, and may not call the runner."""
+        self._waiters[generation] = (phase, reached)
+
+    def leave(self, generation: Generation) -> None:
+        """Aborts it, unless it has finished."""
+        self._waiters.pop(generation, None)
+        if generation.phase is not Phase.FINISHED:
+            self.core.abort(generation, self._clock())
+            self._settle()
 
     async def complete(self, generation: Generation) -> None:
         with self._serving(generation):
@@ -73,21 +88,17 @@ class Runner:
 
     @contextmanager
     def _serving(self, generation: Generation) -> Iterator[None]:
-        self.core.submit(generation, self._clock())
+        self.submit(generation)
         try:
-            self._settle()
             yield
         finally:
-            self._waiters.pop(generation, None)
-            if generation.phase is not Phase.FINISHED:
-                self.core.abort(generation, self._clock())
-                self._settle()
+            self.leave(generation)
 
     async def _until(self, generation: Generation, phase: Phase) -> None:
         if generation.phase is not phase and generation.phase is not Phase.FINISHED:
-            reached = asyncio.get_running_loop().create_future()
-            self._waiters[generation] = (phase, reached)
-            await reached
+            reached = asyncio.Event()
+            self.watch(generation, phase, reached.set)
+            await reached.wait()
 
     def _wake(self) -> None:
         self._timer = None
@@ -101,8 +112,9 @@ class Runner:
             if phase in _EVENTS:
                 self._note(phase, generation, now)
             waiter = self._waiters.get(generation)
-            if waiter and waiter[0] is phase and not waiter[1].done():
-                waiter[1].set_result(None)
+            if waiter and waiter[0] is phase:
+                del self._waiters[generation]
+                waiter[1]()
         core.changes.clear()
         wake_s = core.wake_s
         if wake_s is not None and (self._timer is None or wake_s < self._timer_s):

@@ -1,18 +1,19 @@
 """Many stand-in model servers in one process, each on its own port."""
 
+import asyncio
 import time
 from collections.abc import AsyncIterator, Callable
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager
+from functools import partial
 
-from aiohttp import web
 from msgspec import Struct
 
+from stoker.standins.http import Connection
 from stoker.standins.routes import Routes
 from stoker.standins.runner import Runner
 from stoker.standins.spec import ModelSpec, Record
 from stoker.standins.text import text
 
-_READ_BUFFER_BYTES = 1 << 20
 _BACKLOG = 1024
 
 
@@ -36,19 +37,18 @@ async def serving(
     A request's end is passed to `record` before its reply is sent.
     """
     text(0, 1)  # Builds the corpus now, so that the first request does not wait for it.
-    urls = {}
-    async with AsyncExitStack() as stack:
+    loop, urls, connections = asyncio.get_running_loop(), {}, set[Connection]()
+    with ExitStack() as stack:
+        stack.callback(_hang_up, connections)
         for served in fleet.servers:
-            runner = Runner(served.name, served.spec, time.time, None, record)
-            http = web.AppRunner(
-                Routes(runner).application(),
-                handler_cancellation=True,
-                access_log=None,
-                shutdown_timeout=0.01,
-                read_bufsize=_READ_BUFFER_BYTES,
-            )
-            await http.setup()
-            stack.push_async_callback(http.cleanup)
-            await web.TCPSite(http, fleet.host, served.port, backlog=_BACKLOG).start()
-            urls[served.name] = f"http://{fleet.host}:{http.addresses[0][1]}"
+            routes = Routes(Runner(served.name, served.spec, time.time, None, record))
+            accept = partial(Connection, routes.handle, connections)
+            server = await loop.create_server(accept, fleet.host, served.port, backlog=_BACKLOG)
+            stack.callback(server.close)
+            urls[served.name] = f"http://{fleet.host}:{server.sockets[0].getsockname()[1]}"
         yield urls
+
+
+def _hang_up(connections: set[Connection]) -> None:
+    for connection in list(connections):
+        connection.transport.abort()
