@@ -1,8 +1,7 @@
 """What an operator does to a configuration and its data. Most return the text to show."""
 
-import contextlib
 import os
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -11,30 +10,16 @@ import msgspec
 from stoker.api.checks import check_name
 from stoker.cluster import backup, credentials
 from stoker.cluster.configfile import absolute_app, parse_config, read_config, write_config
+from stoker.cluster.ledgers import open_ledgers
 from stoker.cluster.preflight import check_certificate
 from stoker.cluster.starter import spread
 from stoker.cluster.validation import listeners, validate
 from stoker.config import ClusterConfig, InstanceConfig, TenantConfig
 from stoker.errors import ConfigError
-from stoker.ledger.etcd import EtcdLedger
-from stoker.ledger.interface import Ledger
-from stoker.ledger.sqlite import SqliteLedger
 from stoker.policy.registry import load_policy
 from stoker.workflow.loading import load_app
 
 _TLS = credentials.tls_files(Path("tls"))
-
-
-@contextlib.asynccontextmanager
-async def open_ledgers(config: ClusterConfig) -> AsyncIterator[list[Ledger]]:
-    """A configuration with no ledgers is one of `stoker dev`."""
-    ledgers: list[Ledger] = [EtcdLedger(ledger, config.tls) for ledger in config.ledgers]
-    ledgers = ledgers or [SqliteLedger(Path(config.data) / "ledger.sqlite")]
-    try:
-        yield ledgers
-    finally:
-        for ledger in ledgers:
-            await ledger.close()
 
 
 async def take_backup(config: ClusterConfig, path: Path) -> str:

@@ -7,8 +7,8 @@ import secrets
 from collections.abc import Callable
 
 from stoker.api.server import serve
-from stoker.cluster.admin import open_ledgers
 from stoker.cluster.garbage import collect_garbage
+from stoker.cluster.ledgers import open_ledgers
 from stoker.cluster.shape import check_shape
 from stoker.config import SANDBOX_POOL, ClusterConfig, NodeConfig
 from stoker.context import NodeContext

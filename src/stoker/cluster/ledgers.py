@@ -1,0 +1,22 @@
+"""Opens the ledgers that a configuration names."""
+
+import contextlib
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from stoker.config import ClusterConfig
+from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.interface import Ledger
+from stoker.ledger.sqlite import SqliteLedger
+
+
+@contextlib.asynccontextmanager
+async def open_ledgers(config: ClusterConfig) -> AsyncIterator[list[Ledger]]:
+    """A configuration with no ledgers is one of `stoker dev`."""
+    ledgers: list[Ledger] = [EtcdLedger(ledger, config.tls) for ledger in config.ledgers]
+    ledgers = ledgers or [SqliteLedger(Path(config.data) / "ledger.sqlite")]
+    try:
+        yield ledgers
+    finally:
+        for ledger in ledgers:
+            await ledger.close()
