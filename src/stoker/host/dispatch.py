@@ -132,7 +132,7 @@ class Dispatch:
             self._servers[instance].node.member.address,
             Run(
                 instance, step.key, shard.number, shard.epoch, step.attempt, session.uid,
-                work, call.timeout_s, hint, max(step.sends, 1),
+                work, call.timeout_s, hint, max(step.sends, 1), call.fingerprint,
             ),
         )  # fmt: skip
 

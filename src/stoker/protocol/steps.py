@@ -69,6 +69,8 @@ class Run(Wire):
     hint: Hint
     tries: int = 1
     """For the tool to see: how often this owner has sent the step. `attempt` is only a token."""
+    fingerprint: int = 0
+    """Of the call. An agent that strays on a replay may make another call under the same key."""
 
 
 class Done(Wire):
@@ -80,6 +82,8 @@ class Done(Wire):
     attempt: int
     result: Result
     fence: int = 0
+    fingerprint: int = 0
+    """That of the `Run` which it answers."""
 
 
 class Drop(Wire):
