@@ -176,6 +176,18 @@ async def test_calls_run_again_for_free_if_the_forker_is_killed(started):
         assert value(await rig.call("sync_pid")) != worker
 
 
+async def test_a_stopped_forker_stalls_no_call(started):
+    async with sandboxes() as rig:
+        answer = rig.call("spin", {"started": started})
+        (worker,) = await pids_in(started)
+        forker = psutil.Process(worker).parent()
+        forker.suspend()
+        os.kill(worker, signal.SIGKILL)
+        async with asyncio.timeout(60):
+            assert (await answer).retry is Retry.FREE
+            assert value(await rig.call("sync_pid")) != worker
+
+
 async def test_a_burst_of_sync_calls_all_run_at_once(tmp_path, started):
     async with sandboxes(slots=40) as rig:
         waits = {"path": str(tmp_path / "go"), "started": started}

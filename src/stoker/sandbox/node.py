@@ -10,6 +10,7 @@ from stoker.context import NodeContext
 from stoker.control.executors import Sandboxes, SandboxListener
 from stoker.ledger.interface import Ledger, LedgerUnavailable, Range, ledger_of
 from stoker.limits import LEASE_S
+from stoker.net.beat import BEAT_S
 from stoker.protocol import stored
 from stoker.protocol.bindings import Binding, binding_key, revocations_prefix
 from stoker.protocol.outcomes import Result, Retry, failed
@@ -102,7 +103,8 @@ class SandboxNode:
 
     def started(self, job: Job) -> None:
         if job.run.timeout_s is not None:
-            job.due = ceil((self._now() + job.run.timeout_s) / TIMEOUT_TICK_S)
+            allowed_s = job.run.timeout_s + BEAT_S / self._ctx.cluster.speed  # A result may wait.
+            job.due = ceil((self._now() + allowed_s) / TIMEOUT_TICK_S)
             if job.due not in self._due:
                 timer = self._loop.call_at(job.due * TIMEOUT_TICK_S, self._time_out, job.due)
                 self._due[job.due] = (timer, {})

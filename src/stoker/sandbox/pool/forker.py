@@ -1,5 +1,6 @@
 """Starts workers by forking a process that has already imported the runtime."""
 
+import signal
 import socket
 import subprocess
 import sys
@@ -10,8 +11,8 @@ from stoker.sandbox.killing.tether import Tether
 class Forker:
     """Its process is started on first use, and again if it has died."""
 
-    def __init__(self, app: str) -> None:
-        self._app = app
+    def __init__(self, app: str, beat_s: float) -> None:
+        self._args = (app, repr(beat_s))
         self._process: subprocess.Popen[bytes] | None = None
 
     def fork(self, pipe: int, slot: int, fate: int) -> None:
@@ -20,6 +21,11 @@ class Forker:
             self.close()
             self._start()
         socket.send_fds(self._socket, [b"w"], [pipe, slot, fate])
+
+    def resume(self) -> None:
+        """Stopped, it would start no worker and report no death, and calls would wait for both."""
+        if self._process is not None:
+            self._process.send_signal(signal.SIGCONT)
 
     def close(self) -> None:
         if self._process is not None:
@@ -34,7 +40,7 @@ class Forker:
         module = "stoker.sandbox.worker.forker_main"
         with theirs:
             self._process = subprocess.Popen(
-                [sys.executable, "-u", "-m", module, self._app, str(theirs.fileno())],
+                [sys.executable, "-u", "-m", module, *self._args, str(theirs.fileno())],
                 stdin=subprocess.DEVNULL,
                 pass_fds=[theirs.fileno()],
                 start_new_session=True,

@@ -31,6 +31,7 @@ from stoker.sandbox.pipe import (
 from stoker.sandbox.worker import children, scopes
 from stoker.sandbox.worker.children import Child
 from stoker.sandbox.worker.offloop import OffLoop
+from stoker.sandbox.worker.pace import PacedLoop
 from stoker.sandbox.worker.scopes import Scope, Watched
 from stoker.workflow.app import App
 from stoker.workflow.loading import load_app
@@ -39,9 +40,8 @@ _GC_THRESHOLDS = (20_000, 20, 50)
 
 
 class _Worker:
-    def __init__(self, app: App, node: socket.socket, slot: memoryview) -> None:
-        self._app, self._slot = app, slot
-        self._loop = asyncio.get_running_loop()
+    def __init__(self, app: App, loop: PacedLoop, node: socket.socket, slot: memoryview) -> None:
+        self._app, self._loop, self._slot = app, loop, slot
         self._objects: dict[str, Any] = {}
         self._scopes: dict[int, Scope] = {}
         self._leftovers: dict[str, list[Scope]] = {}
@@ -55,6 +55,7 @@ class _Worker:
         if isinstance(message, Begin):
             scope = self._scopes[message.number] = Scope(message.number)
             scope.keeps_children = True
+            self._loop.calls += 1
             context = copy_context()
             context.run(scopes.CURRENT.set, scope)
             call: Watched[None] = Watched(self._call(message, scope), self._slot, message.number)
@@ -70,7 +71,7 @@ class _Worker:
             chore.add_done_callback(self._chores.discard)
 
     async def _call(self, begin: Begin, scope: Scope) -> None:
-        work = begin.run.work
+        work, began_at = begin.run.work, self._loop.time()
         assert isinstance(work, Invoke)
         owner = work.target.object if work.target else None
         scope.owns_tasks = owner is not None
@@ -94,7 +95,11 @@ class _Worker:
             self._leftovers.setdefault(owner, []).append(scope)
         scope.task = None
         del self._scopes[begin.number]
-        self.pipe.send(Ended(begin.number, result))
+        self._loop.calls -= 1
+        if hold_s := self._loop.hold_s(began_at):
+            self._loop.call_later(hold_s, self.pipe.send, Ended(begin.number, result))
+        else:
+            self.pipe.send(Ended(begin.number, result))
 
     async def _end_leftovers(self, object_id: str) -> None:
         await scopes.end(self._leftovers.pop(object_id, []))
@@ -120,8 +125,10 @@ def _catalog(app: App) -> Catalog:
     )
 
 
-async def _serve(app: App | ConfigError, node: socket.socket, slot: memoryview) -> None:
-    worker = _Worker(App("unloadable") if isinstance(app, ConfigError) else app, node, slot)
+async def _serve(
+    app: App | ConfigError, loop: PacedLoop, node: socket.socket, slot: memoryview
+) -> None:
+    worker = _Worker(App("unloadable") if isinstance(app, ConfigError) else app, loop, node, slot)
     await worker.pipe.open()
     worker.pipe.send(Broken(str(app)) if isinstance(app, ConfigError) else _catalog(app))
     while True:
@@ -129,7 +136,7 @@ async def _serve(app: App | ConfigError, node: socket.socket, slot: memoryview) 
         await asyncio.sleep(PULSE_S)
 
 
-def serve(spec: str, node_fd: int, slot_fd: int) -> None:
+def serve(spec: str, beat_s: float, node_fd: int, slot_fd: int) -> None:
     """Be a worker for the rest of this process's life."""
     # The node decides when its workers stop. A handler, unlike SIG_IGN, is not inherited.
     signal.signal(signal.SIGTERM, lambda *_: None)
@@ -151,8 +158,7 @@ def serve(spec: str, node_fd: int, slot_fd: int) -> None:
         app = error
     gc.freeze()
     gc.set_threshold(*_GC_THRESHOLDS)
-    # The standard loop starts processes through `subprocess`, where they can be tethered.
-    runner = OffLoop(asyncio.SelectorEventLoop())
+    runner = OffLoop(loop := PacedLoop(beat_s))
     if isinstance(app, App):
         runner.adopt(app)
-    runner.run(_serve(app, node, slot))
+    runner.run(_serve(app, loop, node, slot))

@@ -20,7 +20,7 @@ from stoker.sandbox.worker.calls import serve
 
 def main() -> None:
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    node = socket.socket(fileno=int(sys.argv[2]))
+    node = socket.socket(fileno=int(sys.argv[3]))
     woken, wake = os.pipe()
     os.set_blocking(wake, False)
     signal.set_wakeup_fd(wake, warn_on_full_buffer=False)
@@ -63,7 +63,7 @@ def _become_worker(pipe: int, slot: int, fate: int, others: list[int]) -> NoRetu
         os.write(fate, b"pid %d\n" % os.getpid())
         for descriptor in (fate, *others):
             os.close(descriptor)
-        serve(sys.argv[1], pipe, slot)
+        serve(sys.argv[1], float(sys.argv[2]), pipe, slot)
     except Exception:
         traceback.print_exc()
     finally:
