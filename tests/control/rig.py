@@ -138,8 +138,8 @@ class Rig:
         assert all(address == host for _, address, _ in letters)
         return [message for _, _, message in letters]
 
-    def run(self, name, key, work=None, attempt=1, epoch=1, host=HOST, tries=1):
-        run = Run(name, key, 0, epoch, attempt, "session", work or tool(), None, Hint(), tries)
+    def run(self, name, key, work=None, attempt=1, epoch=1, host=HOST, **fields):
+        run = Run(name, key, 0, epoch, attempt, "session", work or tool(), None, Hint(), **fields)
         self.deliver((host, name, run))
 
     def drop(self, name, key, epoch=1, host=HOST):

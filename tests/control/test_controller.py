@@ -52,6 +52,14 @@ def test_steps_outlive_their_host_and_report_to_its_heir(rig):
     assert len(rig.starts) == 2
 
 
+def test_another_call_under_the_same_key_does_not_get_the_old_result(rig):
+    rig.run("a", "step", fingerprint=1)
+    rig.finish("a", "step", ok(b"1"))
+    rig.run("a", "step", attempt=2, fingerprint=2)
+    rig.finish("a", "step", ok(b"2"))
+    assert [(d.fingerprint, d.result.value) for d in rig.told(Done)] == [(1, b"1"), (2, b"2")]
+
+
 def test_a_deposed_host_is_ignored(rig):
     rig.run("a", "step", epoch=2, host="heir")
     rig.drop("a", "step", epoch=1)

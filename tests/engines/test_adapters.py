@@ -76,6 +76,14 @@ async def test_tool_calls_read_the_same_whole_and_streamed():
     assert results[1].timing.prompt_tokens > 0, "counts that are left out are estimated"
 
 
+@pytest.mark.parametrize("index", [{}, {"index": 0}])
+async def test_streamed_tool_calls_with_one_index_are_told_apart_by_id(index):
+    calls = [CALL, CALL | {"id": "c2"}]
+    pieces = streamed(*(delta(tool_calls=[call | index]) for call in calls), DONE)
+    async with engine_on(pieces) as (engine, _):
+        assert json.loads((await ask(engine, on_text=pytest.fail)).value)["tool_calls"] == calls
+
+
 async def test_messages_are_joined_for_a_template_that_needs_roles_to_alternate():
     image, tool = {"type": "image_url"}, {"role": "tool", "tool_call_id": "c1", "content": "5"}
     chat = [HELLO, HELLO, tool, tool, HELLO, {"role": "user", "content": [image]}]
@@ -140,6 +148,10 @@ FAILURES = {
     "stream ends early": (streamed(delta(content="hal")), ("BrokenStream", Retry.FREE)),
     "stream is cut": (streamed(delta(content="hal"), cut=True), ("EngineDown", Retry.FREE)),
     "stream is empty": (streamed(DONE), EMPTY),
+    "llama.cpp error in a stream": (
+        streamed(delta(content="h"), b'error: {"code":500,"message":"no room"}\n\n', DONE),
+        ("EngineError", Retry.COUNTED),
+    ),
     "error in a stream": (streamed(delta(content="h"), nested("full", code=503), DONE), BUSY),
 }
 

@@ -220,7 +220,8 @@ class Controller:
         if run.attempt <= held.attempt:
             return True
         failure = held.phase is FINISHED and held.result.status is not Status.OK
-        if failure or held.phase is OFFERED or fence_of(run) != fence_of(held.run):
+        other = run.fingerprint != held.run.fingerprint or fence_of(run) != fence_of(held.run)
+        if failure or other or held.phase is OFFERED:
             self._withdraw(held, now)
             return False
         self._counters["attempts_absorbed"] += 1
@@ -304,8 +305,8 @@ class Controller:
     def _send_result(self, step: Held, now: float) -> None:
         run = step.run
         step.since_s, step.told_epoch = now, self._owners.epochs[run.shard]
-        fence = fence_of(run)
-        self._tell(run, Done(self.name, run.key, run.shard, step.attempt, step.result, fence))
+        fence, call = fence_of(run), run.fingerprint
+        self._tell(run, Done(self.name, run.key, run.shard, step.attempt, step.result, fence, call))
 
     # The scheduler's decisions
 

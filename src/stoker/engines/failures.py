@@ -27,7 +27,7 @@ class EngineError(Exception):
         self.retry = retry
 
 
-def from_status(status: int, body: bytes) -> EngineError:
+def from_status(status: int | None, body: bytes) -> EngineError:
     try:
         return from_error(status, msgspec.json.decode(body))
     except (msgspec.DecodeError, UnicodeDecodeError):

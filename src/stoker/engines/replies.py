@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from stoker.engines.failures import EngineError, from_error
+from stoker.engines.failures import EngineError, from_error, from_status
 from stoker.protocol.outcomes import Result, Retry, Status, Timing
 
 BYTES_PER_TOKEN_GUESS = 4
@@ -64,6 +64,15 @@ class _Body(Struct, gc=False):
     object: str | None = None
 
 
+class _Call(Struct):
+    """A tool call, as far as it has come."""
+
+    index: int
+    id: str = ""
+    name: str = ""
+    arguments: list[str] = []
+
+
 _decode_body = msgspec.json.Decoder(_Body | None).decode
 
 
@@ -77,7 +86,7 @@ class Reply:
         self._rest = b""
         self._done = False
         self._texts: dict[str, list[str]] = {}
-        self._calls: dict[int, tuple[str, str, list[str]]] = {}
+        self._calls: list[_Call] = []
         self._finish_reason = ""
         self._timing = Timing()
 
@@ -86,6 +95,9 @@ class Reply:
 
     def feed_events(self, piece: bytes) -> None:
         *lines, self._rest = (self._rest + piece).split(b"\n")
+        for line in lines:
+            if line.startswith(b"error:"):  # llama.cpp's form. `[DONE]` follows it.
+                raise from_status(None, line[6:].strip())
         chunks = [line[5:].strip() for line in lines if line.startswith(b"data:")]
         self._done = self._done or b"[DONE]" in chunks
         self._tell(
@@ -133,8 +145,12 @@ class Reply:
             message[field] = "".join(pieces)
         if self._calls:
             message["tool_calls"] = [
-                {"id": id, "type": "function", "function": {"name": name, "arguments": "".join(of)}}
-                for id, name, of in self._calls.values()
+                {
+                    "id": call.id,
+                    "type": "function",
+                    "function": {"name": call.name, "arguments": "".join(call.arguments)},
+                }
+                for call in self._calls
             ]
         value, timing = msgspec.json.encode(message), self._timing
         if not timing.prompt_tokens:
@@ -142,11 +158,14 @@ class Reply:
             timing.output_tokens = len(value) // BYTES_PER_TOKEN_GUESS
         return Result(Status.OK, value, timing, finish_reason=self._finish_reason or "stop")
 
-    def _add_call(self, index: int, call: _ToolCall) -> None:
-        function = call.function or _Function()
-        id, name, arguments = self._calls.get(index) or ("", "", [])
-        arguments.append(function.arguments or "")
-        self._calls[index] = (id or call.id or "", name or function.name or "", arguments)
+    def _add_call(self, index: int, piece: _ToolCall) -> None:
+        """Some servers give all their calls one index, so a new id with a name begins another."""
+        function = piece.function or _Function()
+        call = next((call for call in reversed(self._calls) if call.index == index), None)
+        if call is None or (function.name and piece.id and call.id not in ("", piece.id)):
+            self._calls.append(call := _Call(index))
+        call.id, call.name = call.id or piece.id or "", call.name or function.name or ""
+        call.arguments.append(function.arguments or "")
 
     def _count(self, body: _Body) -> None:
         timing = self._timing
