@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from math import inf
 
 from stoker.host.patience import Patience
 from stoker.ledger.directory import Member
@@ -78,8 +79,8 @@ class Fleet:
         for server in node.servers:
             server.load = load = loads.get(server.instance.name)
             if load is not None and hears_us:
-                if server.lost and server.heard_s > node.joined_s:
-                    self._patience.came_back(now)
+                if server.heard_s > node.joined_s:
+                    self._patience.heard_after(inf if server.lost else now - server.heard_s, now)
                 server.heard_s = now
                 server.lost = False
             self._tell(server, now)

@@ -9,6 +9,7 @@ import logging
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from math import inf
 from typing import Protocol
 
 from msgspec import Struct
@@ -129,7 +130,7 @@ class Ownership:
         put = Put(_BEATS + ctx.node.name.encode(), stored.encode(beat))
         beats, found = (await ctx.ledgers[0].txn([], [put], [Range.prefix(_BEATS), heads])).reads
         self._count += 1  # only now, so that a host which hears no answers looks dead
-        self._observe_beats(beats, min(self.silent_s, 1.5 * BEAT_S))
+        self._observe_beats(beats)
         self._confirmed_s = asyncio.get_running_loop().time()
         others = await asyncio.gather(
             *(ledger.read([heads]) for ledger in ctx.ledgers[1:]), return_exceptions=True
@@ -145,8 +146,12 @@ class Ownership:
         for key, value in found:
             self._observe_head(int(key[len(HEADS) :]), value)
 
-    def _observe_beats(self, beats: list[tuple[bytes, bytes]], elapsed_s: float) -> None:
+    def _observe_beats(self, beats: list[tuple[bytes, bytes]]) -> None:
         now = asyncio.get_running_loop().time()
+        gap_s = self.silent_s
+        if self.hosts:
+            self._patience.heard_after(gap_s, now)  # what slowed our beat may slow theirs
+        elapsed_s = min(gap_s, 1.5 * BEAT_S)
         limit_s = self._patience.limit_s(now)
         self.hosts = {}
         for key, value in beats:
@@ -154,8 +159,7 @@ class Ownership:
             if watch is None or watch.beat.incarnation != beat.incarnation:
                 watch = self._watches[key] = _Watch(beat)
             elif watch.beat.count != beat.count:
-                if watch.dead:
-                    self._patience.came_back(now)
+                self._patience.heard_after(inf if watch.dead else watch.silent_s, now)
                 watch.silent_s, watch.dead = 0.0, False
             else:
                 watch.silent_s += elapsed_s

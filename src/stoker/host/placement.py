@@ -5,6 +5,8 @@ from collections.abc import Mapping, Sequence
 from math import ceil
 from typing import NamedTuple
 
+from stoker.ledger.interface import ledger_of
+
 
 class Candidate(NamedTuple):
     """A live host."""
@@ -40,13 +42,14 @@ def plan(owners: Sequence[str], hosts: Mapping[str, Candidate], ledgers: int, me
     if me not in eligible:
         return Moves([], mine)
     counts, share = Counter(owners), len(owners) / len(eligible)
+    stored_in = [ledger_of(range(ledgers), shard) for shard in range(len(owners))]
     at_home = Counter(
-        o for s, o in enumerate(owners) if o in hosts and hosts[o].home == s % ledgers
+        o for s, o in enumerate(owners) if o in hosts and hosts[o].home == stored_in[s]
     )
 
     def homes(shard: int) -> list[str]:
         """The hosts that prefer this shard, and have less than their share of such."""
-        ledger = shard % ledgers
+        ledger = stored_in[shard]
         return [n for n in eligible if hosts[n].home == ledger and at_home[n] < int(share)]
 
     if orphans := [shard for shard, owner in enumerate(owners) if owner not in hosts]:
@@ -54,12 +57,12 @@ def plan(owners: Sequence[str], hosts: Mapping[str, Candidate], ledgers: int, me
         for shard in orphans:
             heir = min(homes(shard) or eligible, key=counts.__getitem__)
             counts[heir] += 1
-            at_home[heir] += hosts[heir].home == shard % ledgers
+            at_home[heir] += hosts[heir].home == stored_in[shard]
             if heir == me:
                 take.append(shard)
         return Moves(take, [])
 
-    foreign = [shard for shard in mine if shard % ledgers != hosts[me].home]
+    foreign = [shard for shard in mine if stored_in[shard] != hosts[me].home]
     surplus = counts[me] - ceil(share)
     poorest = min(counts[name] for name in eligible)
     if max(eligible, key=counts.__getitem__) == me and counts[me] > poorest + 1:
