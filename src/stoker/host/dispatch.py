@@ -154,7 +154,7 @@ class Dispatch:
         base = min(call.chat.home_count, len(transcript)) if known else 0
         return Prompt(
             step.chat, base, transcript.digests[base], transcript.messages[base:], call.args,
-            self._rt.cache_salt(step.session.tenant), step.session.streaming,
+            self._rt.cache_salt(step.session.tenant), step.session.streaming, step.suspicion,
         )  # fmt: skip
 
     def _invoke(self, step: Step, whole: bool) -> Invoke:
@@ -213,6 +213,9 @@ class Dispatch:
             return
         if step.phase is Phase.SETTLED:
             return
+        if done.fingerprint != step.future.call.fingerprint:
+            self._on_stray(step, done)
+            return
         if step.phase is Phase.ORPHAN:
             step.instance = done.instance
             self.announce(step)
@@ -223,10 +226,21 @@ class Dispatch:
         elif step.instance != done.instance or step.phase is not Phase.SENT:
             self._drop(done.instance, done.key, done.shard)
 
+    def _on_stray(self, step: Step, done: Done) -> None:
+        """The result is of another call, which the agent made under this key before a replay."""
+        self._rt.counters["strays_dropped"] += 1
+        self._drop(done.instance, done.key, done.shard)
+        if step.instance == done.instance:
+            if step.phase is Phase.SENT:
+                self._bounce(step)
+            elif step.phase is Phase.ORPHAN:
+                step.instance = None
+
     def _on_failure(self, step: Step, done: Done, result: Result) -> None:
         if result.retry is Retry.FREE:
             self._drop(done.instance, done.key, done.shard)
             self._rt.counters["retries_free"] += 1
+            step.suspicion = result.suspicion or step.suspicion
             self._bounce(step)
         elif result.retry is Retry.COUNTED and step.failures < step.future.call.retries:
             self._drop(done.instance, done.key, done.shard)

@@ -8,7 +8,7 @@ from enum import Enum, auto
 from typing import TYPE_CHECKING, Any, Protocol
 
 from stoker.policy.interface import AgentInfo, StepInfo
-from stoker.protocol.outcomes import Entry, Result
+from stoker.protocol.outcomes import Entry, Result, Suspicion
 from stoker.protocol.requests import Span
 from stoker.workflow.calls import AgentRun, Call, Start
 
@@ -88,4 +88,5 @@ class Step(StepInfo):
     move: int = 0
     claimed_round: int = 0
     gated_s: float = 0.0
+    suspicion: Suspicion | None = None
     result: Result | None = None

@@ -53,6 +53,17 @@ class Timing(Struct, array_like=True, gc=False):
     attempts: int = 1
 
 
+class Suspicion(Struct, array_like=True, gc=False, frozen=True):
+    """What a model step's attempts have shown of it. The host passes it from one to the next."""
+
+    crashes: int = 0
+    """Engines that went down while they had the request."""
+    longest_s: float = 0.0
+    """The longest that one of them lasted with it."""
+    strikes: int = 0
+    """The last crashes in a row that nothing else explains."""
+
+
 class Result(Struct, array_like=True, gc=False):
     """One attempt's outcome. A model step's value is the JSON of the assistant's message."""
 
@@ -65,6 +76,7 @@ class Result(Struct, array_like=True, gc=False):
     state_version: str = ""
     """Names the attempt that made `state`, uniquely."""
     finish_reason: str = ""
+    suspicion: Suspicion | None = None
 
 
 def failed(kind: str, message: str, retry: Retry = Retry.NEVER, traceback: str = "") -> Result:

@@ -7,7 +7,7 @@ gets everything about that shard's steps.
 
 from msgspec import Struct
 
-from stoker.protocol.outcomes import Result
+from stoker.protocol.outcomes import Result, Suspicion
 from stoker.protocol.signals import Advice, Directive, Hint, Load, Summary
 
 
@@ -26,6 +26,7 @@ class Prompt(Wire):
     """A JSON object of further request fields, such as `max_tokens` or `tools`."""
     cache_salt: str = ""
     stream: bool = False
+    suspicion: Suspicion | None = None
 
 
 class Target(Wire):
