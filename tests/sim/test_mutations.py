@@ -6,8 +6,8 @@ from contextlib import suppress
 import pytest
 
 from stoker.host.committer import Committer
+from stoker.host.folding import Folder
 from stoker.host.session import Session
-from stoker.host.steward import Steward
 from stoker.ledger.interface import LedgerUnavailable, Put
 from stoker.sandbox.keeper import Keeper
 from stoker.sim.ledger import LedgerClient
@@ -81,7 +81,7 @@ def forget_message_ids(patch):
 
 
 def trim_the_log_without_folding(patch):
-    patch.setattr(Steward, "_fold_session", lambda self, session: 0)
+    patch.setattr(Folder, "_store", lambda self, session, seq, value, size: 0)
 
 
 @pytest.mark.timeout(900)

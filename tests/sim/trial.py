@@ -32,7 +32,8 @@ STALL_MAX_S = 25.0
 KNOBS = {
     "stoker.host.steward.FOLD_EVERY_S": 2.0,
     "stoker.host.steward.EVICT_AFTER_S": 1.0,
-    "stoker.host.steward.CHUNKS_MAX": 2,
+    "stoker.host.folding.CHUNKS_MAX": 2,
+    "stoker.host.folding.STRETCHES_MAX": 2,
     "stoker.host.log.PIECE_BYTES": 150,
     "stoker.host.session.LONG_SLEEP_S": 0.5,
     "stoker.sandbox.node.SWEEP_S": 2.0,

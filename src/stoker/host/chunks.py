@@ -6,7 +6,7 @@ from stoker.errors import Unavailable
 from stoker.host import packing
 from stoker.host.history import History
 from stoker.host.log import PIECE_BYTES, Chore
-from stoker.host.records import Item, Piece, Record, Row, chunk_key, chunk_prefix
+from stoker.host.records import Item, Opened, Piece, Record, Row, chunk_key, chunk_prefix, log_seq
 from stoker.ledger.interface import Items, Put, Range
 from stoker.protocol import stored
 
@@ -19,6 +19,15 @@ def pack(shard: int, session: str, seq: int, value: History | list[Record]) -> l
         Chore([Put(chunk_key(shard, session, seq, number), stored.encode(part))], len(part))
         for number, part in enumerate(parts)
     ]
+
+
+def history_of(records: list[Record]) -> History:
+    """What a session's first records add up to."""
+    assert isinstance(records[0], Opened)
+    history = History.begin(records[0])
+    for record in records:
+        history.apply(record)
+    return history
 
 
 def chunks_of(shard: int, session: str) -> Range:
@@ -53,5 +62,5 @@ def read_log(found: Items) -> Iterator[tuple[int, list[Item]]]:
             continue
         parts.append(piece.data)
         if piece.last:
-            yield int(key[-16:], 16), packing.unpack(b"".join(parts), list[Item])
+            yield log_seq(key), packing.unpack(b"".join(parts), list[Item])
             parts = []

@@ -15,13 +15,14 @@ class Committer:
         self,
         ledger: Ledger,
         counters: Counter[str],
-        pause_s: Callable[[], float],
+        pace: Callable[[], tuple[float, float]],
         after_commit: Callable[[], None],
     ) -> None:
+        """`pace` gives the time until the next beat, and the time between beats."""
         self.latencies_s: deque[float] = deque(maxlen=1000)
         self._ledger = ledger
         self._counters = counters
-        self._pause_s = pause_s
+        self._pace = pace
         self._after_commit = after_commit
         self._waiting: dict[ShardLog, None] = {}
         self._work = asyncio.Event()
@@ -32,12 +33,15 @@ class Committer:
 
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
-        full = False
+        behind = False
         while True:
             await self._work.wait()
-            if not full and (pause_s := self._pause_s()):
+            pause_s, beat_s = self._pace()
+            next_beat_s = loop.time() + pause_s
+            if pause_s and not behind and not any(log.urgent for log in self._waiting):
                 await asyncio.sleep(pause_s)
-            batch, full = self._next_batch()
+                next_beat_s += beat_s
+            batch, behind = self._next_batch()
             if not batch:
                 self._work.clear()
                 continue
@@ -49,6 +53,7 @@ class Committer:
                     self._waiting[log] = None
             self._after_commit()
             await asyncio.sleep(0)
+            behind = behind or loop.time() > next_beat_s
 
     def _next_batch(self) -> tuple[list[tuple[ShardLog, Commit]], bool]:
         """The shards that have waited longest, and whether any were left for lack of room."""

@@ -12,6 +12,7 @@ from stoker.host.runtime import Runtime
 from stoker.host.shard import Shard
 from stoker.host.steward import Steward
 from stoker.ledger.interface import ledger_of
+from stoker.net.beat import BEAT_S
 from stoker.protocol.steps import Holding, Sync
 
 SYNC_S = 1.0
@@ -19,7 +20,6 @@ CLAIMS_WAIT_S = 2.0
 """How long a new owner waits for a node that is not lost to say which of its steps it holds.
 Giving up on a slow one would run those steps twice."""
 ASK_AGAIN_S = 0.5
-PACE_S = 0.01
 PACED_SESSIONS_MIN = 16
 
 Spawn = Callable[[Coroutine[None, None, None]], asyncio.Task[None]]
@@ -36,7 +36,7 @@ class Holdings:
     ) -> None:
         self.stewards: dict[int, Steward] = {}
         self.committers = [
-            Committer(ledger, ctx.counters, self._pause_s, runtime.dispatch.poll_policy)
+            Committer(ledger, ctx.counters, self._pace, runtime.dispatch.poll_policy)
             for ledger in ctx.ledgers
         ]
         self.draining = draining
@@ -48,12 +48,12 @@ class Holdings:
         self._logs: dict[int, ShardLog] = {}
         self._tasks: dict[int, asyncio.Task[None]] = {}
 
-    def _pause_s(self) -> float:
+    def _pace(self) -> tuple[float, float]:
         """A few sessions commit at once. Many wait for the next beat of the wall clock: a commit
         costs about the same whatever it holds, and hosts that commit together share an fsync."""
-        if len(self._rt.working) < PACED_SESSIONS_MIN:
-            return 0.0
-        return -self._rt.wall() % (PACE_S / self._ctx.cluster.speed)
+        beat_s = BEAT_S / self._ctx.cluster.speed
+        paced = len(self._rt.working) >= PACED_SESSIONS_MIN
+        return -self._rt.wall() % beat_s if paced else 0.0, beat_s
 
     def held(self) -> dict[int, int]:
         self._logs = {number: log for number, log in self._logs.items() if not log.gone}

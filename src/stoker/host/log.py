@@ -69,7 +69,8 @@ class ShardLog:
         self.head = head
         self._seq = self.applied = head.seq
         """Every record that begins at or before this sequence number has been applied."""
-        self.unfolded_bytes = 0
+        self.grown_bytes = 0
+        """The weight of the records applied since the last fold."""
         self.on_items: Callable[[list[Item]], None] = lambda items: None
         self.on_lost: Callable[[], None] = lambda: None
         self.gone = False
@@ -81,6 +82,7 @@ class ShardLog:
         self._chores: deque[Chore] = deque()
         self._pieces: deque[Piece] = deque()
         self._large: list[Item] = []
+        self._large_bytes = 0
         self._leaving = False
         self._commit: Commit | None = None
 
@@ -88,6 +90,18 @@ class ShardLog:
     def pending(self) -> bool:
         work = self._commit or self._queue or self._pieces or self._barriers or self._chores
         return not self.gone and bool(work or self._leaving)
+
+    @property
+    def unbuilt(self) -> int:
+        """Once `applied` reaches this, a commit that was made after now has landed."""
+        return self._seq + 1 + (self._commit is not None)
+
+    @property
+    def urgent(self) -> bool:
+        """A step waits for a binding, and will need a commit of its own after it."""
+        return any(
+            type(record) is Rebound and record.change == "bound" for _, record in self._queue
+        )
 
     def append(self, item: Item) -> None:
         if not self._queue:
@@ -123,6 +137,7 @@ class ShardLog:
         if not self._pieces:
             self.applied = commit.seq
         if commit.items:
+            self.grown_bytes += self._large_bytes
             self.on_items(commit.items)
         for callback in commit.callbacks:
             callback()
@@ -144,7 +159,6 @@ class ShardLog:
             piece = self._pieces.popleft()
             writes.append(Put(log_key(self.shard, seq), stored.encode(piece)))
             size = len(piece.data)
-            self.unfolded_bytes += size
             if piece.last:
                 items, self._large = self._large, []
         while not self._pieces and self._barriers and self._barriers[0][0] <= self._taken:
@@ -170,6 +184,7 @@ class ShardLog:
             size += weight(record)
             if items and size > PIECE_BYTES:
                 break
+            self._large_bytes = size
             items.append(queue.popleft())
             if type(record) is Rebound:
                 writes += _binding_writes(record)

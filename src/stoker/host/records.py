@@ -148,6 +148,10 @@ def log_key(shard: int, seq: int) -> bytes:
     return b"log/%04d/%016x" % (shard, seq)
 
 
+def log_seq(key: bytes) -> int:
+    return int(key[-16:], 16)
+
+
 def row_prefix(shard: int) -> bytes:
     return b"row/%04d/" % shard
 

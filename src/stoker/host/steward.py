@@ -1,25 +1,21 @@
-"""The care of one owned shard: recovering it, loading sessions, folding its log, and expiry."""
+"""The care of one owned shard: recovering it, loading and evicting sessions, and expiry."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import suppress
 from functools import partial
-from itertools import pairwise
 
 from stoker.errors import Unavailable
 from stoker.host import chunks
-from stoker.host.history import History, weight
-from stoker.host.log import CHORE_BYTES, Chore
+from stoker.host.folding import Folder, commit_chores
+from stoker.host.log import Chore
 from stoker.host.records import (
     Finished,
     Head,
     Opened,
     Record,
     Row,
-    chunk_key,
-    chunk_prefix,
     head_key,
-    log_key,
     log_prefix,
     row_key,
     row_prefix,
@@ -27,18 +23,16 @@ from stoker.host.records import (
 from stoker.host.runtime import Runtime
 from stoker.host.session import Session
 from stoker.host.shard import ENDINGS, Shard
-from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Put, Range, Write
-from stoker.limits import MIB
+from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Range
 from stoker.protocol import stored
 
 FOLD_EVERY_S = 40.0
-FOLD_BYTES = 6 * MIB
 EVICT_AFTER_S = 60.0
-TRIM_KEYS = 200
-CHUNKS_MAX = 64
 RETRY_S = 0.1
 SLICE_BYTES = 200_000
 """How much is replayed or folded before the event loop gets a turn."""
+EVICTION_BYTES = 30_000
+"""What an eviction counts for, of a slice."""
 READ_SESSIONS = 64
 
 
@@ -57,7 +51,7 @@ class Steward:
         self._ledger = ledger
         self._spawn = spawn
         self._sliced_bytes = 0
-        self._trimmed_seq = shard.log.applied
+        self._folder = Folder(shard, self._breathe)
 
     async def run(self, reconcile: Callable[[], Awaitable[None]]) -> None:
         """Cancelled when the shard is abandoned."""
@@ -69,11 +63,12 @@ class Steward:
         self.settled.set()
         while True:
             due_s = self._rt.now() + FOLD_EVERY_S * self._rt.rng.uniform(0.5, 1.5)
-            while self._rt.now() < due_s and self.shard.log.unfolded_bytes < FOLD_BYTES:  # noqa: ASYNC110
+            while self._rt.now() < due_s and not self._folder.overdue:  # noqa: ASYNC110
                 await asyncio.sleep(1)
-            self._evict()  # or an ended session that is read now and then would never expire
-            await self._fold(changed=self._expire())
-            self._evict()
+            await self._evict()  # or an ended session that is read now and then would never expire
+            await self._expire()
+            self._rt.counters["folds"] += await self._folder.fold()
+            await self._evict()
 
     async def load(self, id: str) -> Session | None:
         """The session, read from the ledger if need be. None if there is none."""
@@ -114,7 +109,7 @@ class Steward:
         shard, prefix = self.shard, row_prefix(self.shard.number)
         rows, log = await self._read([Range.prefix(prefix), Range.prefix(log_prefix(shard.number))])
         shard.rows = {key[len(prefix) :].decode(): stored.decode(row, Row) for key, row in rows}
-        shard.log.unfolded_bytes = sum(len(value) for _, value in log)
+        self._folder.inherit(log)
         tails: dict[str, list[Record]] = {id: [] for id, r in shard.rows.items() if r.wake_at == 0}
         for seq, items in chunks.read_log(log):
             for id, record in items:
@@ -141,15 +136,14 @@ class Steward:
 
     def _revive(self, id: str, found: Items, tail: list[Record]) -> Session:
         shard = self.shard
-        if (row := shard.rows.get(id)) is not None:
-            history = chunks.unpack(shard.number, id, row, found)
+        if (row := shard.rows.get(id)) is None:
+            history = chunks.history_of(tail)
         else:
-            assert isinstance(tail[0], Opened)
-            history = History.begin(tail[0])
-        for record in tail:
-            history.apply(record)
+            history = chunks.unpack(shard.number, id, row, found)
+            for record in tail:
+                history.apply(record)
         session = shard.admit(id, history, row)
-        session.unfolded, session.unfolded_bytes = tail, sum(map(weight, tail))
+        session.unfolded = tail
         shard.live += history.finished is None
         session.binder.on_committed()
         session.wake(in_turn=True)
@@ -157,61 +151,9 @@ class Steward:
             session.binder.release()
         return session
 
-    # Folding
-
-    async def _fold(self, changed: bool) -> None:
-        """Move every session's records from the log into its chunks, then trim the log."""
-        shard, log = self.shard, self.shard.log
-        through, had_records = log.applied, log.unfolded_bytes > 0
-        log.unfolded_bytes = 0
-        for session in list(shard.sessions.values()):
-            if session.opened and (session.unfolded or self._row_is_stale(session)):
-                changed = True
-                await self._breathe(self._fold_session(session))
-        if changed or had_records:
-            done = asyncio.Event()
-            cuts = [*range(self._trimmed_seq, through, TRIM_KEYS)[1:], through + 1]
-            keys = [log_prefix(shard.number), *(log_key(shard.number, seq) for seq in cuts)]
-            for start, end in pairwise(keys):
-                last = done.set if end is keys[-1] else None
-                log.add_chore(Chore([Range(start, end)], CHORE_BYTES, last))
-            await done.wait()
-            self._trimmed_seq = through
-            self._rt.counters["folds"] += 1
-
-    @staticmethod
-    def _row_is_stale(session: Session) -> bool:
-        row = session.row
-        return row is None or (row.state, row.wake_at) != (session.state, session.wake_at())
-
-    def _fold_session(self, session: Session) -> int:
-        number, log, id = self.shard.number, self.shard.log, session.id
-        history, old, seq = session.history, session.row, log.applied
-        kept = old.chunks if old else ()
-        size = (old.stored_bytes if old else 0) + session.unfolded_bytes
-        wasteful = size > 2 * history.size or len(kept) >= CHUNKS_MAX
-        writes: list[Write] = []
-        parts: list[Chore] = []
-        if session.unfolded and (not kept or wasteful or history.finished):
-            parts, kept, size = chunks.pack(number, id, seq, history), (), history.size
-            writes.append(Range(chunk_prefix(number, id), chunk_key(number, id, seq, 0)))
-        elif session.unfolded:
-            parts = chunks.pack(number, id, seq, session.unfolded)
-        opened = history.opened
-        session.row = row = Row(
-            opened.tenant, opened.agent, opened.version, session.state, opened.at,
-            history.updated_at, history.turns, len(history.events), session.turn_s,
-            session.wake_at(), seq, (*kept, (seq, len(parts))) if parts else kept, size,
-        )  # fmt: skip
-        session.unfolded, session.unfolded_bytes = [], 0
-        value = stored.encode(row)
-        for chore in (*parts, Chore([*writes, Put(row_key(number, id), value)], len(value))):
-            log.add_chore(chore)
-        return 2000 + 3 * sum(part.size for part in parts)
-
     # Leaving memory, and coming back
 
-    def _evict(self) -> None:
+    async def _evict(self) -> None:
         shard, now = self.shard, self._rt.now()
         for session in list(shard.sessions.values()):
             if session.state == "working" or session.unsettled:
@@ -220,10 +162,11 @@ class Steward:
                 continue
             if not session.binder.idle:
                 session.binder.release()
-            elif not session.unfolded and not self._row_is_stale(session):
+            elif self._folder.is_folded(session):
                 self._rt.counters["sessions_evicted"] += 1
                 shard.evict(session)
                 self._set_alarm(session.id, shard.rows[session.id])
+                await self._breathe(EVICTION_BYTES)
 
     def _set_alarm(self, id: str, row: Row) -> None:
         if (earlier := self.shard.alarms.pop(id, None)) is not None:
@@ -245,23 +188,29 @@ class Steward:
             except Unavailable:
                 await asyncio.sleep(RETRY_S)
 
-    def _expire(self) -> bool:
-        """Whether anything is to be deleted. That must commit before a later fold reuses an id."""
-        rows_before = len(self.shard.rows)
+    async def _expire(self) -> None:
+        """A session is deleted once the log has none of its records, which would bring it back."""
         shard, config, wall = self.shard, self._rt.config, self._rt.wall()
 
         def close_if_idle(session: Session) -> None:
             if session.state in ("waiting", "parked") and session.history.updated_at < idle_before:
                 session.close(Finished("closed", b"", self._rt.wall()))
 
+        deletes: list[Chore] = []
         idle_before, ended_before = wall - config.idle_expiry_s, wall - config.retention_s
-        horizon = max(idle_before, ended_before)
+        horizon, trimmed = max(idle_before, ended_before), self._folder.trimmed
         for id, row in [item for item in shard.rows.items() if item[1].updated_at < horizon]:
-            if row.state in ENDINGS and row.updated_at < ended_before:
-                del shard.rows[id]
+            if row.state in ENDINGS and row.updated_at < ended_before and row.through <= trimmed:
                 keys = [chunks.chunks_of(shard.number, id), Range.key(row_key(shard.number, id))]
-                shard.log.add_chore(Chore([*keys], 0))
-                self._rt.counters["sessions_expired"] += 1
+                deletes.append(Chore([*keys], 0, partial(self._forget, id)))
             elif row.state not in ENDINGS and not row.wake_at and row.updated_at < idle_before:
                 self._spawn(self._with_session(id, close_if_idle))
-        return len(shard.rows) < rows_before
+        if deletes:
+            await commit_chores(shard.log, deletes)
+
+    def _forget(self, id: str) -> None:
+        """Its deletion has committed. A reader may have loaded it while that was on its way."""
+        if (session := self.shard.sessions.get(id)) is not None:
+            self.shard.evict(session)
+        self.shard.rows.pop(id, None)
+        self._rt.counters["sessions_expired"] += 1
