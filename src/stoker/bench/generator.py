@@ -8,11 +8,12 @@ import asyncio
 import contextlib
 import sys
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
+from abc import ABC, abstractmethod
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Sequence
 from pathlib import Path
 from statistics import quantiles
 from subprocess import PIPE
-from typing import Self
+from typing import Self, TypeVar
 
 import msgspec
 import uvloop
@@ -51,13 +52,54 @@ class Bulletin(Struct):
     """In the last bulletin: the 99th percentile of how late the generator's loop ran."""
 
 
-class Generator:
-    def __init__(self, process: asyncio.subprocess.Process, log: Path) -> None:
-        self.process = process
+class Generator(ABC):
+    """The harness's handle on one, wherever it runs."""
+
+    def __init__(self, bulletins: AsyncIterable[bytes]) -> None:
         self.bulletin = Bulletin(Progress())
-        self._log = log
         self._ready = asyncio.Event()
-        self._reader = asyncio.create_task(self._read())
+        self._reader = asyncio.create_task(self._read(bulletins))
+
+    @abstractmethod
+    async def begin(self, epoch_at: float) -> None: ...
+
+    @abstractmethod
+    async def _ask_to_stop(self) -> None: ...
+
+    @abstractmethod
+    def _last_words(self) -> str: ...
+
+    async def ready(self) -> None:
+        await self._ready.wait()
+        self.progress()
+
+    def progress(self) -> Progress:
+        if self._reader.done():
+            raise Unavailable(f"a load generator died:\n{self._last_words()}")
+        return self.bulletin.progress
+
+    async def finish(self) -> None:
+        await self._ask_to_stop()
+        await self._reader
+
+    async def _read(self, bulletins: AsyncIterable[bytes]) -> None:
+        try:
+            async for line in bulletins:
+                self.bulletin = msgspec.json.decode(line, type=Bulletin)
+                self._ready.set()
+        finally:
+            self._ready.set()
+
+
+class Spawned(Generator):
+    """A child of this process."""
+
+    def __init__(self, process: asyncio.subprocess.Process, log: Path) -> None:
+        assert process.stdin is not None and process.stdout is not None
+        super().__init__(process.stdout)
+        self.process = process
+        self._input = process.stdin
+        self._log = log
 
     @classmethod
     async def start(cls, charge: Charge, launch: Launch, log: Path) -> Self:
@@ -71,47 +113,38 @@ class Generator:
                 start_new_session=True,
             )
         generator = cls(process, log)
-        generator.tell(charge)
+        generator._tell(charge)
         return generator
 
-    def tell(self, value: Charge | float) -> None:
-        assert self.process.stdin is not None
-        self.process.stdin.write(msgspec.json.encode(value) + b"\n")
-
-    async def ready(self) -> None:
-        await self._ready.wait()
-        self.progress()
-
-    def progress(self) -> Progress:
-        if self._reader.done():
-            raise Unavailable(f"a load generator died:\n{self._log.read_text()[-2000:]}")
-        return self.bulletin.progress
-
-    async def finish(self) -> None:
-        assert self.process.stdin is not None
-        self.process.stdin.close()
-        await self._reader
+    async def begin(self, epoch_at: float) -> None:
+        self._tell(epoch_at)
 
     async def kill(self) -> None:
         with contextlib.suppress(ProcessLookupError):
             self.process.kill()
         await self.process.wait()
 
-    async def _read(self) -> None:
-        assert self.process.stdout is not None
-        try:
-            async for line in self.process.stdout:
-                self.bulletin = msgspec.json.decode(line, type=Bulletin)
-                self._ready.set()
-        finally:
-            self._ready.set()
+    def _tell(self, value: Charge | float) -> None:
+        self._input.write(msgspec.json.encode(value) + b"\n")
+
+    async def _ask_to_stop(self) -> None:
+        self._input.close()
+
+    def _last_words(self) -> str:
+        return self._log.read_text()[-2000:]
 
 
-class Generators(list[Generator]):
-    def begin(self, course: Course) -> None:
+G = TypeVar("G", bound=Generator, covariant=True)
+
+
+class Generators(tuple[G, ...]):
+    async def ready(self) -> None:
+        await asyncio.gather(*(generator.ready() for generator in self))
+
+    async def begin(self, course: Course) -> None:
         course.epoch_at = time.time() + _HEAD_START_S
         for generator in self:
-            generator.tell(course.epoch_at)
+            await generator.begin(course.epoch_at)
 
     def progress(self) -> list[Progress]:
         return [generator.progress() for generator in self]
@@ -126,18 +159,19 @@ class Generators(list[Generator]):
 @contextlib.asynccontextmanager
 async def generating(
     charges: Sequence[Charge], launch: Callable[[str], Launch], logs: Path
-) -> AsyncIterator[Generators]:
+) -> AsyncIterator[Generators[Spawned]]:
     """A process for each charge, with its starting sessions open."""
-    generators = Generators()
+    spawned: list[Spawned] = []
     await asyncio.to_thread(logs.mkdir, parents=True, exist_ok=True)
     try:
         for index, charge in enumerate(charges):
             name = generator_name(index)
-            generators.append(await Generator.start(charge, launch(name), logs / f"{name}.log"))
-        await asyncio.gather(*(generator.ready() for generator in generators))
+            spawned.append(await Spawned.start(charge, launch(name), logs / f"{name}.log"))
+        generators = Generators(spawned)
+        await generators.ready()
         yield generators
     finally:
-        for generator in generators:
+        for generator in spawned:
             await generator.kill()
 
 

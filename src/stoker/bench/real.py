@@ -11,7 +11,7 @@ import aiohttp
 
 from stoker.bench.conductor import Conductor, Say
 from stoker.bench.faults import Injector
-from stoker.bench.generator import Charge, Generators, generating
+from stoker.bench.generator import Charge, Generators, Spawned, generating
 from stoker.bench.kit import Setup
 from stoker.bench.layout import Layout, Strike, model_specs, role_of, setup_for
 from stoker.bench.load import Progress
@@ -44,7 +44,7 @@ class Rig:
         self._setup = setup_for(plan, job.speed, str(folder / "records"))
         self._injector = Injector(layout.strikes, layout.names(job), job.scenario.seed, folder)
         self._cluster: LocalCluster | None = None
-        self._generators = Generators()
+        self._generators = Generators[Spawned]()
 
     async def run(self) -> Course:
         job, injector = self._job, self._injector
@@ -86,7 +86,7 @@ class Rig:
             await self._injector.begin(cluster)
         course.samples = meter.samples
         metering = asyncio.create_task(meter.run())
-        self._generators.begin(course)
+        await self._generators.begin(course)
         try:
             conductor = Conductor(course, time.time, self._progress, self._say)
             await conductor.conduct(self._layout.strikes, self._strike)

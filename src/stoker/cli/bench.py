@@ -244,14 +244,15 @@ def remote() -> None:
 @_one_run
 @click.option("--ledger", required=True, metavar="NAME,...", help="The ledger's machines.")
 @click.option("--machines", required=True, metavar="NAME,...", help="Those for everything else.")
+@click.option("--load", default="", metavar="NAME,...", help="Those that play the users.")
 @click.option("--port", type=click.IntRange(1, 65000), default=7400, help="The first port to use.")
 @_out
-def plan(ledger: str, machines: str, port: int, out: Path, **options: Any) -> None:
+def plan(ledger: str, machines: str, load: str, port: int, out: Path, **options: Any) -> None:
     """Deal a scenario out to machines. Copy the new folder to each; it holds secrets."""
     from stoker.bench.remote.charter import write_charter
 
-    names = (each.replace(",", " ").split() for each in (ledger, machines))
-    charter = write_charter(_job(**options), next(names), next(names), port, out)
+    members, others, users = (each.replace(",", " ").split() for each in (ledger, machines, load))
+    charter = write_charter(_job(**options), members, others, port, out, users)
     for machine, processes in charter.machines.items():
         click.echo(f"{machine}: {' '.join(processes)}")
 

@@ -9,7 +9,8 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct, structs
 
-from stoker.bench.layout import Layout, lay_out, model_specs
+from stoker.bench.generator import Charge
+from stoker.bench.layout import Layout, lay_out, model_specs, setup_for
 from stoker.bench.plan import Plan
 from stoker.bench.runs import Job
 from stoker.bench.standins import place_standins
@@ -35,27 +36,42 @@ class Charter(Struct, kw_only=True):
     """Where each machine hands out its records. Its processes listen on the ports above."""
     token: str
 
+    def charge(self, index: int, records: Path) -> Charge:
+        """For that load generator, on the machine that read this charter."""
+        job, config = self.job, self.config
+        hosts = [f"https://{node.http}" for node in config.nodes if node.role == "host"]
+        setup = setup_for(Plan(job.scenario), job.speed, str(records))
+        return Charge(job, setup, self.layout.crowds[index], hosts, config.tls, self.token)
+
 
 def write_charter(
-    job: Job, ledger: Sequence[str], others: Sequence[str], port: int, folder: Path
+    job: Job,
+    ledger: Sequence[str],
+    others: Sequence[str],
+    port: int,
+    folder: Path,
+    load: Sequence[str] = (),
 ) -> Charter:
-    """Ledger members go round `ledger`. Other processes go round `others`, each stand-in beside
-    its controllers. Unless the scenario says otherwise, there is one for every machine."""
+    """Ledger members go round `ledger`, and load generators round `load` if it names any. Other
+    processes go round `others`, each stand-in beside its controllers. Unless the scenario says
+    otherwise, there is one for every machine."""
     if not (ledger and others):
         raise ConfigError("name at least one machine for the ledger, and one for the rest")
     if folder.exists() and any(folder.iterdir()):
         raise ConfigError(f"{folder} is not empty")
-    job = _sized(job, len(others))
+    job = _sized(job, len(others), len(load))
     plan = Plan(job.scenario)
     layout = lay_out(job, plan, len(others))
     machine_of: dict[str, str] = {}
-    on_ledger, on_others = cycle(ledger), cycle(others)
+    on_ledger, on_others, on_load = cycle(ledger), cycle(others), cycle(load)
     for name in layout.names(job):
         stem, _, number = name.rpartition("-")
         if stem == "standins":
             machine_of[name] = machine_of[f"instances-{number}"]
         elif stem != "load":
             machine_of[name] = next(on_ledger if stem.startswith("ledger") else on_others)
+        elif load:
+            machine_of[name] = next(on_load)
     ports: defaultdict[str, Iterator[int]] = defaultdict(lambda: count(port + 1))
 
     def port_of(name: str) -> int:
@@ -102,7 +118,7 @@ def read_charter(folder: Path) -> Charter:
     return charter
 
 
-def _sized(job: Job, machines: int) -> Job:
+def _sized(job: Job, machines: int, load_machines: int) -> Job:
     scenario, chosen = job.scenario, job.scenario.cluster
     if scenario.faults:
         raise ConfigError(
@@ -120,5 +136,6 @@ def _sized(job: Job, machines: int) -> Job:
         sandbox_nodes=sandbox_nodes,
         model_nodes=model_nodes,
         standins=model_nodes,
+        generators=chosen.generators or load_machines or None,
     )
     return structs.replace(job, scenario=structs.replace(scenario, cluster=cluster))

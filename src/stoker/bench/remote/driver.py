@@ -17,11 +17,10 @@ from stoker.bench.analysis.figures import Figures
 from stoker.bench.analysis.findings import find
 from stoker.bench.analysis.report import write_report
 from stoker.bench.conductor import Conductor, Say
-from stoker.bench.generator import Charge, generating
-from stoker.bench.layout import setup_for
-from stoker.bench.plan import Plan
+from stoker.bench.generator import Generator, Generators, generating
 from stoker.bench.remote.charter import Charter
 from stoker.bench.remote.machine import Haul
+from stoker.bench.remote.relay import placed_generators, relayed
 from stoker.bench.runs import Course, Reading, Sample, Struck
 from stoker.bench.usage import scrape
 from stoker.cluster.local import Launch
@@ -109,11 +108,6 @@ async def _drive(charter: Charter, out: Path, say: Say) -> Course:
     job, config = charter.job, charter.config
     assert config.tls is not None
     urls = {node.name: f"https://{node.http}" for node in config.nodes}
-    hosts = [urls[node.name] for node in config.nodes if node.role == "host"]
-    setup = setup_for(Plan(job.scenario), job.speed, str(out / "records" / "driver"))
-    charges = [
-        Charge(job, setup, c, hosts, config.tls, charter.token) for c in charter.layout.crowds
-    ]
     connector = aiohttp.TCPConnector(ssl=client_context(config.tls), limit=0)
     async with aiohttp.ClientSession(
         connector=connector, timeout=_TIMEOUT, raise_for_status=True
@@ -129,12 +123,12 @@ async def _drive(charter: Charter, out: Path, say: Say) -> Course:
             raise ConfigError("the machines hold an earlier run: serve them again on empty folders")
         course = Course(job=job)
         async with (
-            generating(charges, lambda name: Launch(), out / "logs") as generators,
+            _generating(charter, connector, out) as generators,
             asyncio.TaskGroup() as group,
         ):
             tasks = [group.create_task(collector.keep_pulling()) for collector in collectors]
             tasks.append(group.create_task(_keep_sampling(collectors, course.samples)))
-            generators.begin(course)
+            await generators.begin(course)
             say(f"second 0 is at the Unix time {course.epoch_at:.3f}")
             await Conductor(course, time.time, generators.progress, say).conduct()
             await generators.finish(course)
@@ -152,6 +146,16 @@ async def _drive(charter: Charter, out: Path, say: Say) -> Course:
         course.extras |= await scrape(http, urls, charter.token)
     course.extras |= {"machines": len(collectors), "processes": charter.layout.counts(job)}
     return course
+
+
+def _generating(
+    charter: Charter, connector: aiohttp.BaseConnector, out: Path
+) -> contextlib.AbstractAsyncContextManager[Generators[Generator]]:
+    if placed_generators(charter):
+        return relayed(charter, connector)
+    records = out / "records" / "driver"
+    charges = [charter.charge(index, records) for index in range(len(charter.layout.crowds))]
+    return generating(charges, lambda name: Launch(), out / "logs")
 
 
 async def _wait_ready(http: aiohttp.ClientSession, urls: dict[str, str]) -> None:

@@ -14,10 +14,12 @@ from stoker.bench.plan import Plan
 from stoker.bench.real import write_app
 from stoker.bench.records import LAYOUTS
 from stoker.bench.remote.charter import Charter
+from stoker.bench.remote.relay import Relay
 from stoker.bench.runs import Sample
 from stoker.bench.standins import Standins
 from stoker.bench.usage import Meter
 from stoker.cluster.local import Launch, LocalCluster
+from stoker.cluster.runtime import raise_file_limit
 from stoker.errors import ConfigError
 from stoker.net.tls import server_context
 
@@ -40,18 +42,22 @@ async def serve(charter: Charter, machine: str, data: Path, records: Path, say: 
     """Until cancelled. A process that dies is started again, on the same data."""
     if machine not in charter.machines:
         raise ConfigError(f"the plan has no machine {machine!r}: {', '.join(charter.machines)}")
-    job, names, app = charter.job, charter.machines[machine], data / "workload.py"
-    for folder in (data, records):
+    job, app = charter.job, data / "workload.py"
+    names = [name for name in charter.machines[machine] if role_of(name, charter.config) != "load"]
+    raise_file_limit()
+    for folder in (data / "logs", records):
         folder.mkdir(parents=True, exist_ok=True)
     setup = setup_for(Plan(job.scenario), job.speed, str(records))
     write_app(setup, app)
     cluster = LocalCluster(structs.replace(charter.config, app=str(app), data=str(data)))
     fleets = {name: fleet for name, fleet in charter.standins.items() if name in names}
     standins = Standins(fleets, setup, data, lambda name: Launch())
+    relay = Relay(charter, machine, records, data / "logs")
 
     def roles() -> dict[int, str]:
         children = cluster.children | standins.children
-        return {child.pid: role_of(name, cluster.config) for name, child in children.items()}
+        found = {child.pid: role_of(name, cluster.config) for name, child in children.items()}
+        return found | {generator.process.pid: "load" for generator in relay.running}
 
     meter, started_at = Meter(roles), time.time()
 
@@ -64,7 +70,8 @@ async def serve(charter: Charter, machine: str, data: Path, records: Path, say: 
 
     server = web.Application()
     server.router.add_post("/records", haul)
-    runner = web.AppRunner(server, access_log=None)
+    server.router.add_get(Relay.ROUTE, relay.handle)
+    runner = web.AppRunner(server, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
     assert charter.config.tls is not None
     site = web.TCPSite(

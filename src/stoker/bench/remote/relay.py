@@ -1,0 +1,127 @@
+"""Load generators on other machines. Each is relayed to the driver over a socket of its own.
+
+The driver sends the seconds left until second 0, since the clocks differ, and later any text to
+stop it. The machine sends bulletins from the moment that the generator is ready.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from stoker.bench.generator import Generator, Generators, Spawned
+from stoker.bench.layout import generator_name
+from stoker.bench.remote.charter import Charter
+from stoker.cluster.local import Launch
+from stoker.errors import Unavailable
+
+_POST_S = 0.25
+
+
+class Relay:
+    """A machine's side. A generator lives as long as its socket."""
+
+    ROUTE = r"/load/{index:\d+}"
+
+    def __init__(self, charter: Charter, machine: str, records: Path, logs: Path) -> None:
+        self.running: set[Spawned] = set()
+        self._charter = charter
+        self._names = charter.machines[machine]
+        self._records = records
+        self._logs = logs
+
+    async def handle(self, request: web.Request) -> web.WebSocketResponse:
+        index = int(request.match_info["index"])
+        if (name := generator_name(index)) not in self._names:
+            raise web.HTTPNotFound
+        socket = web.WebSocketResponse()
+        await socket.prepare(request)
+        charge = self._charter.charge(index, self._records)
+        generator = await Spawned.start(charge, Launch(), self._logs / f"{name}.log")
+        self.running.add(generator)
+        try:
+            await _pass_on(generator, socket)
+        except* Unavailable as failures:
+            await socket.send_str(str(failures.exceptions[0]))
+        finally:
+            self.running.discard(generator)
+            await generator.kill()
+        await socket.close()
+        return socket
+
+
+async def _pass_on(generator: Spawned, socket: web.WebSocketResponse) -> None:
+    async def keep_posting() -> None:
+        while True:
+            generator.progress()
+            await socket.send_bytes(msgspec.json.encode(generator.bulletin))
+            await asyncio.sleep(_POST_S)
+
+    await generator.ready()
+    async with asyncio.TaskGroup() as group:
+        posting = group.create_task(keep_posting())
+        left_s = float(await socket.receive_str())
+        await generator.begin(time.time() + left_s)
+        await socket.receive_str()
+        posting.cancel()
+    await generator.finish()
+    await socket.send_bytes(msgspec.json.encode(generator.bulletin))
+
+
+class Relayed(Generator):
+    """The driver's side."""
+
+    def __init__(self, machine: str, socket: aiohttp.ClientWebSocketResponse) -> None:
+        self._socket = socket
+        self._fate = f"the connection to {machine} was lost"
+        super().__init__(self._bulletins())
+
+    async def begin(self, epoch_at: float) -> None:
+        await self._socket.send_str(str(epoch_at - time.time()))
+
+    async def _ask_to_stop(self) -> None:
+        await self._socket.send_str("stop")
+
+    def _last_words(self) -> str:
+        return self._fate
+
+    async def _bulletins(self) -> AsyncIterator[bytes]:
+        async for message in self._socket:
+            if message.type is aiohttp.WSMsgType.BINARY:
+                yield message.data
+            else:
+                self._fate = str(message.data)
+
+
+def placed_generators(charter: Charter) -> list[tuple[int, str]]:
+    """The number and the machine of each. None are placed if the driver is to run them."""
+    return [
+        (index, machine)
+        for index in range(len(charter.layout.crowds))
+        for machine, names in charter.machines.items()
+        if generator_name(index) in names
+    ]
+
+
+@contextlib.asynccontextmanager
+async def relayed(
+    charter: Charter, connector: aiohttp.BaseConnector
+) -> AsyncIterator[Generators[Relayed]]:
+    """Every placed generator, with its starting sessions open."""
+    async with contextlib.AsyncExitStack() as stack:
+        http = aiohttp.ClientSession(
+            connector=connector, connector_owner=False, timeout=aiohttp.ClientTimeout()
+        )
+        await stack.enter_async_context(http)
+        handles = []
+        for index, machine in placed_generators(charter):
+            connecting = http.ws_connect(f"https://{machine}:{charter.port}/load/{index}")
+            handles.append(Relayed(machine, await stack.enter_async_context(connecting)))
+        generators = Generators(handles)
+        await generators.ready()
+        yield generators
