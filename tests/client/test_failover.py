@@ -210,3 +210,41 @@ def test_a_long_wait_on_a_live_host_is_left_alone():
         return len(tries)
 
     assert run_virtual(main()) == 1
+
+
+def test_thousands_of_requests_retry_at_a_bounded_rate_and_resume_soon_after_an_outage():
+    async def main():
+        now, tries = asyncio.get_running_loop().time, []
+        failover, over_at = Failover([ScriptedLink(), ScriptedLink()], None, First()), now() + 20
+
+        async def poll(link):
+            tries.append(now())
+            await asyncio.sleep(0.02)
+            if now() < over_at:
+                raise Unavailable("no majority")
+
+        await asyncio.gather(*(failover.call(poll, 30) for _ in range(5000)))
+        await failover.close()
+        return sum(at < over_at for at in tries), now() - over_at
+
+    failed, resumed_in_s = run_virtual(main())
+    assert failed < 10_000
+    assert resumed_in_s < 1
+
+
+def test_a_long_line_of_retries_does_not_outlast_the_timeout():
+    async def main():
+        now = asyncio.get_running_loop().time
+        failover, began = Failover([ScriptedLink()], 3.0, First()), now()
+
+        async def ask(link):
+            raise Unavailable("no majority")
+
+        calls = (failover.call(ask) for _ in range(5000))
+        errors = await asyncio.gather(*calls, return_exceptions=True)
+        await failover.close()
+        return set(map(type, errors)), now() - began
+
+    kinds, took_s = run_virtual(main())
+    assert kinds == {Unavailable}
+    assert 3 <= took_s < 3.6

@@ -5,6 +5,7 @@ outstanding is probed, once for all of them: 10,000 waiting sessions cost two pr
 """
 
 import asyncio
+from collections import deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
 from random import Random
@@ -29,6 +30,7 @@ SILENT_TICKS_ALONE = 20
 ATTEMPT_S = 30.0
 """A request that a live host has held this long past its own wait is tried again."""
 BACKOFF_MAX_S = 0.5
+RETRIES_PER_TICK = 50
 
 T = TypeVar("T")
 
@@ -88,10 +90,39 @@ class _Host:
             self.lost, self.quiet_ticks = False, 0
 
 
+class _Retries:
+    """The line of all the client's retries. Thousands that each tried twice a second would use
+    up this process and the hosts. A retry that succeeds lets two more go, so the line is gone
+    soon after the outage is."""
+
+    def __init__(self) -> None:
+        self.line: deque[asyncio.Future[None]] = deque()
+        self._allowed = RETRIES_PER_TICK
+
+    async def wait_turn(self, until_s: float | None) -> None:
+        turn = asyncio.get_running_loop().create_future()
+        self.line.append(turn)
+        self.allow(0)
+        with suppress(TimeoutError):
+            async with asyncio.timeout_at(until_s):
+                await turn
+
+    def tick(self) -> None:
+        self.allow(RETRIES_PER_TICK - self._allowed)
+
+    def allow(self, more: int) -> None:
+        self._allowed += more
+        while self.line and self._allowed:
+            if not (turn := self.line.popleft()).done():
+                turn.set_result(None)
+                self._allowed -= 1
+
+
 class _Outage:
     """One request's run of failures."""
 
-    def __init__(self, timeout_s: float | None, rng: Random) -> None:
+    def __init__(self, timeout_s: float | None, rng: Random, retries: _Retries) -> None:
+        self._retries = retries
         self._timeout_s = timeout_s
         self._rng = rng
         self._since = asyncio.get_running_loop().time()
@@ -107,12 +138,20 @@ class _Outage:
         ceiling_s = min(0.01 * self._failures**2, BACKOFF_MAX_S)
         await asyncio.sleep(self._rng.uniform(ceiling_s / 2, ceiling_s))
 
+    async def wait_turn(self) -> None:
+        timeout_s = self._timeout_s
+        await self._retries.wait_turn(None if timeout_s is None else self._since + timeout_s)
+
+    def end(self) -> None:
+        self._retries.allow(2)
+
 
 class Failover:
     def __init__(self, links: Sequence[Link], timeout_s: float | None, rng: Random) -> None:
         self._hosts = [_Host(link) for link in links]
         self._timeout_s = timeout_s
         self._rng = rng
+        self._retries = _Retries()
         self._watcher: asyncio.Task[None] | None = None
         self._closed = False
 
@@ -121,10 +160,13 @@ class Failover:
         while True:
             host = self._choose(instead_of=host)
             try:
-                return await host.attempt(request(host.link), wait_s)
+                answer = await host.attempt(request(host.link), wait_s)
             except Unavailable as error:
-                outage = outage or _Outage(self._timeout_s, self._rng)
-                await outage.back_off(host, error)
+                outage = await self._back_off(outage, host, error)
+            else:
+                if outage:
+                    outage.end()
+                return answer
 
     async def follow(self, request: ReadEvents) -> AsyncGenerator[StreamItem]:
         """Yield each event once and in order, whichever hosts it takes, and last the status."""
@@ -138,6 +180,8 @@ class Failover:
                         batch = await host.attempt(anext(batches, None), HEARTBEAT_S)
                         if batch is None:
                             raise Unavailable("it closed the stream")
+                        if outage:
+                            outage.end()
                         outage = None
                         for item in batch:
                             if isinstance(item, Emitted):
@@ -146,8 +190,14 @@ class Failover:
                             if isinstance(item, Status):
                                 return
             except Unavailable as error:
-                outage = outage or _Outage(self._timeout_s, self._rng)
-                await outage.back_off(host, error)
+                outage = await self._back_off(outage, host, error)
+
+    async def _back_off(self, outage: _Outage | None, host: _Host, error: Unavailable) -> _Outage:
+        outage = outage or _Outage(self._timeout_s, self._rng, self._retries)
+        await outage.back_off(host, error)
+        self._watch()
+        await outage.wait_turn()
+        return outage
 
     def _choose(self, instead_of: _Host | None) -> _Host:
         self._watch()
@@ -172,11 +222,13 @@ class Failover:
             for host in self._hosts:
                 alone = alive == (not host.lost)
                 host.tick(SILENT_TICKS_ALONE if alone else SILENT_TICKS)
-            if not any(host.attempts for host in self._hosts):
+            self._retries.tick()
+            if not self._retries.line and not any(host.attempts for host in self._hosts):
                 return
 
     async def close(self) -> None:
         self._closed = True
+        self._retries.allow(len(self._retries.line))
         tasks = [task for task in (self._watcher, *(host.probe for host in self._hosts)) if task]
         for task in tasks:
             task.cancel()
