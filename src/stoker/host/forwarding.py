@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from dataclasses import dataclass, field
 
 import msgspec
@@ -14,10 +15,14 @@ from stoker.protocol.requests import Ask, Chase, Chased, Reply, Request, Told
 
 logger = logging.getLogger(__name__)
 
-CHASE_S = 0.5
-CHASES_UNANSWERED_MAX = 4
+CHASE_S = 0.3
+CHASES_UNANSWERED_MAX = 8
+CHASES_IGNORED_MAX = 2
 
+_UNREACHABLE = "this host cannot reach the session's host; try another"
 _decode_reply = msgspec.msgpack.Decoder(Reply).decode
+
+Serve = Callable[[Request], Awaitable[Reply]]
 
 
 @dataclass(slots=True)
@@ -27,6 +32,17 @@ class _Peer:
     chased_id: int = 0
     """Requests up to this one have been out for a whole period."""
     unanswered: int = 0
+    ignored: int = 0
+    """Unanswered chases during which it beat through the ledger, and so was running."""
+    beats: int | None = None
+
+    @property
+    def unreachable(self) -> bool:
+        return self.ignored > CHASES_IGNORED_MAX
+
+    def fail(self, ids: list[int], kind: type[StokerError], message: str) -> None:
+        for id in ids:
+            self.resolve(Told(id, b"", kind.code, message))
 
     def resolve(self, told: Told) -> None:
         if (asked := self.asked.get(told.id)) is not None and not asked[1].done():
@@ -40,12 +56,14 @@ class Forwarder:
     def __init__(self, endpoint: Endpoint, first_id: int) -> None:
         self._endpoint = endpoint
         self._last_id = first_id
-        self._peers: dict[str, _Peer] = {}
+        self._peers: defaultdict[str, _Peer] = defaultdict(_Peer)
         self._serving: set[int] = set()
 
     async def ask(self, address: str, request: Request, shard: int | None = None) -> Reply:
+        peer = self._peers[address]
+        if peer.unreachable:
+            raise Unavailable(_UNREACHABLE)
         self._last_id = id = self._last_id + 1
-        peer = self._peers.get(address) or self._peers.setdefault(address, _Peer())
         answer: asyncio.Future[Told] = asyncio.get_running_loop().create_future()
         peer.asked[id] = shard, answer
         self._endpoint.send(address, Ask(id, request))
@@ -60,19 +78,25 @@ class Forwarder:
         reply: Reply = _decode_reply(told.reply)
         return reply
 
-    async def chase(self) -> None:
-        while True:
-            await asyncio.sleep(CHASE_S)
-            for address, peer in self._peers.items():
-                ids = [id for id in peer.asked if id <= peer.chased_id]
-                peer.chased_id = self._last_id
-                peer.unanswered = peer.unanswered + 1 if ids else 0
-                if peer.unanswered > CHASES_UNANSWERED_MAX:
-                    peer.unanswered = 0
-                    for id in ids:
-                        peer.resolve(Told(id, b"", Unavailable.code, "its host did not answer"))
-                elif ids:
-                    self._endpoint.send(address, Chase(ids))
+    def chase(self, beats: Mapping[str, int], stalled: bool) -> int:
+        """Call it every `CHASE_S`, with the count of each live host's beats by address. Returns how
+        many of them are unreachable. After a stall here, their answers may just be unread."""
+        for address in dict.fromkeys([*self._peers, *beats]):
+            peer = self._peers[address]
+            if address not in beats and not peer.asked:
+                del self._peers[address]
+                continue
+            ids = [id for id in peer.asked if id <= peer.chased_id]
+            if not stalled:
+                peer.ignored += peer.unanswered > 0 and beats.get(address, peer.beats) != peer.beats
+                peer.unanswered += 1
+            peer.chased_id, peer.beats = self._last_id, beats.get(address)
+            if peer.unreachable:
+                peer.fail(list(peer.asked), Unavailable, _UNREACHABLE)
+            elif peer.unanswered > CHASES_UNANSWERED_MAX:
+                peer.fail(ids, Unavailable, "the session's host did not answer")
+            self._endpoint.send(address, Chase(ids))
+        return sum(self._peers[address].unreachable for address in beats)
 
     def on_told(self, address: str, told: Told) -> None:
         if (peer := self._peers.get(address)) is not None:
@@ -83,21 +107,22 @@ class Forwarder:
 
     def on_chased(self, address: str, chased: Chased) -> None:
         if (peer := self._peers.get(address)) is not None:
-            peer.unanswered = 0
-            for id in chased.missing:
-                peer.resolve(Told(id, b"", ShardMoved.code, "the request was lost"))
+            peer.unanswered = peer.ignored = 0
+            peer.fail(chased.missing, ShardMoved, "the request was lost")
 
     def on_moved(self, moved: int) -> None:
         """The old owner may be dead, so stop waiting for it."""
         for peer in self._peers.values():
-            for id in [id for id, (shard, _) in peer.asked.items() if shard == moved]:
-                peer.resolve(Told(id, b"", ShardMoved.code, f"shard {moved} has moved"))
+            ids = [id for id, (shard, _) in peer.asked.items() if shard == moved]
+            peer.fail(ids, ShardMoved, f"shard {moved} has moved")
 
-    async def answer(
-        self, address: str, ask: Ask, serve: Callable[[Request], Awaitable[Reply]]
-    ) -> None:
+    def answer(self, address: str, ask: Ask, serve: Serve) -> Coroutine[None, None, None]:
+        """The request counts as held from now: after a stall, its chase is in the same read."""
+        self._serving.add(ask.id)
+        return self._answer(address, ask, serve)
+
+    async def _answer(self, address: str, ask: Ask, serve: Serve) -> None:
         id = ask.id
-        self._serving.add(id)
         try:
             told = Told(id, msgspec.msgpack.encode(await serve(ask.request)))
         except Refused as refusal:

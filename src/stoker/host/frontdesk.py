@@ -4,12 +4,14 @@ import asyncio
 import re
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from stoker.context import NodeContext
 from stoker.errors import BadRequest, NotFound, StokerError, Unavailable
-from stoker.host import overview, views
-from stoker.host.forwarding import Forwarder
+from stoker.host import overview
+from stoker.host.forwarding import CHASE_S, Forwarder
 from stoker.host.holdings import Holdings
-from stoker.host.ownership import Ownership
+from stoker.host.ownership import Beat, Ownership
 from stoker.host.runtime import Runtime
 from stoker.host.service import Service, ShardMoved
 from stoker.host.shard import shard_of
@@ -57,9 +59,8 @@ class FrontDesk:
             )
         shard = shard_of(request.session, self._ctx.cluster.shards)
         wait_s = request.wait_s if isinstance(request, rq.Describe | rq.ReadEvents) else 0.0
-        deadline_s = self._rt.now() + wait_s + OWNER_WAIT_S
-        retry_s = RETRY_S
-        while self._rt.now() < deadline_s:
+        due_s, retry_s = self._rt.now() + wait_s, RETRY_S
+        while self._rt.now() < due_s + OWNER_WAIT_S:
             self._require_ledger()
             address = self._ownership.owner_address(shard)
             try:
@@ -72,13 +73,15 @@ class FrontDesk:
             # Thousands of polls may be here at once, while the hosts are at their busiest.
             await asyncio.sleep(retry_s * self._rt.rng.uniform(0.5, 1))
             retry_s = min(2 * retry_s, RETRY_MAX_S)
+            if wait_s:
+                request = replace(request, wait_s=max(due_s - self._rt.now(), 0))
         raise Unavailable("the session's shard has no owner that serves yet")
 
     async def answer(self, request: rq.Request, own: bool = False) -> rq.Reply:
         """Answer from this host's shards alone."""
         match request:
             case rq.ListSessions():
-                return rq.SessionList(views.list_sessions(self._rt, request), shards=self._served())
+                return await self._service.list_sessions(request)
             case rq.ReadStats():
                 stats = self._cluster_stats()
                 stats.instances = overview.instance_stats(self._rt) if own else []
@@ -97,6 +100,20 @@ class FrontDesk:
         self._require_ledger()
         return reply
 
+    async def watch_hosts(self) -> None:
+        """Chase forwarded requests, and learn whether most hosts are out of this one's reach."""
+        ownership, now = self._ownership, self._rt.now
+        while True:
+            slept_s = now()
+            await asyncio.sleep(CHASE_S)
+            beats = {beat.address: beat.count for beat in self._others()}
+            unreached = self._forwarder.chase(beats, stalled=now() - slept_s > 2 * CHASE_S)
+            ownership.cut_off = unreached > len(beats) - unreached + 1
+
+    def _others(self) -> list[Beat]:
+        me = self._ctx.incarnation
+        return [beat for name, beat in self._ownership.hosts.items() if name != me]
+
     def _served(self) -> list[int]:
         shards = self._rt.shards.items() if self._ownership.confirmed else ()
         return [number for number, shard in shards if not shard.recovering]
@@ -108,11 +125,11 @@ class FrontDesk:
     async def _gather(self, request: overview.ClusterRequest) -> rq.Reply:
         if isinstance(request, rq.Drain):
             await self._set_draining(request)
-        hosts, me = self._ownership.hosts, self._ctx.incarnation
         answers = await asyncio.gather(
-            *(self._ask_host(beat.address, request) for name, beat in hosts.items() if name != me)
+            self.answer(request, own=True),
+            *(self._ask_host(beat.address, request) for beat in self._others()),
         )
-        replies = [await self.answer(request, own=True), *filter(None, answers)]
+        replies = [answer for answer in answers if answer is not None]
         return overview.merge(request, replies, self._ctx.cluster.shards if all(answers) else None)
 
     async def _ask_host(self, address: str, request: rq.Request) -> rq.Reply | None:

@@ -88,7 +88,7 @@ class Host:
                 self._spawn(self._holdings.keep_in_sync())
                 self._spawn(self._directory.keep(self._member))
                 self._spawn(self._watch_ledger_space())
-                self._spawn(self._forwarder.chase())
+                self._spawn(self._desk.watch_hosts())
                 self._spawn(self._ownership.run())
                 try:
                     await self._tick()
@@ -107,7 +107,7 @@ class Host:
     def ready(self) -> bool:
         ownership = self._ownership
         owned = all(head.owner in ownership.hosts for head in ownership.heads)
-        return ownership.confirmed and owned
+        return ownership.confirmed and owned and not ownership.cut_off
 
     @property
     def work(self) -> int:

@@ -40,7 +40,10 @@ def merge(request: ClusterRequest, replies: Sequence[rq.Reply], shards: int | No
     parts = cast(Sequence[rq.SessionList | rq.Drained], replies)
     complete = len({shard for part in parts for shard in part.shards}) == shards
     if isinstance(request, rq.ListSessions):
-        pages = (page.sessions for page in cast(Sequence[rq.SessionList], replies))
-        return rq.SessionList(views.merge_pages(pages, request), complete)
+        # One that moved meanwhile may be in two.
+        found = {s.id: s for page in cast(Sequence[rq.SessionList], replies) for s in page.sessions}
+        listing = views.Listing(request)
+        listing.add(list(found.values()))
+        return rq.SessionList(listing.page, complete)
     remaining = sum(reply.remaining for reply in cast(Sequence[rq.Drained], replies))
     return rq.Drained(0 if request.undo else remaining + (not complete))

@@ -43,6 +43,7 @@ class Beat(Struct, array_like=True):
     home: int
     reach: dict[str, int]
     """How many instances of each pool it reaches. Empty while it drains."""
+    cut_off: bool = False
 
 
 @dataclass(slots=True)
@@ -70,6 +71,8 @@ class Ownership:
     def __init__(self, ctx: NodeContext, holder: Holder, on_moved: Callable[[int], None]) -> None:
         self.hosts: dict[str, Beat] = {}
         """The live hosts, by incarnation."""
+        self.cut_off = False
+        """Most of them are out of this one's reach, so their clients cannot get at its shards."""
         self.heads = [Head(0, "", 0)] * ctx.cluster.shards
         self._ctx = ctx
         self._holder = holder
@@ -123,10 +126,11 @@ class Ownership:
         ctx, heads = self._ctx, Range.prefix(HEADS)
         able = self._whole and not self._holder.draining()
         reach = self._holder.reach() if able else {}
-        behind = any(placement.outreached(reach, other.reach) for other in self.hosts.values())
+        behind = any(self._is_better(other, reach) for other in self.hosts.values())
         self._beats_behind = self._beats_behind + 1 if behind else 0
         fit = able and self._beats_behind < BEATS_BEHIND_MAX
         beat = Beat(ctx.incarnation, ctx.endpoint.address, self._count, fit, self._home, reach)
+        beat.cut_off = self.cut_off
         put = Put(_BEATS + ctx.node.name.encode(), stored.encode(beat))
         beats, found = (await ctx.ledgers[0].txn([], [put], [Range.prefix(_BEATS), heads])).reads
         self._count += 1  # only now, so that a host which hears no answers looks dead
@@ -145,6 +149,13 @@ class Ownership:
                 found += answer[0]
         for key, value in found:
             self._observe_head(int(key[len(HEADS) :]), value)
+
+    def _is_better(self, other: Beat, reach: dict[str, int]) -> bool:
+        """Reaching instances comes first: without them a session makes no progress at all."""
+        better_placed = self.cut_off and other.fit and not other.cut_off
+        if better_placed and other.incarnation != self._ctx.incarnation:
+            return not placement.lacks(other.reach, reach)
+        return placement.outreached(reach, other.reach)
 
     def _observe_beats(self, beats: list[tuple[bytes, bytes]]) -> None:
         now = asyncio.get_running_loop().time()

@@ -22,13 +22,14 @@ class Moves(NamedTuple):
     give: list[int]
 
 
+def lacks(one: Mapping[str, int], other: Mapping[str, int]) -> bool:
+    """From how many instances of each pool two hosts reach: whether one has under half of some."""
+    return any(2 * one.get(pool, 0) < count for pool, count in other.items())
+
+
 def outreached(mine: Mapping[str, int], theirs: Mapping[str, int]) -> bool:
-    """Whether another host would serve these sessions better, from how many instances of each pool
-    the two reach. Never true both ways, and a pool that is down for all counts for nothing."""
-
-    def lacks(one: Mapping[str, int], other: Mapping[str, int]) -> bool:
-        return any(2 * one.get(pool, 0) < count for pool, count in other.items())
-
+    """Whether another host would serve these sessions better. Never true both ways, and a pool
+    that is down for all counts for nothing."""
     return lacks(mine, theirs) and not lacks(theirs, mine)
 
 

@@ -1,4 +1,8 @@
-"""Clients' requests about one session, served by the host that owns it."""
+"""Clients' requests about the sessions that this host owns.
+
+A host may have been deposed without knowing it. So no answer, and no refusal, leaves before a
+commit that was made after the request came has landed.
+"""
 
 import asyncio
 from collections.abc import Callable
@@ -8,18 +12,20 @@ import msgspec
 
 from stoker.errors import Conflict, NotFound, StokerError, TooLarge, Unavailable
 from stoker.host.door import Door
-from stoker.host.ownership import CONFIRMED_S
 from stoker.host.records import Finished, Opened, Row
 from stoker.host.runtime import Runtime
 from stoker.host.session import Session
 from stoker.host.shard import BARRIER, ENDINGS, Shard
 from stoker.host.steward import Steward
-from stoker.host.views import status_of, timeline_of
+from stoker.host.views import Listing, status_of, timeline_of
 from stoker.limits import INBOX_MESSAGES_MAX, MIB, SESSION_BYTES_MAX, VALUE_BYTES_MAX
 from stoker.protocol import requests as rq
 from stoker.workflow.calls import LOOP_RULES, Program
 
 COMMIT_WAIT_S = 5.0
+LIST_WAIT_S = 1.0
+LIST_SLICE = 1000
+"""How many sessions a listing looks at before the event loop gets a turn."""
 PAGE_EVENTS_MAX = 1000
 PAGE_BYTES = 4 * MIB
 _NO_EVENTS = 1 << 62
@@ -47,6 +53,32 @@ class Service:
         self._program_for = program_for
 
     async def serve(self, steward: Steward, request: rq.SessionRequest) -> rq.Reply:
+        try:
+            return await self._serve(steward, request)
+        except (ShardMoved, Unavailable):
+            raise
+        except StokerError:
+            await self._barrier(steward.shard)
+            raise
+
+    async def list_sessions(self, query: rq.ListSessions) -> rq.SessionList:
+        """Of the shards that prove to be ours, which the reply names."""
+        shards = [s for s in self._rt.shards.values() if self._confirmed() and not s.recovering]
+        proofs = await asyncio.gather(
+            *(self._wait(shard, BARRIER, LIST_WAIT_S, commit=True) for shard in shards)
+        )
+        listing, covered, looked_at = Listing(query), [], 0
+        for shard, proved in zip(shards, proofs, strict=True):
+            if proved and shard.owned:
+                listing.add_shard(shard, self._rt.now())
+                covered.append(shard.number)
+                looked_at += len(shard.rows) + len(shard.sessions)
+            if looked_at > LIST_SLICE:
+                looked_at = 0
+                await asyncio.sleep(0)
+        return rq.SessionList(listing.page, shards=covered)
+
+    async def _serve(self, steward: Steward, request: rq.SessionRequest) -> rq.Reply:
         if isinstance(request, rq.Open):
             return await self._open(steward, request)
         if isinstance(request, rq.ReadEvents):
@@ -55,11 +87,7 @@ class Service:
             return await self._describe(steward, request)
         session = await self._session(steward, request)
         match request:
-            case rq.ReadTimeline():
-                return timeline_of(self._rt, session)
             case rq.Send():
-                while session.finishing and session.history.finished is None:
-                    await self._barrier(steward.shard)  # an end is a fact only once it commits
                 self._send(session, request)
             case rq.Cancel():
                 session.wake()
@@ -69,6 +97,8 @@ class Service:
             case rq.Resume():
                 await self._resume(session)
         await self._barrier(steward.shard)
+        if isinstance(request, rq.ReadTimeline):
+            return timeline_of(self._rt, session)
         return self._status(session)
 
     def _status(self, session: Session) -> rq.SessionStatus:
@@ -77,7 +107,8 @@ class Service:
     # Waiting
 
     async def _wait(self, shard: Shard, id: str, wait_s: float, commit: bool = False) -> bool:
-        """Wait for news of a session, or with `commit` for a barrier. False if time ran out."""
+        """Wait for news of a session, or with `commit` for a barrier. False if time ran out.
+        The loss of the shard ends the wait too."""
         loop = asyncio.get_running_loop()
         outcome: asyncio.Future[bool] = loop.create_future()
 
@@ -91,19 +122,18 @@ class Service:
         watchers[finish] = None
         timer = loop.call_later(wait_s, finish, False)
         try:
-            in_time = await outcome
+            return await outcome
         finally:
             timer.cancel()
             del watchers[finish]
             if not watchers and shard.watchers.get(id) is watchers:
                 del shard.watchers[id]
-        if not shard.owned:
-            raise ShardMoved(f"shard {shard.number} has moved")
-        return in_time
 
     async def _barrier(self, shard: Shard) -> None:
         """Return once all that was proposed is durable, and we were still the owner after now."""
-        if not await self._wait(shard, BARRIER, COMMIT_WAIT_S, commit=True):
+        in_time = await self._wait(shard, BARRIER, COMMIT_WAIT_S, commit=True)
+        _require_owned(shard)
+        if not in_time:
             raise Unavailable("the ledger has no majority within reach")
 
     # Finding
@@ -114,8 +144,7 @@ class Service:
             found: Session | Row | None = shard.rows.get(id) or shard.sessions.get(id)
             if load:
                 found = await steward.load(id)
-            if not shard.owned:
-                raise ShardMoved(f"shard {shard.number} has moved")
+            _require_owned(shard)
             if not isinstance(found, Session) or found.opened:
                 return found
             await self._barrier(shard)
@@ -125,7 +154,6 @@ class Service:
     ) -> Session | Row:
         found = await self._find(steward, request.session, load)
         if found is None or request.tenant not in (None, found.tenant):
-            await self._barrier(steward.shard)  # a deposed owner must not deny a session
             raise NotFound(f"there is no session {request.session!r}")
         return found
 
@@ -196,10 +224,9 @@ class Service:
         return page.status
 
     async def _poll(self, steward: Steward, request: rq.ReadEvents) -> rq.Events:
-        """A deposed owner must not show an old state. We still owned the shard after the request
-        came if a commit woke us, or if we waited longer than a host goes unconfirmed."""
+        """A poll that waits is mostly ended by the commit that it needs, and so costs none."""
         shard, id, now = steward.shard, request.session, self._rt.now
-        deadline_s, fresh = now() + request.wait_s, False
+        deadline_s, fresh_seq = now() + request.wait_s, shard.log.unbuilt
         while True:
             found = await self._look_up(steward, request, load=False)
             if isinstance(found, Row) and (found.events > request.after or found.state in _OVER):
@@ -207,19 +234,24 @@ class Service:
             page = rq.Events([], status_of(id, found, now()), [], request.tokens_after or 0)
             if isinstance(found, Session):
                 _fill(page, found, request)
-            left_s = deadline_s - now()
-            if found.state in ENDINGS or page.provisional:
+            left_s, parked = deadline_s - now(), found.state == "parked"
+            if found.state in ENDINGS or (page.provisional and not parked):
                 return page
-            if not page.events and found.state != "parked" and left_s > 0.002:
-                woken = await self._wait(shard, id, left_s)
+            parking = parked and isinstance(found, Session) and found.unsettled
+            if not page.events and not parked and left_s > 0.002:
+                await self._wait(shard, id, left_s)
+                _require_owned(shard)
                 if not self._confirmed():
                     raise ShardMoved("this host cannot confirm that it owns the shard")
-                fresh = fresh or woken or request.wait_s > 2 * CONFIRMED_S
-            elif fresh:
+            elif shard.log.applied >= fresh_seq and not parking:
                 return page
             else:
                 await self._barrier(shard)
-                fresh = True
+
+
+def _require_owned(shard: Shard) -> None:
+    if not shard.owned:
+        raise ShardMoved(f"shard {shard.number} has moved")
 
 
 def _same(one: bytes, other: bytes) -> bool:

@@ -1,9 +1,8 @@
 """What clients are shown of sessions."""
 
 import heapq
-from bisect import bisect_right
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from itertools import chain, islice
 from operator import attrgetter
 
@@ -16,8 +15,6 @@ from stoker.host.session import Session
 from stoker.host.shard import Shard
 from stoker.protocol.outcomes import Failure, Timing
 from stoker.protocol.requests import ListSessions, SessionStatus, Timeline
-
-Entry = tuple[str, Session | Row]
 
 
 def status_of(id: str, found: Session | Row, now: float, brief: bool = False) -> SessionStatus:
@@ -67,36 +64,33 @@ def session_counts(runtime: Runtime) -> dict[str, int]:
     return dict(counts)
 
 
-def _in_order(shard: Shard, after: str) -> Iterator[Entry]:
-    rows, sessions = shard.rows, shard.sessions
-    ids = sorted([*rows, *sessions])
-    for id in islice(ids, bisect_right(ids, after), None):
-        yield id, rows.get(id) or sessions[id]
+class Listing:
+    """One page of sessions, gathered a shard or a host at a time."""
 
+    def __init__(self, query: ListSessions) -> None:
+        self.page: list[SessionStatus] = []
+        self._query = query
 
-def list_sessions(runtime: Runtime, query: ListSessions) -> list[SessionStatus]:
-    now, shards = runtime.now(), runtime.shards.values()
-    entries: Iterable[Entry]
-    if query.state == "working":
-        entries = sorted((s.id, s) for s in runtime.working.values() if s.id > query.after)
-    elif query.order == "id":
-        entries = heapq.merge(*(_in_order(shard, query.after) for shard in shards))
-    else:
-        entries = (e for s in shards for e in chain[Entry](s.rows.items(), s.sessions.items()))
-    entries = (
-        (id, found)
-        for id, found in entries
-        if query.tenant in (None, found.tenant)
-        and (query.state is None or query.state == found.state)
-        and (isinstance(found, Row) or found.opened)
-    )
-    if query.order == "slowest":
-        entries = heapq.nlargest(query.limit, entries, key=lambda entry: _turn_s(entry[1], now))
-    return [status_of(id, found, now, brief=True) for id, found in islice(entries, query.limit)]
+    def add_shard(self, shard: Shard, now: float) -> None:
+        query, rows, sessions = self._query, shard.rows, shard.sessions
+        ids: Iterable[str] = sessions if query.state == "working" else chain(rows, sessions)
+        if query.order == "id":
+            after = query.after
+            last = self.page[-1].id if len(self.page) == query.limit else "\x7f"
+            ids = sorted([id for id in ids if after < id < last])
+        entries: Iterable[tuple[str, Session | Row]] = (
+            (id, found)
+            for id in ids
+            if query.tenant in (None, (found := rows.get(id) or sessions[id]).tenant)
+            and (query.state is None or query.state == found.state)
+            and (isinstance(found, Row) or found.opened)
+        )
+        if query.order == "slowest":
+            entries = heapq.nlargest(query.limit, entries, key=lambda entry: _turn_s(entry[1], now))
+        self.add([status_of(*entry, now, brief=True) for entry in islice(entries, query.limit)])
 
-
-def merge_pages(pages: Iterable[list[SessionStatus]], query: ListSessions) -> list[SessionStatus]:
-    statuses = {status.id: status for page in pages for status in page}.values()
-    if query.order == "slowest":
-        return heapq.nlargest(query.limit, statuses, key=lambda status: status.turn_s)
-    return heapq.nsmallest(query.limit, statuses, key=lambda status: status.id)
+    def add(self, statuses: list[SessionStatus]) -> None:
+        slowest = self._query.order == "slowest"
+        self.page += statuses
+        self.page.sort(key=attrgetter("turn_s" if slowest else "id"), reverse=slowest)
+        del self.page[self._query.limit :]
