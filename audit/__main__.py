@@ -14,6 +14,7 @@ from audit.schedule import PROFILES
 _folder = click.argument("folder", type=click.Path(path_type=Path, resolve_path=True))
 _start = click.option("--start", type=float, required=True, help="When the load starts: Unix time.")
 _without = click.option("--without", type=click.Choice([*sabotage.EDITS]), help="Drop a safeguard.")
+_older = click.option("--older", default="", help="The `src` folder of an earlier release.")
 
 
 def _planning(command):
@@ -24,18 +25,20 @@ def _planning(command):
         click.option("--profile", type=click.Choice([*PROFILES]), default="storm"),
         click.option("--members", type=click.Choice([3, 5]), default=3),
         click.option("--ledgers", default=1),
+        click.option("--shards", default=64),
         click.option("--policy", default="aware"),
+        _older,
         _folder,
     ):
         command = option(command)
     return command
 
 
-def _plan(machines, folder, seed, seconds, users, profile, members, ledgers, policy):
+def _plan(machines, folder, seed, seconds, users, profile, members, ledgers, older, **settings):
     seed = secrets.randbelow(10**9) if seed is None else seed
-    plan = Plan(folder, seed, seconds, users, profile, members)
+    plan = Plan(folder, seed, seconds, users, profile, members, older)
     plan.lay_out(list(machines), ledgers)
-    plan.write(policy=policy)
+    plan.write(**settings | ({"policy": "audit.moody:policy"} if profile == "deposed" else {}))
     click.echo(f"seed {plan.seed}, profile {profile}, {ledgers} x {members} members")
     return plan
 
@@ -54,14 +57,15 @@ def main():
 @main.command()
 @_planning
 @click.option("--no-cuts", is_flag=True, help="Use loopback, where there are no namespaces.")
+@click.option("--hurried", is_flag=True, help="Fold logs and evict sessions every few seconds.")
 @_without
-def run(no_cuts, without, **options):
+def run(no_cuts, hurried, without, **options):
     """Run a whole audit on this machine, in the new FOLDER."""
     if not no_cuts:
         network.enter()
     plan = _plan(["127.0.0.1"] if no_cuts else [], **options)
-    if without:
-        sabotage.install(without, plan.folder)
+    if edits := sabotage.EDITS.get(without, []) + sabotage.HURRY * hurried:
+        sabotage.install(edits, plan.folder)
     asyncio.run(runs.on_one_machine(plan, None if no_cuts else network.Network(plan.places)))
     _judge([plan.folder / "records"])
 
@@ -70,14 +74,15 @@ def run(no_cuts, without, **options):
 @_folder
 @click.argument("names", nargs=-1, type=click.Choice([*probes.PROBES]))
 @_without
-def probe(folder, names, without):
+@_older
+def probe(folder, names, without, older):
     """Try the docs' other claims, or those NAMES, one by one, in the new FOLDER."""
     network.enter()
-    plan = Plan(folder, 0, 0, 0, "quiet")
+    plan = Plan(folder, 0, 0, 0, "quiet", older=older)
     plan.lay_out([])
     plan.write(app="audit.probes.app:app")
     if without:
-        sabotage.install(without, folder)
+        sabotage.install(sabotage.EDITS[without], folder)
     held = asyncio.run(probes.run(plan, network.Network(plan.places), names or probes.PROBES))
     sys.exit(int(not all(held)))
 

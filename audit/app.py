@@ -1,6 +1,7 @@
 """The audited app. `AUDIT_VERSION=2` deploys a version whose agents make different calls."""
 
 import asyncio
+import contextlib
 import json
 import os
 import random
@@ -89,7 +90,7 @@ def build(version, previous=()):
         me = Witness(f"{session}/v{version}.{life}")
         moves = Moves(me, parts)
         try:
-            for _ in range(me.dice.randint(2, 8)):
+            for _ in range(me.dice.randint(2, 60 if session.startswith("marathon") else 8)):
                 message, held = held or await _receive(me.dice.choice([None, None, 0.3])), ""
                 heard += 1
                 if message.startswith("bye"):
@@ -102,7 +103,17 @@ def build(version, previous=()):
             raise
         stoker.restart(session, rival, life + 1, heard, held)
 
+    app.agent(tally)
     return app
+
+
+async def tally() -> None:
+    """Repeats one number, and after it only text."""
+    kind = int
+    while True:
+        with contextlib.suppress(stoker.CallFailed):
+            stoker.emit(await stoker.receive(kind))
+            kind = str
 
 
 async def _glance(seconds):

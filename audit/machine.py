@@ -2,11 +2,16 @@
 
 import asyncio
 import contextlib
-import time
 
 from audit.processes import Node
-from audit.record import note
+from audit.record import note, now
 from audit.schedule import FOREVER, Drawing
+
+
+async def sleep_until(at):
+    """By the true clock, on a machine whose own may run fast or slow."""
+    while (left_s := at - now()) > 0:  # noqa: ASYNC110
+        await asyncio.sleep(min(left_s, 0.5))
 
 
 class Machine:
@@ -28,9 +33,8 @@ class Machine:
         """A machine that comes back in mid-run skips the faults that it missed."""
         async with asyncio.TaskGroup() as group:
             for fault in self._faults:
-                wait_s = start + fault.at - time.time()
-                if wait_s > -5:
-                    await asyncio.sleep(wait_s)
+                if now() < start + fault.at + 5:
+                    await sleep_until(start + fault.at)
                     group.create_task(self._do(fault))
                 elif fault.do == "deploy" and fault.names[0] in self.nodes:
                     self.nodes[fault.names[0]].version = "2"
@@ -40,10 +44,17 @@ class Machine:
         self._mend.set()
 
     @contextlib.asynccontextmanager
-    async def down(self, nodes):
+    async def down(self, nodes, gently=False):
         async with contextlib.AsyncExitStack() as stack:
-            await asyncio.gather(*(stack.enter_async_context(node.down()) for node in nodes))
+            downs = [node.down("main" if gently else "tree", gently) for node in nodes]
+            await asyncio.gather(*map(stack.enter_async_context, downs))
             yield
+
+    async def upgrade(self, nodes, gently=False):
+        """None starts until all have stopped."""
+        async with self.down(nodes, gently):
+            for node in nodes:
+                node.source = ""
 
     async def _do(self, fault):
         nodes = [self.nodes[name] for name in fault.names if name in self.nodes]
@@ -54,7 +65,11 @@ class Machine:
         elif fault.do != "cut" and nodes:
             names = [node.name for node in nodes]
             note("fault", do=fault.do, names=names, seconds=fault.seconds, how=fault.how)
-            await asyncio.gather(*(getattr(self, f"_{fault.do}")(node, fault) for node in nodes))
+            if fault.do == "upgrade":
+                await self.upgrade(nodes, fault.how == "gently")
+            else:
+                do = getattr(self, f"_{fault.do}")
+                await asyncio.gather(*(do(node, fault) for node in nodes))
 
     async def _last(self, fault):
         await (self._mend.wait() if fault.seconds == FOREVER else asyncio.sleep(fault.seconds))
@@ -89,8 +104,8 @@ class Machine:
     @contextlib.asynccontextmanager
     async def _drained(self, node, patience_s):
         """Goes on after `patience_s`, as an operator in a hurry would."""
-        path, deadline = f"/v1/drains/{node.name}", time.time() + patience_s
-        while time.time() < deadline:
+        path, deadline = f"/v1/drains/{node.name}", now() + patience_s
+        while now() < deadline:
             reply = await self.wire.once("PUT", path, "operator", limit_s=2)
             if reply.status == 200 and reply.body["remaining"] == 0:
                 note("drained", name=node.name)

@@ -11,6 +11,7 @@ import tomli_w
 
 STOKER = [sys.executable, "-m", "stoker"]
 TENANTS = ("red", "blue")
+RACERS_TENANT = "green"
 COUNTS = {"host": 3, "global": 2, "sandbox": 3, "models": 2, "mock": 2}
 SUBNET = "10.9"
 """Used only inside the run's own network namespaces."""
@@ -36,6 +37,8 @@ class Plan:
     users: int
     profile: str
     members: int = 3
+    older: str = ""
+    """The `src` folder of an earlier release, which nodes run until they are upgraded."""
     places: list[Place] = field(default_factory=list)
     tokens: dict[str, str] = field(default_factory=dict)
 
@@ -89,7 +92,8 @@ class Plan:
         config = {"app": "audit.app:app", "data": "data", **settings}
         self.config.write_text(tomli_w.dumps({**config, "ledgers": ledgers, "nodes": nodes}))
         _stoker("certs", self.config)
-        self.tokens = {tenant: _stoker("token", self.config, tenant) for tenant in TENANTS}
+        for tenant in (*TENANTS, RACERS_TENANT):
+            self.tokens[tenant] = _stoker("token", self.config, tenant)
         self.tokens["operator"] = _stoker("token", self.config, "operator", "--operator")
         fields = {key: value for key, value in asdict(self).items() if key != "folder"}
         (self.folder / "plan.json").write_text(json.dumps(fields))

@@ -3,33 +3,38 @@
 import asyncio
 import contextlib
 import os
-import random
 import shutil
 import signal
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import psutil
 
 from audit.plan import STOKER
-from audit.record import note
+from audit.record import note, now
 
 ROOT = Path(__file__).parents[1]
 STOP_S = 30
 SKEW_S = 8
 
 
+def environment(source=""):
+    """For a process that runs the release in `source`, or else this one."""
+    paths = filter(None, [source, str(ROOT), os.environ.get("PYTHONPATH")])
+    return {**os.environ, "PYTHONPATH": os.pathsep.join(paths)}
+
+
 class Node:
     def __init__(self, plan, place, prefix=()):
         self.name, self.role = place.name, place.role
         self.version = "1"
+        self.source = plan.older if plan.profile in ("upgrade", "rolling") else ""
         self.disk = plan.folder / "data" / place.name
         self._old_disk = plan.folder / "data" / f"{place.name}.old"
         self._log = plan.folder / "records" / f"{place.name}.log"
         mock = [sys.executable, "-m", "audit.model", place.ip, str(place.ports[0])]
-        skewed = [sys.executable, "-m", "audit.skewed", str(random.uniform(-SKEW_S, SKEW_S))]
+        skewed = [sys.executable, "-m", "audit.skewed", str(SKEW_S)]
         node = [
             *(skewed if plan.profile == "clocks" else STOKER),
             "node",
@@ -56,18 +61,18 @@ class Node:
             _signal(self._pick("tree"), signal.SIGKILL)
 
     def _start(self):
-        path = os.pathsep.join(filter(None, [str(ROOT), os.environ.get("PYTHONPATH")]))
-        env = {**os.environ, "AUDIT_VERSION": self.version, "PYTHONPATH": path}
         with self._log.open("a") as log:
             self._process = psutil.Popen(
                 self.command,
-                env=env,
+                env=environment(self.source) | {"AUDIT_VERSION": self.version},
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
                 start_new_session=True,
             )
-        note("start", name=self.name, version=self.version, pid=self._process.pid)
+        note(
+            "start", name=self.name, version=self.version, source=self.source, pid=self._process.pid
+        )
 
     def _pick(self, scope):
         """`main` is the node's own process, `children` those below it, and `tree` both."""
@@ -113,7 +118,7 @@ class Node:
     @contextlib.contextmanager
     def out(self, certain=True, still=lambda: True):
         """Notes a span in which this node certainly took no part in anything."""
-        since = time.time()
+        since = now()
         try:
             yield
         finally:

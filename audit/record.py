@@ -16,6 +16,7 @@ from random import Random
 
 FOLDER_VARIABLE = "AUDIT_RECORDS"
 VALUE = re.compile(r"[\w/.-]+#!?\w+")
+_BOOTED_AT = os.environ.get("AUDIT_BOOTED_AT")
 
 
 @cache
@@ -25,7 +26,13 @@ def _file(folder):
 
 
 def now():
-    """The true time, even in a node whose `time.time` has been set wrong."""
+    """The true time, even in a node whose `time.time` has been set wrong.
+
+    Where the machine's own clock will be set wrong or made to drift, `AUDIT_BOOTED_AT` gives the
+    Unix time at which its raw clock, which cannot be adjusted, read zero.
+    """
+    if _BOOTED_AT:
+        return float(_BOOTED_AT) + time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
     return time.clock_gettime(time.CLOCK_REALTIME)
 
 

@@ -3,10 +3,9 @@
 import asyncio
 import contextlib
 import os
-import time
 
-from audit.machine import Machine
-from audit.record import FOLDER_VARIABLE, note
+from audit.machine import Machine, sleep_until
+from audit.record import FOLDER_VARIABLE, note, now
 from audit.users import FINISH_S, Users
 from audit.wire import Wire
 
@@ -33,7 +32,7 @@ async def on_one_machine(plan, network):
         machine, users = Machine(plan, 0, wire, network), Users(plan, wire)
         async with beside(machine.keep()):
             await asyncio.wait_for(wire.ready(), BOOT_S)
-            start = time.time()
+            start = now()
             note("run", ledgers=plan.ledgers, profile=plan.profile)
             harm = asyncio.create_task(machine.harm(start))
             await users.work(start)
@@ -53,9 +52,9 @@ async def one_of_several(plan, index, start):
     async with open_wire(plan) as wire:
         machine, blackout = Machine(plan, index, wire), _blackout_at(plan, start)
         async with beside(machine.keep()):
-            if time.time() < blackout:
+            if now() < blackout:
                 async with beside(machine.harm(start)):
-                    await asyncio.sleep(blackout - 1 - time.time())
+                    await sleep_until(blackout - 1)
                     machine.mend()
                     await asyncio.sleep(1)
                 async with machine.down(machine.nodes.values()):
@@ -66,9 +65,9 @@ async def one_of_several(plan, index, start):
 async def users_of_several(plan, start):
     async with open_wire(plan) as wire:
         users = Users(plan, wire)
-        await asyncio.sleep(start - time.time())
+        await asyncio.sleep(start - now())
         note("run", ledgers=plan.ledgers, profile=plan.profile)
         await users.work(start)
-        await asyncio.sleep(_blackout_at(plan, start) + 1 - time.time())
+        await asyncio.sleep(_blackout_at(plan, start) + 1 - now())
         note("blackout")
         await users.read_back()

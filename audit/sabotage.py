@@ -1,4 +1,4 @@
-"""Copies of Stoker with one safeguard taken out, to show that the audit notices."""
+"""Copies of Stoker with a safeguard taken out, to show that the audit notices, or in a hurry."""
 
 import os
 import shutil
@@ -38,13 +38,18 @@ EDITS = {
         )
     ],
 }
+HURRY = [
+    ("host/steward.py", "FOLD_EVERY_S = 40.0", "FOLD_EVERY_S = 2.0"),
+    ("host/steward.py", "EVICT_AFTER_S = 60.0", "EVICT_AFTER_S = 1.0"),
+]
+"""Under frequent faults, a shard seldom stays with one host for long enough to fold its log."""
 
 
-def install(name, folder):
-    """The nodes that this process starts from now on run the damaged copy."""
+def install(edits, folder):
+    """The nodes that this process starts from now on run the changed copy."""
     copy = folder / "sabotaged" / "stoker"
     shutil.copytree(Path(stoker.__file__).parent, copy)
-    for file, old, new in EDITS[name]:
+    for file, old, new in edits:
         text = (copy / file).read_text()
         assert old in text, f"{file} has changed: it no longer has {old!r}"
         (copy / file).write_text(text.replace(old, new))

@@ -14,10 +14,14 @@ PROFILES = {
     "storm": "every kind of fault, on every kind of node",
     "ledger": "mostly on the ledger's members and their disks",
     "hosts": "mostly on hosts",
+    "marathon": "mostly on hosts, with long sessions and long journals",
     "sandboxes": "mostly on sandboxes",
     "deploy": "a storm, during a rolling deploy of a new version",
     "bulk": "mostly on hosts, with many values of 1.5 MB",
-    "clocks": "a storm, with each node's wall clock up to 8 s wrong",
+    "deposed": "hosts lose the ledger but not their clients, and the door refuses by chance",
+    "upgrade": "a storm, in which every node stops and starts on new code; needs --older",
+    "rolling": "a storm, in which one node at a time starts on new code; needs --older",
+    "clocks": "a storm, with each node's wall clock up to 8 s wrong, and jumping",
     "overload": "a storm, with three slots an instance",
     "tangle": "many links cut for good, one way or both, around a core that is whole",
     "crowd": "three slots an instance, and no fault but the last blackout",
@@ -41,7 +45,8 @@ class Drawing:
         self.ledgers = [(each, self.dice.sample(each, len(each) // 2)) for each in plan.ledgers]
         self.members, self.fragile = self.ledgers[0]
         self.weights = {"ledger": 3, "host": 5, "global": 1, "sandbox": 4, "models": 2, "mock": 1}
-        focuses = {"ledger": "ledger", "hosts": "host", "bulk": "host", "sandboxes": "sandbox"}
+        focuses = {"ledger": "ledger", "sandboxes": "sandbox"}
+        focuses |= dict.fromkeys(["hosts", "bulk", "marathon"], "host")
         if focus := focuses.get(plan.profile):
             self.weights[focus] = 40
 
@@ -51,6 +56,8 @@ class Drawing:
             return []
         if plan.profile == "tangle":
             return self.tangle()
+        if plan.profile == "deposed":
+            return self.depositions()
         disks = 4 if plan.profile == "ledger" else 1
         kinds = {
             self.kill: 6, self.pause: 6, self.isolate: 4, self.split: 2, self.links: 2,
@@ -67,6 +74,8 @@ class Drawing:
             at += dice.expovariate(1 / gap)
         if plan.profile == "deploy":
             faults += self.deploy()
+        if plan.profile in ("upgrade", "rolling"):
+            faults += self.upgrade()
         return sorted([*faults, *self.lasting(), *self.long_absence()], key=lambda fault: fault.at)
 
     def victim(self):
@@ -139,6 +148,34 @@ class Drawing:
         names = self.plan.names("sandbox") + self.plan.names("host")
         gap = self.plan.seconds * 0.8 / len(names)
         return [Fault(5 + gap * n, gap / 3, "deploy", [name]) for n, name in enumerate(names)]
+
+    def upgrade(self):
+        """Late, so that the older release leaves folded logs and idle sessions behind too."""
+        at, how = self.plan.seconds * 0.7, self.dice.choice(["tree", "gently"])
+        if self.plan.profile == "upgrade":
+            return [Fault(at, 1, "upgrade", self.everyone, how)]
+        names = self.plan.names("ledger", "global", "sandbox", "models") + self.plan.names("host")
+        gap = at / len(names)
+        return [Fault(at / 3 + gap * n, 0, "upgrade", [name], how) for n, name in enumerate(names)]
+
+    def depositions(self):
+        """A host that comes back makes the others slower to suspect, so most are killed."""
+        plan, dice, faults = self.plan, self.dice, []
+        for at in range(4, int(plan.seconds), 6):
+            host, lost = [dice.choice(plan.names("host"))], dice.choice([[], ["host"]])
+            others, how = plan.names("ledger", *lost), dice.choice(["both", "both", "out", "in"])
+            if at < plan.seconds * 0.7:
+                faults += [
+                    self.cut(at, 3, host, others, how),
+                    Fault(at + 2.5, 0.5, "kill", host, "tree"),
+                ]
+            else:
+                paused_s = dice.uniform(1.2, 3)
+                faults += [
+                    Fault(at, paused_s, "pause", host, "tree"),
+                    self.cut(at + 0.1, paused_s + dice.choice([0, 1]), host, others),
+                ]
+        return faults
 
     def long_absence(self):
         """A node returns with old requests in flight, after logs have been folded and trimmed."""

@@ -89,6 +89,8 @@ class Session:
                     if frame["event"] == "message":
                         self._read([data], after)
                         after = data["seq"]
+                    elif frame["event"] == "tokens":
+                        note("tokens", session=self.id, **data)
                     elif frame["event"] == "end":
                         fields = {"status": 200, "body": data, "host": host, "since": since}
                         note("reply", session=self.id, op="end", last=after, **fields)

@@ -1,9 +1,22 @@
-"""`python -m audit.skewed SECONDS ARGUMENTS` runs a Stoker command on a wrong wall clock."""
+"""`python -m audit.skewed SECONDS ARGUMENTS` runs a Stoker command on a wrong wall clock.
 
+The clock is up to SECONDS wrong. In half the processes it also jumps every few seconds.
+"""
+
+import random
 import runpy
 import sys
 import time
 
 _SKEW_S = float(sys.argv.pop(1))
-time.time = lambda: time.clock_gettime(time.CLOCK_REALTIME) + _SKEW_S
+_ERRORS_S = [random.uniform(-_SKEW_S, _SKEW_S) for _ in range(random.choice([1, 50]))]
+_STEADY_S = random.uniform(3, 15)
+
+
+def _wrong_time():
+    true = time.clock_gettime(time.CLOCK_REALTIME)
+    return true + _ERRORS_S[int(true / _STEADY_S) % len(_ERRORS_S)]
+
+
+time.time = _wrong_time
 runpy.run_module("stoker", run_name="__main__")

@@ -7,6 +7,7 @@ import time
 
 from audit.chats import Chat
 from audit.plan import TENANTS
+from audit.racers import Race
 from audit.record import note
 from audit.sessions import LIVE, Session
 
@@ -18,7 +19,7 @@ FINISH_S = 90
 class Users:
     def __init__(self, plan, wire):
         self.plan, self.wire = plan, wire
-        self.sessions, self.chats = [], []
+        self.sessions, self.chats, self.races = [], [], []
         self._numbers = itertools.count()
         self._until = 0.0
         self._idle = []
@@ -27,6 +28,8 @@ class Users:
         self._until = start + self.plan.seconds
         users = [self._talk() for _ in range(self.plan.users)]
         users += [self._chat() for _ in range(max(self.plan.users // 6, 1))]
+        racers, gap_s = (12, 0.03) if self.plan.profile == "deposed" else (3, 0.06)
+        users += [self._race(gap_s) for _ in range(racers)]
         await _all("work", [*users, self._list()], self._until + FINISH_S - time.time())
 
     async def read_back(self):
@@ -41,12 +44,13 @@ class Users:
                     await each.end("bye")
                 await each.read_back()
 
-        await _all("read back", [*map(finish, self.sessions + self.chats)], 2 * FINISH_S)
+        everyone = [*self.sessions, *self.chats, *self.races]
+        await _all("read back", [*map(finish, everyone)], 2 * FINISH_S)
 
     async def _talk(self):
         while time.time() < self._until:
             session = await self._next_session()
-            for _ in range(random.randint(1, 12)):
+            for _ in range(random.randint(1, 200 if self.plan.profile == "marathon" else 12)):
                 for _ in range(random.choice([1, 1, 1, 3])):
                     await session.send()
                 await asyncio.gather(session.catch_up(), session.meddle())
@@ -76,6 +80,11 @@ class Users:
             for _ in range(random.randint(1, 8)):
                 if time.time() < self._until:
                     await chat.turn()
+
+    async def _race(self, gap_s):
+        while time.time() < self._until:
+            self.races.append(Race(self.wire, next(self._numbers), gap_s))
+            await self.races[-1].run(self._until)
 
     async def _list(self):
         while time.time() < self._until:

@@ -2,12 +2,12 @@
 
 from collections import Counter
 
-from audit.checks import clients, futures, holders, progress
+from audit.checks import clients, futures, holders, progress, races
 from audit.checks.index import Record
 
 __all__ = ["CHECKS", "Record", "findings", "report"]
 
-CHECKS = [*futures.CHECKS, *holders.CHECKS, *clients.CHECKS, *progress.CHECKS]
+CHECKS = [*futures.CHECKS, *holders.CHECKS, *clients.CHECKS, *races.CHECKS, *progress.CHECKS]
 SHOWN = 4
 
 
@@ -21,10 +21,10 @@ def report(record):
     found = findings(record)
     faults = Counter(fault["do"] for fault in record.of("fault"))
     attempts = len(record.of("begin", "asked"))
-    refusals = sum(reply["status"] == 429 for reply in record.of("reply", "chat"))
+    refusals = sum(reply["status"] == 429 for reply in record.of("reply", "chat", "race"))
     lines = [
         f"{len(record.by('reply', 'session'))} sessions, {len(record.outcomes)} futures, "
-        f"{attempts} attempts, {len(record.of('reply', 'chat'))} replies, "
+        f"{attempts} attempts, {len(record.of('reply', 'chat', 'race'))} replies, "
         f"{sum(saw['replaying'] for saw in record.of('saw'))} outcomes replayed, "
         f"{holders.moves(record)} moves of a holder, "
         f"{sum(end - start for start, end in record.no_majority):.0f} s with no majority",

@@ -46,6 +46,18 @@ def events_in_order(record):
             counts[agent] = number
 
 
+def real_tokens(record):
+    """Provisional text is, at its offset, what a model was saying to that session."""
+    said = defaultdict(list)
+    for asked in record.of("asked"):
+        said[asked["value"].partition("/")[0]].append(asked["value"])
+    for piece in record.of("tokens"):
+        if not any(
+            each.startswith(piece["text"], piece["offset"]) for each in said[piece["session"]]
+        ):
+            yield f"no model said {piece}"
+
+
 def agents_own_their_calls(record):
     """A helper returns without waiting for its last tool, or for the event that carries it."""
     events, finished = _events(record), record.by("read_back", "session")
@@ -176,6 +188,7 @@ def idempotent_chats(record):
 CHECKS = [
     same_events,
     events_in_order,
+    real_tokens,
     agents_own_their_calls,
     each_message_once,
     one_opening,

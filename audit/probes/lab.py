@@ -11,6 +11,7 @@ import tomllib
 import tomli_w
 
 from audit.plan import STOKER
+from audit.processes import environment
 
 
 class Lab:
@@ -125,10 +126,15 @@ class Lab:
             self.plan.config.write_text(before)
             await self.restart()
 
-    async def command(self, *arguments, prefix=()):
+    async def command(self, *arguments, prefix=(), source=""):
         """Returns the exit code and the output."""
         process = await asyncio.create_subprocess_exec(
-            *prefix, *STOKER, *map(str, arguments), stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+            *prefix,
+            *STOKER,
+            *map(str, arguments),
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            env=environment(source),
         )
         output, _ = await process.communicate()
         return process.returncode, output.decode()

@@ -158,14 +158,20 @@ async def long_outage(lab):
 
 
 async def backup_and_restore(lab):
-    plan, file = lab.plan, lab.plan.folder / "ledger.backup"
+    """With `--older`, that release writes the data and the backup, and this one restores it."""
+    plan, file, nodes = lab.plan, lab.plan.folder / "ledger.backup", [*lab.machine.nodes.values()]
+    if plan.older:
+        async with lab.machine.down(nodes):
+            for node in nodes:
+                node.source = plan.older
+                await node.spoil_disk("empty")
+        await lab.wire.ready()
     async with Crowd(lab).talking() as crowd:
         await asyncio.sleep(45)
         async with lab.nodes("host")[0].down():
             before = {id: list(events) for id, events in crowd.events.items()}
-            lab.expect(
-                "a backup under load", (await lab.command("backup", plan.config, file))[0], 0
-            )
+            code, _ = await lab.command("backup", plan.config, file, source=plan.older)
+            lab.expect("a backup under load", code, 0)
             await asyncio.sleep(3)
     later = await lab.open("echo")
     code, _ = await lab.command("restore", plan.config, file)
@@ -173,8 +179,9 @@ async def backup_and_restore(lab):
     lab.expect("  and harms nothing", await lab.send(later, "hello"), 200)
     async with lab.machine.down(lab.nodes("host", "global", "sandbox", "models")):
         async with lab.machine.down(lab.nodes("ledger")):
-            for member in lab.nodes("ledger"):
-                await member.spoil_disk("empty")
+            for node in nodes:
+                node.source = ""
+                await node.spoil_disk("empty")
         await lab.members_running()
         whole = file.read_bytes()
         file.write_bytes(whole[: len(whole) * 2 // 3])

@@ -44,6 +44,7 @@ def forgeries(entries):
     event = first("event", lambda e: "answer" in e["value"])
     opening = first("reply", lambda e: e["op"] == "open" and e["status"] == 200)
     status = opening["body"]
+    race = first("race", lambda e: e["op"] == "send" and e["status"] == 200)
     members = first("run")["ledgers"][0]
     return {
         "one_value": [like(dependent, value=other)],
@@ -60,6 +61,7 @@ def forgeries(entries):
         "right_state": [like(method, state=["left#behind"])],
         "same_events": [like(event, at=0)],
         "events_in_order": [like(event, seq=10_000)],
+        "real_tokens": [like(event, kind="tokens", offset=0, text="another#0")],
         "agents_own_their_calls": [
             like(begin, kind="given", label=record.label_of(dependent["value"]))
         ],
@@ -73,6 +75,8 @@ def forgeries(entries):
             like(first("list"), tenant=status["tenant"], listed={}, complete=True, since=end)
         ],
         "idempotent_chats": [like(first("chat"), misuse=True, status=200)],
+        "replies_agree": [like(race, op="open", status=429, shown=None, since=end)],
+        "refusals_are_final": [like(race, status=400, shown=None, since=end)],
         "all_finish": [like(first("phase"), stuck=1)],
         "no_node_exits": [like(begin, kind="exit", name="host-0", code=1)],
     }
