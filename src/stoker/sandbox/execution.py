@@ -7,32 +7,31 @@ from stoker.protocol.outcomes import Result, Status, Timing
 from stoker.protocol.steps import Invoke, Run
 from stoker.sandbox.jobs import Prepare
 from stoker.workflow.app import App
-from stoker.workflow.tooling import Step, find_routine, result_of, running
+from stoker.workflow.tooling import Step, find_routine, result_of, run_as
 
 
 async def execute(app: App, objects: dict[str, Any], run: Run, prepare: Prepare) -> Result:
-    """Whatever the tool raises becomes the result, cancellation and `sys.exit` included."""
+    """Needs a task of its own. Whatever the tool raises becomes the result, even `sys.exit`."""
     invoke = run.work
     assert isinstance(invoke, Invoke)
     target = invoke.target
     try:
         routine = find_routine(app, invoke.name, invoke.version)
         if target is None:
-            with running(Step(run.key, run.instance, run.session, run.tries)):
-                return Result(Status.OK, await routine.call(invoke.args), Timing())
-        step = Step(run.key, run.instance, run.session, run.tries, target.object, target.fence)
+            run_as(Step(run.key, run.instance, run.session, run.tries))
+            return Result(Status.OK, await routine.call(invoke.args), Timing())
+        run_as(Step(run.key, run.instance, run.session, run.tries, target.object, target.fence))
         timing = Timing()
-        with running(step):
-            if prepare is not Prepare.REUSE:
-                objects.pop(target.object, None)
-                clock = asyncio.get_running_loop().time
-                began_at = clock()
-                state = target.state if prepare is Prepare.RESTORE else None
-                objects[target.object] = await routine.open(target.init_args, state)
-                timing.recompute_s = 0.0 if state is None else clock() - began_at
-            instance = objects[target.object]
-            value = await routine.call(invoke.args, instance)
-            return Result(Status.OK, value, timing, state=await routine.snapshot(instance))
+        if prepare is not Prepare.REUSE:
+            objects.pop(target.object, None)
+            clock = asyncio.get_running_loop().time
+            began_at = clock()
+            state = target.state if prepare is Prepare.RESTORE else None
+            objects[target.object] = await routine.open(target.init_args, state)
+            timing.recompute_s = 0.0 if state is None else clock() - began_at
+        instance = objects[target.object]
+        value = await routine.call(invoke.args, instance)
+        return Result(Status.OK, value, timing, state=await routine.snapshot(instance))
     except GeneratorExit:
         raise
     except BaseException as error:

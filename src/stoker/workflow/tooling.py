@@ -17,7 +17,10 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass
+from types import CoroutineType
 from typing import TYPE_CHECKING, Any
+
+from msgspec import Struct
 
 from stoker.errors import BadRequest, NotFound, StokerError, TooLarge
 from stoker.protocol.outcomes import Result, Retry, failed
@@ -30,8 +33,7 @@ if TYPE_CHECKING:
     from stoker.workflow.app import App
 
 
-@dataclass(frozen=True, slots=True)
-class Step:
+class Step(Struct, frozen=True, gc=False):
     """The attempt that a tool or method is running as."""
 
     key: str
@@ -48,6 +50,8 @@ class Step:
 
 
 _STEP: ContextVar[Step] = ContextVar("stoker.step")
+run_as = _STEP.set
+"""Like `running`, for the rest of the current task."""
 
 
 def step() -> Step:
@@ -86,7 +90,9 @@ class Routine:
         """Decode the arguments, run the body, and encode its result."""
         given = self.signature.decode(args)
         own = () if self.cls is None else (instance,)
-        value = await _settled(self.function(*own, **given))
+        value = self.function(*own, **given)
+        if type(value) is CoroutineType or inspect.isawaitable(value):
+            value = await value
         return self.signature.result.encode(value, self.signature.result_what)
 
     async def open(self, init_args: bytes, state: bytes | None) -> object:
@@ -111,7 +117,7 @@ class Routine:
 
 def find_routine(app: App, name: str, version: str) -> Routine:
     """Raises `NotFound`, as it may during a deploy: another sandbox could have that version."""
-    code: App | None = app.versions().get(version)
+    code: App | None = app if version == app.version else app.versions().get(version)
     if code is None:
         raise NotFound(f"this sandbox does not have version {version!r} of {app.name}")
     if name not in code.routines:

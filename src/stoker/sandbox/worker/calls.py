@@ -2,7 +2,6 @@
 
 import asyncio
 import faulthandler
-import gc
 import importlib
 import mmap
 import os
@@ -30,13 +29,12 @@ from stoker.sandbox.pipe import (
 )
 from stoker.sandbox.worker import children, scopes
 from stoker.sandbox.worker.children import Child
+from stoker.sandbox.worker.cycles import Collector
 from stoker.sandbox.worker.offloop import OffLoop
 from stoker.sandbox.worker.pace import PacedLoop
 from stoker.sandbox.worker.scopes import Scope, Watched
 from stoker.workflow.app import App
 from stoker.workflow.loading import load_app
-
-_GC_THRESHOLDS = (20_000, 20, 50)
 
 
 class _Worker:
@@ -129,10 +127,12 @@ async def _serve(
     app: App | ConfigError, loop: PacedLoop, node: socket.socket, slot: memoryview
 ) -> None:
     worker = _Worker(App("unloadable") if isinstance(app, ConfigError) else app, loop, node, slot)
+    collector = Collector()
     await worker.pipe.open()
     worker.pipe.send(Broken(str(app)) if isinstance(app, ConfigError) else _catalog(app))
     while True:
         slot[2] += 1
+        collector.tend(loop.calls)
         await asyncio.sleep(PULSE_S)
 
 
@@ -156,8 +156,6 @@ def serve(spec: str, beat_s: float, node_fd: int, slot_fd: int) -> None:
         app = load_app(spec)
     except ConfigError as error:
         app = error
-    gc.freeze()
-    gc.set_threshold(*_GC_THRESHOLDS)
     runner = OffLoop(loop := PacedLoop(beat_s))
     if isinstance(app, App):
         runner.adopt(app)

@@ -1,0 +1,83 @@
+"""What a worker does differently once it holds many calls."""
+
+import gc
+import time
+import weakref
+from contextlib import closing
+
+import pytest
+
+from stoker.sandbox.worker import cycles, pace
+
+BEAT_S = 0.01
+MONOTONIC, WALL = 500.0, 1000.0
+
+
+@pytest.fixture
+def loop(monkeypatch):
+    monkeypatch.setattr(time, "time", lambda: WALL)
+    with closing(pace.PacedLoop(BEAT_S)) as loop:
+        loop.time = lambda: MONOTONIC
+        loop.calls = pace.CROWD
+        yield loop
+
+
+def due_in(loop, delay_s):
+    return loop.call_later(delay_s, print).when() - MONOTONIC
+
+
+def test_long_timers_ring_together_before_a_beat_in_order_and_never_early(loop):
+    asked = [0.9971 + n * 0.0007 for n in range(15)]
+    due = [due_in(loop, delay_s) for delay_s in asked]
+    assert due == sorted(set(due))
+    assert all(at >= delay_s for at, delay_s in zip(due, asked, strict=True))
+    assert due == pytest.approx([1.007] * len(due), abs=1e-4)
+
+
+def test_short_timers_and_those_of_a_quiet_worker_are_exact(loop):
+    assert due_in(loop, 0.091) == pytest.approx(0.091)
+    loop.calls -= 1
+    assert due_in(loop, 1.001) == pytest.approx(1.001)
+
+
+@pytest.mark.parametrize(
+    ("phase_s", "took_s", "held_s"),
+    [(0.001, 1, 0.006), (0.006, 1, 0.001), (0.008, 1, 0), (0.001, 0.05, 0)],
+)
+def test_a_long_calls_result_waits_for_the_batch_but_never_past_a_beat(
+    loop, monkeypatch, phase_s, took_s, held_s
+):
+    monkeypatch.setattr(time, "time", lambda: WALL + phase_s)
+    assert loop.hold_s(MONOTONIC - took_s) == pytest.approx(held_s)
+
+
+class Knot:
+    def __init__(self):
+        self.knot = self
+
+
+@pytest.fixture
+def collector(monkeypatch):
+    thresholds = gc.get_threshold()
+    monkeypatch.setattr(cycles.sys, "getallocatedblocks", lambda: 1000)
+    yield cycles.Collector()
+    gc.unfreeze()
+    gc.set_threshold(*thresholds)
+
+
+def test_old_cycles_are_collected_once_calls_do_not_explain_the_heap(collector, monkeypatch):
+    old = Knot()
+    young_ref, old_ref = weakref.ref(Knot()), weakref.ref(old)
+    collector.tend(cycles.CALLS_MIN)
+    assert young_ref() is None
+    del old
+
+    def tend(calls, blocks):
+        monkeypatch.setattr(cycles.sys, "getallocatedblocks", lambda: blocks)
+        for _ in range(cycles.ROUNDS_BETWEEN_LOOKS):
+            collector.tend(calls)
+
+    tend(4 * cycles.CALLS_MIN, 4000)
+    assert old_ref() is not None
+    tend(0, 7000)
+    assert old_ref() is None
