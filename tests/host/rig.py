@@ -6,6 +6,7 @@ import inspect
 import time
 from collections import Counter
 from random import Random
+from zlib import crc32
 
 import msgspec
 
@@ -130,6 +131,26 @@ def make_app(runs, version="1", previous=()):
     @app.agent
     async def fan(width: int, seconds: float = 0.0) -> list[str]:
         return await asyncio.gather(*(once(str(n), seconds) for n in range(width)))
+
+    @app.agent
+    async def grind(label: str, steps: int, size: int, rounds: int = 1) -> int:
+        """The checksum of many slow steps, of which it forgets all but the last round."""
+        total = 0
+        for n in range(steps):
+            total = crc32((await work(f"{label}/{rounds}/{n}", 5, size)).encode(), total)
+        if rounds > 1:
+            stoker.restart(label, steps, size, rounds - 1)
+        return total
+
+    @app.agent
+    async def crew(label: str, lanes: list[list[tuple[int, int]]], size: int) -> list[int]:
+        """Lanes run side by side. Each is a series of children, as (steps, rounds)."""
+
+        async def lane(number: int) -> int:
+            jobs = enumerate(lanes[number])
+            return sum([await grind(f"{label}.{number}.{n}", s, size, r) for n, (s, r) in jobs])
+
+        return await asyncio.gather(*map(lane, range(len(lanes))))
 
     @app.agent
     async def restless(width: int = 0, again: bool = True) -> None:

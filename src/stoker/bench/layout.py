@@ -24,6 +24,8 @@ from stoker.standins.spec import ModelSpec
 _SAMPLE_SESSIONS, _SAMPLE_TURNS = 40, 10
 _STEP_OVERHEAD_S = 0.005
 _SEATS_PER_GENERATOR = 10_000
+_SHARDS_PER_HOST = 3
+"""Each costs the ledger a key a commit. Fewer would leave a dead host's work to one survivor."""
 
 
 class Strike(NamedTuple):
@@ -80,12 +82,12 @@ class Layout:
     def settings(self, job: Job) -> dict[str, Any]:
         """Fields of the cluster's configuration."""
         chosen = job.scenario.cluster
-        settings = {
+        return {
             "policy": job.policy,
             "speed": job.speed,
             "policy_options": chosen.policy_options,
+            "shards": chosen.shards or _SHARDS_PER_HOST * self.hosts,
         }
-        return settings | ({"shards": chosen.shards} if chosen.shards else {})
 
     def instances(self, job: Job, urls: Sequence[str]) -> list[list[InstanceConfig]]:
         models, sandboxes = job.scenario.models, job.scenario.sandboxes

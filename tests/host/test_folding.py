@@ -1,0 +1,96 @@
+"""Sessions that work through many folds, so that their records are partly in the log."""
+
+import asyncio
+from collections import Counter
+from random import Random
+from zlib import crc32
+
+import pytest
+
+from stoker.host import chunks
+from stoker.host.history import History
+from stoker.ledger.interface import Put
+from stoker.ledger.memory import MemoryLedger
+from tests.host.rig import crash_hosts, noise, reach, reach_state, simulated, stored, stored_bytes
+
+SIZE = 2000
+
+
+def checksum(label, steps):
+    total = 0
+    for n in range(steps):
+        total = crc32(noise(f"{label}/1/{n}", SIZE).encode(), total)
+    return total
+
+
+async def run_crew(c, label, lanes):
+    s = await c.user.open("crew", {"label": label, "lanes": lanes, "size": SIZE})
+    assert await s.result() == [
+        sum(checksum(f"{label}.{number}.{n}", steps) for n, (steps, _) in enumerate(lane))
+        for number, lane in enumerate(lanes)
+    ]
+
+
+def random_lanes(rng):
+    def job():
+        return rng.choice((1, 8, 30, 70)), rng.choice((1, 1, 2))
+
+    return [[job() for _ in range(rng.randint(1, 4))] for _ in range(rng.randint(1, 5))]
+
+
+@pytest.mark.parametrize("seed", range(6))
+@simulated(retention_s=40)
+async def test_a_takeover_finds_every_step_of_a_partly_folded_session(c, monkeypatch, seed):
+    kinds, pack, rng = Counter(), chunks.pack, Random(seed)
+
+    def counting(shard, session, seq, value):
+        kinds[isinstance(value, History)] += 1
+        return pack(shard, session, seq, value)
+
+    async def crashes():
+        while True:
+            await asyncio.sleep(rng.uniform(20, 260))
+            await crash_hosts(c)
+
+    monkeypatch.setattr(chunks, "pack", counting)
+    crashing = asyncio.create_task(crashes())
+    await asyncio.gather(*(run_crew(c, f"s{n}", random_lanes(rng)) for n in range(6)))
+    crashing.cancel()
+    assert kinds[True] and kinds[False] and c.counters()["entries_replayed"]
+    assert {count for name, count in c.runs.items() if name.startswith("began")} == {1}
+    await reach(lambda: not stored(c), within_s=300)
+
+
+@simulated(shards=1)
+async def test_the_steps_of_agents_that_end_young_are_never_copied(c, monkeypatch):
+    written, apply = Counter(), MemoryLedger.apply
+
+    def counting(self, guards, writes, reads):
+        for put in (write for write in writes if isinstance(write, Put)):
+            written[put.key.partition(b"/")[0]] += len(put.value)
+        return apply(self, guards, writes, reads)
+
+    monkeypatch.setattr(MemoryLedger, "apply", counting)
+    await run_crew(c, "s", [[(n, 1), *[(50, 1)] * 4] for n in range(1, 50, 4)])
+    assert written[b"chunk"] < 0.6 * written[b"log"]
+
+
+@simulated(shards=1)
+async def test_a_long_lived_agent_does_not_hold_the_log_for_ever(c):
+    working = asyncio.create_task(run_crew(c, "s", [[(600, 1)]]))
+    await asyncio.sleep(2900)
+    assert len(stored(c, b"log/")) < 120 and stored_bytes(c) < 600 * SIZE
+    await working
+
+
+@simulated(shards=1, retention_s=1)
+async def test_an_expired_session_is_not_brought_back_by_the_log(c):
+    working = asyncio.create_task(run_crew(c, "s", [[(200, 1)]] * 4))
+    await asyncio.sleep(400)
+    ended = await c.user.open("once", {}, id="ended")
+    await reach_state(ended, "done")
+    await reach(lambda: c.counters()["sessions_expired"], within_s=500)
+    await crash_hosts(c)
+    again = await c.user.open("once", {"label": "again"}, id="ended")
+    assert await again.result() == "again@1"
+    await working
