@@ -1,4 +1,3 @@
-import asyncio
 import json
 from contextlib import aclosing, asynccontextmanager
 
@@ -175,7 +174,7 @@ async def test_an_endless_reply_is_cut_off(monkeypatch):
 
 async def test_timeouts_and_cancellations_close_the_connection(until):
     async with engine_on(never) as (engine, mock):
-        asking = asyncio.create_task(ask(engine))
+        asking = ask(engine)
         await until(lambda: mock.chats)
         asking.cancel()
         await until(lambda: mock.aborted == 1)

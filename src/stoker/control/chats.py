@@ -27,6 +27,7 @@ class _Chat:
     charged_bytes: int = 0
     lent: bool = False
     """A step is using the transcript, and may append its reply."""
+    warmable: bool = True
 
 
 class Chats:
@@ -45,7 +46,7 @@ class Chats:
         chat = self._chats.get(name)
         return None if chat is None else chat.transcript
 
-    def extend(self, prompt: Prompt, lend: bool) -> Transcript | None:
+    def extend(self, prompt: Prompt, lend: bool, warmable: bool = True) -> Transcript | None:
         """The whole prompt, or None if its base is not here."""
         chat = self._chats.get(prompt.chat)
         if prompt.base_count == 0:
@@ -62,7 +63,7 @@ class Chats:
             chat = self._chats[prompt.chat] = _Chat(transcript)
         chat.transcript, chat.lent, chat.cache_salt = transcript, lend, prompt.cache_salt
         if lend:
-            chat.options = prompt.options
+            chat.options, chat.warmable = prompt.options, warmable
         self._charge(prompt.chat, chat)
         return transcript
 
@@ -83,7 +84,7 @@ class Chats:
         None if the chat is forgotten: without its salt, a private prefix would be cached for all.
         """
         chat = self._chats.get(order.chat)
-        if chat is None:
+        if chat is None or not chat.warmable:
             return None
         messages = order.transcript.messages[:]
         if order.last_message_chars is not None:

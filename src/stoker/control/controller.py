@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import cast
 
+from stoker.control.blame import SUSPECT_CRASHES
 from stoker.control.chats import Chats
 from stoker.control.effects import Abort, Outbox, Retain, Send, Start, StartWarm, WakeAt
 from stoker.control.held import FINISHED, OFFERED, QUEUED, RUNNING, Held, fence_of
@@ -124,6 +125,8 @@ class Controller:
         if step.transcript is not None:
             if result.status is Status.OK:
                 step.transcript.append(result.value)
+            elif result.suspicion is not None and step.chat is not None:
+                self._chats.forget(step.chat)  # or it might be warmed, and crash the engine again
             self._give_back(step)
         step.phase, step.result, step.repeats = FINISHED, result, 0
         self._finished[step] = None
@@ -148,6 +151,8 @@ class Controller:
             step.streamed_chars += len(text)
 
     def on_warmed(self, order: Warm, result: Result, now: float) -> None:
+        if result.suspicion is not None:
+            self._chats.forget(order.chat)
         self._scheduler.warmed(order, result, now)
         self._advance(now)
 
@@ -234,7 +239,8 @@ class Controller:
         # A step that the host had to send again stays put, or a bad move could be made for ever.
         work, movable = run.work, run.tries == 1 and not fence_of(run)
         if isinstance(work, Prompt):
-            transcript = self._chats.extend(work, lend=True)
+            # A prompt that crashes engines would do so while it is warmed, and escape the blame.
+            transcript = self._chats.extend(work, lend=True, warmable=run.tries <= SUSPECT_CRASHES)
             if transcript is None:
                 return None
             step = Held(run.key, run.session, self.instance.pool, run.hint, now, movable)

@@ -4,11 +4,14 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from math import inf
+from random import Random
 
+from stoker.control.blame import CLEAN, SUSPECT_CRASHES, crashed, excused, wait_s
 from stoker.control.effects import Start, StartWarm
 from stoker.control.executors import Completion, Engine
 from stoker.control.switchboard import Switchboard
-from stoker.protocol.outcomes import Retry, Status, failed
+from stoker.protocol.outcomes import Result, Retry, Status, Suspicion, failed
 from stoker.protocol.steps import Prompt, Run
 
 PROBE_S = 1.0
@@ -17,6 +20,18 @@ IDLE_PROBE_S = 5.0
 FAILURE_PROBE_S = 0.1
 """The least time between probes, however many requests fail."""
 WARM_TIMEOUT_S = 120.0
+
+
+class _Request:
+    __slots__ = ("began_s", "reply", "run", "sent_s", "suspicion", "waited_s")
+
+    reply: asyncio.Future[Result]
+
+    def __init__(self, run: Run, suspicion: Suspicion, now: float) -> None:
+        self.run = run
+        self.suspicion = suspicion
+        self.began_s = self.sent_s = now
+        self.waited_s = 0.0
 
 
 class EngineDriver:
@@ -29,7 +44,8 @@ class EngineDriver:
         board: Switchboard,
         tasks: asyncio.TaskGroup,
         flush: Callable[[], None],
-        changed: Callable[[], None],
+        changed: Callable[[str], None],
+        rng: Random,
     ) -> None:
         self.engine = engine
         self._name = name
@@ -37,45 +53,88 @@ class EngineDriver:
         self._tasks = tasks
         self._flush = flush
         self._changed = changed
-        self._now = asyncio.get_running_loop().time
-        self._requests: dict[str, tuple[Run, asyncio.Task[None]]] = {}
-        self._suspect = asyncio.Event()
-        self._answered_s = float("-inf")
+        self._rng = rng
+        self._loop = asyncio.get_running_loop()
+        self._now = self._loop.time
+        self._requests: dict[str, _Request] = {}
+        self._trial = asyncio.Lock()
+        """Held while a suspect is with the engine."""
+        self._tried_s = -inf
+        """When one last went down with it."""
+        self._doubted = asyncio.Event()
+        self._answered_s = -inf
 
     def start(self, start: Start) -> None:
-        self._requests[start.run.key] = start.run, self._tasks.create_task(self._complete(start))
+        run, prompt = start.run, start.run.work
+        assert isinstance(prompt, Prompt)
+        on_text = partial(self._on_text, run) if prompt.stream else None
+        completion = Completion(
+            prompt.chat, start.messages, prompt.options, start.priority, prompt.cache_salt,
+            run.timeout_s, on_text,
+        )  # fmt: skip
+        request = self._requests[run.key] = _Request(run, prompt.suspicion or CLEAN, self._now())
+        if request.suspicion.crashes < SUSPECT_CRASHES:
+            reply = self.engine.complete(completion)
+        else:
+            request.sent_s = inf
+            reply = self._try_suspect(request, completion)
+        request.reply = asyncio.ensure_future(reply, loop=self._loop)
+        request.reply.add_done_callback(partial(self._on_reply, run))
 
     def abort(self, run: Run) -> None:
-        _, request = self._requests.pop(run.key)
-        request.cancel()
+        self._requests.pop(run.key).reply.cancel()
+
+    def stop(self) -> None:
+        while self._requests:
+            self._requests.popitem()[1].reply.cancel()
 
     def warm(self, start: StartWarm) -> None:
         self._tasks.create_task(self._warm(start))
 
-    async def _complete(self, start: Start) -> None:
-        run, prompt = start.run, start.run.work
-        assert isinstance(prompt, Prompt)
-        on_text = partial(self._on_text, run) if prompt.stream else None
-        result = await self.engine.complete(
-            Completion(
-                prompt.chat,
-                start.messages,
-                prompt.options,
-                start.priority,
-                prompt.cache_salt,
-                run.timeout_s,
-                on_text,
-            )
-        )
+    async def _try_suspect(self, request: _Request, completion: Completion) -> Result:
+        request.waited_s = wait_s(request.suspicion, self._rng)
+        await asyncio.sleep(request.waited_s)
+        async with self._trial:
+            if await self.engine.describe() is None:
+                return self._down()
+            request.sent_s = self._now()
+            return await self.engine.complete(completion)
+
+    def _on_reply(self, run: Run, reply: asyncio.Future[Result]) -> None:
+        request = self._requests.get(run.key)
+        if request is None or request.reply is not reply or reply.cancelled():
+            return
+        del self._requests[run.key]
+        try:
+            self._finish(request, reply.result())
+        except Exception as error:
+            self._tasks.create_task(_fail_node(error))
+
+    def _finish(self, request: _Request, result: Result) -> None:
         now = self._now()
-        if self._requests.get(run.key) == (run, asyncio.current_task()):
-            del self._requests[run.key]
         if result.status is Status.OK:
             self._answered_s = now
         elif result.retry is Retry.FREE:
-            self._suspect.set()
-        self._board.controllers[self._name].on_finished(run, result, now)
+            self._doubted.set()
+            if result.suspicion is not None:
+                result = self._judge(request, result, now)
+        self._board.controllers[self._name].on_finished(request.run, result, now)
         self._flush()
+
+    def _judge(self, request: _Request, result: Result, now: float) -> Result:
+        if request.sent_s <= now:
+            if request.waited_s:
+                self._tried_s = now
+            return crashed(result, request.suspicion, request.waited_s, now - request.sent_s)
+        if self._tried_s >= request.began_s:  # Or two that both crash it would clear each other.
+            result.suspicion = request.suspicion
+            return result
+        return excused(result, request.suspicion)
+
+    def _down(self) -> Result:
+        result = failed("EngineDown", f"{self._name} stopped answering", Retry.FREE)
+        result.suspicion = Suspicion(crashes=1)
+        return result
 
     def _on_text(self, run: Run, text: str) -> None:
         self._answered_s = self._now()
@@ -101,14 +160,14 @@ class EngineDriver:
     async def watch(self) -> None:
         """A reply is proof of health, so an engine that keeps answering is never probed."""
         while True:
-            self._suspect.clear()
+            self._doubted.clear()
             probed_s = self._now()
             await self._probe(probed_s)
             await asyncio.sleep(FAILURE_PROBE_S)
-            while not self._suspect.is_set():
+            while not self._doubted.is_set():
                 with suppress(TimeoutError):
                     async with asyncio.timeout(PROBE_S):
-                        await self._suspect.wait()
+                        await self._doubted.wait()
                 controller = self._board.controllers.get(self._name)
                 if controller is None or not controller.serving:
                     break
@@ -122,18 +181,21 @@ class EngineDriver:
         serving = instance is not None or self._answered_s > began_s
         if instance is not None:
             controller = self._board.equip(instance, self._now())
+            self._flush()
         if controller is not None and controller.serving != serving:
             controller.serving = serving
             if not serving:
                 self._give_up_requests()
-            self._changed()
+            self._changed(self._name)
 
     def _give_up_requests(self) -> None:
         """Their connections may stay silent long after the engine is back. A host that is cut off
         too would never recall them."""
-        controller = self._board.controllers[self._name]
-        for run, _ in list(self._requests.values()):
-            self.abort(run)
-            result = failed("EngineDown", f"{self._name} stopped answering", Retry.FREE)
-            controller.on_finished(run, result, self._now())
-        self._flush()
+        for request in sorted(self._requests.values(), key=lambda request: request.sent_s):
+            self.abort(request.run)
+            self._finish(request, self._down())
+
+
+async def _fail_node(error: Exception) -> None:
+    """The loop only logs what a callback raises, and the step would be held for ever."""
+    raise error

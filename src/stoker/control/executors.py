@@ -1,6 +1,6 @@
 """What a local controller needs of the thing that it controls."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple, Protocol
 
 from stoker.policy.interface import Evict, Rank
@@ -26,8 +26,9 @@ class Engine(Protocol):
     async def describe(self) -> Instance | None:
         """Probe it. None: it is down or still loading."""
 
-    async def complete(self, completion: Completion) -> Result:
-        """Failures are results. Cancelling aborts the request. Fills in the token counts."""
+    def complete(self, completion: Completion) -> Awaitable[Result]:
+        """Failures are results, with a `suspicion` if the server broke off after it had the
+        request. Cancelling aborts the request. Fills in the token counts."""
 
     def order(self, orders: Sequence[Rank | Evict]) -> None:
         """Pass on what the engine understands, in order, without waiting."""

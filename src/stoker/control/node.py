@@ -20,6 +20,8 @@ log = logging.getLogger(__name__)
 
 _TIMER_S = 0.001
 """Event loops round timers to this, so a nearer alarm would ring before its time."""
+SURVEY_SLICE = 16
+"""Controllers that are ticked in one turn of the loop. They take under a millisecond."""
 
 
 class InstanceNode:
@@ -35,7 +37,7 @@ class InstanceNode:
         self._drivers: dict[str, EngineDriver] = {}
         self._alarms: dict[str, asyncio.TimerHandle] = {}
         self._directory = Directory(ctx.ledgers[0], ctx.incarnation, self._on_membership)
-        self._report_due = False
+        self._changed: list[str] = []
         self._stopped = False
         self.board = Switchboard(
             ctx.node.name,
@@ -58,17 +60,20 @@ class InstanceNode:
             try:
                 await self._start(tasks)
                 while True:
-                    self._report()
+                    await self._tick()
                     await asyncio.sleep(ctx.tick_s)
             finally:
                 self._stopped = True
                 for alarm in self._alarms.values():
                     alarm.cancel()
+                for driver in self._drivers.values():
+                    driver.stop()
 
     async def _start(self, tasks: asyncio.TaskGroup) -> None:
         for name, engine in self._engines.items():
-            driver = EngineDriver(name, engine, self.board, tasks, self._flush, self._on_health)
-            self._drivers[name] = driver
+            driver = self._drivers[name] = EngineDriver(
+                name, engine, self.board, tasks, self._flush, self._on_health, self._ctx.rng
+            )
             tasks.create_task(driver.watch())
         if self._sandboxes is not None:
             tasks.create_task(self._sandboxes.run(self))
@@ -86,25 +91,33 @@ class InstanceNode:
         directory = self._directory
         self.board.on_membership(directory.members.values(), directory.draining)
 
-    def _on_health(self) -> None:
+    def _on_health(self, name: str) -> None:
         """Tell the hosts now, once for all the engines that changed in this turn of the loop."""
-        if not self._report_due:
-            self._report_due = True
+        if not self._changed:
             self._loop.call_soon(self._report_health)
+        self._changed.append(name)
 
     def _report_health(self) -> None:
-        self._report_due = False
+        changed, self._changed = self._changed, []
         down = [name for name, held in self.board.controllers.items() if not held.serving]
         log.info("an engine's health changed", extra={"down": down})
         self._on_membership()
-        self._report()
+        self.board.survey(changed, self._loop.time())
+        self.board.report()
+        self._flush()
 
-    def _report(self) -> None:
+    async def _tick(self) -> None:
         if self._sandboxes is not None:
             serving = self._sandboxes.serving
             for name in self._sandbox_names:
                 self.board.controllers[name].serving = serving
-        self.board.tick(self._loop.time())
+        names = list(self.board.controllers)
+        for start in range(0, len(names), SURVEY_SLICE):
+            if start:
+                await asyncio.sleep(0)
+            self.board.survey(names[start : start + SURVEY_SLICE], self._loop.time())
+            self._flush()
+        self.board.report()
         self._flush()
 
     def _receive(self, sender: str, message: Message) -> None:

@@ -36,6 +36,7 @@ class Switchboard:
         self._scheduler_for = scheduler_for
         self._counters = counters
         self._published: Publish | None = None
+        self._loads: dict[str, Load] = {}
         self._listeners: dict[str, None] = {}
         """Hosts and global controllers, by address."""
         self._peer_nodes: dict[str, dict[str, None]] = {}
@@ -136,10 +137,19 @@ class Switchboard:
                 self._watchers.setdefault(peer, []).append(controller)
 
     def tick(self, now: float) -> None:
-        loads: dict[str, Load] = {}
-        for name, controller in self.controllers.items():
-            if (load := controller.tick(now)) is not None:
-                loads[name] = load
+        self.survey(self.controllers, now)
+        self.report()
+
+    def survey(self, names: Iterable[str], now: float) -> None:
+        """Tick these controllers, and keep their loads for the next report."""
+        for name in names:
+            if (load := self.controllers[name].tick(now)) is not None:
+                self._loads[name] = load
+            else:
+                self._loads.pop(name, None)
+
+    def report(self) -> None:
+        loads = self._loads
         report = Report(self._node, self._incarnation, list(loads.values()))
         for address in self._listeners:
             self.outbox.append(Send(address, report))

@@ -8,7 +8,7 @@ from stoker.protocol.outcomes import Retry
 
 MESSAGE_CHARS_MAX = 1_000
 
-UNAUTHORIZED = "Unauthorized"
+UNAUTHORIZED, BROKEN_STREAM = "Unauthorized", "BrokenStream"
 
 _BUSY = frozenset({429, 502, 503, 529})
 """Not 504: a proxy that gave up on a long reply will give up on it again."""

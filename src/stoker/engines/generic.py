@@ -11,13 +11,13 @@ from yarl import URL
 
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
+from stoker.engines.calls import Call
 from stoker.engines.failures import MESSAGE_CHARS_MAX, UNAUTHORIZED, EngineError, from_status
-from stoker.engines.http import HttpClient, ReplyTooLarge, Response
-from stoker.engines.replies import Reply
-from stoker.engines.turns import REFUSAL, join_turns
+from stoker.engines.http import Exchange, HttpClient, ReplyTooLarge
+from stoker.engines.turns import ALTERNATES, join_turns
 from stoker.errors import ConfigError
 from stoker.policy.interface import Evict, Rank
-from stoker.protocol.outcomes import Result, Retry, failed
+from stoker.protocol.outcomes import Result, failed
 from stoker.protocol.signals import Instance
 
 PROBE_TIMEOUT_S = 5.0
@@ -41,6 +41,8 @@ class OpenAIEngine:
     """Under the 5 s after which vLLM, SGLang and llama.cpp close an idle connection."""
     takes_salt = False
     """Whether `cache_salt` keeps one tenant's cache from another's."""
+    known_quirks: tuple[str, ...] = (ALTERNATES,)
+    """Refusals that `send` can avoid, each named by the words that it holds."""
 
     def __init__(self, config: InstanceConfig) -> None:
         self._config = config
@@ -53,7 +55,8 @@ class OpenAIEngine:
         self._http = HttpClient(_base_url(config), self._key, self.keepalive_s)
         self._cache: Cache | None = None
         self._trouble = ""
-        self._joins_turns = False
+        self.quirks: frozenset[str] = frozenset()
+        """Those that its refusals have shown."""
 
     async def describe(self) -> Instance | None:
         config = self._config
@@ -63,7 +66,7 @@ class OpenAIEngine:
                 cache = self._cache = self._cache or await self._read_cache()
         except (EngineError, ReplyTooLarge, OSError) as error:
             self._cache = None
-            if (trouble := self._explain(error)) != self._trouble:
+            if (trouble := self.explain(error)) != self._trouble:
                 log.warning("model server cannot serve: %s", trouble)
                 self._trouble = trouble
             return None
@@ -73,29 +76,51 @@ class OpenAIEngine:
             config.name, config.pool, config.slots, tokens, cache.block_tokens, cache.hints
         )
 
-    async def complete(self, completion: Completion) -> Result:
+    def complete(self, completion: Completion) -> asyncio.Future[Result]:
+        call = Call()
         if completion.cache_salt and not self.takes_salt:
             message = f"{self._config.name}: this tenant's private cache needs vLLM or SGLang"
-            return failed("NoPrivateCache", message)
-        deadline = asyncio.timeout(completion.timeout_s)
-        try:
-            async with deadline:
-                return await self._exchange(completion)
-        except EngineError as error:
-            return failed(error.kind, self._explain(error), error.retry)
-        except ReplyTooLarge as error:
-            return failed("TooLarge", self._explain(error))
-        except OSError as error:
-            if deadline.expired():
-                message = f"{self._config.name}: no reply within {completion.timeout_s:g} s"
-                return failed("Timeout", message, Retry.COUNTED)
-            return failed("EngineDown", self._explain(error), Retry.FREE)
+            call.set_result(failed("NoPrivateCache", message))
+        else:
+            call.start(self, completion)
+        return call
 
     def order(self, orders: Sequence[Rank | Evict]) -> None:
         """The standard API has no say over the cache."""
 
     async def close(self) -> None:
         self._http.close()
+
+    def send(self, exchange: Exchange, completion: Completion, now: float) -> int:
+        """Joins what is already encoded. Our fields come last, and so win over the options."""
+        fields = self._dialect(completion)
+        if completion.cache_salt:
+            fields["cache_salt"] = completion.cache_salt
+        fields["model"] = self._model
+        fields["stream"] = completion.on_text is not None
+        if completion.on_text:
+            fields["stream_options"] = {"include_usage": True}
+        options = completion.options.strip()[1:-1].strip()
+        ours = msgspec.json.encode(fields)[1:-1]
+        opening = b'{%b%b,"messages":[' % (options + b"," if options else b"", ours)
+        messages = completion.messages
+        prompt = b",".join(join_turns(messages) if ALTERNATES in self.quirks else messages)
+        self._http.send(exchange, b"v1/chat/completions", (opening, prompt, b"]}"), now)
+        return len(prompt)
+
+    def learn(self, error: EngineError) -> str | None:
+        said = str(error).lower()
+        quirk = next((quirk for quirk in self.known_quirks if quirk in said), None)
+        if quirk:
+            self.quirks |= {quirk}
+        return quirk
+
+    def explain(self, error: Exception) -> str:
+        """An engine's message can quote the key."""
+        said = str(error) or type(error).__name__
+        if self._key:
+            said = said.replace(self._key, "[key]")
+        return f"{self._config.name}: {said[:MESSAGE_CHARS_MAX]}"
 
     async def _check_health(self) -> None:
         await self._call("v1/models")
@@ -111,7 +136,10 @@ class OpenAIEngine:
     async def _call(self, path: str, body: object = None) -> bytes:
         """A GET, or with a body a POST. Raises `EngineError` unless it succeeds."""
         pieces = () if body is None else [msgspec.json.encode(body)]
-        return _success(await self._http.request(path.encode(), pieces))
+        response = await self._http.request(path.encode(), pieces)
+        if response.status != 200:
+            raise from_status(response.status, response.body or b"")
+        return response.body or b""
 
     async def _ask(self, path: str, kind: type[T]) -> T | None:
         """Read a page that this version or set-up of the engine may not have."""
@@ -124,49 +152,6 @@ class OpenAIEngine:
                 raise
             return None
 
-    def _body(self, completion: Completion) -> list[bytes]:
-        """Joins what is already encoded. Our fields come last, and so win over the options."""
-        fields = self._dialect(completion)
-        if completion.cache_salt:
-            fields["cache_salt"] = completion.cache_salt
-        fields["model"] = self._model
-        fields["stream"] = completion.on_text is not None
-        if completion.on_text:
-            fields["stream_options"] = {"include_usage": True}
-        options = completion.options.strip()[1:-1].strip()
-        ours = msgspec.json.encode(fields)[1:-1]
-        opening = b'{%b%b,"messages":[' % (options + b"," if options else b"", ours)
-        messages = join_turns(completion.messages) if self._joins_turns else completion.messages
-        return [opening, b",".join(messages), b"]}"]
-
-    async def _exchange(self, completion: Completion) -> Result:
-        """Only a refusal shows that the model's template needs its roles to alternate."""
-        joined = self._joins_turns
-        try:
-            return await self._send(completion)
-        except EngineError as error:
-            if joined or REFUSAL not in str(error):
-                raise
-        self._joins_turns = True
-        return await self._send(completion)
-
-    async def _send(self, completion: Completion) -> Result:
-        body, reply = self._body(completion), Reply(completion.on_text)
-        listener = reply.feed_events if completion.on_text else None
-        response = await self._http.request(b"v1/chat/completions", body, listener)
-        if response.body is None:
-            reply.end_events()
-        else:
-            reply.feed_whole(_success(response))
-        return reply.result(len(body[1]))
-
-    def _explain(self, error: Exception) -> str:
-        """An engine's message can quote the key."""
-        said = str(error) or type(error).__name__
-        if self._key:
-            said = said.replace(self._key, "[key]")
-        return f"{self._config.name}: {said[:MESSAGE_CHARS_MAX]}"
-
 
 def _base_url(config: InstanceConfig) -> URL:
     try:
@@ -178,9 +163,3 @@ def _base_url(config: InstanceConfig) -> URL:
     if url.raw_user or url.raw_password or url.query_string:
         raise ConfigError(f"{config.name}: url takes no password or query; use api_key_env")
     return url
-
-
-def _success(response: Response) -> bytes:
-    if response.status != 200:
-        raise from_status(response.status, response.body or b"")
-    return response.body or b""

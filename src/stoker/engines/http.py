@@ -9,7 +9,8 @@ import ssl
 from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from functools import cache
+from copy import copy
+from functools import cache, partial
 from typing import NamedTuple, cast
 
 import httptools
@@ -38,63 +39,60 @@ class Response(NamedTuple):
     """None: it was an event stream, and the listener has had it."""
 
 
-class _Exchange:
-    """One response as it arrives. The `on_` methods are the parser's callbacks."""
+class Exchange:
+    """A request under way. Unless it is aborted, `done` gets the response or what went wrong:
+    an `OSError`, `ReplyTooLarge`, or what the listener raised."""
 
-    __slots__ = ("complete", "events", "framed", "keep_alive", "parser", "pieces", "status")
+    __slots__ = ("connecting", "connection", "done", "listener", "sent")
 
-    def __init__(self) -> None:
-        self.parser = httptools.HttpResponseParser(self)
-        self.pieces: list[bytes] = []
-        self.status = 0
-        self.events = self.framed = self.complete = self.keep_alive = False
+    def __init__(
+        self, done: Callable[[Response | Exception], None], listener: Listener | None
+    ) -> None:
+        self.done = done
+        self.listener = listener
+        self.sent = False
+        self.connecting: asyncio.Task[None] | None = None
+        self.connection: _Connection | None = None
 
-    def on_message_begin(self) -> None:
-        if self.complete:
-            raise ConnectionError("a second reply to one request")
-
-    def on_header(self, name: bytes, value: bytes) -> None:
-        name = name.lower()
-        if name == b"content-type":
-            self.events = value.lower().startswith(b"text/event-stream")
-        elif name in (b"content-length", b"transfer-encoding"):
-            self.framed = True
-
-    def on_headers_complete(self) -> None:
-        self.status = self.parser.get_status_code()
-        self.keep_alive = self.parser.should_keep_alive()
-
-    def on_body(self, piece: bytes) -> None:
-        self.pieces.append(piece)
-
-    def on_message_complete(self) -> None:
-        self.complete = self.status >= 200
+    def abort(self) -> None:
+        """Closes the connection, which is how engines are told. Does nothing after the end."""
+        if self.connecting:
+            self.connecting.cancel()
+        if self.connection:
+            self.connection.end(reusable=False)
 
 
 class _Connection(asyncio.Protocol):
+    """The `on_` methods are the parser's callbacks."""
+
     transport: asyncio.Transport
 
-    def __init__(self) -> None:
-        self.reusable = False
+    def __init__(self, idle: deque["_Connection"]) -> None:
         self.idle_since_s = 0.0
-        self._exchange: _Exchange | None = None
-        self._outcome: asyncio.Future[Response] | None = None
-        self._listener: Listener | None = None
-        self._received = 0
+        self._idle = idle
+        self._now = asyncio.get_running_loop().time
+        self._parser = httptools.HttpResponseParser(self)
+        self._exchange: Exchange | None = None
+        self._pieces: list[bytes] = []
+        self._status = self._received = 0
+        self._events = self._framed = self._complete = self._keep_alive = False
 
-    def send(self, pieces: Sequence[bytes], listener: Listener | None) -> asyncio.Future[Response]:
-        if self.transport.is_closing():
-            raise ConnectionResetError("the server closed the connection")
-        self._exchange, self._listener = _Exchange(), listener
-        self.reusable, self._received = False, 0
-        self._outcome = asyncio.get_running_loop().create_future()
+    def send(self, exchange: Exchange, pieces: Sequence[bytes]) -> None:
+        self._exchange, exchange.connection, exchange.sent = exchange, self, True
+        self._status = self._received = 0
+        self._events = self._framed = self._complete = False
         self.transport.writelines(pieces)
-        return self._outcome
 
-    def forget(self) -> None:
+    def end(self, reusable: bool) -> None:
         if self._exchange:
-            del self._exchange.parser  # They refer to each other.
-        self._exchange = self._outcome = self._listener = None
+            self._exchange.connection = None
+        self._exchange = None
+        self._pieces.clear()
+        if reusable:
+            self.idle_since_s = self._now()
+            self._idle.append(self)
+        else:
+            self.transport.abort()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -106,47 +104,67 @@ class _Connection(asyncio.Protocol):
                     tcp.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
     def data_received(self, data: bytes) -> None:
-        exchange, outcome = self._exchange, self._outcome
-        if exchange is None or outcome is None or outcome.done():
+        if (exchange := self._exchange) is None:
             self.transport.abort()  # What follows could be taken for the next request's reply.
             return
+        outcome: Response | Exception | None
         try:
-            self._feed(exchange, data)
+            outcome = self._feed(data, exchange.listener)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade):
-            outcome.set_exception(ConnectionError("the server does not speak HTTP/1.1"))
+            outcome = ConnectionError("the server does not speak HTTP/1.1")
         except Exception as error:
-            if not outcome.done():
-                outcome.set_exception(error)
-        if exchange.complete and not outcome.done():
-            self.reusable = exchange.keep_alive and not self.transport.get_write_buffer_size()
-            outcome.set_result(self._response(exchange))
+            outcome = error.with_traceback(None)  # which would refer to this frame, in a cycle
+        if outcome is not None and self._exchange is exchange:
+            whole = type(outcome) is Response and not self.transport.get_write_buffer_size()
+            self.end(reusable=whole and self._keep_alive)
+            exchange.done(outcome)
 
     def connection_lost(self, error: Exception | None) -> None:
-        exchange, outcome = self._exchange, self._outcome
-        if exchange is None or outcome is None or outcome.done():
-            return
-        if exchange.status >= 200 and not exchange.framed and error is None:
-            outcome.set_result(self._response(exchange))
-        else:
-            outcome.set_exception(ConnectionResetError("the connection closed before the reply"))
+        del self._parser  # They refer to each other.
+        if exchange := self._exchange:
+            outcome: Response | Exception
+            if self._status >= 200 and not self._framed and error is None:
+                outcome = Response(self._status, None if self._events else b"".join(self._pieces))
+            else:
+                outcome = ConnectionResetError("the connection closed before the reply")
+            self.end(reusable=False)
+            exchange.done(outcome)
 
-    def _streams(self, exchange: _Exchange) -> bool:
-        return self._listener is not None and exchange.events and exchange.status == 200
+    def on_message_begin(self) -> None:
+        if self._complete:
+            raise ConnectionError("a second reply to one request")
 
-    def _feed(self, exchange: _Exchange, data: bytes) -> None:
-        exchange.parser.feed_data(data)
+    def on_header(self, name: bytes, value: bytes) -> None:
+        name = name.lower()
+        if name == b"content-type":
+            self._events = value.lower().startswith(b"text/event-stream")
+        elif name in (b"content-length", b"transfer-encoding"):
+            self._framed = True
+
+    def on_headers_complete(self) -> None:
+        self._status = self._parser.get_status_code()
+        self._keep_alive = self._parser.should_keep_alive()
+
+    def on_body(self, piece: bytes) -> None:
+        self._pieces.append(piece)
+
+    def on_message_complete(self) -> None:
+        self._complete = self._status >= 200
+
+    def _feed(self, data: bytes, listener: Listener | None) -> Response | None:
+        self._parser.feed_data(data)
         self._received += len(data)
-        streams = self._streams(exchange)
-        most = STREAM_BYTES_MAX if streams else limits.VALUE_BYTES_MAX
+        if self._status:
+            self._events = self._events and listener is not None and self._status == 200
+        most = STREAM_BYTES_MAX if self._events else limits.VALUE_BYTES_MAX
         if self._received > most:
             raise ReplyTooLarge(f"the reply passed the limit of {most // limits.MIB} MiB")
-        if streams and self._listener and exchange.pieces:
-            pieces, exchange.pieces = exchange.pieces, []
-            self._listener(b"".join(pieces))
-
-    def _response(self, exchange: _Exchange) -> Response:
-        body = None if self._streams(exchange) else b"".join(exchange.pieces)
-        return Response(exchange.status, body)
+        if self._events and listener and self._pieces:
+            pieces, self._pieces = self._pieces, []
+            listener(b"".join(pieces))
+        if not self._complete:
+            return None
+        return Response(self._status, None if self._events else b"".join(self._pieces))
 
 
 class HttpClient:
@@ -166,50 +184,55 @@ class HttpClient:
         self._headers = "\r\n".join(headers).encode()
         self._idle: deque[_Connection] = deque()
 
-    async def request(
-        self, path: bytes, body: Sequence[bytes] = (), listener: Listener | None = None
-    ) -> Response:
-        """A GET, or with a body a POST. Raises `OSError`, `ReplyTooLarge`, or what the listener
-        does. Cancelling closes the connection, which is how engines are told to abort."""
-        loop = asyncio.get_running_loop()
+    def send(self, exchange: Exchange, path: bytes, body: Sequence[bytes], now: float) -> None:
+        """A GET, or with a body a POST. Nothing keeps the body once it is written."""
         head = b"%b %b/%b HTTP/1.1\r\n%b\r\nContent-Length: %d\r\n\r\n" % (
             b"POST" if body else b"GET", self._prefix, path, self._headers, sum(map(len, body)),
         )  # fmt: skip
-        connection = self._take_idle(loop.time()) or await self._connect()
-        try:
-            return await connection.send([head, *body], listener)
-        finally:
-            connection.forget()
-            if connection.reusable:
-                connection.idle_since_s = loop.time()
-                self._idle.append(connection)
-            else:
-                connection.transport.abort()
-
-    def close(self) -> None:
-        while self._idle:
-            self._idle.pop().transport.abort()
-
-    def _take_idle(self, now: float) -> _Connection | None:
         idle = self._idle
         while idle and now - idle[0].idle_since_s > self._keepalive_s:
             idle.popleft().transport.close()
         while idle:
             if not (connection := idle.pop()).transport.is_closing():
-                return connection
-        return None
+                return connection.send(exchange, [head, *body])
+        exchange.connecting = asyncio.create_task(self._connect(exchange, [head, *body]))
 
-    async def _connect(self) -> _Connection:
+    async def request(self, path: bytes, body: Sequence[bytes] = ()) -> Response:
+        """Raises `OSError` or `ReplyTooLarge`."""
+        outcomes: asyncio.Queue[Response | Exception] = asyncio.Queue(1)
+        exchange = Exchange(outcomes.put_nowait, None)
+        self.send(exchange, path, body, asyncio.get_running_loop().time())
+        try:
+            outcome = await outcomes.get()
+        finally:
+            exchange.abort()
+        if isinstance(outcome, Exception):
+            raise copy(outcome)  # This frame holds the original, so its traceback would be a cycle.
+        return outcome
+
+    def close(self) -> None:
+        while self._idle:
+            self._idle.pop().transport.abort()
+
+    async def _connect(self, exchange: Exchange, pieces: Sequence[bytes]) -> None:
         base, loop = self._base, asyncio.get_running_loop()
         assert base.raw_host and base.port
-        async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            _, connection = await loop.create_connection(
-                _Connection,
-                base.raw_host,
-                base.port,
-                ssl=_trust() if base.scheme == "https" else None,
-            )
-        return connection
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                transport, connection = await loop.create_connection(
+                    partial(_Connection, self._idle),
+                    base.raw_host,
+                    base.port,
+                    ssl=_trust() if base.scheme == "https" else None,
+                )
+            if transport.is_closing():
+                raise ConnectionResetError("the server closed the connection")
+        except Exception as error:
+            exchange.connecting = None
+            exchange.done(error.with_traceback(None))
+        else:
+            exchange.connecting = None
+            connection.send(exchange, pieces)
 
 
 @cache

@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from stoker.engines.failures import EngineError, from_error, from_status
+from stoker.engines.failures import BROKEN_STREAM, EngineError, from_error, from_status
 from stoker.protocol.outcomes import Result, Retry, Status, Timing
 
 BYTES_PER_TOKEN_GUESS = 4
@@ -106,7 +106,7 @@ class Reply:
 
     def end_events(self) -> None:
         if not (self._done or self._finish_reason):
-            raise EngineError("BrokenStream", "the stream ended before the reply did", Retry.FREE)
+            raise EngineError(BROKEN_STREAM, "the stream ended before the reply did", Retry.FREE)
 
     def _tell(self, content: str) -> None:
         if content and self._on_text:

@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-REFUSAL = "must alternate"
+ALTERNATES = "must alternate"
 """How those templates say so."""
 
 

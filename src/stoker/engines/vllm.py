@@ -5,21 +5,22 @@ from prometheus_client.parser import text_string_to_metric_families
 from stoker.control.executors import Completion
 from stoker.engines.failures import EngineError
 from stoker.engines.generic import Cache, OpenAIEngine
-from stoker.protocol.outcomes import Result
 
 _CACHE_INFO = "vllm:cache_config_info"
+_NO_PRIORITY = "priority scheduling"
+"""Some versions reject a priority unless started with `--scheduling-policy priority`."""
 
 
 class VllmEngine(OpenAIEngine):
     takes_salt = True
-    _takes_priority = True
+    known_quirks = (*OpenAIEngine.known_quirks, _NO_PRIORITY)
 
     async def _check_health(self) -> None:
         await self._call("health")
 
     async def _read_cache(self) -> Cache:
         await self._call("v1/models")  # Unlike /health, it checks the key.
-        self._takes_priority = True
+        self.quirks -= {_NO_PRIORITY}
         try:
             metrics = (await self._call("metrics")).decode()
             lines = [line for line in metrics.splitlines() if line.startswith(_CACHE_INFO)]
@@ -34,16 +35,6 @@ class VllmEngine(OpenAIEngine):
 
     def _dialect(self, completion: Completion) -> dict[str, object]:
         fields: dict[str, object] = {}
-        if completion.priority and self._takes_priority:
+        if completion.priority and _NO_PRIORITY not in self.quirks:
             fields["priority"] = completion.priority
         return fields
-
-    async def _exchange(self, completion: Completion) -> Result:
-        """Some versions reject a priority unless started with `--scheduling-policy priority`."""
-        try:
-            return await super()._exchange(completion)
-        except EngineError as error:
-            if not completion.priority or "priority scheduling" not in str(error).lower():
-                raise
-        self._takes_priority = False
-        return await super()._exchange(completion)

@@ -1,0 +1,49 @@
+"""Tells a request that crashes model servers from one that was only there when they fell.
+
+A step that has lost several servers is a suspect, and each further attempt is a trial. The server
+must first stay up without it, for a random time that is long beside any that a server has lasted
+with it. No other suspect runs there meanwhile. A fault that has nothing to do with the request so
+falls in the wait, which clears the strikes, far more often than in the run.
+"""
+
+from random import Random
+
+from msgspec.structs import replace
+
+from stoker.protocol.outcomes import Result, Suspicion, failed
+
+SUSPECT_CRASHES = 3
+STRIKES_MAX = 3
+QUIET_FACTOR = 8
+WAIT_GROWTH = 4.0
+"""The wait starts at this many seconds, and grows by this factor with each crash, until it is
+long enough to prove something. A long step that was merely unlucky is so held up only briefly."""
+
+CLEAN = Suspicion()
+
+
+def wait_s(suspicion: Suspicion, rng: Random) -> float:
+    """How long a server must stay up before it gets this suspect."""
+    patient_s = WAIT_GROWTH ** (suspicion.crashes - SUSPECT_CRASHES + 1)
+    return min(QUIET_FACTOR * suspicion.longest_s + 1, patient_s) * rng.uniform(1, 2)
+
+
+def crashed(result: Result, before: Suspicion, waited_s: float, lasted_s: float) -> Result:
+    """The result of an attempt whose server went down `lasted_s` after it got the request."""
+    longest_s = max(before.longest_s, lasted_s)
+    proved = waited_s > QUIET_FACTOR * longest_s
+    after = Suspicion(before.crashes + 1, longest_s, before.strikes + 1 if proved else 0)
+    if after.strikes >= STRIKES_MAX:
+        result = failed(
+            "CrashesEngine",
+            f"model servers went down {after.crashes} times with this request, the last "
+            f"{after.strikes} within {longest_s:.2g} s of getting it. It is not tried again",
+        )
+    result.suspicion = after
+    return result
+
+
+def excused(result: Result, before: Suspicion) -> Result:
+    """The result of an attempt whose server went down, by itself, during the wait."""
+    result.suspicion = replace(before, strikes=0)
+    return result

@@ -1,0 +1,96 @@
+"""One chat request to a model server, from its sending to its `Result`.
+
+It is a future and some callbacks: a task for each request cost a fifth of a controller's CPU.
+"""
+
+import asyncio
+from typing import Any, Protocol
+
+from stoker.control.executors import Completion
+from stoker.engines.failures import BROKEN_STREAM, EngineError, from_status
+from stoker.engines.http import Exchange, ReplyTooLarge, Response
+from stoker.engines.replies import Reply
+from stoker.protocol.outcomes import Result, Retry, Suspicion, failed
+
+
+class Adapter(Protocol):
+    quirks: frozenset[str]
+
+    def send(self, exchange: Exchange, completion: Completion, now: float) -> int:
+        """Returns the size of the prompt in bytes."""
+
+    def learn(self, error: EngineError) -> str | None:
+        """The quirk that this refusal shows, which is now in `quirks`."""
+
+    def explain(self, error: Exception) -> str: ...
+
+
+class Call(asyncio.Future[Result]):
+    """Cancelling it aborts the request."""
+
+    __slots__ = ("_adapter", "_bytes", "_completion", "_exchange", "_quirks", "_reply", "_timer")
+
+    def start(self, adapter: Adapter, completion: Completion) -> None:
+        self._adapter, self._completion = adapter, completion
+        self._timer: asyncio.TimerHandle | None = None
+        if completion.timeout_s is not None:
+            self._timer = self.get_loop().call_later(completion.timeout_s, self._time_out)
+        self._send()
+
+    def cancel(self, msg: Any = None) -> bool:
+        if not self.done():
+            self._stop()
+        return super().cancel(msg)
+
+    def _send(self) -> None:
+        adapter, on_text = self._adapter, self._completion.on_text
+        self._quirks, self._reply = adapter.quirks, Reply(on_text)
+        self._exchange = Exchange(self._on_outcome, self._reply.feed_events if on_text else None)
+        self._bytes = adapter.send(self._exchange, self._completion, self.get_loop().time())
+
+    def _on_outcome(self, outcome: Response | Exception) -> None:
+        if isinstance(outcome, Exception):
+            return self._on_error(outcome)
+        try:
+            if outcome.body is None:
+                self._reply.end_events()
+            elif outcome.status == 200:
+                self._reply.feed_whole(outcome.body)
+            else:
+                raise from_status(outcome.status, outcome.body)
+            result = self._reply.result(self._bytes)
+        except Exception as error:
+            return self._on_error(error)
+        self._settle(result)
+
+    def _on_error(self, error: Exception) -> None:
+        message = self._adapter.explain(error)
+        if isinstance(error, EngineError):
+            quirk = self._adapter.learn(error)
+            if quirk and quirk not in self._quirks and not self.done():
+                return self._send()
+            result, broke = failed(error.kind, message, error.retry), error.kind == BROKEN_STREAM
+        elif isinstance(error, OSError):
+            result, broke = failed("EngineDown", message, Retry.FREE), self._exchange.sent
+        elif isinstance(error, ReplyTooLarge):
+            result, broke = failed("TooLarge", message), False
+        else:
+            self._stop()
+            return self.set_exception(error)
+        result.suspicion = Suspicion(crashes=1) if broke else None
+        self._settle(result)
+
+    def _time_out(self) -> None:
+        late = TimeoutError(f"no reply within {self._completion.timeout_s:g} s")
+        self._settle(failed("Timeout", self._adapter.explain(late), Retry.COUNTED))
+
+    def _settle(self, result: Result) -> None:
+        if not self.done():  # A listener may have cancelled it.
+            self._stop()
+            self.set_result(result)
+
+    def _stop(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._exchange.abort()
+        del self._exchange, self._timer  # Each refers back to this.
