@@ -36,7 +36,9 @@ def etcd_version(program: str) -> tuple[int, int]:
     """Major and minor. Raises `ConfigError` for a program that is too old, or does not run."""
     env = {**os.environ, "ETCD_UNSUPPORTED_ARCH": "arm64"}
     said = subprocess.run([program, "--version"], capture_output=True, text=True, env=env).stdout
-    found = re.search(r"etcd Version: (\d+)\.(\d+)", said)
+    found = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", said)
     if found is None or (version := (int(found[1]), int(found[2]))) < (3, 4):
         raise ConfigError(f"{program} is too old, or is not etcd. {_HOW_TO_GET_IT}")
+    if version == (3, 5) and int(found[3]) < 3:
+        raise ConfigError(f"{program} is etcd 3.5.{found[3]}, which can lose writes in a crash")
     return version

@@ -29,6 +29,10 @@ _READ_ATTEMPTS = 3
 _CALLS_AT_ONCE = 48
 """Of reads, and of writes, which so never wait behind reads. With TLS etcd may refuse 250."""
 _SURVEY_GAP_S = 0.5
+NO_WRITE = Range.key(b"ledger/absent")
+"""Deleting this changes nothing, but takes a transaction through Raft's log. We use that in place
+of etcd's linearizable reads. In 3.4, one that meets an election holds up all of its member's reads
+for 6 s, and before 3.4.42, 3.5.28 and 3.6.9 one can be stale after a leader was paused."""
 _REWOUND = "the ledger has gone back in time, as after a restore, so this process must restart"
 
 
@@ -59,7 +63,7 @@ class EtcdLedger:
         size = check_txn(guards, writes, reads)
         async with self._writing:
             reply = await self._send(_transaction(guards, writes, reads), size)
-        answers = reply.responses[len(writes) if reply.succeeded else 0 :] if reads else ()
+        answers = reply.responses[-len(reads) :] if reads else ()
         found = [[(kv.key, kv.value) for kv in answer.range.kvs] for answer in answers]
         return Committed(reply.succeeded, reply.header.revision, found)
 
@@ -74,19 +78,22 @@ class EtcdLedger:
     ) -> AsyncIterator[tuple[int, Items]]:
         """Pieces of the ranges, each with its range's index. Revision 0 is always the newest.
 
-        etcd limits a page by keys, not bytes, so the limit follows the sizes seen so far.
+        An empty transaction learns the ledger's revision, and then any member that has reached it
+        can answer alone. etcd limits a page by keys, not bytes, so the limit follows the sizes seen
+        so far.
         """
         unread = deque(enumerate(ranges))
-        page_keys, failures = _PAGE_KEYS_FIRST, 0
+        page_keys, failures, current = _PAGE_KEYS_FIRST, 0, False
         while unread:
             batch = [unread.popleft() for _ in range(min(len(unread), TXN_OPS_MAX, page_keys))]
             try:
+                current = current or await self._catch_up()
                 pages = await self._page([r for _, r in batch], page_keys // len(batch), revision)
             except EtcdError as error:
                 failures += 1
                 if failures == attempts:
                     raise
-                if error.timed_out:  # The values may be huge.
+                if current and error.timed_out:  # The values may be huge.
                     page_keys = max(1, page_keys // 16)
                 unread.extendleft(batch)
                 continue
@@ -102,12 +109,16 @@ class EtcdLedger:
             fitting = _PAGE_BYTES * (keys + 1) // (size + 1)
             page_keys = max(1, min(fitting, 4 * page_keys, _PAGE_KEYS_MAX))
 
+    async def _catch_up(self) -> bool:
+        async with self._reading:
+            return (await self._send(_transaction([], [], []), 0)).succeeded
+
     async def _page(self, spans: list[Range], limit: int, revision: int) -> list[pb.RangeResponse]:
         request = pb.TxnRequest()
         for span in spans:
             target = request.success.add().range
             target.key, target.range_end = span.start, _end(span)
-            target.limit, target.revision = limit, revision
+            target.limit, target.revision, target.serializable = limit, revision, True
         wide = any(_end(span) for span in spans)
         async with self._reading:
             reply = await self._send(request, _PAGE_BYTES // 4 if wide else 0)
@@ -129,6 +140,9 @@ class EtcdLedger:
         steering.answered(clock() - started)
         header = reply.header
         self._cluster_id = self._cluster_id or header.cluster_id
+        if header.revision < floor and request.success[0].range.serializable:
+            steering.failed(member, timed_out=False)
+            raise EtcdError(self.channels[member].address, "it has fallen behind")
         if header.cluster_id != self._cluster_id or header.revision < floor:
             self._rewound.set()
             raise LedgerUnavailable(_REWOUND)
@@ -193,7 +207,7 @@ def _transaction(
             compare(key=key, version=0)
         else:
             compare(key=key, target=pb.Compare.VALUE, value=value)
-    for write in writes:
+    for write in writes or [NO_WRITE]:
         if isinstance(write, Put):
             put = then().put
             put.key, put.value = write

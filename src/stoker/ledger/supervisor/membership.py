@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.errors import ConfigError
 from stoker.ledger.channel import Channel, EtcdError
-from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.etcd import NO_WRITE, EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable, Put, Range
 from stoker.ledger.snapshot import OWN_PREFIX
 from stoker.ledger.supervisor.admission import Barrier, Seat
@@ -88,11 +88,11 @@ class Membership:
 
     async def _members(self) -> tuple[Channel, pb.MemberListResponse]:
         """A list is one member's own view, so it is asked of one that has just proved current."""
-        probe = pb.RangeRequest(key=OWN_PREFIX)
+        probe = pb.DeleteRequest(key=NO_WRITE.start)
         first = self.ledger.channel
         for channel in dict.fromkeys([first, *self.ledger.channels]):
             with contextlib.suppress(EtcdError):
-                await channel.call("KV/Range", probe, pb.RangeResponse, 2.0)
+                await channel.call("KV/DeleteRange", probe, pb.Ack, 2.0)
                 listing = pb.MemberListResponse
                 return channel, await channel.call("Cluster/MemberList", pb.Empty(), listing, 2.0)
         raise LedgerUnavailable("no majority of the ledger answers")

@@ -7,9 +7,9 @@ from pathlib import Path
 
 from stoker.config import LedgerConfig
 from stoker.ledger.channel import Channel
-from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.etcd import NO_WRITE, EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable
-from stoker.ledger.snapshot import HOLD_KEY, OWN_PREFIX
+from stoker.ledger.snapshot import HOLD_KEY
 from stoker.ledger.supervisor.member import hard_quota_bytes
 from stoker.ledger.supervisor.wal import segments_written
 from stoker.ledger.wire import etcd_pb2 as pb
@@ -75,7 +75,7 @@ class Upkeep:
             await self._pad()
 
     async def _pad(self) -> None:
-        nothing = pb.DeleteRequest(key=OWN_PREFIX + b"absent")
+        nothing = pb.DeleteRequest(key=NO_WRITE.start)
         calls = (
             self._own.call("KV/DeleteRange", nothing, pb.Ack, _TIMEOUT_S)
             for _ in range(_PADDING_AT_ONCE)

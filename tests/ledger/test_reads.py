@@ -1,0 +1,64 @@
+"""Reads are current, without etcd's own linearizable reads."""
+
+from functools import partial
+
+import pytest
+
+from stoker.config import LedgerConfig, LedgerMember
+from stoker.errors import ConfigError
+from stoker.ledger.binary import etcd_version
+from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.interface import LedgerUnavailable, Range
+from stoker.ledger.retry import patiently
+from stoker.ledger.wire import etcd_pb2 as pb
+
+
+class Member:
+    """Takes writes through a log at revision 9, and answers reads from its own copy."""
+
+    address = "member"
+
+    def __init__(self, applied):
+        self.applied = applied
+
+    async def call(self, method, request, reply, timeout_s):
+        answer = pb.TxnResponse(succeeded=True, header=pb.Header(cluster_id=1, revision=9))
+        if all(op.HasField("range") for op in request.success):
+            assert all(op.range.serializable for op in request.success)
+            answer.header.revision = self.applied
+        for _ in request.success:
+            answer.responses.add().range.kvs.add(key=b"k", value=b"%d" % answer.header.revision)
+        return answer
+
+
+def ledger_on(*applied):
+    member = LedgerMember(name="", client="", peer="", supervisor="")
+    ledger = EtcdLedger(LedgerConfig(members=[member] * len(applied)))
+    ledger.channels = [*map(Member, applied)]
+    return ledger
+
+
+async def test_a_member_that_has_fallen_behind_is_passed_over():
+    assert await ledger_on(8, 7, 9).read([Range.key(b"k")]) == [[(b"k", b"9")]]
+
+
+async def test_a_transaction_that_only_reads_goes_through_the_log():
+    assert (await ledger_on(8).txn([], [], [Range.key(b"k")])).reads == [[(b"k", b"9")]]
+
+
+async def test_a_member_without_a_majority_answers_no_read(trio):
+    await trio.write(1)
+    await patiently(partial(trio.client.read, [Range.prefix(b"data/")]))
+    trio.crash(*trio.members[1:])
+    for _ in trio.members:
+        with pytest.raises(LedgerUnavailable):
+            await trio.client.read([Range.prefix(b"data/")])
+
+
+@pytest.mark.parametrize(("version", "cause"), [("3.3.27", "too old"), ("3.5.2", "lose writes")])
+def test_an_unsafe_etcd_is_refused(tmp_path, version, cause):
+    program = tmp_path / "etcd"
+    program.write_text(f"#!/bin/sh\necho etcd Version: {version}\n")
+    program.chmod(0o700)
+    with pytest.raises(ConfigError, match=cause):
+        etcd_version(str(program))
