@@ -1,9 +1,10 @@
-"""Commit latency on a large ledger whose contents turn over, as under the hosts' logs and folds.
+"""Commit latency and cost on a large ledger whose contents turn over, as under `peak`.
 
-    python benchmarks/ledger_churn.py --rate 320 --seconds 60
+    python benchmarks/ledger_churn.py --seconds 60
 
-Each commit adds to three shards' logs. Every fifth also folds: it writes chunks, which die after
-`--life` seconds, and their rows. Logs are trimmed every 40 s. It fills at full speed first.
+Four hosts commit on one beat, each adding to the logs of `--keys` of its shards. Every `--trim`
+seconds a shard copies `--fold` of its log into chunks, which die after about `--life` seconds, and
+deletes the log that is older than `--keep` seconds. The ledger is filled at full speed first.
 """
 
 import argparse
@@ -12,85 +13,163 @@ import os
 import statistics
 import tempfile
 import time
-from collections.abc import Iterator
+from collections import Counter, deque
 from functools import partial
-from itertools import count
+from heapq import heappop, heappush
 from random import Random
 
+import aiohttp
 import psutil
 import uvloop
+from prometheus_client.parser import text_string_to_metric_families
 
 from stoker.cluster.layout import plan
 from stoker.cluster.local import LocalCluster
 from stoker.config import ClusterConfig
 from stoker.ledger.etcd import EtcdLedger
-from stoker.ledger.interface import Put, Range, Write
+from stoker.ledger.interface import Guard, Put, Range, Write
 from stoker.ledger.retry import patiently
 
-HOSTS, SHARDS = 8, 8
-TEXT = os.urandom(1 << 20)
+HOSTS, TRIM_KEYS, CHORE_BYTES = 4, 200, 64_000
+TEXT = os.urandom(100_000)
+TIMERS = {
+    "log sync": "etcd_disk_wal_fsync_duration_seconds",
+    "file sync": "etcd_disk_backend_commit_duration_seconds",
+}
+
+Txn = tuple[list[Guard], list[Write]]
 
 
-def commits(host: int, rate: float, life_s: float, part: int) -> Iterator[list[Write]]:
-    rng, trim_every = Random(host), round(40 * rate)
+class Shard:
+    """Time is counted in beats."""
 
-    def value(mean: int) -> bytes:
-        return TEXT[: int(rng.expovariate(1 / mean))]
+    def __init__(self, number: int, args: argparse.Namespace) -> None:
+        self._number, self._args, self._rng = number, args, Random(number)
+        self._log: deque[tuple[int, int]] = deque()
+        self._chunks: list[tuple[int, bytes]] = []
+        self._trim_at = self._beats(args.trim * self._rng.random())
+        self.chores: deque[tuple[int, list[Write]]] = deque()
 
-    for n in count():
-        shards = [b"%d/%d" % (host, shard) for shard in rng.sample(range(SHARDS), 3)]
-        writes: list[Write] = [Put(b"log/%s/%08d" % (s, n), value(8000)) for s in shards]
-        if n % 5 == 0:
-            writes.append(Put(b"head/" + shards[0], b"%d" % n))
-            for _ in range(3):
-                dies = n + int(rate * life_s * rng.uniform(0.2, 1.8))
-                key, chunk = b"chunk/%d/%08d/%f/" % (host, dies, rng.random()), value(44_000)
-                for at in range(0, min(len(chunk), 28 * part), part):
-                    writes.append(Put(key + b"%d" % at, chunk[at : at + part]))
-                writes.append(Put(b"row/%d/%f" % (host, rng.randrange(500 * SHARDS)), bytes(100)))
-            writes.append(Range(b"chunk/%d/" % host, b"chunk/%d/%08d" % (host, n)))
-        if n % (trim_every // SHARDS) == 0:
-            prefix = b"log/%d/%d/" % (host, n // (trim_every // SHARDS) % SHARDS)
-            writes.append(Range(prefix, prefix + b"%08d" % n))
-        yield list({write[0]: write for write in writes}.values())
+    def _beats(self, seconds: float) -> int:
+        return round(seconds / self._args.beat)
+
+    def _value(self, mean: float) -> bytes:
+        return TEXT[: int(self._rng.expovariate(1 / mean))]
+
+    def _key(self, beat: int) -> bytes:
+        return b"log/%04d/%016x" % (self._number, beat)
+
+    def commit(self, beat: int, beats: int) -> Txn:
+        """Appends what gathers in so many beats, and does some chores."""
+        args, head = self._args, b"head/%04d" % self._number
+        guards, writes, size = [Guard(head + b"/absent", None)], [], 0
+        if beats:
+            value = self._value(beats * args.mb_s * 1e6 * args.beat / HOSTS / args.keys)
+            self._log.append((beat, len(value)))
+            writes.append(Put(self._key(beat), value))
+        if beat >= self._trim_at:
+            self._trim_at += self._beats(args.trim * self._rng.uniform(0.5, 1.5))
+            self._fold_and_trim(beat)
+        while self.chores and size < CHORE_BYTES and len(writes) < 12:
+            more, chore = self.chores.popleft()
+            size, writes = size + more, writes + chore
+        return guards, [*writes, Put(head, b"%d" % beat)] if size else writes
+
+    def _fold_and_trim(self, beat: int) -> None:
+        args, old = self._args, []
+        while self._log and self._log[0][0] < beat - self._beats(args.keep):
+            old.append(self._log.popleft())
+        for session in range(round(args.fold * sum(size for _, size in old) / args.chunk)):
+            key, value = (
+                b"chunk/%04d/%d/%x" % (self._number, session, beat),
+                self._value(args.chunk),
+            )
+            writes = [Put(key, value), Put(b"row/%04d/%d" % (self._number, session), bytes(100))]
+            if self._chunks and self._chunks[0][0] < beat:
+                writes.append(Range.key(heappop(self._chunks)[1]))
+            heappush(
+                self._chunks, (beat + self._beats(args.life * self._rng.uniform(0.2, 1.8)), key)
+            )
+            self.chores.append((len(value) + 100, writes))
+        for at in range(0, len(old), TRIM_KEYS):
+            first, last = old[at][0], old[at : at + TRIM_KEYS][-1][0]
+            self.chores.append((CHORE_BYTES, [Range(self._key(first), self._key(last + 1))]))
 
 
-async def fill(ledger: EtcdLedger, source: Iterator[list[Write]], total: int) -> None:
-    for _ in range(total):
-        await patiently(partial(ledger.txn, [], next(source)))
+class Host:
+    def __init__(self, number: int, ledger: EtcdLedger, args: argparse.Namespace) -> None:
+        self._ledger, self._args, self._rng = ledger, args, Random(number)
+        self._shards = [Shard(number * args.shards + n, args) for n in range(args.shards)]
+        self._beat = 0
+
+    def _next(self, beats: int) -> Txn:
+        self._beat += beats
+        chosen = self._rng.sample(self._shards, self._args.keys)
+        busy = [shard for shard in self._shards if shard.chores][:3]
+        parts = [s.commit(self._beat, beats * (s in chosen)) for s in dict.fromkeys(chosen + busy)]
+        return [g for part in parts for g in part[0]], [w for part in parts for w in part[1]]
+
+    async def fill(self, seconds: float) -> None:
+        while self._beat * self._args.beat < seconds:
+            writes: dict[bytes, Write] = {}
+            while len(writes) < 40 and sum(len(write[1]) for write in writes.values()) < 200_000:
+                writes |= {write[0]: write for write in self._next(1)[1]}
+            await patiently(partial(self._ledger.txn, [], [*writes.values()]))
+
+    async def play(self, seconds: float) -> list[float]:
+        """The latency of every beat. One that a slow commit overran joins the next commit."""
+        beat_s, took = self._args.beat, []
+        done = int(time.monotonic() / beat_s)
+        while len(took) * beat_s < seconds:
+            beats = int(time.monotonic() / beat_s) + 1 - done
+            txn = self._next(min(beats, 10))
+            await asyncio.sleep((done + beats) * beat_s - time.monotonic())
+            await patiently(partial(self._ledger.txn, *txn))
+            took += (time.monotonic() - (done + n + 1) * beat_s for n in range(beats))
+            done += beats
+        return took
 
 
-async def play(
-    ledger: EtcdLedger, source: Iterator[list[Write]], rate: float, seconds: float
-) -> list[float]:
-    """Latency counts from when a commit was due, so one that waits behind a slow one is slow."""
-    took, begun = [], time.monotonic() + Random().random() / rate
-    for n in range(round(rate * seconds)):
-        await asyncio.sleep(begun + n / rate - time.monotonic())
-        await patiently(partial(ledger.txn, [], next(source)))
-        took.append(time.monotonic() - begun - n / rate)
-    return took
+async def counters(cluster: LocalCluster) -> Counter[str]:
+    """Sums over the three members, with their supervisors."""
+    total = Counter[str]()
+    for process in map(psutil.Process, cluster.pids()):
+        cpu, memory = process.cpu_times(), process.memory_info()
+        total.update(user=cpu.user, system=cpu.system, disk=process.io_counters().write_bytes)
+        total.update(read=process.io_counters().read_bytes)
+        total.update(anonymous=memory.rss - memory.shared, mapped=memory.shared)
+    async with aiohttp.ClientSession() as http:
+        for member in cluster.config.ledgers[0].members:
+            async with http.get(f"http://{member.client}/metrics") as response:
+                for family in text_string_to_metric_families(await response.text()):
+                    for sample in family.samples:
+                        total[sample.name] += sample.value
+    return total
 
 
 async def measure(cluster: LocalCluster, ledger: EtcdLedger, args: argparse.Namespace) -> None:
-    rate, servers = args.rate / HOSTS, [psutil.Process(pid) for pid in cluster.pids()]
-    sources = [commits(host, rate, args.life, args.part) for host in range(HOSTS)]
-
-    def used() -> tuple[float, float]:
-        cpu_s = sum(sum(server.cpu_times()[:2]) for server in servers)
-        return cpu_s, sum(server.io_counters().write_bytes for server in servers)
-
-    await asyncio.gather(*(fill(ledger, s, round(1.5 * rate * args.life)) for s in sources))
-    await asyncio.gather(*(play(ledger, s, rate, args.settle) for s in sources))
-    before = used()
-    played = await asyncio.gather(*(play(ledger, s, rate, args.seconds) for s in sources))
-    cores, disk = ((b - a) / args.seconds for a, b in zip(before, used(), strict=True))
+    hosts = [Host(number, ledger, args) for number in range(HOSTS)]
+    age_s = args.trim + args.keep + (args.life if args.fold else 0)
+    await asyncio.gather(*(host.fill(age_s) for host in hosts))
+    await asyncio.gather(*(host.play(args.settle) for host in hosts))
+    before = await counters(cluster)
+    played = await asyncio.gather(*(host.play(args.seconds) for host in hosts))
+    after = await counters(cluster)
+    rate = {name: (after[name] - before[name]) / args.seconds for name in after}
     cuts = statistics.quantiles([1000 * each for took in played for each in took], n=1000)
-    size = max(member.used_bytes for member in (await ledger.health()).members)
     print(
-        f"p50 {cuts[499]:.1f} p90 {cuts[899]:.1f} p99 {cuts[989]:.0f} p999 {cuts[998]:.0f} ms, "
-        f"{cores:.2f} cores, {disk / 1e6:.0f} MB/s to disk, {size / 1e9:.1f} GB"
+        f"p50 {cuts[499]:.1f} p90 {cuts[899]:.1f} p99 {cuts[989]:.1f} p999 {cuts[998]:.0f} ms; "
+        f"cores {rate['user']:.2f} user + {rate['system']:.2f} system; "
+        f"{rate['disk'] / 1e6:.0f} MB/s to disk; "
+        f"GB {after['anonymous'] / 1e9:.2f} anonymous + {after['mapped'] / 1e9:.2f} mapped, "
+        f"{after['etcd_mvcc_db_total_size_in_use_in_bytes'] / 1e9:.2f} in use"
     )
+    for label, name in TIMERS.items():
+        each_ms = 1000 * rate[f"{name}_sum"] / rate[f"{name}_count"]
+        print(f"  {label}: {rate[f'{name}_count'] / 3:.0f} a second of {each_ms:.2f} ms", end=";")
+    held = rate["etcd_debugging_mvcc_db_compaction_pause_duration_milliseconds_sum"] / 3000
+    keys = after["etcd_debugging_mvcc_keys_total"] / 3
+    print(f"  compacting {held:.0%};  {keys:.0f} keys;  {rate['read'] / 1e6:.1f} MB/s read")
 
 
 async def main(args: argparse.Namespace) -> None:
@@ -108,7 +187,8 @@ async def main(args: argparse.Namespace) -> None:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    defaults = {"rate": 320, "life": 200, "part": 400_000, "settle": 30, "seconds": 60}
+    defaults = {"mb_s": 6.5, "beat": 0.01, "shards": 3, "keys": 3, "trim": 20, "keep": 150}
+    defaults |= {"fold": 0.3, "chunk": 30_000, "life": 120, "settle": 25, "seconds": 60}
     for name, default in defaults.items():
-        parser.add_argument(f"--{name}", type=int, default=default)
+        parser.add_argument(f"--{name.replace('_', '-')}", type=type(default), default=default)
     uvloop.run(main(parser.parse_args()))
