@@ -161,6 +161,16 @@ async def test_failures_say_whether_to_try_again(answer, expected):
         assert failure(await ask(engine, on_text=lambda _: None)) == expected
 
 
+@pytest.mark.parametrize("cut", [False, True])
+async def test_only_a_server_that_breaks_off_casts_suspicion(cut):
+    async with engine_on(streamed(delta(content="hal"), cut=cut), (503, "")) as (engine, mock):
+        results = [await ask(engine, on_text=len), await ask(engine)]
+        await engine.close()
+        await mock.close()
+        results.append(await ask(engine))
+    assert [result.suspicion is not None for result in results] == [True, False, False]
+
+
 async def test_a_model_that_stops_at_once_has_answered():
     async with engine_on(said(None, "stop")) as (engine, _):
         assert json.loads((await ask(engine)).value)["content"] == ""

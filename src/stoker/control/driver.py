@@ -92,6 +92,7 @@ class EngineDriver:
         self._tasks.create_task(self._warm(start))
 
     async def _try_suspect(self, request: _Request, completion: Completion) -> Result:
+        self._board.counters["suspects_tried"] += 1
         request.waited_s = wait_s(request.suspicion, self._rng)
         await asyncio.sleep(request.waited_s)
         async with self._trial:

@@ -34,7 +34,7 @@ class Switchboard:
         self._node = node
         self._incarnation = incarnation
         self._scheduler_for = scheduler_for
-        self._counters = counters
+        self.counters = counters
         self._published: Publish | None = None
         self._loads: dict[str, Load] = {}
         self._listeners: dict[str, None] = {}
@@ -53,7 +53,7 @@ class Switchboard:
             old.retire(now)
         scheduler = self._scheduler_for(instance)
         controller = self.controllers[instance.name] = Controller(
-            instance, scheduler, self._incarnation, self.owners, self.outbox, self._counters
+            instance, scheduler, self._incarnation, self.owners, self.outbox, self.counters
         )
         if self._published is not None:
             controller.on_directive(self._published.directive, now)
@@ -93,7 +93,7 @@ class Switchboard:
     def admits(self, shard: int, epoch: int, sender: str) -> bool:
         if self.owners.admits(shard, epoch, sender):
             return True
-        self._counters["stale_epochs"] += 1
+        self.counters["stale_epochs"] += 1
         return False
 
     def _on_sync(self, sender: str, sync: Sync, now: float) -> None:

@@ -1,0 +1,111 @@
+"""Requests that crash model servers, and servers that are killed round innocent ones."""
+
+import asyncio
+from contextlib import asynccontextmanager
+from random import Random
+
+import msgspec
+import pytest
+
+import stoker
+from stoker import sim
+from stoker.config import InstanceConfig
+from stoker.protocol.outcomes import Result, Retry, Status, Suspicion, Timing, failed
+from stoker.protocol.signals import Instance
+
+app = stoker.App("fragile")
+model = app.model("model")
+
+
+@app.agent
+async def ask(seconds: float, poison: bool = False, padding: int = 0) -> str:
+    try:
+        return await model.ask(f"{seconds} {poison} {'x' * padding}")
+    except stoker.CallFailed as error:
+        return error.kind
+
+
+class Fragile:
+    """A prompt says how long it takes, and whether the server then crashes."""
+
+    def __init__(self, config):
+        self.config, self.up, self.crashes, self.fallen = config, True, 0, asyncio.Event()
+
+    def fall(self, for_s):
+        if self.up:
+            self.up, self.crashes = False, self.crashes + 1
+            self.fallen.set()
+            self.fallen = asyncio.Event()
+            asyncio.get_running_loop().call_later(for_s, setattr, self, "up", True)
+
+    async def describe(self):
+        return Instance(self.config.name, "model", 64, 1_000_000, 16) if self.up else None
+
+    async def complete(self, completion):
+        down = failed("EngineDown", "", Retry.FREE)
+        if not self.up:
+            return down
+        seconds, poison, _ = msgspec.json.decode(completion.messages[-1])["content"].split(" ")
+        try:
+            await asyncio.wait_for(self.fallen.wait(), float(seconds))
+        except TimeoutError:
+            if poison == "False":
+                return Result(Status.OK, b'{"role":"assistant","content":"ok"}', Timing())
+            self.fall(20)
+        down.suspicion = Suspicion(crashes=1)
+        return down
+
+    def order(self, orders):
+        pass
+
+
+@asynccontextmanager
+async def fleet(size, seed=0):
+    engines = []
+
+    def engine(config):
+        engines.append(Fragile(config))
+        return engines[-1]
+
+    servers = [InstanceConfig(name=f"m{n}", pool="model", slots=64) for n in range(size)]
+    config = sim.layout("fragile", [servers], hosts=1, shards=1)
+    async with sim.SimCluster(config, app, engine, seed) as cluster, asyncio.timeout(3600):
+        client = cluster.client(timeout_s=60)
+
+        async def answer(seconds, poison=False, padding=0):
+            arguments = {"seconds": seconds, "poison": poison, "padding": padding}
+            return await (await client.open("ask", arguments)).result()
+
+        yield engines, answer, cluster
+
+
+@pytest.mark.parametrize(
+    ("size", "poisons", "padding", "crashes_max"),
+    [(1, 1, 0, 6), (2, 1, 0, 6), (8, 1, 0, 6), (1, 3, 0, 18), (2, 1, 400_000, 9)],
+)
+def test_a_request_that_crashes_servers_fails_and_its_neighbours_do_not(
+    size, poisons, padding, crashes_max
+):
+    async def play():
+        async with fleet(size) as (engines, answer, _):
+            bad = [answer(0.3, True, padding) for _ in range(poisons)]
+            answers = await asyncio.gather(*bad, answer(0.4), answer(2), answer(15))
+        assert answers == ["CrashesEngine"] * poisons + ["ok"] * 3
+        assert sum(engine.crashes for engine in engines) <= crashes_max
+
+    sim.run(play())
+
+
+@pytest.mark.parametrize(("size", "gap_s"), [(1, 3), (1, 20), (2, 2), (8, 0.5)])
+def test_no_step_fails_for_servers_that_are_killed_round_it(size, gap_s):
+    async def play():
+        rng = Random(size)
+        async with fleet(size) as (engines, answer, cluster):
+            answers = asyncio.gather(*(answer(seconds) for seconds in (0.5, 3, 10, 60) * 2))
+            for _ in range(round(300 / gap_s)):
+                await asyncio.sleep(gap_s * rng.uniform(0.5, 1.5))
+                rng.choice(engines).fall(1)
+            assert await answers == ["ok"] * 8
+            assert cluster.counters()["suspects_tried"]
+
+    sim.run(play())
