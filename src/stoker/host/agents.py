@@ -6,12 +6,11 @@ from collections import deque
 from math import inf
 from typing import TYPE_CHECKING
 
-from stoker.config import SANDBOX_POOL
-from stoker.host.futures import Agent, Future, Step
+from stoker.host.futures import OVER, Agent, Future, Step
 from stoker.host.records import Delivered, Emitted, Ending, Finished, Restarted
 from stoker.host.timelines import TURN_SPANS_MAX
 from stoker.policy.interface import AgentInfo
-from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Status
+from stoker.protocol.outcomes import CANCEL_INDEX, OK, Entry, Status
 from stoker.protocol.requests import Span
 from stoker.workflow.calls import Ended, Kind, Program, Start
 
@@ -22,6 +21,7 @@ if TYPE_CHECKING:
 ROOT = "0"
 LAUNCHES_MAX = 200
 """A larger fan-out starts in slices, so that other sessions do not wait for it."""
+_SLEEP, _STEP_KINDS = Kind.SLEEP, (Kind.MODEL, Kind.TOOL, Kind.METHOD)
 _ENDINGS: dict[Status, Ending] = {
     Status.OK: "done",
     Status.FAILED: "failed",
@@ -126,13 +126,15 @@ class Agents:
     def _add(self, start: Start, caller: Future | None) -> Agent:
         if again := self._session.history.restarts.get(start.agent):
             start = start._replace(args=again.args, at=again.at, first_index=again.first_index)
-        agent = self.live[start.agent] = Agent(self._session, start, caller)
+        name = f"{start.uid}/{start.agent}"
+        agent = self.live[start.agent] = Agent(self._session, start, name, caller)
         self._to_launch.append(agent)
         return agent
 
     def _launch_waiting(self) -> None:
         """Replay each new agent fully before acting on any of its calls. Siblings are all shown
         to the policy before the first of their steps is."""
+        self._rt.dispatch.flush(go_on=True)
         room = inf if self._session.shard.recovering else LAUNCHES_MAX
         while self._to_launch and room:
             agents = [
@@ -183,11 +185,9 @@ class Agents:
         span.status, span.timing = entry.status, entry.timing
         if entry.timing is not None:
             agent.steps_done += 1
-            if agent.info is not None:
-                agent.info.steps_done += 1
-            if call.chat is not None and entry.status is Status.OK:
+            if call.chat is not None and entry.status is OK:
                 call.chat.home = entry.timing.instance
-                call.chat.home_count = len(call.chat.transcript) + 1
+                call.chat.home_count = len(call.chat.transcript.messages) + 1
         self._release(future, drop=True)
         run.feed(entry, replaying)
         item = call.object
@@ -202,18 +202,19 @@ class Agents:
         run, spans, changed = agent.run, self._session.spans, []
         assert run is not None
         for call in run.calls:
-            ready_at = self._session.history.updated_at if call.kind is Kind.SLEEP else call.at
+            ready_at = self._session.history.updated_at if call.kind is _SLEEP else call.at
             span = Span(agent.start.agent, call.index, call.kind, call.name, call.after, ready_at)
             if len(spans) < TURN_SPANS_MAX:
                 spans.append(span)
             future = agent.futures[call.index] = Future(agent, call, span)
             changed.append(future)
         run.calls.clear()
-        for index in run.cancels:
-            if (unwanted := agent.futures.get(index)) is not None:
-                unwanted.unwanted = True
-                changed.append(unwanted)
-        run.cancels.clear()
+        if run.cancels:
+            for index in run.cancels:
+                if (unwanted := agent.futures.get(index)) is not None:
+                    unwanted.unwanted = True
+                    changed.append(unwanted)
+            run.cancels.clear()
         return changed
 
     # Acting on calls
@@ -223,7 +224,11 @@ class Agents:
             if future.settled:
                 continue
             kind = future.call.kind
-            if kind is Kind.AGENT:
+            if kind in _STEP_KINDS and not future.unwanted:
+                future.step = Step(agent.info or self._info(agent), future, self._rt.now())
+                self.steps += 1
+                self._rt.dispatch.submit(future.step)
+            elif kind is Kind.AGENT:
                 self._call_agent(future)
             elif kind is Kind.EMIT:
                 self._emit(future)
@@ -232,28 +237,12 @@ class Agents:
             elif kind is Kind.SLEEP:
                 delay_s = max(future.call.at - self._rt.wall(), 0)
                 future.timer = self._rt.clock.call_later(delay_s, self._ring, future)
-            elif kind is Kind.RECEIVE:
+            else:
                 self.receivers.append(future)
                 self.hand_out_messages()
-            else:
-                self._submit(future)
         assert agent.run is not None
         if agent.run.ended is not None and not agent.ending:
             self._end(agent, agent.run.ended)
-
-    def _submit(self, future: Future) -> None:
-        agent, call = future.owner, future.call
-        info = agent.info or self._info(agent)
-        key, now = agent.key(".", call.index), self._rt.now()
-        future.step = step = Step(
-            info, SANDBOX_POOL, call.name, now, call.object is not None,
-            key=key, future=future, session=self._session,
-        )  # fmt: skip
-        if call.chat is not None:
-            step.pool, step.transcript = call.name, call.chat.transcript
-            step.chat = agent.key("#", call.chat.number)
-        self.steps += 1
-        self._rt.dispatch.submit(step)
 
     def _call_agent(self, future: Future) -> None:
         parent, call = future.owner.start, future.call
@@ -299,7 +288,8 @@ class Agents:
         if (step := future.step) is not None:
             future.step = None
             self.steps -= 1
-            self._rt.dispatch.finish(step, drop)
+            if step.phase is not OVER:
+                self._rt.dispatch.finish(step, drop)
         elif future.timer is not None:
             future.timer.cancel()
             future.timer = None

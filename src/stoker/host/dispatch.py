@@ -5,8 +5,8 @@ from __future__ import annotations
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, cast
 
-from stoker.host.futures import Phase, Step
-from stoker.protocol.outcomes import Result, Retry, Status, failed
+from stoker.host.futures import GATED, ORPHAN, OVER, SENT, SETTLED, WAITING, Step
+from stoker.protocol.outcomes import OK, Result, Retry, failed
 from stoker.protocol.steps import (
     Advise,
     Done,
@@ -44,61 +44,100 @@ class Dispatch:
         self._servers = runtime.fleet.servers
         self._unplaced: list[Step] = []
         self._attempts = 0
+        self._ready: list[Step] | None = None
+        """While a commit is being applied: its new steps, which go out together after it."""
 
     # Events from sessions
 
     def submit(self, step: Step) -> None:
         self.steps[step.key] = step
-        if (chat := step.future.call.chat) is not None and step.chat is not None:
-            self.chats[step.chat] = chat, step.session.tenant
+        if step.chat is not None and step.chat not in self.chats:
+            assert step.future.call.chat is not None
+            self.chats[step.chat] = step.future.call.chat, step.session.tenant
         if step.session.shard.recovering:
             step.session.shard.orphans.append(step)
+        elif self._ready is not None:
+            self._ready.append(step)
         else:
-            self.announce(step)
+            self.announce([step])
 
-    def announce(self, step: Step) -> None:
-        """Show an orphan or a new step to the policy, and send it unless it is held or running."""
-        if step.phase is not Phase.ORPHAN:
-            return
-        step.announced = True
-        step.home = self._home(step)
-        go = self._policy.step_ready(step, self._rt.now())
-        if step.instance is not None:
-            self._rt.counters["steps_adopted"] += 1
-            self._mark_sent(step)
-        elif go:
-            self.route(step)
-        else:
-            step.phase = Phase.GATED
+    def gather(self) -> None:
+        """Keep new steps until `flush`."""
+        self._ready = []
+
+    def flush(self, go_on: bool = False) -> None:
+        if (ready := self._ready) is not None:
+            self._ready = [] if go_on else None
+            self.announce(ready)
+
+    def announce(self, steps: list[Step]) -> None:
+        """Show orphans or new steps to the policy, and send each unless it is held or running."""
+        step_ready, now = self._policy.step_ready, self._rt.now()
+        for step in steps:
+            if step.phase is not ORPHAN:
+                continue
+            step.announced = True
+            if step.chat is not None:
+                step.home = self._home(step)
+            go = step_ready(step, now)
+            if step.instance is not None:
+                self._rt.counters["steps_adopted"] += 1
+                self._mark_sent(step)
+            elif go:
+                self.route(step)
+            else:
+                step.phase = GATED
 
     def settle(self, step: Step) -> None:
         """Its outcome is decided, so no further attempt matters."""
-        step.phase = Phase.SETTLED
+        step.phase = SETTLED
         if step.stateful:
             step.session.binder.leave(step)
 
     def finish(self, step: Step, drop: bool) -> None:
-        """Its outcome has committed, or its session is leaving this host."""
-        now = self._rt.now()
+        """Its cancellation has committed, or its session is leaving this host."""
         self.settle(step)
-        step.phase = Phase.OVER
+        step.phase = OVER
         del self.steps[step.key]
         if drop and step.instance is not None:
             self._drop(step.instance, step.key, step.session.shard.number)
         if step.announced:
-            self._policy.step_ended(step, step.result, now)
-        if step.result is not None:
-            counters, service_s = self._rt.counters, step.result.timing.service_s
-            counters["steps"] += 1
-            if service_s * self._rt.config.speed <= SHORT_STEP_S:
-                counters["short_steps"] += 1
-                if now - step.ready_s > max(3 * service_s, SHORT_STEP_FLOOR_S):
-                    counters["short_steps_late"] += 1
+            self._policy.step_ended(step, step.result, self._rt.now())
+
+    def finish_answered(self, steps: list[Step]) -> None:
+        """Their results have committed."""
+        rt, table, servers, step_ended = (
+            self._rt,
+            self.steps,
+            self._servers,
+            self._policy.step_ended,
+        )
+        now, short_s, short, late = rt.now(), SHORT_STEP_S / rt.config.speed, 0, 0
+        for step in steps:
+            step.phase = OVER
+            del table[step.key]
+            if (instance := step.instance) is not None and (server := servers.get(instance)):
+                shard = step.session.shard
+                rt.send(
+                    server.node.member.address, Drop(instance, step.key, shard.number, shard.epoch)
+                )
+        for step in steps:
+            result = step.result
+            assert result is not None
+            step.agent.steps_done += 1
+            step_ended(step, result, now)
+            if (service_s := result.timing.service_s) <= short_s:
+                short += 1
+                took_s = now - step.ready_s
+                late += took_s > 3 * service_s and took_s > SHORT_STEP_FLOOR_S
+        rt.counters["steps"] += len(steps)
+        rt.counters["short_steps"] += short
+        rt.counters["short_steps_late"] += late
 
     # Sending
 
     def route(self, step: Step) -> None:
-        step.phase = Phase.WAITING
+        step.phase = WAITING
         if step.stateful:
             step.session.binder.enter(step)
             return
@@ -132,12 +171,12 @@ class Dispatch:
             self._servers[instance].node.member.address,
             Run(
                 instance, step.key, shard.number, shard.epoch, step.attempt, session.uid,
-                work, call.timeout_s, hint, max(step.sends, 1), call.fingerprint,
+                work, call.timeout_s, hint, step.sends or 1, call.fingerprint,
             ),
         )  # fmt: skip
 
     def _mark_sent(self, step: Step) -> None:
-        step.phase = Phase.SENT
+        step.phase = SENT
         step.claimed_round = self.round
         if step.stateful:
             step.session.binder.running[step] = None
@@ -151,7 +190,7 @@ class Dispatch:
         call, transcript = step.future.call, step.transcript
         assert call.chat is not None and transcript is not None and step.chat is not None
         known = call.chat.home == step.instance and not whole
-        base = min(call.chat.home_count, len(transcript)) if known else 0
+        base = min(call.chat.home_count, len(transcript.messages)) if known else 0
         return Prompt(
             step.chat, base, transcript.digests[base], transcript.messages[base:], call.args,
             self._rt.cache_salt(step.session.tenant), step.session.streaming, step.suspicion,
@@ -181,7 +220,7 @@ class Dispatch:
 
     def _again(self, step: Step, delay_s: float) -> None:
         """Give up on the attempt in flight. Its success still counts, if that comes first."""
-        step.phase = Phase.WAITING
+        step.phase = WAITING
         step.attempt = -1
         if step.stateful:
             step.session.binder.leave(step)
@@ -191,7 +230,7 @@ class Dispatch:
             self.route(step)
 
     def _resume(self, step: Step) -> None:
-        if step.phase is Phase.WAITING:
+        if step.phase is WAITING:
             self.route(step)
 
     def _bounce(self, step: Step) -> None:
@@ -203,7 +242,7 @@ class Dispatch:
 
     def current(self, key: str, attempt: int) -> Step | None:
         step = self.steps.get(key)
-        current = step is not None and step.phase is Phase.SENT and step.attempt in (0, attempt)
+        current = step is not None and step.phase is SENT and step.attempt in (0, attempt)
         return step if current else None
 
     def on_done(self, done: Done) -> None:
@@ -211,19 +250,19 @@ class Dispatch:
         if step is None:
             self._drop_unknown(done.instance, done.key, done.shard)
             return
-        if step.phase is Phase.SETTLED:
+        if step.phase is SETTLED:
             return
         if done.fingerprint != step.future.call.fingerprint:
             self._on_stray(step, done)
             return
-        if step.phase is Phase.ORPHAN:
+        if step.phase is ORPHAN:
             step.instance = done.instance
-            self.announce(step)
-        if result.status is Status.OK:
+            self.announce([step])
+        if result.status is OK:
             self._accept(step, done, result)
         elif self.current(done.key, done.attempt):
             self._on_failure(step, done, result)
-        elif step.instance != done.instance or step.phase is not Phase.SENT:
+        elif step.instance != done.instance or step.phase is not SENT:
             self._drop(done.instance, done.key, done.shard)
 
     def _on_stray(self, step: Step, done: Done) -> None:
@@ -231,9 +270,9 @@ class Dispatch:
         self._rt.counters["strays_dropped"] += 1
         self._drop(done.instance, done.key, done.shard)
         if step.instance == done.instance:
-            if step.phase is Phase.SENT:
+            if step.phase is SENT:
                 self._bounce(step)
-            elif step.phase is Phase.ORPHAN:
+            elif step.phase is ORPHAN:
                 step.instance = None
 
     def _on_failure(self, step: Step, done: Done, result: Result) -> None:
@@ -256,8 +295,10 @@ class Dispatch:
             self._drop(step.instance, step.key, done.shard)
         step.instance = result.timing.instance = done.instance
         result.timing.gated_s = step.gated_s
-        result.timing.attempts = max(step.sends, 1)
-        if (item := step.future.call.object) is not None and result.status is Status.OK:
+        result.timing.attempts = step.sends or 1
+        if step.stateful and result.status is OK:
+            item = step.future.call.object
+            assert item is not None
             item.fence = done.fence
         step.session.resolve(step, result)
 
@@ -295,10 +336,10 @@ class Dispatch:
                         step.claimed_round = this_round
 
     def _claimed_elsewhere(self, step: Step, instance: str, this_round: int) -> None:
-        if step.phase is Phase.ORPHAN:
+        if step.phase is ORPHAN:
             if not step.stateful or step.session.binder.serves(instance):
                 step.instance = instance
-        elif step.phase is Phase.SENT and not step.stateful and step.claimed_round < this_round - 1:
+        elif step.phase is SENT and not step.stateful and step.claimed_round < this_round - 1:
             self._rt.counters["moves_found_by_sync"] += 1
             step.instance, step.claimed_round = instance, this_round
 
@@ -308,7 +349,7 @@ class Dispatch:
         """Send again each step that its holder has twice failed to claim."""
         stale = self.round - 1
         for step in [s for s in self.steps.values() if s.claimed_round < stale]:
-            if step.phase is Phase.SENT and step.instance is not None:
+            if step.phase is SENT and step.instance is not None:
                 server = self._servers.get(step.instance)
                 if not server or server.lost or server.node.answered_round > step.claimed_round + 1:
                     self.recall(step)
@@ -316,7 +357,7 @@ class Dispatch:
 
     def recall_from(self, lost: set[str]) -> None:
         for step in [s for s in self.steps.values() if s.instance in lost]:
-            if step.phase is Phase.SENT:
+            if step.phase is SENT:
                 self.recall(step)
 
     def recall(self, step: Step) -> None:
@@ -331,7 +372,7 @@ class Dispatch:
     def poll_policy(self) -> None:
         now = self._rt.now()
         for step in cast(Iterable[Step], self._policy.released(now)):
-            if step.phase is Phase.GATED:
+            if step.phase is GATED:
                 step.gated_s = now - step.ready_s
                 step.home = self._home(step)
                 self.route(step)

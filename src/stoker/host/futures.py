@@ -7,6 +7,9 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import TYPE_CHECKING, Any, Protocol
 
+from msgspec import Struct
+
+from stoker.config import SANDBOX_POOL
 from stoker.policy.interface import AgentInfo, StepInfo
 from stoker.protocol.outcomes import Entry, Result, Suspicion
 from stoker.protocol.requests import Span
@@ -31,6 +34,8 @@ class Clock(Protocol):
 class Agent:
     session: Session
     start: Start
+    name: str
+    """Unique in the cluster."""
     caller: Future | None
     """The parent's future that this agent's result resolves."""
     run: AgentRun | None = None
@@ -46,11 +51,10 @@ class Agent:
 
     def key(self, separator: str, number: int) -> str:
         """A name, unique in the cluster, for one of its calls, chats or objects."""
-        return f"{self.start.uid}/{self.start.agent}{separator}{number}"
+        return f"{self.name}{separator}{number}"
 
 
-@dataclass(slots=True, eq=False)
-class Future:
+class Future(Struct, eq=False):
     owner: Agent
     call: Call
     span: Span
@@ -63,7 +67,7 @@ class Future:
 
 class Phase(Enum):
     ORPHAN = auto()
-    """Made by a takeover's replay. Some controller may hold it already."""
+    """Not yet shown to the policy. If a takeover's replay made it, a controller may hold it."""
     GATED = auto()
     WAITING = auto()
     """For a binding, an instance or the end of a backoff."""
@@ -72,21 +76,35 @@ class Phase(Enum):
     OVER = auto()
 
 
-@dataclass(slots=True, eq=False, kw_only=True)
+ORPHAN, GATED, WAITING, SENT, SETTLED, OVER = Phase
+"""Reading a member from its class takes four times as long, and each step does it many times."""
+
+
 class Step(StepInfo):
-    key: str
-    future: Future
-    session: Session
-    phase: Phase = Phase.ORPHAN
-    announced: bool = False
-    """The policy knows of it."""
-    attempt: int = 0
-    """The attempt whose failure counts. 0: one that an earlier owner sent."""
-    sends: int = 0
-    failures: int = 0
-    bounces: int = 0
-    move: int = 0
-    claimed_round: int = 0
-    gated_s: float = 0.0
-    suspicion: Suspicion | None = None
-    result: Result | None = None
+    __slots__ = (
+        "announced", "attempt", "bounces", "claimed_round", "failures", "future", "gated_s", "key",
+        "move", "phase", "result", "sends", "session", "suspicion",
+    )  # fmt: skip
+
+    def __init__(self, info: AgentInfo, future: Future, now: float) -> None:
+        owner, call = future.owner, future.call
+        self.agent, self.name, self.ready_s = info, call.name, now
+        self.stateful = call.object is not None
+        self.home = self.instance = self.notes = None
+        if (chat := call.chat) is None:
+            self.pool, self.chat, self.transcript = SANDBOX_POOL, None, None
+        else:
+            self.pool, self.transcript = call.name, chat.transcript
+            self.chat = owner.key("#", chat.number)
+        self.key = owner.key(".", call.index)
+        self.future = future
+        self.session = owner.session
+        self.phase = ORPHAN
+        self.announced = False
+        """The policy knows of it."""
+        self.attempt = 0
+        """The attempt whose failure counts. 0: one that an earlier owner sent."""
+        self.sends = self.failures = self.bounces = self.move = self.claimed_round = 0
+        self.gated_s = 0.0
+        self.suspicion: Suspicion | None = None
+        self.result: Result | None = None

@@ -111,6 +111,8 @@ class History(Struct):
     def _forget(self, agent: str) -> list[Entry]:
         journal = self.journals.pop(agent, [])
         self.size -= sum(map(weight, journal))
+        for entry in journal:  # The log's tail may name these for minutes yet.
+            entry.value, entry.state = b"", None
         if restart := self.restarts.pop(agent, None):
             self.size -= weight(restart)
         return journal

@@ -36,7 +36,7 @@ class Holdings:
     ) -> None:
         self.stewards: dict[int, Steward] = {}
         self.committers = [
-            Committer(ledger, ctx.counters, self._pace, runtime.dispatch.poll_policy)
+            Committer(ledger, ctx.counters, self._pace, runtime.after_commit)
             for ledger in ctx.ledgers
         ]
         self.draining = draining

@@ -9,8 +9,10 @@ from typing import TYPE_CHECKING
 from stoker.context import NodeContext
 from stoker.host.dispatch import Dispatch
 from stoker.host.fleet import Fleet
-from stoker.host.futures import Clock
+from stoker.host.futures import Clock, Step
+from stoker.host.records import Item
 from stoker.host.timelines import Timelines
+from stoker.protocol.outcomes import Entry
 from stoker.workflow.calls import Program
 
 if TYPE_CHECKING:
@@ -35,6 +37,8 @@ class Runtime:
         self.dispatch = Dispatch(self)
         self.timelines = Timelines()
         self.shards: dict[int, Shard] = {}
+        self.committed: list[tuple[Shard, list[Item]]] = []
+        """The records of a transaction, until `after_commit`."""
         self.working: dict[str, Session] = {}
         """Sessions in a turn, by uid."""
         self.bound: dict[str, Binder] = {}
@@ -51,6 +55,29 @@ class Runtime:
 
     def cache_salt(self, tenant: str) -> str:
         return self._salts.get(tenant, "")
+
+    def after_commit(self) -> None:
+        """Act on a transaction in three passes: end its steps, feed its agents, send their next
+        steps. Taking each record the whole way is more code than the processor's caches hold."""
+        batches, self.committed = self.committed, []
+        records = [
+            (shard.sessions[id], record)
+            for shard, items in batches
+            if shard.owned
+            for id, record in items
+        ]
+        answered: list[Step] = []
+        for session, record in records:
+            if type(record) is Entry and record.timing is not None and session.agents is not None:
+                future = session.agents.live[record.agent].futures.get(record.index)
+                if future is not None and future.step is not None:
+                    answered.append(future.step)
+        self.dispatch.finish_answered(answered)
+        self.dispatch.gather()
+        for session, record in records:
+            session.on_committed(record)
+        self.dispatch.flush()
+        self.dispatch.poll_policy()
 
     def tick(self) -> None:
         if lost := self.fleet.take_lost(self.now()):

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 from stoker.host.agents import ROOT, Agents
 from stoker.host.binder import Binder
 from stoker.host.futures import Future, Step
-from stoker.host.history import History, weight
+from stoker.host.history import History
 from stoker.host.records import (
     Delivered,
     Emitted,
@@ -45,6 +45,13 @@ PROVISIONAL_MAX = 4096
 
 
 class Session:
+    __slots__ = (
+        "_listened_s", "_quiet_since", "_rt", "agents", "binder", "finishing", "history", "id",
+        "opened", "parked", "posting", "provisional", "provisional_cursor", "row", "shard", "spans",
+        "tenant", "touched_s", "turn", "turn_s", "uid", "unclaimed_messages", "unfolded",
+        "unsettled",
+    )  # fmt: skip
+
     def __init__(
         self, runtime: Runtime, shard: Shard, id: str, history: History, row: Row | None
     ) -> None:
@@ -58,7 +65,6 @@ class Session:
         self.opened = True
         """False until `Opened` has committed."""
         self.unfolded: list[Record] = []
-        self.unfolded_bytes = 0
         self.unsettled = 0
         """Records proposed, bindings aside, that have not committed."""
         self.unclaimed_messages = len(history.inbox)
@@ -215,15 +221,16 @@ class Session:
             self._propose_entry(future, status, value, max(self._rt.wall(), not_before))
 
     def resolve(self, step: Step, result: Result) -> None:
-        future, call = step.future, step.future.call
+        future, call, state = step.future, step.future.call, result.state
         self._rt.dispatch.settle(step)
-        if not self.refuse_if_full(future, len(result.value) + len(result.state or b"")):
+        size = len(result.value) + (len(state) if state else 0)
+        if self.history.size + size <= SESSION_BYTES_MAX or not self.refuse_if_full(future, size):
             future.settled, step.result = True, result
             self.propose(
                 Entry(
                     future.owner.start.agent, call.index, call.fingerprint, result.status,
-                    result.value, self._rt.wall(), result.timing, result.state,
-                    result.state_version, result.finish_reason,
+                    result.value, self._rt.wall(), result.timing, state, result.state_version,
+                    result.finish_reason,
                 )
             )  # fmt: skip
 
@@ -277,7 +284,6 @@ class Session:
     def on_committed(self, record: Record) -> None:
         entry = self.history.apply(record)
         self.unfolded.append(record)
-        self.unfolded_bytes += weight(record)
         if type(record) is Rebound:
             self.binder.on_committed()
             if self.finishing or self.parked:

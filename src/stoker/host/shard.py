@@ -45,7 +45,7 @@ class Shard:
         """The nodes that have yet to say which orphans they hold."""
         self.watchers: dict[str, dict[Callable[[], None], None]] = {}
         self._rt = runtime
-        log.on_items = self._apply
+        log.on_items = self._on_items
 
     def open(self, id: str, opened: Opened) -> Session:
         session = self.admit(id, History.begin(opened), None)
@@ -78,8 +78,7 @@ class Shard:
     def recovered(self) -> None:
         self.recovering = False
         orphans, self.orphans = self.orphans, []
-        for step in sorted(orphans, key=lambda step: step.instance is None):
-            self._rt.dispatch.announce(step)
+        self._rt.dispatch.announce(sorted(orphans, key=lambda step: step.instance is None))
 
     def abandon(self) -> None:
         """Another host has the shard, or is about to."""
@@ -98,8 +97,5 @@ class Shard:
         self.alarms.clear()
         self.orphans.clear()
 
-    def _apply(self, items: list[Item]) -> None:
-        if self.owned:
-            sessions = self.sessions
-            for id, record in items:
-                sessions[id].on_committed(record)
+    def _on_items(self, items: list[Item]) -> None:
+        self._rt.committed.append((self, items))

@@ -111,7 +111,8 @@ class Player:
             stage.events.append(msgspec.json.decode(call.args))
             stage.soon(self.commit, call.index, Result(Status.OK, b"null", Timing()))
         elif call.kind is not Kind.RECEIVE:
-            lasting = replace(call, chat=copy(call.chat))  # The step outlives the run that made it.
+            # The step outlives the run that made it.
+            lasting = msgspec.structs.replace(call, chat=copy(call.chat))
             self.tasks[call.index] = stage.spawn(self._perform(lasting, key))
         if call.kind in (Kind.AGENT, Kind.MODEL, Kind.TOOL, Kind.METHOD):
             stage.calls.append(call.name)

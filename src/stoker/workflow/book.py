@@ -11,13 +11,14 @@ import msgspec
 
 from stoker.errors import BadRequest, StokerError, TooLarge
 from stoker.limits import PENDING_CALLS_MAX
-from stoker.protocol.outcomes import Entry, Failure, Status
+from stoker.protocol.outcomes import OK, Entry, Failure, Status
 from stoker.workflow.calls import Call, Kind
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.futures import Future, Work
 from stoker.workflow.loop import AgentLoop
 
 _FAILURE = msgspec.json.Decoder(Failure)
+_EMIT = Kind.EMIT
 
 
 class Book:
@@ -119,7 +120,7 @@ class Book:
             return
         work.holes, work.started = (), self.fed
         self._fresh.append(work)
-        if call.kind is Kind.EMIT:
+        if call.kind is _EMIT:
             self._leave_lane(work)
 
     def hand_over(self, calls: list[Call]) -> None:
@@ -131,18 +132,18 @@ class Book:
         self.fed += 1
 
     def deliver(self, work: Work, entry: Entry) -> None:
-        future, name = work.future, work.call.name
+        future = work.future
         future.timing = entry.timing
         if future.done():
             work.abandon(entry)
             self._settle(work)
-        elif entry.status is Status.OK:
+        elif entry.status is OK:
             try:
                 value, data = work.accept(entry)
             except StokerError as error:
                 work.abandon(None)
                 kind = "BadReply" if work.call.kind is Kind.MODEL else type(error).__name__
-                self._fail(work, CallFailed(name, kind, str(error)))
+                self._fail(work, CallFailed(work.call.name, kind, str(error)))
             else:
                 self._succeed(work, value, data)
         else:
@@ -150,7 +151,8 @@ class Book:
             failure = Failure("Cancelled", "it was cancelled")
             if entry.status is Status.FAILED:
                 failure = _FAILURE.decode(entry.value)
-            self._fail(work, CallFailed(name, failure.kind, failure.message, failure.traceback))
+            cause = failure.kind, failure.message, failure.traceback
+            self._fail(work, CallFailed(work.call.name, *cause))
         if self._queue:
             self._advance()
 

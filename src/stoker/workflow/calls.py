@@ -6,6 +6,8 @@ from dataclasses import dataclass
 from enum import StrEnum
 from typing import NamedTuple, Protocol
 
+from msgspec import Struct
+
 from stoker.protocol.outcomes import Entry, Status
 from stoker.protocol.transcript import Transcript
 
@@ -45,8 +47,7 @@ class ObjectState:
     """The host's to write: the binding under which `state` was made."""
 
 
-@dataclass(slots=True, eq=False)
-class Call:
+class Call(Struct, eq=False, gc=False):
     """A call whose dependencies are resolved. The host answers it with exactly one `Entry`."""
 
     index: int

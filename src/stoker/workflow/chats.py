@@ -37,6 +37,7 @@ class _Packed(Struct):
     messages: list[str]
 
 
+_MODEL = Kind.MODEL
 _NO_MESSAGES = Transcript()
 _SAID = codec_for(_Said)
 _MESSAGE = codec_for(dict[str, Any])
@@ -123,12 +124,13 @@ class _Ask(Work):
         if not transcript.messages:
             raise BadRequest("the chat has no messages to answer")
         self.drafts = []
-        call.fingerprint = fingerprint(Kind.MODEL, call.name, call.args, transcript.digests[-1])
+        call.fingerprint = fingerprint(_MODEL, call.name, call.args, transcript.digests[-1])
 
     def accept(self, entry: Entry) -> tuple[Any, bytes]:
         outcome = self._read(entry)
-        self.log.state.transcript.append(entry.value)
-        self.log.count = len(self.log.state.transcript)
+        transcript = self.log.state.transcript
+        transcript.append(entry.value)
+        self.log.count = len(transcript.messages)
         return outcome
 
     def _read(self, entry: Entry) -> tuple[Any, bytes]:
@@ -216,8 +218,9 @@ class Chat(Owned):
         holes: list[Future[Any]] = []
         if options:
             model = model._with(options.pop("retries", KEEP), options.pop("timeout", KEEP), options)
-        call = Call(-1, Kind.MODEL, model.pool, model._encoded, 0, 0.0, (), *model._limits)
-        call.chat = self._log.state
+        retries, timeout_s = model._limits
+        state = self._log.state
+        call = Call(-1, _MODEL, model.pool, model._encoded, 0, 0.0, (), retries, timeout_s, state)
         work = _Ask(call, holes, self._lane)
         work.drafts, work.log, work.returns = draft(parts, holes), self._log, returns
         return self._submit(work, holes)

@@ -107,7 +107,7 @@ class _Handle(Generic[R]):
             run = current(f"{signature.name}(...), unlike {signature.name}.function(...),")
         holes: list[Future[Any]] = []
         data = signature.encode(args, kwargs, holes)
-        call = Call(-1, self._kind, signature.name, data, 0, 0.0, (), *limits)
+        call = Call(-1, self._kind, signature.name, data, 0, 0.0, (), limits[0], limits[1])
         work = _Invocation(call, holes, None)
         work.signature = signature
         if target is not None:

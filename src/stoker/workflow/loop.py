@@ -16,6 +16,8 @@ from heapq import heapify, heappop, heappush
 from types import CodeType, FrameType
 from typing import Any, NoReturn
 
+from msgspec import Struct
+
 from stoker.errors import StokerError
 from stoker.workflow.watchdog import WATCHDOG, Blocked
 
@@ -27,18 +29,13 @@ _UNDYING: list[Any] = []
 _ONE_TASK_A_THREAD = sys.version_info >= (3, 14)
 
 
-class Callback:
+class Callback(Struct, eq=False):
     """Stands in for asyncio's `Handle` and `TimerHandle`."""
 
-    __slots__ = ("args", "at", "context", "function")
-
-    def __init__(
-        self, function: Any, args: tuple[Any, ...], context: Context | None, at: float = 0.0
-    ) -> None:
-        self.function = function
-        self.args = args
-        self.context = copy_context() if context is None else context
-        self.at = at
+    function: Any
+    args: tuple[Any, ...]
+    context: Context
+    at: float = 0.0
 
     def cancel(self) -> None:
         self.function, self.args = None, ()
@@ -199,7 +196,7 @@ class AgentLoop(asyncio.AbstractEventLoop):
         return self.clock
 
     def call_soon(self, callback: Any, *args: Any, context: Any = None) -> Any:  # type: ignore[override]
-        handle = Callback(callback, args, context)
+        handle = Callback(callback, args, copy_context() if context is None else context)
         self._ready.append(handle)
         return handle
 
@@ -217,7 +214,7 @@ class AgentLoop(asyncio.AbstractEventLoop):
             self._timers = [timer for timer in self._timers if timer[2].function is not None]
             self._timers_max = 64 + 2 * len(self._timers)
             heapify(self._timers)
-        handle = Callback(callback, args, context, when)
+        handle = Callback(callback, args, copy_context() if context is None else context, when)
         heappush(self._timers, (when, self.next_serial(), handle))
         return handle
 

@@ -75,7 +75,9 @@ def draft(parts: Iterable[Any], holes: list[Future[Any]]) -> list[Draft]:
     """Each part is a message of its own, so that chats which begin alike share a prefix."""
     drafts: list[Draft] = []
     for part in parts:
-        if isinstance(part, Text):
+        if type(part) is str:
+            drafts.append((_USER, to_json(part, _WHAT)))
+        elif isinstance(part, Text):
             drafts.append((part.opening, to_json(part.value, _WHAT, holes)))
         elif isinstance(part, list | tuple):
             drafts += draft(part, holes)

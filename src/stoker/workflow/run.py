@@ -43,8 +43,8 @@ class Run(AgentLoop):
 
     __slots__ = (
         "_alarms", "_alarms_from", "_asked_to_stop", "_function", "_mailbox", "_main", "_names",
-        "_outcome", "_random", "_stopping", "book", "calls", "chats", "ended", "objects",
-        "origin", "signature",
+        "_outcome", "_random", "_stopping", "book", "calls", "cancels", "chats", "ended",
+        "objects", "origin", "signature",
     )  # fmt: skip
 
     def __init__(
@@ -59,6 +59,7 @@ class Run(AgentLoop):
         self.signature = signature
         self.book = Book(self, start.first_index)
         self.calls: list[Call] = []
+        self.cancels = self.book.cancels
         self.ended: Ended | None = None
         self.chats: list[ChatState] = []
         self.objects: list[ObjectState] = []
@@ -78,14 +79,6 @@ class Run(AgentLoop):
 
     def _seed(self) -> bytes:
         return f"{self.origin.uid}/{self.origin.agent}/{self.origin.first_index}".encode()
-
-    @property
-    def cancels(self) -> list[int]:
-        return self.book.cancels
-
-    @cancels.setter
-    def cancels(self, cancels: list[int]) -> None:
-        self.book.cancels = cancels
 
     @property
     def random(self) -> Random:
@@ -266,7 +259,7 @@ class Run(AgentLoop):
         for work in reversed(list(self.book.open.values())):
             if not returned or work.call.kind is Kind.RECEIVE:
                 work.future.cancel()
-        self.book.cancels += [index for index in self._alarms if index >= self._alarms_from]
+        self.cancels += [index for index in self._alarms if index >= self._alarms_from]
         self._alarms_from = self.book.next_index
 
     def _end(self) -> None:

@@ -6,7 +6,7 @@ import inspect
 import typing
 from collections.abc import Callable
 from functools import cached_property
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 
@@ -15,11 +15,8 @@ from stoker.workflow.values import Codec, check_size, codec_for
 
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
-
-class _Parameter(NamedTuple):
-    codec: Codec
-    key: bytes
-    what: str
+_Parameter = tuple[Codec, bytes, str]
+"""Its codec, its key in the JSON object, and what errors call it."""
 
 
 def split_object(data: bytes, name: str) -> dict[str, msgspec.Raw]:
@@ -56,7 +53,7 @@ class Signature:
     @cached_property
     def _parameters(self) -> dict[str, _Parameter]:
         return {
-            name: _Parameter(
+            name: (
                 self._codecs[name],
                 msgspec.json.encode(name) + b":",
                 f"the argument `{name}` of {self.name}",
@@ -83,6 +80,10 @@ class Signature:
         self, args: tuple[Any, ...], kwargs: dict[str, Any], holes: list[Any] | None = None
     ) -> bytes:
         if not kwargs and len(args) == len(self._positional) == len(self._names):
+            if len(args) == 1:
+                codec, key, what = self._parameters[self._names[0]]
+                data = b"{%b%b}" % (key, codec.encode(args[0], what, holes))
+                return check_size(data, self._args_what)
             fields = []
             for (codec, key, what), value in zip(self._parameters.values(), args):  # noqa: B905
                 fields.append(key + codec.encode(value, what, holes))
@@ -103,15 +104,15 @@ class Signature:
 
     def decode_fields(self, fields: dict[str, msgspec.Raw]) -> dict[str, Any]:
         self._check_names(fields)
-        return {
-            name: codec.decode(fields[name], what)
-            for name, (codec, _, what) in self._parameters.items()
-            if name in fields
-        }
+        values = {}
+        for name, (codec, _, what) in self._parameters.items():
+            if name in fields:
+                values[name] = codec.decode(fields[name], what)
+        return values
 
     def schema(self) -> dict[str, Any]:
         """A JSON Schema of the arguments."""
-        properties = {name: p.codec.schema() for name, p in self._parameters.items()}
+        properties = {name: p[0].schema() for name, p in self._parameters.items()}
         definitions = {k: v for s in properties.values() for k, v in s.pop("$defs", {}).items()}
         schema = {"type": "object", "properties": properties, "required": self._required}
         return schema | {"$defs": definitions} if definitions else schema

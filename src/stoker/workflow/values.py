@@ -7,7 +7,7 @@ import dataclasses
 import gc
 import sys
 from collections.abc import Callable
-from functools import lru_cache
+from functools import lru_cache, partial
 from pathlib import PurePath
 from typing import Any, Never, NoReturn
 
@@ -101,17 +101,20 @@ def check_size(data: bytes, what: str) -> bytes:
     return data
 
 
+def _hook(holes: list[Any] | None, item: Any) -> Any:
+    if holes is None or not isinstance(item, Owned):
+        return _to_plain(item)
+    holes.append(item._as_argument())
+    return msgspec.Raw(HOLE)
+
+
 def to_json(value: Any, what: str, holes: list[Any] | None = None) -> bytes:
     """With `holes`, each future met at any depth is appended to it, and leaves a `HOLE`."""
-
-    def hook(item: Any) -> Any:
-        if holes is None or not isinstance(item, Owned):
-            return _to_plain(item)
-        holes.append(item._as_argument())
-        return msgspec.Raw(HOLE)
-
     try:
-        data = msgspec.json.encode(value, enc_hook=hook)
+        if type(value) is str:
+            data = _encode_plain(value)
+        else:
+            data = msgspec.json.encode(value, enc_hook=partial(_hook, holes))
     except _UNENCODABLE as error:
         raise BadRequest(f"{what} cannot be encoded: {error}") from None
     return check_size(data, what)
@@ -195,12 +198,14 @@ def _holds_set(info: Any, seen: list[Any]) -> bool:
 class Codec:
     """One annotated type. Errors are `BadRequest` or `TooLarge`, and begin with `what`."""
 
-    __slots__ = ("_adapter", "_decode", "_sort", "kind")
+    __slots__ = ("_adapter", "_decode", "_plain", "_sort", "kind")
 
     def __init__(self, kind: Any) -> None:
         self.kind = kind
         self._adapter: Any = None
         self._sort = False
+        self._plain = True
+        """No value so far has needed `to_json`'s hook, which takes time to set up."""
         self._decode: Callable[[Any], Any]
         try:
             self._decode = msgspec.json.Decoder(kind, dec_hook=_from_plain).decode
@@ -216,15 +221,22 @@ class Codec:
         """Refuses a value that would not come back the same. One with holes is checked on use."""
         if type(value) is self.kind is str and value.isascii():
             return check_size(_encode_plain(value), what)
-        known = len(holes or ())
-        data = to_json(_without_sets(value) if self._sort else value, what, holes)
-        if holes and len(holes) > known:
-            if self.kind is Any and any(hole._index < 0 for hole in holes[known:]):
-                raise BadRequest(f"{what} holds a chat, so annotate it with stoker.Chat")
-        else:
-            back = self.decode(data, what)
-            if back != value and (change := _change(value, back)):
-                raise BadRequest(f"{what} would not survive as JSON: {change}. Annotate its type")
+        sent, data = _without_sets(value) if self._sort else value, None
+        if self._plain:
+            try:
+                data = check_size(_encode_plain(sent), what)
+            except _UNENCODABLE:
+                self._plain = False
+        if data is None:
+            known = len(holes or ())
+            data = to_json(sent, what, holes)
+            if holes and len(holes) > known:
+                if self.kind is Any and any(hole._index < 0 for hole in holes[known:]):
+                    raise BadRequest(f"{what} holds a chat, so annotate it with stoker.Chat")
+                return data
+        back = self.decode(data, what)
+        if back != value and (change := _change(value, back)):
+            raise BadRequest(f"{what} would not survive as JSON: {change}. Annotate its type")
         return data
 
     def decode(self, data: bytes | msgspec.Raw, what: str) -> Any:
