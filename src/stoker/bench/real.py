@@ -18,7 +18,7 @@ from stoker.bench.load import Progress
 from stoker.bench.plan import Plan
 from stoker.bench.runs import Course, Job
 from stoker.bench.standins import Standins, drop_caches, place_standins
-from stoker.bench.usage import Meter, scrape
+from stoker.bench.usage import Meter, Scraper
 from stoker.cluster.local import LocalCluster
 
 
@@ -85,16 +85,18 @@ class Rig:
         if cluster:
             await self._injector.begin(cluster)
         course.samples = meter.samples
-        metering = asyncio.create_task(meter.run())
-        await self._generators.begin(course)
-        try:
-            conductor = Conductor(course, time.time, self._progress, self._say)
-            await conductor.conduct(self._layout.strikes, self._strike)
-        finally:
-            metering.cancel()
-        if cluster:
-            async with aiohttp.ClientSession() as http:
-                course.extras |= await scrape(http, {n: cluster.url(n) for n in cluster.nodes})
+        async with aiohttp.ClientSession() as http:
+            scraper = Scraper(http, {n: cluster.url(n) for n in cluster.nodes} if cluster else {})
+            watching = [asyncio.create_task(watcher.run()) for watcher in (meter, scraper)]
+            await self._generators.begin(course)
+            try:
+                conductor = Conductor(course, time.time, self._progress, self._say)
+                await conductor.conduct(self._layout.strikes, self._strike)
+            finally:
+                for task in watching:
+                    task.cancel()
+            if cluster:
+                course.extras |= await scraper.figures()
         await self._generators.finish(course)
         return course
 

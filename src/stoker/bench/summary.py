@@ -3,6 +3,9 @@
 from collections.abc import Iterator, Mapping
 from typing import Any
 
+_FLOOR_MIN_S = 0.001
+_RATIOS = ("slowdown", "short steps", " ")
+
 
 def passed(report: Mapping[str, Any]) -> bool:
     return bool(report["valid"]) and not any(report["violations"].values())
@@ -18,12 +21,21 @@ def _row(figures: Mapping[str, Any], *keys: str) -> str:
     return "  ".join(f"{key} {_number(figures[key])}" for key in keys)
 
 
+def _has_floor(report: Mapping[str, Any]) -> bool:
+    """A slowdown means nothing for turns whose work takes no time."""
+    return (report["floor_s"]["p50"] or 0) >= _FLOOR_MIN_S
+
+
 def _verdict(report: Mapping[str, Any]) -> Iterator[str]:
-    if passed(report) and report["turns"]["finished"]:
-        yield (
-            f"All {report['turns']['finished']:,} answers were right. 99 turns in 100 took at most "
-            f"{_number(report['slowdown']['p99'])} times as long as they would with no waiting."
+    if not (passed(report) and report["turns"]["finished"]):
+        return
+    verdict = f"All {report['turns']['finished']:,} answers were right."
+    if _has_floor(report):
+        verdict += (
+            f" 99 turns in 100 took at most {_number(report['slowdown']['p99'])} times as long as"
+            " they would with no waiting."
         )
+    yield verdict
 
 
 def summarise(report: Mapping[str, Any]) -> str:
@@ -42,6 +54,11 @@ def summarise(report: Mapping[str, Any]) -> str:
         "overhead, ms": _row(report["overhead_ms"], "p50", "p99", "max"),
         "progress": _row(report, "longest_stall_s", "repeated_runs"),
     }
+    if not _has_floor(report):
+        rows = {label: row for label, row in rows.items() if not label.startswith(_RATIOS)}
+    if pauses := report.get("loop_pause_under_load_ms"):
+        worst = max(pauses, key=pauses.get)
+        rows["longest pause, ms"] = _row(pauses, worst)
     if cost:
         rows["cost"] = (
             f"{_row(report, 'steps_per_cpu_s')}  {_row(cost, 'cores', 'memory_mb', 'anon_mb')}"

@@ -1,4 +1,4 @@
-"""What the processes cost: CPU and memory by role, and what the nodes' metrics say at the end."""
+"""What the processes cost: CPU and memory by role, and what the nodes' metrics say."""
 
 import asyncio
 import contextlib
@@ -12,6 +12,7 @@ import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
 from stoker.bench.runs import Sample
+from stoker.observe.pauses import RECENT_S
 
 HARNESS_ROLES = ("standins", "load")
 """Every other role is the runtime's, or a peer's."""
@@ -60,27 +61,59 @@ class Meter:
         return Sample(time.time(), cpu_s, memory_mb, anon_mb)
 
 
-async def scrape(
-    http: aiohttp.ClientSession, urls: Mapping[str, str], token: str = ""
-) -> dict[str, Any]:
-    """Each node's longest event-loop pause, and the events that all of them counted."""
-    pauses: dict[str, float] = {}
-    events: Counter[str] = Counter()
-    headers = {"Authorization": f"Bearer {token}"} if token else {}
+class Scraper:
+    """Reads the nodes' metrics. `urls` are by name."""
 
-    async def read(name: str) -> None:
-        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+    def __init__(
+        self, http: aiohttp.ClientSession, urls: Mapping[str, str], token: str = ""
+    ) -> None:
+        self._http = http
+        self._urls = urls
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._since_start_ms: dict[str, float] = {}
+        self._under_load_ms: dict[str, float] = {}
+        self._events: dict[str, dict[str, int]] = {}
+        self._loaded = False
+
+    async def run(self) -> None:
+        """From second 0. The first wait lets start-up pass out of the nodes' recent pauses."""
+        await asyncio.sleep(RECENT_S)
+        self._loaded = True
+        while True:
+            await asyncio.gather(*map(self._read, self._urls), asyncio.sleep(0.75 * RECENT_S))
+
+    async def figures(self) -> dict[str, Any]:
+        """Each node's longest event-loop pause, and the events that all of them counted."""
+        await asyncio.gather(*map(self._read, self._urls))
+        events: Counter[str] = Counter()
+        for counted in self._events.values():
+            events.update(counted)
+        found: dict[str, Mapping[str, float]] = {
+            "loop_pause_ms": self._since_start_ms,
+            "loop_pause_under_load_ms": self._under_load_ms,
+            "events": events,
+        }
+        return {key: dict(sorted(values.items())) for key, values in found.items()}
+
+    async def _read(self, name: str) -> None:
+        try:
             async with (
                 asyncio.timeout(5),
-                http.get(f"{urls[name]}/metrics", headers=headers) as response,
+                self._http.get(f"{self._urls[name]}/metrics", headers=self._headers) as response,
             ):
                 response.raise_for_status()
                 families = text_string_to_metric_families(await response.text())
-            for sample in (sample for family in families for sample in family.samples):
-                if sample.name == "stoker_loop_pause_max_seconds":
-                    pauses[name] = round(sample.value * 1000, 1)
-                elif sample.name == "stoker_events_total":
-                    events[sample.labels["event"]] += int(sample.value)
+        except (aiohttp.ClientError, TimeoutError):
+            return
+        events = self._events[name] = {}
+        for sample in (sample for family in families for sample in family.samples):
+            if sample.name == "stoker_events_total":
+                events[sample.labels["event"]] = int(sample.value)
+            elif sample.name == "stoker_loop_pause_max_seconds":
+                _keep_longest(self._since_start_ms, name, sample.value)
+            elif sample.name == "stoker_loop_pause_recent_seconds" and self._loaded:
+                _keep_longest(self._under_load_ms, name, sample.value)
 
-    await asyncio.gather(*map(read, urls))
-    return {"loop_pause_ms": dict(sorted(pauses.items())), "events": dict(sorted(events.items()))}
+
+def _keep_longest(pauses_ms: dict[str, float], name: str, pause_s: float) -> None:
+    pauses_ms[name] = max(pauses_ms.get(name, 0.0), round(pause_s * 1000, 1))

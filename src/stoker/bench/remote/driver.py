@@ -22,7 +22,7 @@ from stoker.bench.remote.charter import Charter
 from stoker.bench.remote.machine import Haul
 from stoker.bench.remote.relay import placed_generators, relayed
 from stoker.bench.runs import Course, Reading, Sample, Struck
-from stoker.bench.usage import scrape
+from stoker.bench.usage import Scraper
 from stoker.cluster.local import Launch
 from stoker.cluster.runtime import raise_file_limit
 from stoker.errors import ConfigError, Unavailable
@@ -121,16 +121,18 @@ async def _drive(charter: Charter, out: Path, say: Say) -> Course:
             raise Unavailable("some machines do not hand out their records")
         if any(collector.offsets for collector in collectors):
             raise ConfigError("the machines hold an earlier run: serve them again on empty folders")
-        course = Course(job=job)
+        course, scraper = Course(job=job), Scraper(http, urls, charter.token)
         async with (
             _generating(charter, connector, out) as generators,
             asyncio.TaskGroup() as group,
         ):
             tasks = [group.create_task(collector.keep_pulling()) for collector in collectors]
             tasks.append(group.create_task(_keep_sampling(collectors, course.samples)))
+            tasks.append(group.create_task(scraper.run()))
             await generators.begin(course)
             say(f"second 0 is at the Unix time {course.epoch_at:.3f}")
             await Conductor(course, time.time, generators.progress, say).conduct()
+            course.extras |= await scraper.figures()
             await generators.finish(course)
             for task in tasks:
                 task.cancel()
@@ -143,7 +145,6 @@ async def _drive(charter: Charter, out: Path, say: Say) -> Course:
             usual_s = median(reading.error_s for reading in readings)
             course.clocks[machine] = [each for each in readings if each.error_s <= usual_s]
             course.skew_s = max(course.skew_s, 2 * usual_s + _DRIFT_S)
-        course.extras |= await scrape(http, urls, charter.token)
     course.extras |= {"machines": len(collectors), "processes": charter.layout.counts(job)}
     return course
 
