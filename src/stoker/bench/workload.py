@@ -121,6 +121,7 @@ class _Agent(Actor):
         calls: dict[int | None, stoker.Future[str]] = {}
         for task in tasks:
             call = self._workload.developer(task, calls.get(task.agent.depends_on))
+            task.agent.steps = []  # The child has its own copy, so the planner need not keep one.
             whole = step_id(self.session.number, task.turn, task.index, WHOLE)
             call.add_done_callback(partial(self._note_result, whole))
             calls[task.index] = call

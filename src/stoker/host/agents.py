@@ -6,6 +6,7 @@ from collections import deque
 from math import inf
 from typing import TYPE_CHECKING
 
+from stoker.host import excerpts
 from stoker.host.futures import OVER, Agent, Future, Step
 from stoker.host.records import Delivered, Emitted, Ending, Finished, Restarted
 from stoker.host.timelines import TURN_SPANS_MAX
@@ -164,6 +165,8 @@ class Agents:
         agent.run.start(replaying=bool(journal) or self._session.shard.recovering)
         self._take_calls(agent)
         for entry in journal:
+            if type(entry.value) is not bytes:
+                entry.value = bytes(entry.value)
             self._feed(agent, entry, replaying=True)
             self._take_calls(agent)
         self._rt.counters["entries_replayed"] += len(journal)
@@ -185,7 +188,11 @@ class Agents:
         span.status, span.timing = entry.status, entry.timing
         if entry.timing is not None:
             agent.steps_done += 1
-            if call.chat is not None and entry.status is OK:
+            if call.chat is None:
+                if len(entry.value) >= excerpts.VALUE_BYTES_MIN and run.chats:
+                    agent.results.append(entry)
+                    del agent.results[: -excerpts.ENTRIES_MAX]
+            elif entry.status is OK:
                 call.chat.home = entry.timing.instance
                 call.chat.home_count = len(call.chat.transcript.messages) + 1
         self._release(future, drop=True)
@@ -208,6 +215,10 @@ class Agents:
                 spans.append(span)
             future = agent.futures[call.index] = Future(agent, call, span)
             changed.append(future)
+            if call.chat is not None and agent.results:
+                latest = call.chat.transcript.messages[-len(agent.results) - 1 :]
+                excerpts.share(agent.results, latest[::-1])
+                agent.results.clear()
         run.calls.clear()
         if run.cancels:
             for index in run.cancels:

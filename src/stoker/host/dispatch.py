@@ -291,9 +291,11 @@ class Dispatch:
             self._accept(step, done, result)
 
     def _accept(self, step: Step, done: Done, result: Result) -> None:
-        if step.instance != done.instance and step.instance is not None:
-            self._drop(step.instance, step.key, done.shard)
-        step.instance = result.timing.instance = done.instance
+        if step.instance != done.instance:
+            if step.instance is not None:
+                self._drop(step.instance, step.key, done.shard)
+            step.instance = done.instance
+        result.timing.instance = step.instance  # The journal keeps it, so share the one string.
         result.timing.gated_s = step.gated_s
         result.timing.attempts = step.sends or 1
         if step.stateful and result.status is OK:

@@ -46,6 +46,8 @@ class Agent:
     """A cancellation is in its journal, or on the way there."""
     ending: bool = False
     """Its result or restart is on the way to the ledger."""
+    results: list[Entry] = field(default_factory=list)
+    """Its tools' large results since its last model call."""
     states: dict[int, Entry] = field(default_factory=dict)
     """For each stateful object, the entry with its newest snapshot."""
 

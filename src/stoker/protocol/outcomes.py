@@ -100,6 +100,7 @@ class Entry(Struct, array_like=True, gc=False, tag=0):
     fingerprint: int
     status: Status
     value: bytes
+    """On a host, once its agent has had it, anything that has a length and gives `bytes`."""
     at: float
     """The wall time of the proposal. It becomes the agent's clock, which never runs backwards."""
     timing: Timing | None = None
