@@ -5,7 +5,7 @@ import pytest
 from stoker.control.chats import Chats
 from stoker.control.effects import Retain, StartWarm, WakeAt
 from stoker.limits import MIB
-from stoker.policy.interface import Rank, Warm
+from stoker.policy.interface import Evict, Rank, Warm
 from stoker.protocol.outcomes import Retry, failed
 from stoker.protocol.signals import Advice, Instance
 from stoker.protocol.steps import Advise, Done, Need, Returned, Tokens
@@ -191,6 +191,17 @@ def test_chats_are_bounded_by_bytes():
         chats.check_invariants()
     assert chats.get("99") and not chats.get("0")
     assert chats.bytes <= 8 * MIB
+
+
+def test_an_evicted_chat_is_forgotten_unless_a_step_has_it(rig):
+    rig.run("a", "idle", prompt([], b"q", chat="idle"))
+    rig.finish("a", "idle", ok(b"r"))
+    rig.schedulers["a"].pending_orders = [Evict("idle"), Evict("busy")]
+    rig.run("a", "busy", prompt([], b"q", chat="busy"))
+    rig.finish("a", "busy", ok(b"r"))
+    for chat in ("idle", "busy"):
+        rig.run("a", f"{chat} again", prompt([b"q", b"r"], b"q2", chat=chat))
+    assert [need.key for need in rig.told(Need)] == ["idle again"]
 
 
 def test_warming_keeps_the_chats_salt_and_tools_and_asks_for_one_token(rig):

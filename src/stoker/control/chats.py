@@ -78,6 +78,11 @@ class Chats:
         if chat is not None:
             self.bytes -= chat.charged_bytes
 
+    def forget_idle(self, name: str) -> None:
+        chat = self._chats.get(name)
+        if chat is not None and not chat.lent:
+            self.forget(name)
+
     def warming_prompt(self, order: Warm) -> Prompt | None:
         """The request that fills the cache as the chat's next step will read it.
 

@@ -10,7 +10,7 @@ from stoker.control.effects import Abort, Outbox, Retain, Send, Start, StartWarm
 from stoker.control.held import FINISHED, OFFERED, QUEUED, RUNNING, Held, fence_of
 from stoker.control.mover import Mover
 from stoker.control.owners import Owners
-from stoker.policy.interface import CacheOrder, Job, Scheduler, Warm
+from stoker.policy.interface import CacheOrder, Evict, Job, Scheduler, Warm
 from stoker.protocol.moves import Answer, Offer
 from stoker.protocol.outcomes import Result, Status
 from stoker.protocol.signals import Directive, Instance, Load
@@ -355,6 +355,8 @@ class Controller:
             if isinstance(order, Warm):
                 self._counters["warmings"] += 1
                 self._outbox.append(StartWarm(self.name, order, self._chats.warming_prompt(order)))
+            elif isinstance(order, Evict):
+                self._chats.forget_idle(order.chat)
 
     def check_invariants(self) -> None:
         steps = list(self.steps())

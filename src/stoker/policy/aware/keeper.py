@@ -215,8 +215,7 @@ class Keeper:
             self._lost.discard(context)
             later = context.ranks[context.ranks_at + 1 :]
             if not context.chain and all(rank < SOON_RANK for _, rank in later):
-                del self.contexts[context.chat]
-                self._forget(context)
+                self.release(context.chat)
         elif context.misses < 2 and mirror.cached(context) < context.tokens() - 2 * mirror.block:
             self._lost.put(context, -context.rank)
 
