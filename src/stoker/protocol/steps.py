@@ -143,6 +143,8 @@ class Sync(Wire):
     epochs: dict[int, int]
     hears_you: bool = True
     """False: the host takes every instance of this node for lost."""
+    takeover: int | None = None
+    """The shard whose new owner waits for the answer."""
 
 
 class Holding(Wire):
@@ -151,6 +153,7 @@ class Holding(Wire):
     round: int
     keys: dict[str, dict[int, list[str]]]
     """Instance, then shard."""
+    takeover: int | None = None
 
 
 class Advise(Wire):
