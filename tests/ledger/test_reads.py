@@ -8,7 +8,7 @@ from stoker.config import LedgerConfig, LedgerMember
 from stoker.errors import ConfigError
 from stoker.ledger.binary import etcd_version
 from stoker.ledger.etcd import EtcdLedger
-from stoker.ledger.interface import LedgerUnavailable, Range
+from stoker.ledger.interface import LedgerUnavailable, Put, Range
 from stoker.ledger.retry import patiently
 from stoker.ledger.wire import etcd_pb2 as pb
 
@@ -19,9 +19,10 @@ class Member:
     address = "member"
 
     def __init__(self, applied):
-        self.applied = applied
+        self.applied, self.requests = applied, []
 
     async def call(self, method, request, reply, timeout_s):
+        self.requests.append(request)
         answer = pb.TxnResponse(succeeded=True, header=pb.Header(cluster_id=1, revision=9))
         if all(op.HasField("range") for op in request.success):
             assert all(op.range.serializable for op in request.success)
@@ -44,6 +45,13 @@ async def test_a_member_that_has_fallen_behind_is_passed_over():
 
 async def test_a_transaction_that_only_reads_goes_through_the_log():
     assert (await ledger_on(8).txn([], [], [Range.key(b"k")])).reads == [[(b"k", b"9")]]
+
+
+async def test_a_lone_members_answer_counts_once_it_has_taken_another_entry():
+    ledger = ledger_on(9)
+    await ledger.txn([], [Put(b"k", b"v")])
+    sent = [request.success[0].WhichOneof("request") for request in ledger.channel.requests]
+    assert sent == ["put", "delete"]
 
 
 async def test_a_member_without_a_majority_answers_no_read(trio):

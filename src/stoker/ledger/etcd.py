@@ -111,7 +111,7 @@ class EtcdLedger:
 
     async def _catch_up(self) -> bool:
         async with self._reading:
-            return (await self._send(_transaction([], [], []), 0)).succeeded
+            return (await self._exchange(_transaction([], [], []), 0)).succeeded
 
     async def _page(self, spans: list[Range], limit: int, revision: int) -> list[pb.RangeResponse]:
         request = pb.TxnRequest()
@@ -125,6 +125,14 @@ class EtcdLedger:
         return [answer.range for answer in reply.responses]
 
     async def _send(self, request: pb.TxnRequest, size: int) -> pb.TxnResponse:
+        reply = await self._exchange(request, size)
+        if len(self.channels) == 1:
+            # Before 3.4.21 and 3.5.5, a lone member answers while it is still syncing. It takes up
+            # the next entry only once that is done.
+            await self._exchange(_transaction([], [], []), 0)
+        return reply
+
+    async def _exchange(self, request: pb.TxnRequest, size: int) -> pb.TxnResponse:
         if self._rewound.is_set():
             raise LedgerUnavailable(_REWOUND)
         steering, clock = self._steering, asyncio.get_running_loop().time
