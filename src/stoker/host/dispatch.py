@@ -11,7 +11,6 @@ from stoker.protocol.steps import (
     Advise,
     Done,
     Drop,
-    Holding,
     Invoke,
     Moved,
     Need,
@@ -324,18 +323,17 @@ class Dispatch:
             step.instance, step.move = moved.instance, moved.move
             step.claimed_round = self.round
 
-    def on_holding(self, holding: Holding) -> None:
-        steps, this_round = self.steps, holding.round
-        for instance, shards in holding.keys.items():
-            for shard, keys in shards.items():
-                for key in keys:
-                    step = steps.get(key)
-                    if step is None:
-                        self._drop_unknown(instance, key, shard)
-                    elif step.instance != instance:
-                        self._claimed_elsewhere(step, instance, this_round)
-                    elif step.claimed_round < this_round:
-                        step.claimed_round = this_round
+    def on_held(self, instance: str, shards: dict[int, list[str]], this_round: int) -> None:
+        steps = self.steps
+        for shard, keys in shards.items():
+            for key in keys:
+                step = steps.get(key)
+                if step is None:
+                    self._drop_unknown(instance, key, shard)
+                elif step.instance != instance:
+                    self._claimed_elsewhere(step, instance, this_round)
+                elif step.claimed_round < this_round:
+                    step.claimed_round = this_round
 
     def _claimed_elsewhere(self, step: Step, instance: str, this_round: int) -> None:
         if step.phase is ORPHAN:

@@ -1,4 +1,4 @@
-"""The shards that this host runs: their stewards, their committers, and the rounds of `Sync`."""
+"""The shards that this host runs: their stewards and their committers."""
 
 import asyncio
 from collections.abc import Callable, Coroutine
@@ -8,18 +8,13 @@ from stoker.context import NodeContext
 from stoker.host.committer import Committer
 from stoker.host.log import ShardLog
 from stoker.host.records import Head
+from stoker.host.rounds import Rounds
 from stoker.host.runtime import Runtime
 from stoker.host.shard import Shard
 from stoker.host.steward import Steward
 from stoker.ledger.interface import ledger_of
 from stoker.net.beat import BEAT_S
-from stoker.protocol.steps import Holding, Sync
 
-SYNC_S = 1.0
-CLAIMS_WAIT_S = 2.0
-"""How long a new owner waits for a node that is not lost to say which of its steps it holds.
-Giving up on a slow one would run those steps twice."""
-ASK_AGAIN_S = 0.5
 PACED_SESSIONS_MIN = 16
 
 Spawn = Callable[[Coroutine[None, None, None]], asyncio.Task[None]]
@@ -39,6 +34,7 @@ class Holdings:
             Committer(ledger, ctx.counters, self._pace, runtime.after_commit)
             for ledger in ctx.ledgers
         ]
+        self.rounds = Rounds(runtime)
         self.draining = draining
         self.reach = runtime.fleet.reach
         self._ctx = ctx
@@ -70,7 +66,7 @@ class Holdings:
         owned = self._rt.shards[shard] = Shard(self._rt, log)
         steward = Steward(self._rt, owned, ledger_of(self._ctx.ledgers, shard), self._spawn)
         self.stewards[shard] = steward
-        self._tasks[shard] = self._spawn(steward.run(partial(self._await_claims, owned)))
+        self._tasks[shard] = self._spawn(steward.run(partial(self.rounds.await_claims, owned)))
         self._poke_hosts()
 
     def give_up(self, shard: int) -> None:
@@ -91,36 +87,3 @@ class Holdings:
             self._tasks.pop(shard).cancel()
             steward.shard.abandon()
             steward.settled.set()
-
-    async def keep_in_sync(self) -> None:
-        while True:
-            self._rt.dispatch.begin_round()
-            epochs = {n: shard.epoch for n, shard in self._rt.shards.items() if shard.replayed}
-            self._sync(epochs)
-            await asyncio.sleep(SYNC_S)
-
-    def _sync(self, epochs: dict[int, int], round: int | None = None) -> None:
-        round = self._rt.dispatch.round if round is None else round
-        for address, node in self._rt.fleet.nodes.items():
-            self._rt.send(address, Sync(round, epochs, node.heard))
-
-    def on_holding(self, address: str, holding: Holding) -> None:
-        if (node := self._rt.fleet.nodes.get(address)) is None:
-            return
-        node.answered_s = self._rt.now()
-        node.answered_round = max(node.answered_round, holding.round)
-        self._rt.dispatch.on_holding(holding)
-        if holding.round < 0 and (shard := self._rt.shards.get(-holding.round - 1)):
-            shard.unheard.discard(address)
-
-    async def _await_claims(self, shard: Shard) -> None:
-        """Ask about one shard, out of turn: a negative round proves nothing about the others."""
-        nodes, now = self._rt.fleet.nodes, self._rt.now
-        shard.unheard = set(nodes)
-        ask_s = now()
-        deadline_s = ask_s + CLAIMS_WAIT_S
-        while now() < deadline_s and any(n.heard for a, n in nodes.items() if a in shard.unheard):
-            if now() >= ask_s:
-                ask_s = now() + ASK_AGAIN_S
-                self._sync({shard.number: shard.epoch}, round=-shard.number - 1)
-            await asyncio.sleep(0.005)

@@ -85,7 +85,8 @@ class Host:
                 await self._prepare()
                 for committer in self._holdings.committers:
                     self._spawn(committer.run())
-                self._spawn(self._holdings.keep_in_sync())
+                self._spawn(self._holdings.rounds.ask())
+                self._spawn(self._holdings.rounds.read())
                 self._spawn(self._directory.keep(self._member))
                 self._spawn(self._watch_ledger_space())
                 self._spawn(self._desk.watch_hosts())
@@ -155,7 +156,7 @@ class Host:
                 self._rt.fleet.on_report(address, message, self._rt.now())
                 self._heard_s[message.incarnation] = self._rt.now()
             case steps.Holding():
-                self._holdings.on_holding(address, message)
+                self._holdings.rounds.on_holding(address, message)
             case steps.Publish():
                 self._on_publish(address, message)
             case rq.Ask():
