@@ -21,6 +21,7 @@ import msgspec
 import numpy
 
 from stoker.control.effects import Send, Start, StartWarm, WakeAt
+from stoker.control.node import SURVEY_SLICE
 from stoker.control.overseer import Overview
 from stoker.control.switchboard import Switchboard
 from stoker.ledger.directory import Member
@@ -199,6 +200,7 @@ class TwoLevel:
                 plant.at(done_s + HOP_S, self.receive, process, address, message)
             else:
                 self.perform(process, message, done_s)
+        return done_s
 
     def receive(self, sender, address, data):
         message = decode(data)  # only to sort the event: its receiver decodes it again, timed
@@ -315,8 +317,16 @@ class TwoLevel:
             later(max(effect.at_s, done_s + 0.001), "local other", None, alarm)
 
     def tick_node(self, node):
-        self.work(node, "node tick", None, self.on_controller, node, self.boards[node].tick)
+        self.tick_slice(node, list(self.boards[node].controllers))
         self.plant.at(self.plant.now + TICK_S, self.tick_node, node)
+
+    def tick_slice(self, node, names):
+        """As in `InstanceNode`, other events come between the slices and before the report."""
+        board = self.boards[node]
+        call = (board.survey, names[:SURVEY_SLICE]) if names else (lambda now: board.report(),)
+        done_s = self.work(node, "tick slice", None, self.on_controller, node, *call)
+        if names:
+            self.plant.at(done_s, self.tick_slice, node, names[SURVEY_SLICE:])
 
     # The global controller
 
@@ -366,7 +376,7 @@ def hot_path_us(policy, rounds=20_000):
 @click.option("--jobs", default=2)
 @click.argument("sizes", type=int, nargs=-1)
 def main(policy, times, jobs, sizes):
-    kinds = ("local Run", "local finish", "local Drop", "host place", "node tick", "local Sync")
+    kinds = ("local Run", "local finish", "local Drop", "host place", "tick slice", "local Sync")
     print(f"A whole tool step in a hot controller: {hot_path_us(policy):.1f} us")
     print("CPU time of one event in microseconds, p50/p99, codec included")
     print(

@@ -99,7 +99,8 @@ class Rig:
     def tick(self, seconds=0.0):
         self.now += seconds
         for name, board in self.boards.items():
-            board.tick(self.now)
+            board.survey([name], self.now)
+            board.report()
             if name not in self.cut_off:
                 board.on_message(HOST, Sync(0, {}), self.now)
         self.collect()

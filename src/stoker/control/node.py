@@ -20,8 +20,8 @@ log = logging.getLogger(__name__)
 
 _TIMER_S = 0.001
 """Event loops round timers to this, so a nearer alarm would ring before its time."""
-SURVEY_SLICE = 16
-"""Controllers that are ticked in one turn of the loop. They take under a millisecond."""
+SURVEY_SLICE = 8
+"""Controllers that are ticked in one turn of the loop. Each takes 20 to 250 us."""
 
 
 class InstanceNode:

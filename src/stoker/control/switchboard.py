@@ -105,9 +105,9 @@ class Switchboard:
         keys = {
             name: held
             for name, controller in self.controllers.items()
-            if (held := controller.on_sync(shards, now))
+            if shards and (held := controller.on_sync(shards, now))
         }
-        self.outbox.append(Send(sender, Holding(sync.round, keys)))
+        self.outbox.append(Send(sender, Holding(sync.round, keys, sync.takeover)))
 
     def _on_publish(self, publish: Publish, now: float) -> None:
         if supersedes(publish, self._published):
@@ -135,10 +135,6 @@ class Switchboard:
             for peer in peers:
                 self._peer_nodes.setdefault(addresses[peer], {})[name] = None
                 self._watchers.setdefault(peer, []).append(controller)
-
-    def tick(self, now: float) -> None:
-        self.survey(self.controllers, now)
-        self.report()
 
     def survey(self, names: Iterable[str], now: float) -> None:
         """Tick these controllers, and keep their loads for the next report."""
