@@ -25,6 +25,9 @@ T = TypeVar("T")
 _CONNECTIONS_MAX = {"quick": 512, "waiting": 0, "probes": 1}
 """For each host. Quick requests share a bounded pool, so that 40,000 at once need few sockets.
 A wait needs a socket of its own (0 is no limit). A probe must not queue behind either."""
+_IDLE_S = 55.0
+"""Sockets outlast an outage, so that its end is no storm of handshakes. Hosts and the usual load
+balancers allow a minute or more."""
 
 
 class Link(Protocol):
@@ -148,7 +151,9 @@ class HttpLink:
     def _pool(self, purpose: str) -> aiohttp.ClientSession:
         if purpose not in self._pools:
             self._pools[purpose] = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(limit=_CONNECTIONS_MAX[purpose], ssl=self._ssl),
+                connector=aiohttp.TCPConnector(
+                    limit=_CONNECTIONS_MAX[purpose], ssl=self._ssl, keepalive_timeout=_IDLE_S
+                ),
                 timeout=aiohttp.ClientTimeout(),
                 cookie_jar=aiohttp.DummyCookieJar(),
                 headers=self._headers,
