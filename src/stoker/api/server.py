@@ -117,7 +117,9 @@ async def _health(request: web.Request) -> web.StreamResponse:
 
 async def _ready(request: web.Request) -> web.StreamResponse:
     if SESSIONS in request.app and not request.app[SESSIONS].ready:
-        raise Unavailable("this host cannot reach the ledger, or a shard has no live owner")
+        raise Unavailable(
+            "this host cannot reach the ledger or most hosts, or a shard has no owner"
+        )
     return await _health(request)
 
 
