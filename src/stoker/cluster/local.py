@@ -1,6 +1,7 @@
 """A whole cluster on this machine, each node its own process."""
 
 import asyncio
+import os
 import sys
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 
 from stoker.cluster.configfile import write_config
 from stoker.cluster.processes import Child
-from stoker.cluster.runtime import HASH_SEED
+from stoker.cluster.runtime import START_ENV
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError, Unavailable
 from stoker.ledger.binary import find_etcd
@@ -89,7 +90,7 @@ class LocalCluster:
                 self.children[name] = Child(
                     [*command, name],
                     self.data / "logs" / f"{name}.log",
-                    {**HASH_SEED, **self._env, **launch.env},
+                    {**START_ENV, **os.environ, **self._env, **launch.env},
                     launch.prefix,
                 )
 

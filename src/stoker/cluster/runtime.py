@@ -13,7 +13,13 @@ import uvloop
 
 from stoker.errors import ConfigError, StokerError
 
-HASH_SEED = {"PYTHONHASHSEED": "0"}
+START_ENV = {
+    # An agent that iterates over a set of strings must replay alike on every host.
+    "PYTHONHASHSEED": "0",
+    # A large heap is mostly cold, and huge pages spare it many walks of the page table.
+    "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
+}
+"""Settings that take effect only as a process starts. The operator's own values win."""
 
 
 def run(main: Coroutine[Any, Any, None]) -> None:
@@ -32,11 +38,15 @@ def run(main: Coroutine[Any, Any, None]) -> None:
         raise
 
 
-def fix_hash_seed() -> None:
-    """Start this process again if need be, so that an agent which iterates over a set of strings
-    replays alike on every host."""
-    if "PYTHONHASHSEED" not in os.environ:
-        os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], {**os.environ, **HASH_SEED})
+def settle_interpreter() -> None:
+    """Start this process again if it lacks any of `START_ENV`."""
+    if not START_ENV.keys() <= os.environ.keys():
+        os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], START_ENV | {**os.environ})
+    if os.environ["GLIBC_TUNABLES"] == START_ENV["GLIBC_TUNABLES"]:
+        del os.environ["GLIBC_TUNABLES"]  # Tools' workers are small and many.
+
+
+fix_hash_seed = settle_interpreter
 
 
 def raise_file_limit() -> None:
