@@ -48,7 +48,7 @@ three times each, on three cores of a busy VM):
 | The same, and the client picks only among the other two | | 1.2, 1.4, 2.4 |
 
 The paused case did not move, and hosts cannot move it. The probe's client sends a third of its tries to the paused host,
-whose kernel accepts them, and waits 0.7 s for each. The worst of some hundred turns draws it five times or more.
+whose kernel accepts them, and waits 0.7 s for each. Five such draws in one turn make 4 s.
 
 ## How long the API holds a host's loop
 
@@ -65,7 +65,7 @@ the same VM, with three hosts and 40,000 sessions:
 | A message of 1 MB of text; of small objects | 26; 111 |
 | 8 MB of text; of small objects | 129; 618 |
 
-A listing now looks at about 1,000 sessions between turns of the loop, and what is left follows the size of the page. Most of
-the time for large messages is the agent's: on a faster machine, checking 8 MB of small objects took the API 81 ms, in calls of
+A listing looks at about 1,000 sessions between turns of the loop. The 35 to 72 ms went to merging a whole page from every host,
+so since that run a page is gathered in rounds of 500 a host. Most of the time for large messages is the agent's: on a faster machine, checking 8 MB of small objects took the API 81 ms, in calls of
 at most 27 ms, and decoding them for the agent took 312 ms. Pacing a burst of requests was not built: aiohttp has parsed each
 and made its task before a middleware could hold it.

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import random
 from collections.abc import Awaitable
 from typing import TypeVar
 
@@ -17,6 +18,9 @@ BODY_BYTES_MAX = VALUE_BYTES_MAX + 4096
 STALL_S = 30.0
 """A client that sends or takes less than `_CHUNK_BYTES` in this long is disconnected."""
 _CHUNK_BYTES = 256 << 10
+_CLOSED_SHARE = 0.1
+"""Of the connections that get a 503, so that a client behind a load balancer finds another host.
+Closing all would cost a TLS handshake for each retry of an outage."""
 
 T = TypeVar("T")
 
@@ -104,6 +108,6 @@ def error_reply(error: StokerError, status: int | None = None) -> web.Response:
         body=msgspec.json.encode(ErrorBody(problem)),
         content_type="application/json",
     )
-    if isinstance(error, Unavailable):
-        response.force_close()  # The client will go elsewhere, and sockets may be what is short.
+    if isinstance(error, Unavailable) and random.random() < _CLOSED_SHARE:
+        response.force_close()
     return response

@@ -89,7 +89,12 @@ async def _respond(request: web.Request, handler: Handler) -> web.StreamResponse
             return await handler(request)
         caller = request[CALLER] = access.identify(request)
         occupancy = request.app[_OCCUPANCY]
-        occupancy.enter(caller)
+        try:
+            occupancy.enter(caller)
+        except Unavailable as error:
+            response = error_reply(error)
+            response.force_close()  # Sockets are what is short.
+            return response
         try:
             return await handler(request)
         finally:

@@ -122,7 +122,7 @@ def dev(**options: Any) -> None:
     from stoker.cluster import onebox, runtime
     from stoker.observe import logs
 
-    runtime.fix_hash_seed()
+    runtime.settle_interpreter()
     os.environ.setdefault("STOKER_LOG_LEVEL", "warning")
     logs.configure("dev")
     runtime.run(onebox.dev(onebox.Wishes(**options), click.echo))
@@ -136,7 +136,7 @@ def node(config: Path, name: str, embedded: bool) -> None:
     """Run the node or ledger member NAME of a cluster."""
     from stoker.cluster import runtime
 
-    runtime.fix_hash_seed()
+    runtime.settle_interpreter()
     from stoker.cluster.launch import run_named
 
     run_named(config, name, embedded)

@@ -22,6 +22,8 @@ from stoker.protocol import requests as rq
 OWNER_WAIT_S = 5.0
 """How long a request waits for its shard to have an owner that serves."""
 GATHER_WAIT_S = 1.5
+LIST_ROUND_SESSIONS = 500
+"""The most that a host sends at once of a listing by id."""
 RETRY_S = 0.02
 RETRY_MAX_S = 0.4
 
@@ -51,8 +53,10 @@ class FrontDesk:
         self._cluster_stats = cluster_stats
 
     async def ask(self, request: rq.Request) -> rq.Reply:
+        if isinstance(request, rq.ListSessions):
+            return await self._list(request)
         if not isinstance(request, rq.SessionRequest):
-            return await self._gather(request)
+            return overview.merge(request, *await self._gather(request))
         if not _SESSION_ID.fullmatch(request.session):
             raise BadRequest(
                 f"a session id has 1 to {NAME_CHARS_MAX} letters, digits or characters of ._:@-"
@@ -122,7 +126,21 @@ class FrontDesk:
         if not self._ownership.confirmed:
             raise Unavailable("this host cannot reach a majority of the ledger")
 
-    async def _gather(self, request: overview.ClusterRequest) -> rq.Reply:
+    async def _list(self, query: rq.ListSessions) -> rq.SessionList:
+        """A long page takes several rounds. Asked at once, every host would send a whole one."""
+        if query.order != "id":
+            return overview.merge_lists(query, *await self._gather(query))[0]
+        whole, after, more = rq.SessionList([]), query.after, True
+        while more and (wanted := query.limit - len(whole.sessions)) > 0:
+            part = replace(query, after=after, limit=min(wanted, LIST_ROUND_SESSIONS))
+            found, more = overview.merge_lists(part, *await self._gather(part))
+            whole.sessions += found.sessions[:wanted]
+            whole.complete &= found.complete
+            after = found.sessions[-1].id if more else ""
+        return whole
+
+    async def _gather(self, request: overview.ClusterRequest) -> tuple[list[rq.Reply], int | None]:
+        """The hosts' replies, this one's first, and how many shards they should cover."""
         if isinstance(request, rq.Drain):
             await self._set_draining(request)
         answers = await asyncio.gather(
@@ -130,7 +148,7 @@ class FrontDesk:
             *(self._ask_host(beat.address, request) for beat in self._others()),
         )
         replies = [answer for answer in answers if answer is not None]
-        return overview.merge(request, replies, self._ctx.cluster.shards if all(answers) else None)
+        return replies, self._ctx.cluster.shards if all(answers) else None
 
     async def _ask_host(self, address: str, request: rq.Request) -> rq.Reply | None:
         try:

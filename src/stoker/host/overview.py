@@ -1,5 +1,6 @@
 """Requests about the whole cluster: each host answers for its shards, and one host merges."""
 
+from bisect import bisect_right
 from collections.abc import Sequence
 from typing import cast
 
@@ -30,20 +31,34 @@ def still_held(runtime: Runtime, name: str) -> int:
     return steps + bindings + unaware
 
 
-def merge(request: ClusterRequest, replies: Sequence[rq.Reply], shards: int | None) -> rq.Reply:
+def _is_complete(parts: Sequence[rq.SessionList | rq.Drained], shards: int | None) -> bool:
+    """A shard that is changing hands is in nobody's answer."""
+    return len({shard for part in parts for shard in part.shards}) == shards
+
+
+def merge(
+    request: rq.ReadStats | rq.Drain, replies: Sequence[rq.Reply], shards: int | None
+) -> rq.Reply:
     """The first reply is this host's own. `shards` is None if some host did not answer."""
     if isinstance(request, rq.ReadStats):
         stats = cast(Sequence[rq.ClusterStats], replies)
         stats[0].hosts = sorted((h for s in stats for h in s.hosts), key=lambda host: host.name)
         return stats[0]
-    # A shard that is changing hands is in nobody's answer.
-    parts = cast(Sequence[rq.SessionList | rq.Drained], replies)
-    complete = len({shard for part in parts for shard in part.shards}) == shards
-    if isinstance(request, rq.ListSessions):
-        # One that moved meanwhile may be in two.
-        found = {s.id: s for page in cast(Sequence[rq.SessionList], replies) for s in page.sessions}
-        listing = views.Listing(request)
-        listing.add(list(found.values()))
-        return rq.SessionList(listing.page, complete)
-    remaining = sum(reply.remaining for reply in cast(Sequence[rq.Drained], replies))
-    return rq.Drained(0 if request.undo else remaining + (not complete))
+    parts = cast(Sequence[rq.Drained], replies)
+    remaining = sum(part.remaining for part in parts) + (not _is_complete(parts, shards))
+    return rq.Drained(0 if request.undo else remaining)
+
+
+def merge_lists(
+    query: rq.ListSessions, replies: Sequence[rq.Reply], shards: int | None
+) -> tuple[rq.SessionList, bool]:
+    """Also says whether some host has more. By id, the list ends where the first of those does."""
+    parts = cast(Sequence[rq.SessionList], replies)
+    ends = [part.sessions[-1].id for part in parts if len(part.sessions) == query.limit]
+    # A session whose shard moved meanwhile may be in two parts.
+    found = list({status.id: status for part in parts for status in part.sessions}.values())
+    views.sort_statuses(found, query)
+    count = query.limit
+    if query.order == "id":
+        count = bisect_right(found, min(ends), key=lambda status: status.id) if ends else len(found)
+    return rq.SessionList(found[:count], _is_complete(parts, shards)), bool(ends)

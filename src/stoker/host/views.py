@@ -65,7 +65,7 @@ def session_counts(runtime: Runtime) -> dict[str, int]:
 
 
 class Listing:
-    """One page of sessions, gathered a shard or a host at a time."""
+    """One page of sessions, gathered a shard at a time."""
 
     def __init__(self, query: ListSessions) -> None:
         self.page: list[SessionStatus] = []
@@ -87,10 +87,11 @@ class Listing:
         )
         if query.order == "slowest":
             entries = heapq.nlargest(query.limit, entries, key=lambda entry: _turn_s(entry[1], now))
-        self.add([status_of(*entry, now, brief=True) for entry in islice(entries, query.limit)])
+        self.page += (status_of(*entry, now, brief=True) for entry in islice(entries, query.limit))
+        sort_statuses(self.page, query)
+        del self.page[query.limit :]
 
-    def add(self, statuses: list[SessionStatus]) -> None:
-        slowest = self._query.order == "slowest"
-        self.page += statuses
-        self.page.sort(key=attrgetter("turn_s" if slowest else "id"), reverse=slowest)
-        del self.page[self._query.limit :]
+
+def sort_statuses(statuses: list[SessionStatus], query: ListSessions) -> None:
+    slowest = query.order == "slowest"
+    statuses.sort(key=attrgetter("turn_s" if slowest else "id"), reverse=slowest)
