@@ -7,16 +7,16 @@ from contextlib import closing
 
 import pytest
 
+from stoker.net.beat import BEAT_S, Beat
 from stoker.sandbox.worker import cycles, pace
 
-BEAT_S = 0.01
 MONOTONIC, WALL = 500.0, 1000.0
 
 
 @pytest.fixture
 def loop(monkeypatch):
     monkeypatch.setattr(time, "time", lambda: WALL)
-    with closing(pace.PacedLoop(BEAT_S)) as loop:
+    with closing(pace.PacedLoop(Beat(BEAT_S / 0.01))) as loop:
         loop.time = lambda: MONOTONIC
         loop.calls = pace.CROWD
         yield loop

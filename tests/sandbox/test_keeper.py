@@ -138,7 +138,7 @@ class World:
         elif chance < 0.87:
             box.renew()
         elif chance < 0.89:
-            box.keeper.sweep()
+            box.keeper.sweep(box.keeper.sessions())
         elif chance < 0.91:
             box.keeper.check_lease(self.now)
         else:
@@ -183,7 +183,7 @@ def test_nothing_is_remembered_of_a_session_that_has_left_the_ledger(seed):
     for _ in range(10):
         for box in world.boxes.values():
             box.renew()
-            box.keeper.sweep()
+            box.keeper.sweep(box.keeper.sessions())
         world.turn(calm=True)
         while world.later:
             world.turn(calm=True)

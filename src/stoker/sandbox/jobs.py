@@ -1,8 +1,9 @@
 """What the keeper, which decides, and a runner, which executes, say to each other."""
 
-from dataclasses import dataclass
 from enum import Enum, IntEnum
 from typing import Protocol
+
+from msgspec import Struct
 
 from stoker.protocol.outcomes import Result
 from stoker.protocol.steps import Invoke, Run
@@ -21,8 +22,7 @@ class Prepare(IntEnum):
     RESTORE = 2
 
 
-@dataclass(slots=True, eq=False)
-class Job:
+class Job(Struct, eq=False, gc=False):
     """One start of a step."""
 
     number: int

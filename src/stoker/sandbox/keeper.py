@@ -87,9 +87,9 @@ class Keeper:
         assert isinstance(invoke, Invoke)
         self._started += 1
         job = Job(self._started, run, invoke)
-        if replaced := self._jobs.get((run.instance, run.key)):
-            self.abort(replaced.run)
-        self._jobs[run.instance, run.key] = job
+        if (key := (run.instance, run.key)) in self._jobs:
+            self.abort(run)
+        self._jobs[key] = job
         if invoke.target is None:
             job.running = True
             self._runner.begin(job)
@@ -238,9 +238,12 @@ class Keeper:
         if not (session.touched or session.unread or session.objects or ledger_shows_dead_fence):
             del self._sessions[session.id]
 
-    def sweep(self) -> None:
-        """Forget what has been idle since the last sweep, or ask the ledger whether we may."""
-        for session in list(self._sessions.values()):
+    def sessions(self) -> list[str]:
+        return list(self._sessions)
+
+    def sweep(self, session_ids: Iterable[str]) -> None:
+        """Forget what has been idle since its last sweep, or ask the ledger whether we may."""
+        for session in filter(None, map(self._sessions.get, session_ids)):
             for object_id, held in list(session.objects.items()):
                 if not (held.touched or held.present):
                     del session.objects[object_id], self._session_of[object_id]

@@ -25,6 +25,8 @@ RENEW_S = 0.4
 RETRY_S = 0.02
 """The least time between two tries of a read, for ledgers that refuse at once."""
 SWEEP_S = 30.0
+SWEEP_SESSIONS, SWEEP_GAP_S = 200, 0.02
+"""A sweep goes in slices, so that steps do not wait for it."""
 TIMEOUT_TICK_S = 0.02
 PAUSED_S = 1.0
 """A timeout that is noticed this late is blamed on the node and not on the tool."""
@@ -236,8 +238,11 @@ class SandboxNode:
     async def _sweep(self) -> None:
         while True:
             await asyncio.sleep(SWEEP_S)
-            self.keeper.sweep()
-            self._flush_soon()
+            sessions = self.keeper.sessions()
+            for at in range(0, len(sessions), SWEEP_SESSIONS):
+                self.keeper.sweep(sessions[at : at + SWEEP_SESSIONS])
+                self._flush_soon()
+                await asyncio.sleep(SWEEP_GAP_S)
 
 
 async def _all_of(calls: Sequence[Awaitable[T]]) -> list[T] | None:

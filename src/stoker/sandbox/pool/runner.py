@@ -9,7 +9,6 @@ from functools import partial
 from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
 from stoker.errors import ConfigError
-from stoker.net.beat import BEAT_S
 from stoker.sandbox.jobs import Job, Prepare, RunnerEvents
 from stoker.sandbox.killing.fuse import Fuse, fuse_clock
 from stoker.sandbox.killing.tether import KERNEL_TETHERS
@@ -42,7 +41,7 @@ class WorkerPool:
         self._placed: dict[int, Worker] = {}
         self._homes: dict[str, Worker] = {}
         self._lives: dict[Worker, asyncio.Task[int]] = {}
-        self._forker = Forker(ctx.cluster.app, BEAT_S / ctx.cluster.speed)
+        self._forker = Forker(ctx.cluster.app, ctx.cluster.speed)
         self._suspects = Suspects()
         self._fuse: Fuse | None = None
         self._allowed_until = 0.0

@@ -11,6 +11,7 @@ from contextvars import copy_context
 from typing import Any, NoReturn
 
 from stoker.errors import ConfigError
+from stoker.net.beat import Beat
 from stoker.protocol.outcomes import failed
 from stoker.protocol.steps import Invoke
 from stoker.sandbox.execution import execute
@@ -51,13 +52,12 @@ class _Worker:
 
     def _receive(self, message: ToWorker) -> None:
         if isinstance(message, Begin):
-            scope = self._scopes[message.number] = Scope(message.number)
-            scope.keeps_children = True
+            scope = self._scopes[message.number] = Scope(message.number, keeps_children=True)
             self._loop.calls += 1
             context = copy_context()
             context.run(scopes.CURRENT.set, scope)
             call: Watched[None] = Watched(self._call(message, scope), self._slot, message.number)
-            scope.task = asyncio.Task(call, loop=self._loop, context=context)
+            scope.task = asyncio.Task(call, loop=self._loop, name="call", context=context)
         elif isinstance(message, Stop):
             if stopped := self._scopes.get(message.number):
                 stopped.stopping = True
@@ -136,7 +136,7 @@ async def _serve(
         await asyncio.sleep(PULSE_S)
 
 
-def serve(spec: str, beat_s: float, node_fd: int, slot_fd: int) -> None:
+def serve(spec: str, speed: float, node_fd: int, slot_fd: int) -> None:
     """Be a worker for the rest of this process's life."""
     # The node decides when its workers stop. A handler, unlike SIG_IGN, is not inherited.
     signal.signal(signal.SIGTERM, lambda *_: None)
@@ -156,7 +156,7 @@ def serve(spec: str, beat_s: float, node_fd: int, slot_fd: int) -> None:
         app = load_app(spec)
     except ConfigError as error:
         app = error
-    runner = OffLoop(loop := PacedLoop(beat_s))
+    runner = OffLoop(loop := PacedLoop(Beat(speed)))
     if isinstance(app, App):
         runner.adopt(app)
     runner.run(_serve(app, loop, node, slot))

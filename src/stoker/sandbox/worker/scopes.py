@@ -8,6 +8,8 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import Context, ContextVar
 from typing import Any, ParamSpec, TypeVar
 
+from msgspec import Struct
+
 from stoker.sandbox.relay import Relay
 from stoker.sandbox.worker.children import Child, kill_all, prune, spawn
 
@@ -17,26 +19,24 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 
-class Scope:
+class Scope(Struct, eq=False):
     """All that one call has started."""
 
-    spawned = False
-    forked = False
+    number: int
+    task: asyncio.Task[None] | None = None
+    work: dict[asyncio.Future[Any] | Future[Any], None] = {}
+    children: list[Child] = []
+    spawned: bool = False
+    forked: bool = False
     """It made a process that only the worker's death will end."""
-    stopping = False
-    cancellable = False
+    stopping: bool = False
+    cancellable: bool = False
     """True while the tool's own code runs, and not the worker's clean-up around it."""
-    ended = False
-    owns_tasks = False
+    ended: bool = False
+    owns_tasks: bool = False
     """A stateless call's tasks may be a shared client's, so asyncio's own rules apply to them."""
-    keeps_children = False
+    keeps_children: bool = False
     """False once nothing will end this scope, so that late children belong to the worker."""
-
-    def __init__(self, number: int) -> None:
-        self.number = number
-        self.task: asyncio.Task[None] | None = None
-        self.work: dict[asyncio.Future[Any] | Future[Any], None] = {}
-        self.children: list[Child] = []
 
     def track(self, work: asyncio.Future[Any] | Future[Any]) -> None:
         self.work[work] = None
