@@ -98,7 +98,7 @@ class Moves:
 
     async def chat(self):
         talk, dice = self.talk, self.dice
-        talk.ask([self.tool()], seconds=self.seconds())
+        talk.ask([self.tool(size=dice.choice([0, 2000]))], seconds=self.seconds())
         if dice.random() < 0.3:
             talk.ask(may=("Timeout",), seconds=0.2, timeout=0.2, retries=0)
         doomed = talk.ask(may=CANCEL, seconds=0.1) if dice.random() < 0.3 else None

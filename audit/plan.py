@@ -13,6 +13,8 @@ STOKER = [sys.executable, "-m", "stoker"]
 TENANTS = ("red", "blue")
 RACERS_TENANT = "green"
 COUNTS = {"host": 3, "global": 2, "sandbox": 3, "models": 2, "mock": 2}
+CROWDS = ("crowd", "waking")
+"""The profiles with too few slots for their users, and no faults."""
 SUBNET = "10.9"
 """Used only inside the run's own network namespaces."""
 
@@ -102,7 +104,7 @@ class Plan:
         node = {"name": place.name, "role": place.role, "address": place.address(1)}
         instance = {
             "name": f"{place.name}-i",
-            "slots": 3 if self.profile in ("overload", "crowd") else 64,
+            "slots": 3 if self.profile in ("overload", *CROWDS) else 64,
         }
         if place.role == "models":
             mock = self.of("mock")[self.of("models").index(place)]

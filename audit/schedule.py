@@ -7,6 +7,8 @@ import itertools
 from random import Random
 from typing import NamedTuple
 
+from audit.plan import CROWDS
+
 NODES = ("ledger", "host", "global", "sandbox", "models")
 FOREVER = 1e6
 ABSENCE_S = 80
@@ -25,6 +27,7 @@ PROFILES = {
     "overload": "a storm, with three slots an instance",
     "tangle": "many links cut for good, one way or both, around a core that is whole",
     "crowd": "three slots an instance, and no fault but the last blackout",
+    "waking": "the same, but sessions are admitted one by one, wait, and then all wake at once",
     "holders": "long calls on objects, and no fault, for use with faults of your own",
     "quiet": "no fault but the last blackout",
 }
@@ -52,7 +55,7 @@ class Drawing:
 
     def draw(self):
         plan, dice = self.plan, self.dice
-        if plan.profile in ("quiet", "crowd", "holders"):
+        if plan.profile in ("quiet", "holders", *CROWDS):
             return []
         if plan.profile == "tangle":
             return self.tangle()

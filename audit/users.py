@@ -26,7 +26,8 @@ class Users:
 
     async def work(self, start):
         self._until = start + self.plan.seconds
-        users = [self._talk() for _ in range(self.plan.users)]
+        first = await self._gather_idle(start) if self.plan.profile == "waking" else []
+        users = [self._talk(each) for each in first or [None] * self.plan.users]
         users += [self._chat() for _ in range(max(self.plan.users // 6, 1))]
         racers, gap_s = (12, 0.03) if self.plan.profile == "deposed" else (3, 0.06)
         users += [self._race(gap_s) for _ in range(racers)]
@@ -47,9 +48,18 @@ class Users:
         everyone = [*self.sessions, *self.chats, *self.races]
         await _all("read back", [*map(finish, everyone)], 2 * FINISH_S)
 
-    async def _talk(self):
+    async def _gather_idle(self, start):
+        """Admitted in the first third of the run, and idle until its middle."""
+        sessions, seconds = [], self.plan.seconds
+        while len(sessions) < self.plan.users and time.time() < start + seconds / 2:
+            sessions.append(await self._next_session())
+            await asyncio.sleep(seconds / 3 / self.plan.users)
+        await asyncio.sleep(start + seconds / 2 - time.time())
+        return sessions
+
+    async def _talk(self, first):
         while time.time() < self._until:
-            session = await self._next_session()
+            session, first = first or await self._next_session(), None
             for _ in range(random.randint(1, 200 if self.plan.profile == "marathon" else 12)):
                 for _ in range(random.choice([1, 1, 1, 3])):
                     await session.send()

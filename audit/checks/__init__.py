@@ -30,9 +30,8 @@ def report(record):
         f"{sum(end - start for start, end in record.no_majority):.0f} s with no majority",
         f"{refusals} refusals; faults: {dict(faults)}",
     ]
-    if ratios := sorted(progress.short_step_ratios(record)):
-        median, p99 = (ratios[int(len(ratios) * share)] for share in (0.5, 0.99))
-        lines.append(f"{len(ratios)} short steps: median {median:.1f}x, p99 {p99:.1f}x")
+    for phase, ratios in progress.short_steps(record).items():
+        lines.append(f"{phase}: {progress.describe(ratios)}")
     for name, breaches in found.items():
         lines += [f"BROKEN {name}: {len(breaches)}", *(f"  {b[:600]}" for b in breaches[:SHOWN])]
     return "\n".join(lines if found else [*lines, f"all {len(CHECKS)} checks hold"]), bool(found)

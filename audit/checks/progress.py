@@ -1,5 +1,11 @@
 """Promise 5: admitted sessions keep going."""
 
+from math import inf
+
+from audit.plan import CROWDS
+
+SLOWDOWN_MAX = 3
+
 
 def all_finish(record):
     phases = record.of("phase")
@@ -15,16 +21,33 @@ def no_node_exits(record):
         yield f"{entry['name']} exited by itself with {entry['code']} at {record.when(entry)}"
 
 
-def short_step_ratios(record):
-    """Time from call to outcome over time in the tool, for tools of 0.25 to 2 s that wait for no
-    other call. The docs give 3x at p99 as a measurement, so this is reported and not judged."""
+def short_steps(record):
+    """For the load and for the last reading, in order: each short step's time from call to outcome
+    over its time in the tool. These are tools of 0.25 to 2 s that wait for no other call."""
+    blackout_at = min((entry["t"] for entry in record.of("blackout")), default=inf)
+    phases = {"load": [], "read back": []}
     begins = {begin["value"]: begin for begin in record.of("begin") if not begin["object"]}
     finished = begins.keys() & record.made.keys()
     for saw in record.shown:
         if saw.get("since") and not saw["after"] and saw["value"] in finished:
             service_s = record.made[saw["value"]]["t"] - begins[saw["value"]]["t"]
             if 0.25 <= service_s <= 2:
-                yield (saw["t"] - saw["since"]) / service_s
+                phase = "load" if saw["since"] < blackout_at else "read back"
+                phases[phase].append((saw["t"] - saw["since"]) / service_s)
+    return {phase: sorted(ratios) for phase, ratios in phases.items() if ratios}
 
 
-CHECKS = [all_finish, no_node_exits]
+def describe(ratios):
+    median, p99 = (ratios[int(len(ratios) * share)] for share in (0.5, 0.99))
+    late = sum(ratio > SLOWDOWN_MAX for ratio in ratios)
+    return f"{late} of {len(ratios)} short steps late: median {median:.1f}x, p99 {p99:.1f}x"
+
+
+def short_steps_on_time(record):
+    """Judged only under load alone: the faults of a storm touch far more than 1% of steps."""
+    ratios = short_steps(record).get("load")
+    if record.of("run")[-1]["profile"] in CROWDS and ratios[int(len(ratios) * 0.99)] > SLOWDOWN_MAX:
+        yield describe(ratios)
+
+
+CHECKS = [all_finish, no_node_exits, short_steps_on_time]

@@ -45,6 +45,13 @@ def forgeries(entries):
     opening = first("reply", lambda e: e["op"] == "open" and e["status"] == 200)
     status = opening["body"]
     race = first("race", lambda e: e["op"] == "send" and e["status"] == 200)
+    began = {e["value"]: e["t"] for e in entries if e["kind"] == "begin" and not e["object"]}
+    brief = {
+        e["value"]
+        for e in entries
+        if e["kind"] == "made" and 0.25 <= e["t"] - began.get(e["value"], 0) <= 2
+    }
+    short = first("saw", lambda e: e["value"] in brief and not e["after"] and not e["replaying"])
     members = first("run")["ledgers"][0]
     return {
         "one_value": [like(dependent, value=other)],
@@ -78,5 +85,9 @@ def forgeries(entries):
         "replies_agree": [like(race, op="open", status=429, shown=None, since=end)],
         "refusals_are_final": [like(race, status=400, shown=None, since=end)],
         "all_finish": [like(first("phase"), stuck=1)],
+        "short_steps_on_time": [
+            like(first("run"), profile="crowd"),
+            *[like(short, since=1)] * len(brief),
+        ],
         "no_node_exits": [like(begin, kind="exit", name="host-0", code=1)],
     }
