@@ -46,9 +46,6 @@ def settle_interpreter() -> None:
         del os.environ["GLIBC_TUNABLES"]  # Tools' workers are small and many.
 
 
-fix_hash_seed = settle_interpreter
-
-
 def raise_file_limit() -> None:
     """Every waiting client holds a socket."""
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
