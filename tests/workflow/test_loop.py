@@ -342,3 +342,28 @@ def test_a_run_leaves_nothing_for_the_garbage_collector(main, ending):
         assert alive() <= before
     finally:
         gc.enable()
+
+
+def test_nothing_that_a_task_or_a_callback_raises_reaches_the_host():
+    def callback():
+        raise BaseException("odd")
+
+    async def task():
+        raise KeyboardInterrupt
+
+    async def main():
+        asyncio.get_running_loop().call_soon(callback)
+        with contextlib.suppress(KeyboardInterrupt):
+            await asyncio.create_task(task())
+        return "alive"
+
+    assert Driver(main).result == "alive"
+
+
+def test_limits_that_would_break_an_instance_never_leave_the_agent():
+    async def main():
+        await echo.options(timeout=sys.float_info.max)("x")
+
+    assert Driver(main).out[0].timeout_s == 1e9
+    with pytest.raises(stoker.ConfigError, match="pool of tools"):
+        stoker.App("odd").model("sandbox")

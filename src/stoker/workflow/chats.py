@@ -10,7 +10,8 @@ from typing import Any, TypeVar, overload
 import msgspec
 from msgspec import Struct
 
-from stoker.errors import BadRequest, StokerError, TooLarge
+from stoker.config import SANDBOX_POOL
+from stoker.errors import BadRequest, ConfigError, StokerError, TooLarge
 from stoker.limits import CHAT_BYTES_MAX
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.transcript import Transcript
@@ -49,6 +50,8 @@ class Model:
     __slots__ = ("_encoded", "_limits", "_options", "pool")
 
     def __init__(self, pool: str, limits: Limits, options: dict[str, Any]) -> None:
+        if pool == SANDBOX_POOL:
+            raise ConfigError(f"{pool!r} is the pool of tools, so a model cannot have that name")
         if "messages" in options or "stream" in options:
             raise BadRequest("`messages` and `stream` are not options: Stoker sets them")
         self.pool = pool

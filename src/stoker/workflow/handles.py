@@ -20,6 +20,8 @@ from stoker.workflow.values import HOLE, Owned, fill
 
 R = TypeVar("R")
 
+_TIMEOUT_MAX_S = 1e9
+"""Thirty years. A timer that is much longer would overflow."""
 KEEP: Any = object()
 """As a default: leave this option as it is."""
 
@@ -36,7 +38,7 @@ class Limits(NamedTuple):
             return cls(retries)
         if not isinstance(timeout, int | float) or not 0 < timeout < math.inf:
             raise ConfigError(f"timeout must be seconds above 0, or None, not {timeout!r}")
-        return cls(retries, float(timeout))
+        return cls(retries, float(min(timeout, _TIMEOUT_MAX_S)))
 
     def changed(self, retries: int, timeout: float | None) -> Limits:
         if retries is KEEP and timeout is KEEP:

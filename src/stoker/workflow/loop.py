@@ -144,7 +144,9 @@ class AgentLoop(asyncio.AbstractEventLoop):
                 if callback.function is not None:
                     try:
                         callback.context.run(callback.function, *callback.args)
-                    except (Exception, SystemExit, asyncio.CancelledError) as error:
+                    except Blocked:
+                        raise
+                    except BaseException as error:
                         self.call_exception_handler({"message": "failed", "exception": error})
 
     def _release_timer(self) -> bool:
