@@ -323,7 +323,7 @@ class TwoLevel:
     def tick_slice(self, node, names):
         """As in `InstanceNode`, other events come between the slices and before the report."""
         board = self.boards[node]
-        call = (board.survey, names[:SURVEY_SLICE]) if names else (lambda now: board.report(),)
+        call = (board.survey, names[:SURVEY_SLICE]) if names else (board.report,)
         done_s = self.work(node, "tick slice", None, self.on_controller, node, *call)
         if names:
             self.plant.at(done_s, self.tick_slice, node, names[SURVEY_SLICE:])

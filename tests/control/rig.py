@@ -100,7 +100,7 @@ class Rig:
         self.now += seconds
         for name, board in self.boards.items():
             board.survey([name], self.now)
-            board.report()
+            board.report(self.now)
             if name not in self.cut_off:
                 board.on_message(HOST, Sync(0, {}), self.now)
         self.collect()
@@ -116,6 +116,8 @@ class Rig:
                 if isinstance(effect, Send):
                     self.wire.append((name, effect.address, effect.message))
                 else:
+                    if isinstance(effect, Start):  # as it is when an engine reads it
+                        effect.messages = effect.messages[:]
                     kinds = {Start: self.starts, Abort: self.aborts}
                     kinds.get(type(effect), self.others).append(effect)
 

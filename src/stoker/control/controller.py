@@ -324,7 +324,7 @@ class Controller:
             step: Held = job  # type: ignore[assignment]
             assert step.phase is QUEUED
             step.phase, step.since_s = RUNNING, now
-            messages = _NO_MESSAGES if step.transcript is None else step.transcript.messages[:]
+            messages = _NO_MESSAGES if step.transcript is None else step.transcript.messages
             outbox.append(Start(step.run, messages, step.engine_priority))
         if orders := scheduler.orders(now):
             self._obey(orders)

@@ -17,7 +17,7 @@ class Send(Struct, gc=False):
 class Start(Struct, gc=False):
     run: Run
     messages: list[bytes]
-    """A model step's whole prompt."""
+    """A model step's whole prompt. It changes once the step has finished or is aborted."""
     priority: int
 
 

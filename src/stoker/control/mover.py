@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from stoker.control.held import OFFERED, Held
 from stoker.control.owners import Owners
-from stoker.limits import SILENCE_S
 from stoker.protocol.moves import Answer, Offer
 from stoker.protocol.signals import Load
 from stoker.protocol.steps import Prompt
@@ -23,7 +22,6 @@ class Mover:
         self._name = name
         self._incarnation = incarnation
         self._clock = 0
-        self._heard_s: dict[str, float] = {}
         self._shunned_until_s: dict[str, float] = {}
         self._last_seen: dict[str, tuple[str, int]] = {}
         self.addresses: Mapping[str, str] = {}
@@ -34,14 +32,13 @@ class Mover:
 
     def set_peers(self, addresses: Mapping[str, str]) -> None:
         self.addresses = addresses
-        for table in (self.loads, self._heard_s, self._shunned_until_s, self._last_seen):
+        for table in (self.loads, self._shunned_until_s, self._last_seen):
             for name in [name for name in table if name not in addresses]:
                 del table[name]
 
     def on_load(self, load: Load, now: float) -> None:
         if now >= self._shunned_until_s.get(load.instance, now):
             self.loads[load.instance] = load
-            self._heard_s[load.instance] = now
 
     def offer(self, step: Held, peer: str, owners: Owners, now: float) -> Offer:
         self._clock += 1
@@ -74,9 +71,9 @@ class Mover:
         return self.open.pop(answer.move, None) if answer.incarnation == self._incarnation else None
 
     def expire(self, now: float) -> list[Held]:
-        """Forget silent peers, and give up on offers with no answer."""
-        for name in [name for name in self.loads if now - self._heard_s[name] > SILENCE_S]:
-            del self.loads[name]
+        """Give up on offers with no answer."""
+        if not self.open:
+            return []
         late = [pair for pair in self.open.values() if now - pair[0].since_s >= ANSWER_WAIT_S]
         for _, peer in late:
             self.loads.pop(peer, None)

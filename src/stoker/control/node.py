@@ -103,7 +103,7 @@ class InstanceNode:
         log.info("an engine's health changed", extra={"down": down})
         self._on_membership()
         self.board.survey(changed, self._loop.time())
-        self.board.report()
+        self.board.report(self._loop.time())
         self._flush()
 
     async def _tick(self) -> None:
@@ -117,7 +117,7 @@ class InstanceNode:
                 await asyncio.sleep(0)
             self.board.survey(names[start : start + SURVEY_SLICE], self._loop.time())
             self._flush()
-        self.board.report()
+        self.board.report(self._loop.time())
         self._flush()
 
     def _receive(self, sender: str, message: Message) -> None:

@@ -7,9 +7,11 @@ from math import inf
 from stoker.control.controller import Controller
 from stoker.control.effects import Outbox, Send
 from stoker.control.election import supersedes
+from stoker.control.mover import Mover
 from stoker.control.owners import Owners
 from stoker.control.peers import peers_of
 from stoker.ledger.directory import Member
+from stoker.limits import SILENCE_S
 from stoker.policy.interface import Scheduler
 from stoker.protocol.messages import Message
 from stoker.protocol.moves import Answer, Offer
@@ -41,8 +43,10 @@ class Switchboard:
         """Hosts and global controllers, by address."""
         self._peer_nodes: dict[str, dict[str, None]] = {}
         """For each node that carries a peer, the instances here that it wants to hear of."""
-        self._watchers: dict[str, list[Controller]] = {}
+        self._watchers: dict[str, list[Mover]] = {}
         """For each peer, the controllers here that may offer it steps."""
+        self._heard_s: dict[str, float] = {}
+        """When each of those peers last reported."""
 
     def equip(self, instance: Instance, now: float) -> Controller:
         """The instance's controller: a new one, unless it is described just as before."""
@@ -77,8 +81,9 @@ class Switchboard:
                 controller.on_advise(message, now)
         elif type(message) is Report:
             for load in message.loads:
-                for controller in self._watchers.get(load.instance, ()):
-                    controller.mover.on_load(load, now)
+                self._heard_s[load.instance] = now
+                for mover in self._watchers.get(load.instance, ()):
+                    mover.on_load(load, now)
         elif type(message) is Offer:
             if controller := self.controllers.get(message.run.instance):
                 controller.on_offer(message, sender, now)
@@ -134,7 +139,7 @@ class Switchboard:
             controller.mover.set_peers({peer: addresses[peer] for peer in peers})
             for peer in peers:
                 self._peer_nodes.setdefault(addresses[peer], {})[name] = None
-                self._watchers.setdefault(peer, []).append(controller)
+                self._watchers.setdefault(peer, []).append(controller.mover)
 
     def survey(self, names: Iterable[str], now: float) -> None:
         """Tick these controllers, and keep their loads for the next report."""
@@ -144,7 +149,12 @@ class Switchboard:
             else:
                 self._loads.pop(name, None)
 
-    def report(self) -> None:
+    def report(self, now: float) -> None:
+        """Send the loads, and forget the peers that have stopped sending theirs."""
+        for name in [name for name, heard_s in self._heard_s.items() if now - heard_s > SILENCE_S]:
+            del self._heard_s[name]
+            for mover in self._watchers.get(name, ()):
+                mover.loads.pop(name, None)
         loads = self._loads
         report = Report(self._node, self._incarnation, list(loads.values()))
         for address in self._listeners:

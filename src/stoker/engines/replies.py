@@ -121,9 +121,12 @@ class Reply:
         if body.error or body.object == "error":
             raise from_error(None, msgspec.json.decode(encoded))
         self._count(body)
-        choice = next((choice for choice in body.choices or () if not choice.index), None)
-        if choice is None:
-            return ""
+        for choice in body.choices or ():
+            if not choice.index:
+                return self._add_choice(choice)
+        return ""
+
+    def _add_choice(self, choice: _Choice) -> str:
         self._finish_reason = choice.finish_reason or self._finish_reason
         message = choice.message or choice.delta or _Message()
         for field in _TEXT_FIELDS:

@@ -73,7 +73,7 @@ class Keeper:
             self.mirror.drop(context)
         self.contexts.move_to_end(chat)
         context.transcript = transcript
-        context.count, context.digest = len(transcript), transcript.digests[-1]
+        context.count, context.digest = len(transcript.messages), transcript.digests[-1]
         return context
 
     def calibrate(self, context: Context, count: int, tokens: int) -> None:
@@ -93,8 +93,9 @@ class Keeper:
     def take(self, context: Context) -> None:
         self.mirror.idle.discard(context)
         self._lost.discard(context)
-        self._unreviewed.pop(context, None)
-        self._doomed_tokens -= self._doomed.pop(context, 0)
+        if not self._ranked:
+            self._unreviewed.pop(context, None)
+            self._doomed_tokens -= self._doomed.pop(context, 0)
 
     def rest(self, context: Context, now: float) -> None:
         """A request of this context has ended."""

@@ -66,7 +66,8 @@ class Context:
         assert self.transcript is not None
         sizes = self.transcript.sizes
         messages = count if count >= 0 else len(sizes) - 1
-        return max(round((sizes[count] - MESSAGE_BYTES * messages) * self.tokens_per_byte), 0)
+        size = sizes[count] - MESSAGE_BYTES * messages
+        return round(size * self.tokens_per_byte) if size > 0 else 0
 
 
 class Mirror:
@@ -110,7 +111,7 @@ class Mirror:
             self._link(context, tokens)
         if chain[-1].digest is None:
             self._resize(chain[-1], tokens - chain[-1].start)
-        while self.idle and self.free < 0:
+        while self.free < 0 and self.idle:
             self._trim(self.idle.peek()[1], self.whole(int(-self.free)) + self.block)
 
     def drop(self, context: Context) -> None:

@@ -65,6 +65,8 @@ class ModelScheduler(BaseScheduler):
         self._gauges = Gauges(instance, self._lane, self._keeper)
         self._cold: KeyedHeap[Job] = KeyedHeap()
         """Jobs that are being warmed in slices, or are to be."""
+        self._queued = 0
+        """In both heaps."""
         self._warms: dict[Warm, Request] = {}
         self._slicing: Request | None = None
         self._waiting_s = 0.0
@@ -83,40 +85,47 @@ class ModelScheduler(BaseScheduler):
 
     def enqueue(self, job: Job, now: float) -> None:
         assert job.chat is not None and job.transcript is not None
-        context, count = self._keeper.find(job.chat, job.transcript), len(job.transcript)
+        context = self._keeper.find(job.chat, job.transcript)
+        count, cached = context.count, self._mirror.cached(context)
         free_to_go = job.movable and not (job.moves or job.notes) and self._switches.migration
         request = job.notes = Request(context, count, context.tokens())
         request.known = context.tokens(max(count - 1, 0))
-        if free_to_go and (peer := self._better_peer(request, now * self._speed)):
+        if free_to_go and (peer := self._better_peer(request, cached, now * self._speed)):
             self._offers[job] = peer
             self._keeper.release(job.chat)
             return
         self._keeper.claim(context)
-        key = self._count_waiting(job)
-        (self._cold if self._needs_slice(job) else self.queue).put(job, key)
+        cold = max(request.tokens - cached, 0)
+        queue = self._cold if self._needs_slice(context, cold) else self.queue
+        queue.put(job, self._count_waiting(job, cold))
+        self._queued += 1
 
     def remove(self, job: Job, now: float) -> None:
         if self.queue.discard(job) or self._cold.discard(job):
+            self._queued -= 1
             self._waiting_s -= job.notes.waiting_s
             self._leave(job.notes.context, now * self._speed)
         else:
             del self._offers[job]
 
     def next_job(self, now: float) -> Job | None:
+        if not self._queued:
+            return None
         time, free = now * self._speed, self.instance.slots - self.running
         while self._cold and free > 0 and not self._slicing:
             key, job = self._cold.peek()
-            if not self._needs_slice(job):
+            if not self._needs_slice(job.notes.context, self._cold_tokens(job)):
                 self.queue.put(self._cold.pop(), key)
             elif free == 1 and self.queue and self.queue.peek()[0] < key:
                 break
             else:
                 self._slice(job.notes.context, time)
-                self._cold.put(job, self._count_waiting(job))
+                self._cold.put(job, self._count_waiting(job, self._cold_tokens(job)))
                 free -= 1
         if not self.queue or free <= 0:
             return None
         job = self.queue.pop()
+        self._queued -= 1
         self._waiting_s -= job.notes.waiting_s
         job.engine_priority = self._send(job.notes, job.arrived_s * self._speed, time)
         return job
@@ -177,8 +186,7 @@ class ModelScheduler(BaseScheduler):
             self.offers({}, now)
         self._keeper.advance(time)
         self._lane.review(time)
-        queued = len(self.queue) + len(self._cold)
-        return self._gauges.read(self.running, queued, self._waiting_s, time)
+        return self._gauges.read(self.running, self._queued, self._waiting_s, time)
 
     def offers(self, peers: Mapping[str, Load], now: float) -> Sequence[tuple[Job, str]]:
         self._peers = peers
@@ -194,12 +202,13 @@ class ModelScheduler(BaseScheduler):
         warms = self._warms.values()
         requests = [*warms, *(job.notes for job in [*self.queue, *self._cold, *running])]
         self._keeper.check_invariants(request.context for request in requests)
+        assert self._queued == len(self.queue) + len(self._cold)
         assert self.running == len(running) + len(warms) <= self.instance.slots
 
-    def _better_peer(self, request: Request, time: float) -> str | None:
+    def _better_peer(self, request: Request, cached: int, time: float) -> str | None:
         """Only a job that finds no slot, or much to prefill, is worth moving."""
         context, lane = request.context, self._lane
-        steps, cached = self.running + len(self.queue), self._mirror.cached(context)
+        steps = self.running + len(self.queue)
         lost = request.count > 4 and cached < request.known * 0.8
         huge = (request.tokens - cached) * lane.prefill_s > 1.0
         common = context.chain[0].size if len(context.chain) > 1 else 0
@@ -211,11 +220,11 @@ class ModelScheduler(BaseScheduler):
         mine, peers = self._gauges.last, self._peers.values()
         return better_peer(mine, steps, self.instance.slots, staying_s, peers)
 
-    def _count_waiting(self, job: Job) -> float:
+    def _count_waiting(self, job: Job, cold_tokens: int) -> float:
         """Bring the job's part of the backlog up to date, and return its place in the order."""
         request: Request = job.notes
         self._waiting_s -= request.waiting_s
-        request.waiting_s = self._cold_tokens(job) * self._lane.prefill_s
+        request.waiting_s = cold_tokens * self._lane.prefill_s
         self._waiting_s += request.waiting_s
         return job.arrived_s * self._speed + request.waiting_s * PATIENCE * self._switches.priority
 
@@ -225,10 +234,10 @@ class ModelScheduler(BaseScheduler):
             return 0
         return max(context.tokens() - self._mirror.cached(context), 0)
 
-    def _needs_slice(self, job: Job) -> bool:
-        if not self._switches.slicing or job.notes.context.misses > 1:
+    def _needs_slice(self, context: Context, cold_tokens: int) -> bool:
+        if not self._switches.slicing or context.misses > 1:
             return False
-        return self._cold_tokens(job) > 1.5 * self._slice_tokens()
+        return cold_tokens > 1.5 * self._slice_tokens()
 
     def _slice_tokens(self) -> float:
         """So few that even the shortest steps can wait for them."""
