@@ -140,6 +140,7 @@ def etcd_environment() -> dict[str, str]:
     """etcd would take any `ETCD_*` variable as a flag."""
     env = {key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
     env.setdefault("GOMAXPROCS", "2")  # Its work is serial; more threads mostly wake each other.
+    env.setdefault("GODEBUG", "madvdontneed=1")  # Go before 1.16 holds on to what it has freed.
     if platform.machine() in ("aarch64", "arm64"):
         env["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # Only 3.4 asks for it.
     return env
