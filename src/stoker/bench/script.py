@@ -4,6 +4,7 @@ Each value feeds the next step's input, so a turn's answer depends on every step
 """
 
 from abc import ABC, abstractmethod
+from collections.abc import Iterator
 from functools import lru_cache
 
 from msgspec import Struct
@@ -81,9 +82,12 @@ class Actor(ABC):
         if sibling:
             self._joined.append(sibling)
         first = step_id(self.session.number, task.turn, task.index)
-        for position, step in enumerate(task.agent.steps):
+        for position, step in enumerate(self.steps_of(task)):
             await self._take(first + position, step)
         return self._last[: HEAD_TOKENS * self._bytes_per_token]
+
+    def steps_of(self, task: Task) -> Iterator[Step]:
+        return iter(task.agent.steps)
 
     def _share(self, seed: str, tokens: int) -> None:
         if tokens:

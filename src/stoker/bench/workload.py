@@ -1,7 +1,7 @@
 """The workload as an ordinary Stoker app. Its agents write down each value that they are given."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -10,7 +10,7 @@ from stoker.bench.kit import MODEL_POOL, ROOT_AGENT, Kit
 from stoker.bench.records import BIRTH, WHOLE, digest, step_id
 from stoker.bench.script import Actor, Task
 from stoker.bench.tools import Order, Outcome, run_tool
-from stoker.bench.work import Session, Turn
+from stoker.bench.work import Session, Step, Turn
 
 
 class Answer(NamedTuple):
@@ -97,6 +97,13 @@ class _Agent(Actor):
         timing = None if call is None else call.timing
         waited_s = timing.gated_s + timing.queued_s if timing else 0.0
         self._workload.kit.record_delivery(step, value, self._incarnation, waited_s)
+
+    def steps_of(self, task: Task) -> Iterator[Step]:
+        """The script is no part of the runtime's cost, so each step is dropped once taken."""
+        steps = task.agent.steps
+        steps.reverse()
+        while steps:
+            yield steps.pop()
 
     async def ask(self, step: int, messages: list[str], reset: bool) -> str:
         if reset:
