@@ -3,8 +3,8 @@
 from stoker.protocol import moves, requests, steps
 
 Message = (
-    steps.Run | steps.Done | steps.Drop | steps.Need | steps.Returned | steps.Moved
-    | steps.Tokens | steps.Sync | steps.Holding | steps.Advise | steps.Discard
+    steps.Run | steps.Done | steps.Drop | steps.Drops | steps.Need | steps.Returned
+    | steps.Moved | steps.Tokens | steps.Sync | steps.Holding | steps.Advise | steps.Discard
     | steps.Release | steps.Released | steps.Report | steps.Summarise | steps.Publish
     | moves.Offer | moves.Answer | requests.Ask | requests.Told | requests.Poke
     | requests.Chase | requests.Chased

@@ -96,6 +96,12 @@ class Drop(Wire):
     epoch: int
 
 
+class Drops(Wire):
+    """Host to node: those of one commit, together."""
+
+    drops: list[Drop]
+
+
 class Need(Wire):
     """Controller to host: I lack the rest of the chat, or the state, and have forgotten the step.
     The host sends it again, whole."""
