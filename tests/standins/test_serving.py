@@ -1,6 +1,7 @@
 """The two faces of a stand-in, HTTP and in-process, give the reference's answers."""
 
 import asyncio
+import re
 import time
 import zlib
 from contextlib import asynccontextmanager
@@ -172,3 +173,25 @@ class Node(msgspec.Struct):
 def test_a_sample_fits_its_schema(kind):
     wanted = {"type": "json_schema", "json_schema": {"schema": msgspec.json.schema(kind)}}
     assert msgspec.json.decode(sample_json(wanted), type=kind)
+
+
+@pytest.mark.parametrize(
+    ("sent", "statuses"),
+    [
+        (b"GET /health?x=1 HTTP/1.0\r\n\r\n", [b"200"]),
+        (b"GET /nothing HTTP/1.1\r\nConnection: close\r\n\r\n", [b"404"]),
+        (b"SSH-2.0\r\n", [b"400"]),
+        (b"GET /health HTTP/1.1\r\n\r\n" * 2, []),
+        (
+            b"POST /tokenize HTTP/1.1\r\nExpect: 100-continue\r\nConnection: close\r\n"
+            b"Transfer-Encoding: chunked\r\n\r\n1\r\n{\r\n1\r\n}\r\n0\r\n\r\n",
+            [b"100", b"200"],
+        ),
+    ],
+)
+async def test_the_server_answers_and_hangs_up_as_http_asks(sent, statuses):
+    async with serving(Fleet([Served("m")])) as urls:
+        reader, writer = await asyncio.open_connection("127.0.0.1", urls["m"].rpartition(":")[2])
+        writer.write(sent)
+        assert re.findall(rb"HTTP/1.1 (\d+)", await reader.read()) == statuses
+        writer.close()

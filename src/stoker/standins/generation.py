@@ -100,6 +100,7 @@ class Generation(Request):
         rest = tail + self.reply.encode()
         name_blocks(self.names, rest, self._prompt.salt, size)
         _absorb_blocks(state, rest, size, states)
+        del self._prompt  # Its text would be most of a server's memory.
         return states
 
 

@@ -42,6 +42,8 @@ class Runner:
         self._waiters: dict[Generation, tuple[Phase, Callable[[], None]]] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._timer_s = 0.0
+        self._round_up_s = 0.0 if wall else _TIMER_GRAIN_S / 2
+        """A real timer that rounds down rings twice."""
 
     def refusal(self, generation: Generation) -> str | None:
         """Why it can never run, in vLLM's words."""
@@ -121,7 +123,7 @@ class Runner:
             if self._timer:
                 self._timer.cancel()
             # uvloop's timers can fire up to a millisecond early; `least_s` stops a spin.
-            delay_s, self._timer_s = max(wake_s - now, least_s), wake_s
+            delay_s, self._timer_s = max(wake_s - now + self._round_up_s, least_s), wake_s
             self._timer = asyncio.get_running_loop().call_later(delay_s, self._wake)
 
     def _note(self, phase: Phase, generation: Generation, now: float) -> None:
