@@ -16,7 +16,7 @@ from stoker.policy.interface import Scheduler
 from stoker.protocol.messages import Message
 from stoker.protocol.moves import Answer, Offer
 from stoker.protocol.signals import Instance, Load
-from stoker.protocol.steps import Advise, Drop, Holding, Publish, Report, Returned, Run, Sync
+from stoker.protocol.steps import Advise, Drop, Drops, Holding, Publish, Report, Returned, Run, Sync
 
 
 class Switchboard:
@@ -72,10 +72,10 @@ class Switchboard:
             else:
                 returned = Returned(message.instance, message.key, message.shard, message.attempt)
                 self.outbox.append(Send(sender, returned))
+        elif type(message) is Drops:
+            self._on_drops(sender, message.drops, now)
         elif type(message) is Drop:
-            controller = self.controllers.get(message.instance)
-            if self.admits(message.shard, message.epoch, sender) and controller:
-                controller.on_drop(message, now)
+            self._on_drops(sender, (message,), now)
         elif type(message) is Advise:
             if controller := self.controllers.get(message.instance):
                 controller.on_advise(message, now)
@@ -96,10 +96,16 @@ class Switchboard:
             self._on_publish(message, now)
 
     def admits(self, shard: int, epoch: int, sender: str) -> bool:
-        if self.owners.admits(shard, epoch, sender):
+        if epoch == self.owners.epochs[shard] or self.owners.admits(shard, epoch, sender):
             return True
         self.counters["stale_epochs"] += 1
         return False
+
+    def _on_drops(self, sender: str, drops: Iterable[Drop], now: float) -> None:
+        for drop in drops:
+            controller = self.controllers.get(drop.instance)
+            if self.admits(drop.shard, drop.epoch, sender) and controller:
+                controller.on_drop(drop, now)
 
     def _on_sync(self, sender: str, sync: Sync, now: float) -> None:
         self._listeners[sender] = None  # a host that joined while this node had no ledger
