@@ -13,6 +13,8 @@ from stoker.protocol.bindings import binding_key, revocation_key
 
 PIECE_BYTES = 400_000
 """The most that a shard adds to a transaction in records, and again in one chore."""
+PIECE_RECORDS_MAX = 256
+"""Applying a commit holds the event loop for about 40 microseconds a record."""
 CHORE_BYTES = 64_000
 """Chores trickle out, since every step of every host waits behind a large transaction."""
 SHARD_OPS_MAX = 24
@@ -179,7 +181,7 @@ class ShardLog:
         """Take the next records. A binding's keys must land with its record, so a batch that has
         one is never cut; a record larger than a piece is always alone."""
         queue, items, size = self._queue, self._large, 0
-        while queue and len(writes) < SHARD_OPS_MAX // 2:
+        while queue and len(items) < PIECE_RECORDS_MAX and len(writes) < SHARD_OPS_MAX // 2:
             record = queue[0][1]
             size += weight(record)
             if items and size > PIECE_BYTES:
