@@ -20,7 +20,7 @@ if TYPE_CHECKING:
     from stoker.host.session import Session
 
 ROOT = "0"
-LAUNCHES_MAX = 200
+LAUNCHES_MAX = 100
 """A larger fan-out starts in slices, so that other sessions do not wait for it."""
 _SLEEP, _STEP_KINDS = Kind.SLEEP, (Kind.MODEL, Kind.TOOL, Kind.METHOD)
 _ENDINGS: dict[Status, Ending] = {

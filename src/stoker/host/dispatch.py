@@ -2,15 +2,18 @@
 
 from __future__ import annotations
 
+from collections import defaultdict
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, cast
 
+from stoker.host.fleet import Node
 from stoker.host.futures import GATED, ORPHAN, OVER, SENT, SETTLED, WAITING, Step
 from stoker.protocol.outcomes import OK, Result, Retry, failed
 from stoker.protocol.steps import (
     Advise,
     Done,
     Drop,
+    Drops,
     Invoke,
     Moved,
     Need,
@@ -105,26 +108,22 @@ class Dispatch:
 
     def finish_answered(self, steps: list[Step]) -> None:
         """Their results have committed."""
-        rt, table, servers, step_ended = (
-            self._rt,
-            self.steps,
-            self._servers,
-            self._policy.step_ended,
-        )
+        rt, table, servers = self._rt, self.steps, self._servers
         now, short_s, short, late = rt.now(), SHORT_STEP_S / rt.config.speed, 0, 0
+        drops: defaultdict[Node, list[Drop]] = defaultdict(list)
         for step in steps:
             step.phase = OVER
             del table[step.key]
             if (instance := step.instance) is not None and (server := servers.get(instance)):
                 shard = step.session.shard
-                rt.send(
-                    server.node.member.address, Drop(instance, step.key, shard.number, shard.epoch)
-                )
+                drops[server.node].append(Drop(instance, step.key, shard.number, shard.epoch))
+        for node, its_drops in drops.items():
+            rt.send(node.member.address, Drops(its_drops))
         for step in steps:
             result = step.result
             assert result is not None
             step.agent.steps_done += 1
-            step_ended(step, result, now)
+            self._policy.step_ended(step, result, now)
             if (service_s := result.timing.service_s) <= short_s:
                 short += 1
                 took_s = now - step.ready_s

@@ -137,31 +137,33 @@ class Run(AgentLoop):
             self.close()
 
     def _proceed(self, entry: Entry | None) -> None:
+        book = self.book
         if entry is not None:
-            self._deliver(entry)
+            if entry.at > self.clock:
+                self.clock = entry.at
+            book.cause = (entry.index,)
+            if (work := book.open.get(entry.index)) is not None:
+                book.deliver(work, entry)
+            else:
+                self._signal(entry)
         self.run_ready()
         while self._wind_down():
             self.run_ready()
-        self.book.hand_over(self.calls)
+        book.hand_over(self.calls)
         if self._timers and self._stopping < 2:
             self._set_alarm()
-        if self._stopping == 2 and not self.book.open and not self._alarms:
+        if self._stopping == 2 and not book.open and not self._alarms:
             self._end()
 
-    def _deliver(self, entry: Entry) -> None:
-        if entry.at > self.clock:
-            self.clock = entry.at
+    def _signal(self, entry: Entry) -> None:
+        """The agent is told to stop, or an alarm has rung or been cancelled."""
         if entry.index == CANCEL_INDEX:
             self.book.cause = ()
             self._stop()
-            return
-        self.book.cause = (entry.index,)
-        if entry.index in self._alarms:
+        else:
             alarm = self._alarms.pop(entry.index)
             if entry.status is Status.OK:
                 self.clock = max(self.clock, alarm.at)
-        else:
-            self.book.deliver(self.book.open[entry.index], entry)
 
     def _set_alarm(self) -> None:
         """An alarm whose timer was cancelled stays out, and covers later timers until it rings.
@@ -233,7 +235,7 @@ class Run(AgentLoop):
                 self._main.cancel()
             self.book.unheard = None
             return True
-        if self.tasks and not self.book.open and self.next_timer() is None:
+        if not self.book.open and self.tasks and self.next_timer() is None:
             if self._outcome is None:
                 self._fail(StokerError("the agent waits for something that can never happen"))
             if self._stopping:
