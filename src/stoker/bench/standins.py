@@ -11,8 +11,9 @@ import msgspec
 import uvloop
 from msgspec import Struct
 
-from stoker.bench.kit import Kit, Setup, collecting_seldom, model_name
+from stoker.bench.kit import Kit, Setup, model_name
 from stoker.bench.layout import standins_name
+from stoker.cluster.garbage import collect_garbage
 from stoker.cluster.layout import free_port
 from stoker.cluster.local import Launch
 from stoker.cluster.processes import Child
@@ -102,9 +103,8 @@ class Standins:
 
 async def _serve(posting: Posting) -> None:
     async with serving(posting.fleet, Kit(posting.setup).record_model):
-        await asyncio.Event().wait()
+        await collect_garbage(lambda: 0)
 
 
 if __name__ == "__main__":
-    with collecting_seldom():
-        uvloop.run(_serve(msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=Posting)))
+    uvloop.run(_serve(msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=Posting)))
