@@ -1,0 +1,50 @@
+# Starved hosts, and clients in an outage
+
+Both are loops in which a reaction to slowness makes more load.
+
+## Hosts that depose each other
+
+A host is taken for dead after 1 s without a beat. On a machine with more work than cores a live host passes that, its shards are
+replayed elsewhere, and the replay starves the next host. Whole `peak` at a load average of 80 made 328 takeovers in eight minutes.
+
+The first remedy doubled the wait after each host that was taken for dead and came back. It learnt only from mistakes, and each mistake was
+a replay. Once the wait was long enough there were no more mistakes, so after 30 s it fell back to 1 s and the storm began again.
+
+Now a **scare** counts too: a silence that ended by itself after half the present wait, or a gap that long in the host's own beats.
+Starvation comes on by degrees, so the wait grows before the first mistake, and scares keep it up for as long as the starvation lasts.
+A host that is killed or paused gives no warning, so its shards still move after 1 s. The wait for instances follows the same rule.
+
+    taskset -c CORES stoker bench all-busy --scale 0.1 --speed 3 --seed SEED --set cluster.hosts=6 \
+        --set cluster.model_nodes=4 --set cluster.standins=4 --set cluster.sandbox_nodes=2 --set load.ramp_s=150 \
+        --set run.warmup_s=200 --set run.measure_s=250 --set run.drain_s=1
+
+That load wants about 12 cores. Each pair ran side by side on one VM. Takeovers are counted from the hosts' logs.
+
+| cores, seed | takeovers, 30b894c | takeovers, after | steps that ran twice, 30b894c | after |
+|---|---|---|---|---|
+| 3, seed 9 | 134 | 0 | 12,553 | 4 |
+| 3, seed 17 | 163 | 0 | 1,873 | 748 |
+| 3, seed 18 | 55 | 0 | 0 | 0 |
+| 2, seed 7 | 171 | 9 | 4,117 | 125 |
+| 1, seed 8 | 2 | 0 | 317 | 362 |
+
+No run broke a promise, and most are invalid as benchmarks, since the stand-ins starved too. The later commit has other savings of CPU, so
+some of the gain is theirs. On one core even the old code's observers were too slow to count a silence. The wait stops at 8 s, and a
+loop that stops for longer is still deposed. Real failovers are no slower: `benchmarks/fault_pauses.py OUT --seeds 21` gave 1.24 s for a killed
+host, 0.99 s for a paused one and 1.28 s for an isolated one.
+
+I considered two other signals, and built neither. A ping on the hosts' own connection shows that a process lives, not that it can
+commit. A wait in proportion to the cost of the replay would slow every real failover.
+
+## Clients in an outage
+
+When the ledger has no majority, every waiting request fails and tries again. Each did so about three times a second, so 8,000 of them
+asked for over 20,000 requests a second, of hosts that were about to need their CPU. This is the likely reason why the load generator
+was late in the first run on 50 machines.
+
+A client's retries now wait in one line, which lets 200 go each second, and two more for each that succeeds. On a virtual clock 5,000
+requests make under 10,000 tries in a 20 s outage, and all are served within 1 s of its end (`tests/client/test_failover.py`).
+
+**That alone did not help.** With 5,000 sessions and the ledger killed, two generators still used 95% of a core each, and the run was
+invalid (0.81 s late). Hosts closed the connection after every 503, so each of the 400 retries a second was a TLS handshake, at about 5 ms
+a side. They now close one in ten, and the client keeps idle sockets for 55 s in place of 15.
