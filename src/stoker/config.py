@@ -94,10 +94,16 @@ class ClusterConfig(_Table, kw_only=True):
     """How long an ended session's result and events are kept."""
     idle_expiry_s: float = 30 * 86_400.0
     """How long a session may wait for a message before it is closed."""
+    commit_every_ms: float = 10.0
+    """The beat on which busy hosts commit. A longer one saves CPU, and adds to each step."""
     ledgers: list[LedgerConfig] = []
     nodes: list[NodeConfig] = []
     tls: TlsConfig | None = None
     tenants: dict[str, TenantConfig] = field(default_factory=dict)
+
+    @property
+    def beat_s(self) -> float:
+        return self.commit_every_ms / 1000 / self.speed
 
 
 def split_address(address: str) -> tuple[str, int]:

@@ -7,7 +7,7 @@ from contextlib import closing
 
 import pytest
 
-from stoker.net.beat import BEAT_S, Beat
+from stoker.net.beat import Beat
 from stoker.sandbox.worker import cycles, pace
 
 MONOTONIC, WALL = 500.0, 1000.0
@@ -16,7 +16,7 @@ MONOTONIC, WALL = 500.0, 1000.0
 @pytest.fixture
 def loop(monkeypatch):
     monkeypatch.setattr(time, "time", lambda: WALL)
-    with closing(pace.PacedLoop(Beat(BEAT_S / 0.01))) as loop:
+    with closing(pace.PacedLoop(Beat(0.01))) as loop:
         loop.time = lambda: MONOTONIC
         loop.calls = pace.CROWD
         yield loop
@@ -27,14 +27,15 @@ def due_in(loop, delay_s):
 
 
 def test_long_timers_ring_together_before_a_beat_in_order_and_never_early(loop):
-    asked = [0.9971 + n * 0.0007 for n in range(15)]
+    asked = [0.9991 + n * 0.0007 for n in range(10)]
     due = [due_in(loop, delay_s) for delay_s in asked]
     assert due == sorted(set(due))
     assert all(at >= delay_s for at, delay_s in zip(due, asked, strict=True))
-    assert due == pytest.approx([1.007] * len(due), abs=1e-4)
+    assert due == pytest.approx([1.006] * len(due), abs=1e-4)
 
 
-def test_short_timers_and_those_of_a_quiet_worker_are_exact(loop):
+def test_short_timers_late_ones_and_those_of_a_quiet_worker_are_exact(loop):
+    assert due_in(loop, 1.008) == pytest.approx(1.008)
     assert due_in(loop, 0.091) == pytest.approx(0.091)
     loop.calls -= 1
     assert due_in(loop, 1.001) == pytest.approx(1.001)
@@ -42,9 +43,9 @@ def test_short_timers_and_those_of_a_quiet_worker_are_exact(loop):
 
 @pytest.mark.parametrize(
     ("phase_s", "took_s", "held_s"),
-    [(0.001, 1, 0.006), (0.006, 1, 0.001), (0.008, 1, 0), (0.001, 0.05, 0)],
+    [(0.001, 1, 0.005), (0.0059, 1, 0), (0.008, 1, 0), (0.0095, 1, 0.0065), (0.001, 0.05, 0)],
 )
-def test_a_long_calls_result_waits_for_the_batch_but_never_past_a_beat(
+def test_a_long_calls_result_waits_for_the_batch_unless_it_would_miss_a_commit(
     loop, monkeypatch, phase_s, took_s, held_s
 ):
     monkeypatch.setattr(time, "time", lambda: WALL + phase_s)

@@ -12,6 +12,7 @@ from stoker.limits import MIB, VALUE_BYTES_MAX
 from stoker.protocol.outcomes import Retry, Status
 from stoker.sandbox.node import open_sandboxes
 from stoker.sandbox.pool import crew
+from stoker.sandbox.pool.runner import LOAD_KILLS_MAX
 from tests.sandbox.rig import Rig, alive, failure, pids_in, sandboxes, step, until, value
 from tests.sandbox.tools_app import TREE_SIZE
 
@@ -138,6 +139,24 @@ async def test_an_app_that_cannot_load_stops_the_node_and_says_why(tmp_path):
     rig = Rig(open_sandboxes, str(tmp_path / "bad.py"), 1)
     with pytest.raises(ConfigError, match="no such setting"):
         await rig.boxes.run(rig)
+
+
+@pytest.mark.parametrize("kills", [2, 99])
+async def test_being_killed_while_loading_stops_the_node_only_if_it_goes_on(kills, tmp_path):
+    (app := tmp_path / "app.py").write_text(f"""
+import os, stoker
+os.mkdir(os.path.join({str(tmp_path)!r}, f"try{{os.getpid()}}"))
+if sum(name.startswith("try") for name in os.listdir({str(tmp_path)!r})) <= {kills}:
+    os.kill(os.getpid(), 9)
+app = stoker.App("late")
+""")
+    if kills < LOAD_KILLS_MAX:
+        async with sandboxes(app=str(app)) as rig:
+            assert rig.boxes.versions == ("1",)
+    else:
+        rig = Rig(open_sandboxes, str(app), 1)
+        with pytest.raises(ConfigError, match="code -9"):
+            await rig.boxes.run(rig)
 
 
 async def test_new_calls_avoid_a_shared_worker_that_is_blocked(started, caplog):

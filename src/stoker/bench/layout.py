@@ -87,7 +87,7 @@ class Layout:
             "speed": job.speed,
             "policy_options": chosen.policy_options,
             "shards": chosen.shards or _SHARDS_PER_HOST * self.hosts,
-        }
+        } | ({"commit_every_ms": chosen.commit_every_ms} if chosen.commit_every_ms else {})
 
     def instances(self, job: Job, urls: Sequence[str]) -> list[list[InstanceConfig]]:
         models, sandboxes = job.scenario.models, job.scenario.sandboxes

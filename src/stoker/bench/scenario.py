@@ -191,6 +191,7 @@ class Cluster(_Table, kw_only=True):
     """Tool worker processes of each sandbox node."""
     standins: Count | None = None
     generators: Count | None = None
+    commit_every_ms: Annotated[float, Meta(gt=0, le=100)] | None = None
     policy_options: dict[str, float] = {}
     peer_options: dict[str, Any] = {}
     """Overrides of a peer's tuned settings."""

@@ -118,6 +118,7 @@ def _check_numbers(config: ClusterConfig) -> None:
     _require(1 <= config.shards <= SHARDS_MAX, f"`shards` must be from 1 to {SHARDS_MAX}")
     for key in ("speed", "retention_s", "idle_expiry_s"):
         _require(0 < getattr(config, key) < math.inf, f"`{key}` must be a number above 0")
+    _require(0 < config.commit_every_ms <= 100, "`commit_every_ms` must be above 0 and at most 100")
 
 
 def _check_ledgers(config: ClusterConfig) -> None:

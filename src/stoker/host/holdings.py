@@ -13,7 +13,6 @@ from stoker.host.runtime import Runtime
 from stoker.host.shard import Shard
 from stoker.host.steward import Steward
 from stoker.ledger.interface import ledger_of
-from stoker.net.beat import BEAT_S
 
 PACED_SESSIONS_MIN = 16
 
@@ -47,7 +46,7 @@ class Holdings:
     def _pace(self) -> tuple[float, float]:
         """A few sessions commit at once. Many wait for the next beat of the wall clock: a commit
         costs about the same whatever it holds, and hosts that commit together share an fsync."""
-        beat_s = BEAT_S / self._ctx.cluster.speed
+        beat_s = self._ctx.cluster.beat_s
         paced = len(self._rt.working) >= PACED_SESSIONS_MIN
         return -self._rt.wall() % beat_s if paced else 0.0, beat_s
 

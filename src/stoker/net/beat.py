@@ -1,29 +1,26 @@
 """The beat of the wall clock on which busy hosts commit.
 
-A result that reaches such a host between two beats only waits there. So busy nodes send theirs
-together, just before a beat, and every process on the way wakes once for all of them. Clocks that
-disagree cost a step at most one beat.
+A result that reaches such a host early in a beat only waits there. So those can travel together,
+and every process on the way wakes once for all of them. Clocks that disagree cost a step at most
+one beat.
 """
 
-BEAT_S = 0.01
-"""At the cluster's speed 1."""
 LONG_BEATS = 10
-"""Only what has taken this long may wait for a beat, so nothing is slowed by over a tenth."""
-LEAD_BEATS = 0.3
-"""The time that a batch of results needs to reach its hosts."""
+"""Only what has taken this long may wait for a batch, so nothing is slowed by over a tenth."""
+BATCH_BEATS = 0.4
+"""A batch leaves this long before the beat."""
+LAST_CHANCE_BEATS = 0.1
+"""What comes after the batch goes alone, until this long before the beat. Then it is too late."""
 
 
 class Beat:
-    def __init__(self, speed: float) -> None:
-        self._period_s = BEAT_S / speed
-        self._lead_s = LEAD_BEATS * self._period_s
-        self.long_s = LONG_BEATS * self._period_s
+    def __init__(self, period_s: float) -> None:
+        self._period_s = period_s
+        self.long_s = LONG_BEATS * period_s
 
-    def to_batch_s(self, wall: float) -> float:
-        """From then until a batch is next sent."""
-        return -(wall + self._lead_s) % self._period_s
-
-    def hold_s(self, wall: float) -> float:
-        """How long a result should wait. One that just missed a batch may still make its beat."""
-        wait_s = self.to_batch_s(wall)
-        return wait_s if wait_s < self._period_s - self._lead_s else 0.0
+    def wait_s(self, wall: float) -> float:
+        """How long a result of that moment can wait, and still make the same commit."""
+        left = -wall / self._period_s % 1
+        if LAST_CHANCE_BEATS < left <= BATCH_BEATS:
+            return 0.0
+        return (left - BATCH_BEATS) % 1 * self._period_s

@@ -10,7 +10,6 @@ from stoker.context import NodeContext
 from stoker.control.executors import Sandboxes, SandboxListener
 from stoker.ledger.interface import Ledger, LedgerUnavailable, Range, ledger_of
 from stoker.limits import LEASE_S
-from stoker.net.beat import BEAT_S
 from stoker.protocol import stored
 from stoker.protocol.bindings import Binding, binding_key, revocations_prefix
 from stoker.protocol.outcomes import Result, Retry, failed
@@ -105,7 +104,7 @@ class SandboxNode:
 
     def started(self, job: Job) -> None:
         if job.run.timeout_s is not None:
-            allowed_s = job.run.timeout_s + BEAT_S / self._ctx.cluster.speed  # A result may wait.
+            allowed_s = job.run.timeout_s + self._ctx.cluster.beat_s  # A result may wait.
             job.due = ceil((self._now() + allowed_s) / TIMEOUT_TICK_S)
             if job.due not in self._due:
                 timer = self._loop.call_at(job.due * TIMEOUT_TICK_S, self._time_out, job.due)

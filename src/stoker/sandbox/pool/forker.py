@@ -11,8 +11,8 @@ from stoker.sandbox.killing.tether import Tether
 class Forker:
     """Its process is started on first use, and again if it has died."""
 
-    def __init__(self, app: str, speed: float) -> None:
-        self._args = (app, repr(speed))
+    def __init__(self, app: str, beat_s: float) -> None:
+        self._args = (app, repr(beat_s))
         self._process: subprocess.Popen[bytes] | None = None
 
     def fork(self, pipe: int, slot: int, fate: int) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import signal
 from collections.abc import Callable
 from contextlib import closing
 from functools import partial
@@ -26,6 +27,8 @@ TEND_S = 0.5
 UNASKED_SOLO_MAX = 256
 """Past this many workers, a routine that was found to need its own shares one after all."""
 SLOTS_PER_WORKER = 2048
+LOAD_KILLS_MAX = 5
+"""SIGKILL comes from outside, so it shows an app to be unloadable only this often in a row."""
 
 log = logging.getLogger(__name__)
 
@@ -41,7 +44,7 @@ class WorkerPool:
         self._placed: dict[int, Worker] = {}
         self._homes: dict[str, Worker] = {}
         self._lives: dict[Worker, asyncio.Task[int]] = {}
-        self._forker = Forker(ctx.cluster.app, ctx.cluster.speed)
+        self._forker = Forker(ctx.cluster.app, ctx.cluster.beat_s)
         self._suspects = Suspects()
         self._fuse: Fuse | None = None
         self._allowed_until = 0.0
@@ -49,6 +52,7 @@ class WorkerPool:
         self._broken = ""
         """Why the last worker did not start. Until one does, one is tried each round."""
         self._may_retry = False
+        self._load_kills = 0
 
     @property
     def versions(self) -> tuple[str, ...]:
@@ -247,7 +251,7 @@ class WorkerPool:
             self._cannot_start(f"the app on disk has lost version {lacking[0]}: restart this node")
             crew.dismiss(worker)
         else:
-            self._broken = ""
+            self._broken, self._load_kills = "", 0
             self._learn(message)
             crew.joined(worker)
             for each in self._crews:
@@ -277,7 +281,9 @@ class WorkerPool:
         if worker.stateful and self._fuse and self._fuse.blown:
             self._fuse_changed()
         if not worker.killed and not worker.ready:
-            self._cannot_start(f"it ended with code {exit_code} while loading the app")
+            self._load_kills += 1
+            if exit_code != -signal.SIGKILL or self._load_kills >= LOAD_KILLS_MAX:
+                self._cannot_start(f"it ended with code {exit_code} while loading the app")
         elif not worker.killed:
             self._ctx.counters["sandbox_worker_crashes"] += 1
             culprit = self._suspects.culprit(worker.jobs.values(), worker.on_loop, exit_code)

@@ -136,7 +136,7 @@ async def _serve(
         await asyncio.sleep(PULSE_S)
 
 
-def serve(spec: str, speed: float, node_fd: int, slot_fd: int) -> None:
+def serve(spec: str, beat_s: float, node_fd: int, slot_fd: int) -> None:
     """Be a worker for the rest of this process's life."""
     # The node decides when its workers stop. A handler, unlike SIG_IGN, is not inherited.
     signal.signal(signal.SIGTERM, lambda *_: None)
@@ -156,7 +156,7 @@ def serve(spec: str, speed: float, node_fd: int, slot_fd: int) -> None:
         app = load_app(spec)
     except ConfigError as error:
         app = error
-    runner = OffLoop(loop := PacedLoop(Beat(speed)))
+    runner = OffLoop(loop := PacedLoop(Beat(beat_s)))
     if isinstance(app, App):
         runner.adopt(app)
     runner.run(_serve(app, loop, node, slot))

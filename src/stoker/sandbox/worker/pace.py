@@ -1,4 +1,4 @@
-"""A crowded worker wakes for its long calls once a beat, just before the hosts commit.
+"""A crowded worker wakes for its long calls seldom, and mostly just before the hosts commit.
 
 Most of a call's cost is the wake-up, on cold caches, of the worker, the node and the host.
 """
@@ -13,6 +13,7 @@ from stoker.net.beat import Beat
 
 CROWD = 128
 """With fewer calls than this, too few end in one beat for waiting to pay."""
+_RESOLUTION_S = 0.001
 
 Args = TypeVarTuple("Args")
 
@@ -33,12 +34,13 @@ class PacedLoop(asyncio.SelectorEventLoop):
         context: Context | None = None,
     ) -> asyncio.TimerHandle:
         if self.calls >= CROWD and (ahead_s := when - self.time()) >= self._beat.long_s:
-            # A little short of the beat, so that its timers keep their order.
-            when += 0.99 * self._beat.to_batch_s(time.time() + ahead_s)
+            # A little short of the batch, so that its timers keep their order.
+            when += 0.99 * self._beat.wait_s(time.time() + ahead_s)
         return super().call_at(when, callback, *args, context=context)
 
     def hold_s(self, began_at: float) -> float:
         """How long the result of a call that has just ended should wait for others."""
         if self.calls < CROWD or self.time() - began_at < self._beat.long_s:
             return 0.0
-        return self._beat.hold_s(time.time())
+        wait_s = self._beat.wait_s(time.time())
+        return wait_s if wait_s > _RESOLUTION_S else 0.0
