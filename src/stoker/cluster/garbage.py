@@ -1,67 +1,94 @@
 """Garbage collection on our own schedule. Python's stops a large process for seconds.
 
-The runtime makes next to no cycles, so a collection usually finds nothing, at a cost that follows
-the objects it visits. Users' code may make many. So look often only while looking pays.
+A collection costs as much as the objects that it visits, and it never visits frozen ones. Those of
+start-up are frozen at once. A small heap is then collected every few seconds. A large one is frozen
+as it grows: the runtime makes next to no cycles, but users' code may make many, so young objects
+are looked at often only while looking pays.
 """
 
 import asyncio
 import gc
 import logging
 import sys
+import time
 from collections.abc import Callable
+
+import psutil
 
 log = logging.getLogger(__name__)
 
 PERIOD_S = 0.2
+PERIODS_A_ROUND = 25
 WORTHWHILE_OBJECTS = 200
 """A young collection that frees this many is followed by another."""
-PERIODS_BETWEEN_LOOKS = 25
+SMALL_BLOCKS = 150_000
+"""Sizes are in the allocator's blocks, not counting those of start-up."""
 
 
 class FullCollections:
-    """Decides when to look for cycles among old objects, which pauses for as long as the heap is
-    large. Sizes are in the allocator's blocks, not counting those of start-up."""
+    """Decides when to look for cycles in the whole of a large heap, which takes seconds."""
 
-    QUICK_BLOCKS = 150_000
-    GROWTH_BLOCKS_MIN = 50_000
-    GROWTH_BLOCKS_MAX = 16_000_000
+    GROWTH_BLOCKS_MIN = 16_000_000
 
     def __init__(self) -> None:
         self.live_blocks = 0
         self._most_work = 0
 
-    def due(self, blocks: int, work: int = 0) -> bool:
+    def due(self, blocks: int, work: int) -> bool:
         """`work` counts whatever the process holds for its users."""
-        if blocks > self.QUICK_BLOCKS and work > 1.1 * self._most_work:
+        if work > 1.1 * self._most_work:
             self.live_blocks, self._most_work = blocks, work  # the load explains this growth
-        growth = blocks - self.live_blocks
-        if growth < max(self.GROWTH_BLOCKS_MIN, self.live_blocks // 2):
-            return False
-        return blocks <= self.QUICK_BLOCKS or growth >= self.GROWTH_BLOCKS_MAX
+        # Under a steady load, the heap still grows by two thirds as its sessions age.
+        return blocks - self.live_blocks >= max(self.GROWTH_BLOCKS_MIN, self.live_blocks)
 
 
 async def collect_garbage(work: Callable[[], int]) -> None:
-    """Each period, the objects made in it are frozen: that takes constant time, and keeps the
-    next young collection from visiting them."""
     gc.collect()
     gc.disable()
-    base, full, paying = sys.getallocatedblocks(), FullCollections(), False
+    gc.freeze()
+    base = sys.getallocatedblocks()
+
+    def count() -> int:
+        return sys.getallocatedblocks() - base
+
+    await _while_small(count)
+    process, full, counted_at_bytes, paying = psutil.Process(), FullCollections(), 0, False
     while True:
-        for period in range(PERIODS_BETWEEN_LOOKS):
-            gc.freeze()
-            await asyncio.sleep(PERIOD_S)
-            if paying or period == 0:
-                paying = gc.collect(0) >= WORTHWHILE_OBJECTS
-        if full.due(sys.getallocatedblocks() - base, work()):
-            _collect_all()
-            full.live_blocks = sys.getallocatedblocks() - base
+        paying = await _freeze_a_round(paying)
+        # Counting walks the heap, and garbage does no harm until that grows.
+        if (resident_bytes := process.memory_info().rss) > 1.03 * counted_at_bytes:
+            counted_at_bytes = resident_bytes
+            if full.due(count(), work()):
+                _collect_all()
+                full.live_blocks = count()
+
+
+async def _while_small(count: Callable[[], int]) -> None:
+    live_blocks = 0
+    while True:
+        await asyncio.sleep(PERIOD_S * PERIODS_A_ROUND)
+        if (blocks := count()) > SMALL_BLOCKS:
+            return
+        if blocks - live_blocks < SMALL_BLOCKS // 5:
+            gc.collect(0)
+        else:
+            gc.collect()
+            live_blocks = count()
+
+
+async def _freeze_a_round(paying: bool) -> bool:
+    """Freezing takes constant time, and leaves only one period's objects to a young collection."""
+    for period in range(PERIODS_A_ROUND):
+        gc.freeze()
+        await asyncio.sleep(PERIOD_S)
+        if paying or period == 0:
+            paying = gc.collect(0) >= WORTHWHILE_OBJECTS
+    return paying
 
 
 def _collect_all() -> None:
-    clock = asyncio.get_running_loop().time
-    started = clock()
+    started = time.monotonic()
     gc.unfreeze()
     freed = gc.collect()
-    pause_ms = round(1000 * (clock() - started))
-    level = logging.INFO if pause_ms > 100 else logging.DEBUG
-    log.log(level, "full collection", extra={"freed": freed, "pause_ms": pause_ms})
+    pause_ms = round(1000 * (time.monotonic() - started))
+    log.info("full collection", extra={"freed": freed, "pause_ms": pause_ms})
