@@ -2,10 +2,11 @@
 
 import asyncio
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 from math import inf
 from random import Random
+
+from msgspec import Struct
 
 from stoker.control.blame import CLEAN, SUSPECT_CRASHES, crashed, excused, wait_s
 from stoker.control.effects import Start, StartWarm
@@ -22,16 +23,13 @@ FAILURE_PROBE_S = 0.1
 WARM_TIMEOUT_S = 120.0
 
 
-class _Request:
-    __slots__ = ("began_s", "reply", "run", "sent_s", "suspicion", "waited_s")
-
+class _Request(Struct, gc=False):
+    run: Run
     reply: asyncio.Future[Result]
-
-    def __init__(self, run: Run, suspicion: Suspicion, now: float) -> None:
-        self.run = run
-        self.suspicion = suspicion
-        self.began_s = self.sent_s = now
-        self.waited_s = 0.0
+    suspicion: Suspicion
+    began_s: float
+    sent_s: float
+    waited_s: float = 0.0
 
 
 class EngineDriver:
@@ -54,15 +52,14 @@ class EngineDriver:
         self._flush = flush
         self._changed = changed
         self._rng = rng
-        self._loop = asyncio.get_running_loop()
-        self._now = self._loop.time
+        self._now = asyncio.get_running_loop().time
         self._requests: dict[str, _Request] = {}
         self._trial = asyncio.Lock()
         """Held while a suspect is with the engine."""
         self._tried_s = -inf
         """When one last went down with it."""
         self._doubted = asyncio.Event()
-        self._answered_s = -inf
+        self._answered_s = self._probed_s = -inf
 
     def start(self, start: Start) -> None:
         run, prompt = start.run, start.run.work
@@ -72,14 +69,15 @@ class EngineDriver:
             prompt.chat, start.messages, prompt.options, start.priority, prompt.cache_salt,
             run.timeout_s, on_text,
         )  # fmt: skip
-        request = self._requests[run.key] = _Request(run, prompt.suspicion or CLEAN, self._now())
-        if request.suspicion.crashes < SUSPECT_CRASHES:
-            reply = self.engine.complete(completion)
+        suspicion, now = prompt.suspicion or CLEAN, self._now()
+        if suspicion.crashes < SUSPECT_CRASHES:
+            reply, sent_s = self.engine.complete(completion), now
         else:
-            request.sent_s = inf
-            reply = self._try_suspect(request, completion)
-        request.reply = asyncio.ensure_future(reply, loop=self._loop)
-        request.reply.add_done_callback(partial(self._on_reply, run))
+            reply, sent_s = self._try_suspect(run, completion), inf
+        if not isinstance(reply, asyncio.Future):
+            reply = asyncio.ensure_future(reply)
+        reply.add_done_callback(partial(self._on_reply, run))
+        self._requests[run.key] = _Request(run, reply, suspicion, now, sent_s)
 
     def abort(self, run: Run) -> None:
         self._requests.pop(run.key).reply.cancel()
@@ -91,7 +89,8 @@ class EngineDriver:
     def warm(self, start: StartWarm) -> None:
         self._tasks.create_task(self._warm(start))
 
-    async def _try_suspect(self, request: _Request, completion: Completion) -> Result:
+    async def _try_suspect(self, run: Run, completion: Completion) -> Result:
+        request = self._requests[run.key]
         self._board.counters["suspects_tried"] += 1
         request.waited_s = wait_s(request.suspicion, self._rng)
         await asyncio.sleep(request.waited_s)
@@ -158,23 +157,20 @@ class EngineDriver:
         controller.on_warmed(start.order, result, now)
         self._flush()
 
-    async def watch(self) -> None:
+    def tick(self, now: float) -> None:
         """A reply is proof of health, so an engine that keeps answering is never probed."""
+        controller = self._board.controllers.get(self._name)
+        idle = controller is not None and controller.serving and not self._requests
+        if now - max(self._probed_s, self._answered_s) >= (IDLE_PROBE_S if idle else PROBE_S):
+            self._doubted.set()
+
+    async def watch(self) -> None:
         while True:
             self._doubted.clear()
-            probed_s = self._now()
-            await self._probe(probed_s)
+            self._probed_s = self._now()
+            await self._probe(self._probed_s)
             await asyncio.sleep(FAILURE_PROBE_S)
-            while not self._doubted.is_set():
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(PROBE_S):
-                        await self._doubted.wait()
-                controller = self._board.controllers.get(self._name)
-                if controller is None or not controller.serving:
-                    break
-                quiet_s = self._now() - max(probed_s, self._answered_s)
-                if quiet_s >= (PROBE_S if self._requests else IDLE_PROBE_S):
-                    break
+            await self._doubted.wait()
 
     async def _probe(self, began_s: float) -> None:
         instance = await self.engine.describe()

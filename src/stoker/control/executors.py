@@ -1,7 +1,9 @@
 """What a local controller needs of the thing that it controls."""
 
 from collections.abc import Awaitable, Callable, Sequence
-from typing import NamedTuple, Protocol
+from typing import Protocol
+
+from msgspec import Struct
 
 from stoker.policy.interface import Evict, Rank
 from stoker.protocol.outcomes import Result
@@ -9,7 +11,7 @@ from stoker.protocol.signals import Instance
 from stoker.protocol.steps import Discard, Release, Run
 
 
-class Completion(NamedTuple):
+class Completion(Struct, frozen=True):
     chat: str
     messages: Sequence[bytes]
     options: bytes

@@ -117,7 +117,10 @@ class InstanceNode:
                 await asyncio.sleep(0)
             self.board.survey(names[start : start + SURVEY_SLICE], self._loop.time())
             self._flush()
-        self.board.report(self._loop.time())
+        now = self._loop.time()
+        for driver in self._drivers.values():
+            driver.tick(now)
+        self.board.report(now)
         self._flush()
 
     def _receive(self, sender: str, message: Message) -> None:

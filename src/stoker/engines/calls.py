@@ -44,21 +44,24 @@ class Call(asyncio.Future[Result]):
 
     def _send(self) -> None:
         adapter, on_text = self._adapter, self._completion.on_text
-        self._quirks, self._reply = adapter.quirks, Reply(on_text)
-        self._exchange = Exchange(self._on_outcome, self._reply.feed_events if on_text else None)
+        self._quirks, self._reply = adapter.quirks, Reply(on_text) if on_text else None
+        self._exchange = Exchange(
+            self._on_outcome, self._reply.feed_events if self._reply else None
+        )
         self._bytes = adapter.send(self._exchange, self._completion, self.get_loop().time())
 
     def _on_outcome(self, outcome: Response | Exception) -> None:
         if isinstance(outcome, Exception):
             return self._on_error(outcome)
+        reply = self._reply or Reply(None)  # Made earlier, it would have left the CPU's cache.
         try:
             if outcome.body is None:
-                self._reply.end_events()
+                reply.end_events()
             elif outcome.status == 200:
-                self._reply.feed_whole(outcome.body)
+                reply.feed_whole(outcome.body)
             else:
                 raise from_status(outcome.status, outcome.body)
-            result = self._reply.result(self._bytes)
+            result = reply.result(self._bytes)
         except Exception as error:
             return self._on_error(error)
         self._settle(result)

@@ -11,9 +11,10 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from copy import copy
 from functools import cache, partial
-from typing import NamedTuple, cast
+from typing import cast
 
 import httptools
+from msgspec import Struct
 from yarl import URL
 
 from stoker import limits
@@ -33,26 +34,21 @@ class ReplyTooLarge(Exception):
     pass
 
 
-class Response(NamedTuple):
+class Response(Struct, gc=False):
     status: int
     body: bytes | None
     """None: it was an event stream, and the listener has had it."""
 
 
-class Exchange:
+class Exchange(Struct, eq=False):
     """A request under way. Unless it is aborted, `done` gets the response or what went wrong:
     an `OSError`, `ReplyTooLarge`, or what the listener raised."""
 
-    __slots__ = ("connecting", "connection", "done", "listener", "sent")
-
-    def __init__(
-        self, done: Callable[[Response | Exception], None], listener: Listener | None
-    ) -> None:
-        self.done = done
-        self.listener = listener
-        self.sent = False
-        self.connecting: asyncio.Task[None] | None = None
-        self.connection: _Connection | None = None
+    done: Callable[[Response | Exception], None]
+    listener: Listener | None
+    sent: bool = False
+    connecting: asyncio.Task[None] | None = None
+    connection: "_Connection | None" = None
 
     def abort(self) -> None:
         """Closes the connection, which is how engines are told. Does nothing after the end."""
@@ -71,9 +67,10 @@ class _Connection(asyncio.Protocol):
         self.idle_since_s = 0.0
         self._idle = idle
         self._now = asyncio.get_running_loop().time
-        self._parser = httptools.HttpResponseParser(self)
         self._exchange: Exchange | None = None
         self._pieces: list[bytes] = []
+        self.on_body = self._pieces.append
+        self._parser = httptools.HttpResponseParser(self)
         self._status = self._received = 0
         self._events = self._framed = self._complete = self._keep_alive = False
 
@@ -145,9 +142,6 @@ class _Connection(asyncio.Protocol):
         self._status = self._parser.get_status_code()
         self._keep_alive = self._parser.should_keep_alive()
 
-    def on_body(self, piece: bytes) -> None:
-        self._pieces.append(piece)
-
     def on_message_complete(self) -> None:
         self._complete = self._status >= 200
 
@@ -160,8 +154,9 @@ class _Connection(asyncio.Protocol):
         if self._received > most:
             raise ReplyTooLarge(f"the reply passed the limit of {most // limits.MIB} MiB")
         if self._events and listener and self._pieces:
-            pieces, self._pieces = self._pieces, []
-            listener(b"".join(pieces))
+            piece = b"".join(self._pieces)
+            self._pieces.clear()
+            listener(piece)
         if not self._complete:
             return None
         return Response(self._status, None if self._events else b"".join(self._pieces))

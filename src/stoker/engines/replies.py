@@ -76,19 +76,16 @@ class _Call(Struct):
 _decode_body = msgspec.json.Decoder(_Body | None).decode
 
 
-class Reply:
+class Reply(Struct, eq=False):
     """Fed a whole response, or a stream in any pieces. Each method may raise `EngineError`."""
 
-    __slots__ = ("_calls", "_done", "_finish_reason", "_on_text", "_rest", "_texts", "_timing")
-
-    def __init__(self, on_text: Callable[[str], None] | None) -> None:
-        self._on_text = on_text
-        self._rest = b""
-        self._done = False
-        self._texts: dict[str, list[str]] = {}
-        self._calls: list[_Call] = []
-        self._finish_reason = ""
-        self._timing = Timing()
+    _on_text: Callable[[str], None] | None
+    _rest: bytes = b""
+    _done: bool = False
+    _texts: dict[str, list[str]] = {}
+    _calls: list[_Call] = []
+    _finish_reason: str = ""
+    _timing: Timing = msgspec.field(default_factory=Timing)
 
     def feed_whole(self, body: bytes) -> None:
         self._tell(self._read(body or b"null"))
