@@ -1,0 +1,173 @@
+"""A host's CPU and memory, alone in a process: the ledger and the instances answer from here.
+
+python benchmarks/host_cost.py no-op --sessions 128
+python benchmarks/host_cost.py peak --sessions 400
+"""
+
+import argparse
+import gc
+import heapq
+import itertools
+import tempfile
+import time
+from types import SimpleNamespace
+
+import msgspec
+import psutil
+
+from stoker import sim
+from stoker.bench.kit import MODEL_POOL, ROOT_AGENT, Kit
+from stoker.bench.layout import setup_for
+from stoker.bench.plan import Plan
+from stoker.bench.scenario import read_scenario
+from stoker.bench.tools import Order, Outcome
+from stoker.bench.workload import Workload
+from stoker.config import SANDBOX_POOL
+from stoker.context import NodeContext
+from stoker.host.log import ShardLog
+from stoker.host.records import Head, Opened
+from stoker.host.runtime import Runtime
+from stoker.host.shard import Shard
+from stoker.ledger.directory import Member
+from stoker.policy.aware.policy import Aware
+from stoker.protocol import steps
+from stoker.protocol.messages import Message
+from stoker.protocol.outcomes import Result, Status, Timing
+from stoker.protocol.signals import Instance, Load
+from stoker.standins.text import find_instruction, text
+from stoker.workflow.calls import LOOP_RULES
+
+SHARDS, PACE_S, BATCH_MAX = 3, 0.02, 60
+encode = msgspec.msgpack.Encoder().encode
+decode = msgspec.msgpack.Decoder(Message).decode
+read_order = msgspec.json.Decoder(dict[str, Order]).decode
+
+
+class Rig:
+    def __init__(self, scenario, folder):
+        self.plan = Plan(scenario)
+        self.app = Workload(Kit(setup_for(self.plan, 1, folder))).app
+        self.now, self.cpu_s, self.opened = 0.0, 0.0, 0
+        self.sent, self.due, self.order = [], [], itertools.count()
+        config = sim.layout("bench", [])
+        endpoint = SimpleNamespace(send=lambda _, message: self.sent.append(encode(message)))
+        ctx = NodeContext(config, config.nodes[0], "i", endpoint, [], Aware(), wall=self.time)
+        self.rt = rt = Runtime(ctx, self.app, self)
+        self.ended = []
+        rt.on_turn_ended = self.ended.append
+        pools = {"model": MODEL_POOL, "sandbox": SANDBOX_POOL}
+        instances = [Instance(f"{k}-{n}", p, 9999) for k, p in pools.items() for n in range(40)]
+        member = Member("n", "instances", "n", "i", tuple(instances))
+        rt.fleet.on_directory({"n": member}, frozenset(), 0)
+        rt.fleet.on_report("n", steps.Report("n", "i", [Load(i.name) for i in instances]), 0)
+        for number in range(SHARDS):
+            log = ShardLog(number, Head(1, "i", 0), lambda _: None)
+            rt.shards[number] = Shard(rt, log)
+            rt.shards[number].recovered()
+
+    def time(self):
+        return self.now
+
+    def timed(self, work, *args):
+        began = time.thread_time()
+        work(*args)
+        self.cpu_s += time.thread_time() - began
+
+    def open(self):
+        self.opened += 1
+        session, turns = self.plan.session(self.opened)
+        args = msgspec.json.encode({"session": session, "turn": next(turns)})
+        id = f"s{self.opened}"
+        opened = Opened(f"{id}~0", "", ROOT_AGENT, args, self.app.version, LOOP_RULES, self.now)
+        self.timed(self.rt.shards[self.opened % SHARDS].open, id, opened)
+
+    def answer(self, run):
+        work = run.work
+        if type(work) is steps.Prompt:
+            tokens = find_instruction(work.messages[-1]).reply_tokens
+            value = {"role": "assistant", "content": text(run.key, tokens)}
+            seconds, state = tokens * 0.012, ()
+        else:
+            order = read_order(work.args)["order"]
+            value, seconds = Outcome(text(run.key, order.tokens), order.step, 1), order.seconds
+            state = (b"x" * 40, run.key) if work.target else ()
+        timing = Timing(run.instance, 0.001, seconds)
+        result = Result(Status.OK, msgspec.json.encode(value), timing, 0, *state)
+        done = steps.Done(run.instance, run.key, run.shard, run.attempt, result, 1, run.fingerprint)
+        heapq.heappush(self.due, (self.now + seconds, next(self.order), encode(done)))
+
+    def beat(self, arrived):
+        rt = self.rt
+        for data in arrived:
+            rt.dispatch.on_done(decode(data))
+        logs = [shard.log for shard in rt.shards.values() if shard.log.pending]
+        for log in logs:
+            log.next_commit()
+        for log in logs:
+            log.committed()
+        rt.after_commit()
+
+    def advance(self, sessions):
+        self.now += PACE_S
+        if len(self.rt.working) < sessions:
+            self.open()
+        arrived = []
+        while self.due and self.due[0][0] <= self.now and len(arrived) < BATCH_MAX:
+            arrived.append(heapq.heappop(self.due)[2])
+        self.timed(self.beat, arrived)
+        for message in map(decode, self.sent):
+            if type(message) is steps.Run:
+                self.answer(message)
+        self.sent.clear()
+        self.close_ended()
+
+    def close_ended(self):
+        """Nothing folds here, so forget each session once its turn is over."""
+        for session in self.ended:
+            session.unload(for_good=True)
+            session.binder.stop()
+            del session.shard.sessions[session.id], session.binder
+        self.ended.clear()
+        if self.now % 5 < PACE_S:
+            for session in self.rt.working.values():
+                session.unfolded.clear()
+
+    def cost_us(self, count, sessions):
+        self.cpu_s, self.rt.counters["steps"] = 0.0, 0
+        while self.rt.counters["steps"] < count:
+            self.advance(sessions)
+        return self.cpu_s / self.rt.counters["steps"] * 1e6
+
+    def replay_us(self):
+        sessions = [session for session in self.rt.working.values() if not session.unsettled]
+        for session in sessions:
+            session.unload()
+            session.shard.recovering = True
+        self.cpu_s = 0.0
+        for session in sessions:
+            self.timed(session.wake, True)
+        return self.cpu_s / self.rt.counters["entries_replayed"] * 1e6
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario")
+    parser.add_argument("--sessions", type=int, default=128, help="working at once")
+    parser.add_argument("--steps", type=int, default=60_000)
+    options = parser.parse_args()
+    sessions, process = options.sessions, psutil.Process()
+    gc.disable()
+    with tempfile.TemporaryDirectory() as folder:
+        rig = Rig(read_scenario(options.scenario), folder)
+        before = process.memory_info().rss
+        rig.cost_us(120 * sessions, sessions)
+        held_kb = (process.memory_info().rss - before) / sessions / 1000
+        print(f"{held_kb:.0f} KB a working session")
+        print(f"{rig.cost_us(options.steps, sessions):.1f} us a step")
+        print(f"{rig.replay_us():.1f} us a replayed entry")
+        for shard in list(rig.rt.shards.values()):
+            shard.abandon()
+
+
+if __name__ == "__main__":
+    main()
