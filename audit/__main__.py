@@ -57,7 +57,7 @@ def main():
 @main.command()
 @_planning
 @click.option("--no-cuts", is_flag=True, help="Use loopback, where there are no namespaces.")
-@click.option("--hurried", is_flag=True, help="Fold logs and evict sessions every few seconds.")
+@click.option("--hurried", is_flag=True, help="Fold, evict and batch as a long, large run does.")
 @_without
 def run(no_cuts, hurried, without, **options):
     """Run a whole audit on this machine, in the new FOLDER."""

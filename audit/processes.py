@@ -22,7 +22,10 @@ SKEW_S = 8
 def environment(source=""):
     """For a process that runs the release in `source`, or else this one."""
     paths = filter(None, [source, str(ROOT), os.environ.get("PYTHONPATH")])
-    return {**os.environ, "PYTHONPATH": os.pathsep.join(paths)}
+    etcd = source and os.environ.get("AUDIT_OLDER_ETCD")
+    return {**os.environ, "PYTHONPATH": os.pathsep.join(paths)} | (
+        {"STOKER_ETCD": etcd} if etcd else {}
+    )
 
 
 class Node:

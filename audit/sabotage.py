@@ -7,15 +7,12 @@ from pathlib import Path
 import stoker
 from stoker.ledger.binary import find_etcd
 
+_BARRIER = "await self._barrier(steward.shard)"
 EDITS = {
     "fence": [("host/committer.py", ".txn(guards, writes)", ".txn([], writes)")],
-    "early-ack": [
-        (
-            "host/service.py",
-            "        await self._barrier(steward.shard)\n        return s",
-            "        return s",
-        )
-    ],
+    "early-ack": [("host/service.py", f"{_BARRIER}\n        if isinstance", "if isinstance")],
+    "early-refusal": [("host/service.py", f"{_BARRIER}\n            raise\n", "raise\n")],
+    "early-page": [("host/service.py", "shard.log.applied >= fresh_seq and ", "")],
     "message-ids": [("host/history.py", "self.message_ids[message_id] = None", "pass")],
     "lease": [
         ("limits.py", "LEASE_S = 3.5", "LEASE_S = 60.0"),
@@ -38,11 +35,20 @@ EDITS = {
         )
     ],
 }
+_THRESHOLDS = {
+    "host/steward.py": {"FOLD_EVERY_S": 2.0, "EVICT_AFTER_S": 1.0, "SLICE_BYTES": 2000},
+    "host/folding.py": {"TRIM_KEYS": 10, "CHUNKS_MAX": 4},
+    "host/holdings.py": {"PACED_SESSIONS_MIN": 2},
+    "host/log.py": {"PIECE_RECORDS_MAX": 4},
+    "host/rounds.py": {"STEPS_A_SYNC": 8, "SLICE_KEYS": 2},
+    "sandbox/worker/pace.py": {"CROWD": 2},
+}
 HURRY = [
-    ("host/steward.py", "FOLD_EVERY_S = 40.0", "FOLD_EVERY_S = 2.0"),
-    ("host/steward.py", "EVICT_AFTER_S = 60.0", "EVICT_AFTER_S = 1.0"),
+    (file, f"\n{name} = ", f"\n{name} = {value}  # ")
+    for file, values in _THRESHOLDS.items()
+    for name, value in values.items()
 ]
-"""Under frequent faults, a shard seldom stays with one host for long enough to fold its log."""
+"""Takes a small, short run down the paths that otherwise need a large or a long one."""
 
 
 def install(edits, folder):
