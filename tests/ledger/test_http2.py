@@ -103,6 +103,9 @@ def test_resets_pings_and_goodbyes():
     pair.server.ping(b"12345678")
     pair.pump()
     assert pair.responses == [(refused, {}, b"")]
+    assert not pair.saw(PingAckReceived)
+    pair.client.answer_pings()
+    pair.pump()
     assert pair.saw(PingAckReceived) and pair.saw(StreamReset)[0].stream_id == cancelled
     pair.server.close_connection()
     with pytest.raises(Broken):

@@ -18,6 +18,9 @@ R = TypeVar("R", bound=Message)
 _PREFIX_BYTES = 5
 """Before each message: whether it is compressed, and its length."""
 _LAST_LOOK_S = 0.005
+_PING_DELAY_S = 0.5
+"""To size its window, etcd pings at every request unless a ping is out already. Answering at once
+would wake both sides twice as often."""
 
 
 class EtcdError(LedgerUnavailable):
@@ -40,6 +43,7 @@ class _Connection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._arrivals += 1
+        owed = bool(self._http.pings)
         try:
             for response in self._http.receive(data):
                 if not (answer := self._waiting[response.stream]).done():
@@ -47,6 +51,12 @@ class _Connection(asyncio.Protocol):
             self._flush()
         except Broken as error:
             self.abort(str(error))
+        if self._http.pings and not owed:
+            asyncio.get_running_loop().call_later(_PING_DELAY_S, self._answer_pings)
+
+    def _answer_pings(self) -> None:
+        self._http.answer_pings()
+        self._flush()
 
     def connection_lost(self, error: Exception | None) -> None:
         self.abort(str(error or "it closed the connection"))

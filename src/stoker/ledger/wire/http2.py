@@ -52,6 +52,8 @@ class Http2:
 
     def __init__(self) -> None:
         self.streams: dict[int, _Stream] = {}
+        self.pings: list[bytes] = []
+        """Those that wait for `answer_pings`."""
         self._next_stream = 1
         self._out: list[bytes | memoryview] = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"]
         self._in = bytearray()
@@ -87,6 +89,11 @@ class Http2:
     def cancel(self, number: int) -> None:
         if self.streams.pop(number, None):
             self._frame(_RESET, 0, number, _WORD.pack(_CANCEL))
+
+    def answer_pings(self) -> None:
+        for payload in self.pings:
+            self._frame(_PING, _ACK, 0, payload)
+        self.pings.clear()
 
     def receive(self, data: bytes) -> list[Response]:
         """Returns the responses that these bytes complete."""
@@ -128,7 +135,7 @@ class Http2:
         elif kind == _SETTINGS and not flags & _ACK:
             self._on_settings(dict(_SETTING.iter_unpack(payload)))
         elif kind == _PING and not flags & _ACK:
-            self._frame(_PING, _ACK, 0, payload)
+            self.pings.append(payload)
         elif kind == _GOAWAY:
             raise Broken("it is shutting down")
         return False
