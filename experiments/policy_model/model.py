@@ -204,6 +204,7 @@ class World:
         self.late, self.timeline, self.directive = Counter(), [], None
         self.measuring, self.places, self.capped = False, cap, deque()
         self.hosts = [self.policy.dispatcher(self.setting(f"h{n}")) for n in range(hosts)]
+        self.admitted = Counter()
         self.planner = self.policy.planner(self.setting("global"))
         m, s = scenario.models, scenario.sandboxes
         shape = ("model", m.slots, m.cache_tokens, m.block_tokens, m.retention_hints)
@@ -274,8 +275,8 @@ class World:
         for host in self.hosts:
             for load in loads.values():
                 host.on_load(load, now)
-        share, sessions = 1 / len(self.hosts), self.scenario.load.sessions // len(self.hosts)
-        summaries = [host.summary(share, sessions, now) for host in self.hosts]
+        share = 1 / len(self.hosts)
+        summaries = [host.summary(share, self.admitted[host], now) for host in self.hosts]
         if self.options.get("directives", 1):
             pairs = [(node.instance, loads[node.name]) for node in live]
             self.directive = self.planner.plan(summaries, pairs, self.directive, now)
@@ -353,8 +354,9 @@ class World:
             opened = session.first_think_s is not None
             idle_s = session.first_think_s or 0.0
             if opened:
+                self.admitted[host] += 1
                 yield self.plan.think_until(self.now, idle_s)
-            chat = [self.chat(f"{number}", session)]
+            chat, steps_done = [self.chat(f"{number}", session)], 0
             for turn in turns:
                 record = {"asked": self.now, "floor": turn.floor_s}
                 if self.now < self.window[1]:
@@ -370,12 +372,13 @@ class World:
                     self.count("refusals")
                     yield self.now + min(60.0, s)
                 info = TurnInfo(str(number), tenant, "planner", self.now, not opened, idle_s)
+                self.admitted[host] += not opened
                 opened = True
                 host.turn_began(info, self.now)
                 chat[0].add(turn.brief_tokens, f"{number}/{turn.index}")
-                yield from self.agent(
-                    host, session, turn, 0, AgentInfo(info, None, "planner"), chat
-                )
+                root = AgentInfo(info, None, "planner", steps_done)
+                yield from self.agent(host, session, turn, 0, root, chat)
+                steps_done = root.steps_done
                 host.turn_ended(info, True, self.now)
                 self.drain(host)
                 self.count("turns")
@@ -388,6 +391,7 @@ class World:
                 yield self.plan.think_until(self.now, turn.think_s)
                 idle_s = self.now - began
             self.end_chat(host, chat[0])
+            self.admitted[host] -= 1
             number += self.scenario.load.sessions
 
     def chat(self, name, session):

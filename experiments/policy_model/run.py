@@ -92,7 +92,7 @@ def describe(world, row):
         f" short={row.short_p99}/{row.short_p99_warm} hit={row.cache_hit_rate}"
         f" tph={row.turns_per_hour} lane={lane:.2f} ref={row.refusals} "
         + " ".join(f"{key}={counts[key] / steps:.3f}" for key in ("warms", "moves", "held"))
-        + f" late%[{late}]"
+        + f" late%[{late}] in all {100 * world.late.total() / short:.2f}"
     )
 
 

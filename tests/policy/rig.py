@@ -60,14 +60,15 @@ class Host:
         for instance in self.instances:
             self.dispatcher.instance_up(instance, 0.0)
 
-    def turn(self):
+    def turn(self, woken="", age_s=0.0):
         self.sessions += 1
-        turn = TurnInfo(f"session {self.sessions}", "tenant", "root", self.now, True, 0.0)
+        session = woken or f"session {self.sessions}"
+        turn = TurnInfo(session, "tenant", "root", self.now - age_s, not woken, 0.0)
         self.dispatcher.turn_began(turn, self.now)
         return turn
 
-    def agent(self, turn=None, parent=None):
-        agent = AgentInfo(turn or self.turn(), parent, "child" if parent else "root")
+    def agent(self, turn=None, parent=None, steps_done=0):
+        agent = AgentInfo(turn or self.turn(), parent, "child" if parent else "root", steps_done)
         self.dispatcher.agent_began(agent, self.now)
         return agent
 

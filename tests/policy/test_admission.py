@@ -77,9 +77,12 @@ def test_a_running_agent_is_held_only_before_a_long_tool():
 
 def test_an_agent_that_was_taken_over_is_not_held():
     host, _ = full_host()
-    agent = host.agent()
-    agent.steps_done = 7
-    assert host.call(agent).instance
+    assert host.call(host.agent(host.turn(age_s=5.0), steps_done=7)).instance
+
+
+def test_a_later_turn_of_a_session_is_held_like_its_first():
+    host, _ = full_host()
+    assert host.call(host.agent(host.turn("woken"), steps_done=7)).instance is None
 
 
 def test_a_cancelled_step_leaves_the_gate():
@@ -110,35 +113,6 @@ def test_a_handful_of_sessions_is_never_held_or_refused():
         host.tick()
         assert host.dispatcher.admit("tenant", 0.0, host.now) == 0
         assert host.call(host.agent()).instance
-
-
-def crowd_in(host, count):
-    """The steps of those of a crowd that are let in. Each starts work at once."""
-    knocks = (host.dispatcher.admit("tenant", 0.0, host.now) for _ in range(count))
-    return [host.call(host.agent(), "tool") for retry_s in knocks if not retry_s]
-
-
-@pytest.mark.parametrize(("strain", "least", "most"), [(0.1, 80, 80), (2.0, 6, 9)])
-def test_a_crowd_at_a_cold_small_fleet_gets_in_only_as_fast_as_it_proves_light(strain, least, most):
-    host = Host(models=0, sandboxes=3, slots=3)
-    host.tick()
-    admitted = len(crowd_in(host, 80))
-    assert admitted == 6
-    for _ in range(30):
-        for instance in host.instances:
-            host.dispatcher.on_load(Load(instance.name, strain=strain), host.now)
-        host.now += 1
-        host.tick()
-        admitted += len(crowd_in(host, 80 - admitted))
-    assert least <= admitted <= most
-
-
-def test_sessions_that_open_and_wait_take_no_place():
-    host = Host(models=1, sandboxes=1, slots=1)
-    host.tick()
-    for _ in range(1000):
-        assert host.dispatcher.admit("tenant", 0.0, host.now) == 0
-        host.agent()
 
 
 @pytest.mark.parametrize(("strain", "held"), [(0.3, False), (1.5, True)])
@@ -173,6 +147,26 @@ def test_the_budget_settles_just_below_what_the_fleet_bears(capacity, share):
 def test_late_short_steps_lower_the_load_until_they_are_rare():
     strains = settle(5000, lambda strain: 0.008 * (strain / 0.7) ** 4)
     assert all(0.65 < strain < 0.75 for strain in strains)
+
+
+def pressure_after_a_while(load, long_share):
+    planner, server = AWARE.planner(setting()), Instance("m", "model", 64)
+    summary = Summary("host", 1000, share=1.0, short_per_s=1000, long_share=long_share)
+    return [planner.plan([summary], [(server, load)], None, now) for now in range(2000)][
+        -1
+    ].pressure
+
+
+@pytest.mark.parametrize(("overdue", "shed"), [(1, False), (20, True)])
+def test_short_turns_are_shed_only_for_steps_that_break_the_promise(overdue, shed):
+    load = Load("m", strain=0.7, late_per_s=20, overdue_per_s=overdue)
+    assert (pressure_after_a_while(load, 0.0) > 1) is shed
+
+
+@pytest.mark.parametrize(("late", "shed"), [(1, False), (20, True)])
+def test_late_steps_on_an_idle_lane_limit_the_contexts_instead(late, shed):
+    load = Load("m", strain=0.2, cache_fill=1.0, late_per_s=late)
+    assert (pressure_after_a_while(load, 1.0) > 1) is shed
 
 
 @pytest.mark.parametrize("seed", range(10))

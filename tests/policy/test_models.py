@@ -30,6 +30,33 @@ def test_a_huge_prompt_in_slices_does_not_delay_a_small_one(slicing, late):
     assert server.results[huge].timing.service_s < 6.5
 
 
+def test_where_cold_short_steps_are_common_each_sends_its_last_part_whole():
+    server, cached = trained(), []
+    for n in range(60):
+        server.answer(f"usual {n}", chat((f"usual {n}", 100)), 100)
+    for n in range(8):
+        cached.append(server.answer(f"cold {n}", chat((f"cold {n}", 16_000)), 10).cached_tokens)
+    assert cached[0] > 12_000 and cached[-1] < 9000
+
+
+def test_a_cold_job_that_is_late_already_lets_a_newer_one_pass():
+    server = trained()
+    first = server.ask("first", chat(("first", 60_000)))
+    server.wait(2)
+    second = server.ask("second", chat(("second", 30_000)))
+    server.wait(5)
+    assert list(server.results)[-2:] == [second, first]
+
+
+def test_a_backlog_of_cold_jobs_spreads_to_a_peer_that_comes_back():
+    server = trained()
+    for n in range(12):
+        server.ask(f"cold {n}", chat((f"cold {n}", 40_000)))
+    server.peers = {"back": Load("back")}
+    server.wait(2)
+    assert len(server.offered) >= 5
+
+
 def test_slicing_stops_if_the_engine_keeps_nothing():
     server = trained()
     job = server.ask("huge", chat(("huge", 100_000)))

@@ -48,15 +48,18 @@ def test_short_steps_go_first_and_long_ones_by_slack():
     assert order == [2, 1, 0]
 
 
-def test_a_short_step_that_finds_no_slot_is_offered_once():
-    scheduler, peers = sandbox(1), {"busy": Load("busy", 1), "idle": Load("idle", 0)}
+def test_a_short_step_that_finds_no_slot_is_offered_to_each_likely_peer_once_a_tick():
+    loads = Load("full", 1), Load("idle", 0), Load("backed up", 1, queued=3)
+    scheduler, peers = sandbox(1), {load.instance: load for load in loads}
     scheduler.enqueue(tool_job(20.0), 0.0)
     started(scheduler)
     scheduler.enqueue(job := tool_job(0.5, movable=True), 0.0)
-    assert scheduler.offers(peers, 0.0) == [(job, "idle")]
-    scheduler.enqueue(job, 0.0)
-    assert not scheduler.offers(peers, 0.0)
-    assert scheduler.load(0.0).queued == 1
+    for _ in range(2):
+        for peer in ("idle", "full"):
+            assert scheduler.offers(peers, 0.0) == [(job, peer)]
+            scheduler.enqueue(job, 0.0)
+        assert not scheduler.offers(peers, 0.0)
+        assert scheduler.load(0.0).queued == 1
 
 
 @pytest.mark.parametrize("factor", [1, 2])

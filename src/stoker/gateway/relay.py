@@ -20,8 +20,6 @@ from stoker.protocol import requests as rq
 
 QUIET_S = 300.0
 TICKETS_MAX = 100_000
-_NO_WAIT_S = 1e-6
-"""A read that may wait is served from memory; one that may not costs a commit."""
 
 
 class Identity(NamedTuple):
@@ -152,7 +150,7 @@ class Relay:
         return status.events
 
     async def _read(self, session: str, tenant: str, after: int) -> rq.Events:
-        page = await patiently(self._sessions, rq.ReadEvents(session, tenant, after, _NO_WAIT_S))
+        page = await patiently(self._sessions, rq.ReadEvents(session, tenant, after))
         assert isinstance(page, rq.Events)
         return page
 

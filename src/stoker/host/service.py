@@ -169,9 +169,11 @@ class Service:
         _check_size(request.args)
         session = await self._find(steward, request.session, load=True)
         if session is None:
+            self._program_for(request.agent).check_args(request.agent, request.args)
+            if await self._door.admit(request.session, tenant, request.ticket):
+                session = await self._find(steward, request.session, load=True)
+        if session is None:
             program = self._program_for(request.agent)
-            program.check_args(request.agent, request.args)
-            self._door.admit(request.session, tenant, request.ticket)
             uid = f"{request.session}~{rt.rng.getrandbits(40):010x}"
             opened = Opened(
                 uid, tenant, request.agent, request.args, program.version, LOOP_RULES, rt.wall()

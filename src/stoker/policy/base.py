@@ -98,7 +98,8 @@ class BaseDispatcher:
         return ()
 
     def _count_sent(self, step: StepInfo) -> None:
-        self._count_gone(step)
+        if step in self._sent:
+            self._count_gone(step)
         member = self.fleet.members.get(step.instance or "")
         if member is not None:
             member.outstanding += 1

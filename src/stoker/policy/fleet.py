@@ -32,7 +32,7 @@ class Member:
     def steps(self) -> int:
         """Steps running or queued there: other hosts' as last reported, and this host's now."""
         others = self.load.running + self.load.queued - self.outstanding_at_report
-        return max(others, 0) + self.outstanding
+        return others + self.outstanding if others > 0 else self.outstanding
 
     @property
     def busy(self) -> float:
@@ -67,6 +67,10 @@ class Fleet:
             member.load = load
             member.outstanding_at_report = member.outstanding
         return member
+
+    def any(self, pool: str) -> Member | None:
+        members = self.pools.get(pool)
+        return members[int(self._rng.random() * len(members))] if members else None
 
     def sample(self, pool: str, avoid: str | None = None, size: int = SAMPLE_SIZE) -> list[Member]:
         """A few of the pool's members, without `avoid` unless it is the only one."""

@@ -32,6 +32,7 @@ class TurnInfo:
     tenant: str
     root: str
     began_s: float
+    """Before the `now` of `turn_began` if the turn was taken over."""
     first: bool
     """The session was opened by this turn."""
     idle_s: float
@@ -42,7 +43,8 @@ class TurnInfo:
 
 @dataclass(slots=True, eq=False)
 class AgentInfo:
-    """An agent within one turn. After a takeover it is announced again, with `steps_done`."""
+    """An agent within one turn. It is announced again in each later turn and after a takeover, with
+    all its `steps_done`."""
 
     turn: TurnInfo
     parent: AgentInfo | None
@@ -154,6 +156,8 @@ class Rank(NamedTuple):
 
 
 class Evict(NamedTuple):
+    """The engine may drop its blocks. The controller forgets its text, unless a step has it."""
+
     chat: str
 
 

@@ -63,6 +63,8 @@ class Load(Struct, array_like=True, gc=False):
     late_per_s: float = 0.0
     late_resuming_per_s: float = 0.0
     """Short steps that took over three times their warm time, `resuming` ones apart."""
+    overdue_per_s: float = 0.0
+    """Those of both that also took over three times their service time."""
 
 
 class Summary(Struct):
@@ -79,6 +81,8 @@ class Summary(Struct):
     short_per_s: float = 0.0
     gated_short_per_s: float = 0.0
     """Short steps, and those of them that the gate made late."""
+    long_share: float = 1.0
+    """Of the steps, those in turns that are long enough to bear a wait at the gate."""
 
 
 class Directive(Struct):
@@ -91,3 +95,5 @@ class Directive(Struct):
     """The busiest pool's load over what it can bear."""
     extra: dict[str, float] = {}
     """For a user's own policy."""
+    strain: float = 1.0
+    """The busiest pool's load over all that it can take."""

@@ -10,3 +10,5 @@ Inside this package times are in the workload's seconds: real ones times `Settin
 
 SHORT_S = 2.0
 """A step of at most this long is short."""
+MOVES_MAX = 2
+"""A job that has moved so often stays where it is."""

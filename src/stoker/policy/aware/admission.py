@@ -8,6 +8,7 @@ from stoker.policy.aware.door import Door
 from stoker.policy.aware.estimates import Mean, Rate
 from stoker.policy.aware.gate import Gate
 from stoker.policy.aware.governor import AGENTS_MIN, Governor
+from stoker.policy.aware.population import Population
 from stoker.policy.aware.progress import TurnNotes
 from stoker.policy.aware.switches import Switches
 from stoker.policy.aware.window import Window
@@ -21,6 +22,10 @@ OWN_WEIGHT = 0.8
 """How far a host's budget follows its own count of agents, and not its share of the fleet's."""
 TURNS_MIN = 32
 """With fewer turns at work than this, only the window refuses anybody."""
+PATIENCE_S, MOMENT_S = 0.5, 0.04
+"""In real seconds. With nobody in line, a place may come free at any moment."""
+WAKING_SHARE = 0.5
+"""Idle sessions count at the door when this share of the load is short turns of those that wake."""
 DOOR_SETTLING_S = 30.0
 DOOR_MARGIN = 0.08
 """The door shuts this far above the level that it then keeps, so that it does not flap."""
@@ -33,13 +38,14 @@ class Admission:
     def __init__(self, setting: Setting, fleet: Fleet) -> None:
         self.gate = Gate()
         self.door = Door()
+        self.window = Window(fleet, self.door, setting.speed)
         self.short_steps = Rate(30.0)
         self.gated_short_steps = Rate(30.0)
         self._setting = setting
         self._fleet = fleet
         self._switches = Switches.read(setting.options)
         self._governor = Governor(setting)
-        self._window = Window(fleet)
+        self._population = Population()
         self._directive = Directive()
         self._directed_s = -inf
         self._turns = 0
@@ -57,12 +63,19 @@ class Admission:
     def admit(self, tenant: str, waited_s: float, now: float) -> float:
         if not self._switches.door:
             return 0.0
-        return self.door.admit(tenant, waited_s, now, self._window.places)
+        places, speed = min(self.window.places(now), self._population.places), self._setting.speed
+        if places < 1 and waited_s < PATIENCE_S * speed and not self.door.waiting:
+            return MOMENT_S * speed
+        wait_s = self.door.admit(tenant, waited_s, now, places)
+        if not wait_s:
+            self.window.admitted(now)
+            self._population.places -= 1
+        return wait_s
 
-    def turn_opened(self, turn: TurnNotes) -> None:
-        """It takes its first step, and so its family is known."""
+    def turn_opened(self, session: str, turn: TurnNotes, under_way: bool) -> None:
+        """It takes its first step on this host, and so its family is known."""
         self._fan_out.add(turn.fan_out)
-        self._window.turns += not turn.opened
+        self.window.turn_opened(session, under_way)
         turn.opened = True
 
     def turn_began(self, first: bool) -> None:
@@ -71,33 +84,42 @@ class Admission:
         if not first:
             self._freed.add(-1)
 
-    def turn_ended(self, turn: TurnNotes, finished: bool) -> None:
+    def turn_ended(self, session: str, turn: TurnNotes, finished: bool, now: float) -> None:
         self._turns -= 1
-        self._window.turns -= turn.opened
+        if turn.opened:
+            self.window.turn_ended(session, now)
         if finished and turn.steps:
             self._freed.add(1)
             self._steps.add(turn.steps)
             self._long_steps.add(turn.steps * turn.long)
 
-    def tick(self, share: float, real_now: float) -> Summary:
+    def tick(self, share: float, sessions: int, real_now: float) -> Summary:
         gate, door, now = self.gate, self.door, real_now * self._setting.speed
         door.advance(now)
         summary = Summary(
             self._setting.node,
             running_agents=round(gate.running),
-            gated_agents=gate.held,
+            gated_agents=gate.held + len(self.window.held),
             waiting_sessions=door.waiting,
             admissions_per_s=door.rate,
             share=max(share, 1e-3),
             short_per_s=self.short_steps.update(now),
             gated_short_per_s=self.gated_short_steps.update(now),
+            long_share=self._long_share,
         )
         directive = self._current_directive(summary, real_now)
-        self._window.update(directive, share, now)
+        self.window.update(directive, share, self._fan_out.value, summary.long_share > 0.5, now)
+        waking = self._woken.value * (1 - summary.long_share) > WAKING_SHARE
+        self._population.update(sessions, directive.pressure, waking, now)
         budget = max(_own_budget(directive, summary), AGENTS_MIN * share, 1.0)
         gate.budget = budget if self._switches.gate else inf
+        gate.swamped = directive.strain >= 1.0
         door.rate = self._door_rate(budget, share, now)
         return summary
+
+    @property
+    def _long_share(self) -> float:
+        return self._long_steps.value / self._steps.value if self._steps.count else 1.0
 
     def _current_directive(self, mine: Summary, real_now: float) -> Directive:
         if real_now - self._directed_s <= DIRECTIVE_LIFE_S:
@@ -111,8 +133,7 @@ class Admission:
         freed, gate = self._freed.update(now), self.gate
         if not self._switches.door or self._turns < TURNS_MIN * share or budget == inf:
             return None
-        wanting = gate.wanting
-        long = self._long_steps.value / max(self._steps.value, 1.0)
+        wanting, long = gate.wanting, self._long_share
         inside = self._woken.value * (long * LONG_TURNS_INSIDE + (1 - long) * SHORT_TURNS_INSIDE)
         noise = 2 * sqrt(max(wanting, 0.0))
         if not self.door.waiting and wanting < budget * (1 + inside + DOOR_MARGIN) + noise:

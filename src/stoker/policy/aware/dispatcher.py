@@ -10,13 +10,16 @@ from stoker.policy.aware.gate import Stop
 from stoker.policy.aware.progress import AgentNotes, Sessions, TurnNotes
 from stoker.policy.aware.routing import Router
 from stoker.policy.aware.switches import Switches
-from stoker.policy.aware.waits import Ranks
+from stoker.policy.aware.waits import Ranks, Waits
 from stoker.policy.baselines import StickyDispatcher
 from stoker.policy.interface import Advising, AgentInfo, Setting, StepInfo, TurnInfo
 from stoker.protocol.outcomes import Result, Status
 from stoker.protocol.signals import Advice, Directive, Hint, Load, Summary
 
 LONG_S = 2 * SHORT_S
+_OK = Status.OK
+QUEUED_MIN_S = 0.1
+"""In real seconds. A shorter wait for a slot says nothing of the load."""
 HELD_RANKS: Ranks = ((0.0, 0.004),)
 
 
@@ -27,6 +30,7 @@ class AwareDispatcher(StickyDispatcher):
         self._switches = Switches.read(setting.options)
         self._admission = Admission(setting, self.fleet)
         self._gate = self._admission.gate
+        self._window = self._admission.window
         self._router = Router(self.fleet, self._switches.sharing)
         self._sessions = Sessions()
 
@@ -40,7 +44,7 @@ class AwareDispatcher(StickyDispatcher):
 
     def summary(self, share: float, sessions: int, now: float) -> Summary:
         self._router.review(share, now * self._speed)
-        return self._admission.tick(share, now)
+        return self._admission.tick(share, sessions, now)
 
     def admit(self, tenant: str, waited_s: float, now: float) -> float:
         speed = self._speed
@@ -48,12 +52,14 @@ class AwareDispatcher(StickyDispatcher):
 
     def turn_began(self, turn: TurnInfo, now: float) -> None:
         session = self._sessions.wake(turn.session, turn.idle_s * self._speed)
-        turn.notes = TurnNotes(turn.began_s * self._speed, session)
+        turn.notes = TurnNotes(turn.began_s * self._speed, session, inherited=turn.began_s < now)
         self._admission.turn_began(turn.first)
 
     def turn_ended(self, turn: TurnInfo, finished: bool, now: float) -> None:
         notes: TurnNotes = turn.notes
-        self._admission.turn_ended(notes, finished)
+        self._admission.turn_ended(turn.session, notes, finished, now * self._speed)
+        if finished and notes.session and notes.steps:
+            notes.session.family.turn_steps.add(notes.steps)
         if finished and notes.session and notes.chat:
             self._sessions.rest(turn.session, notes, now * self._speed)
             self._advise(notes.home, notes.chat, notes.session.family.person.ranks)
@@ -62,6 +68,8 @@ class AwareDispatcher(StickyDispatcher):
         turn: TurnNotes = agent.turn.notes
         parent: AgentNotes | None = agent.parent.notes if agent.parent else None
         agent.notes = AgentNotes(turn, parent.delay_s if parent else 0.0)
+        if not turn.inherited:
+            agent.notes.earlier_steps = agent.steps_done
         turn.agents += 1
         turn.live += 1
         if parent and turn.session and parent.children_since_s is None and not parent.active:
@@ -74,7 +82,7 @@ class AwareDispatcher(StickyDispatcher):
         turn = notes.turn
         turn.live -= 1
         if finished and notes.role:
-            notes.role.ended(agent.steps_done)
+            notes.role.ended(agent.steps_done - notes.earlier_steps)
         if agent.parent is None:
             turn.chat, turn.home, turn.delay_s = notes.chat, notes.home, notes.delay_s
 
@@ -83,32 +91,40 @@ class AwareDispatcher(StickyDispatcher):
         self._sessions.chat_ended(chat)
 
     def step_ready(self, step: StepInfo, now: float) -> bool:
+        """A step's notes are its `Hint`, or for a run that is not watched, its tool's `Waits`."""
         agent: AgentNotes = step.agent.notes
-        turn, time, stop, opening = agent.turn, now * self._speed, None, False
+        turn, stop, opening, crowded = agent.turn, None, False, False
         if turn.session is None:
             turn.session = self._sessions.meet(step.transcript)
         family = turn.session.family
         if agent.role is None:
             agent.role = family.role(step.agent.name)
-            if not step.agent.steps_done and step.instance is None:
+            if step.instance is None and not (turn.inherited and step.agent.steps_done):
                 opening = not (turn.steps or turn.running)
-                turn_stop = Stop.LONG_TURN if turn.long else Stop.SHORT_TURN
-                stop = turn_stop if opening else Stop.NEW_AGENT
-        if opening:
-            self._admission.turn_opened(turn)
-        hint = step.notes = Hint(resuming=opening)
+                stop = _turn_stop(turn) if opening else Stop.NEW_AGENT
+            if not turn.opened:
+                crowded = opening
+                self._admission.turn_opened(step.agent.turn.session, turn, not opening)
+        resuming = opening
         if agent.children_since_s is not None:
-            family.children.ended(time - agent.children_since_s)
-            agent.children_since_s, hint.resuming = None, True
-        if step.transcript is None:
-            waits = family.tool(step.name)
+            family.children.ended(now * self._speed - agent.children_since_s)
+            agent.children_since_s, resuming = None, True
+        if step.transcript is not None:
+            step.notes = Hint(0.0, 0.0, resuming)
+        elif (waits := family.tools.get(step.name) or family.tool(step.name)).unwatched:
+            waits.unwatched -= 1
+            step.notes = waits
+        else:
             waits.began()
-            hint.expected_s = waits.typical_s * waits.factor(turn.session.habits.get(step.name))
-            if hint.expected_s > LONG_S:
+            expected_s = waits.typical_s * waits.factor(turn.session.habits.get(step.name))
+            step.notes = Hint(expected_s, 0.0, resuming)
+            if expected_s > LONG_S:
                 stop = stop or Stop.LONG_TOOL
         if step.instance is not None:
             self._count_sent(step)
-        elif stop and self._gate.holds(step, stop, time):
+        elif (crowded or step.agent.turn in self._window.held) and self._window_holds(step, now):
+            return False
+        elif stop and self._gate.holds(step, stop, now * self._speed):
             self._advise(agent.home, agent.chat, HELD_RANKS)
             return False
         self._gate.passed(agent, opening)
@@ -129,6 +145,8 @@ class AwareDispatcher(StickyDispatcher):
 
     def hint(self, step: StepInfo, now: float) -> Hint:
         self._count_sent(step)
+        if type(step.notes) is Waits:
+            return Hint(step.notes.typical_s)
         agent: AgentNotes = step.agent.notes
         hint: Hint = step.notes
         if hint.expected_s and agent.turn.session:
@@ -143,25 +161,46 @@ class AwareDispatcher(StickyDispatcher):
         return hint
 
     def step_ended(self, step: StepInfo, result: Result | None, now: float) -> None:
-        self._count_gone(step)
+        if member := self._sent.pop(step, None):
+            member.outstanding -= 1
+        elif self._window.held and self._window.withdrew(step):
+            return
         self._gate.step_ended(step)
-        if result is None or result.status is not Status.OK:
+        if result is None or result.status is not _OK:
             return
         agent: AgentNotes = step.agent.notes
         timing, speed = result.timing, self._speed
-        ideal_s = max(timing.service_s - timing.recompute_s, 0.0) * speed / self._slowness(step)
+        ideal_s = (timing.service_s - timing.recompute_s) * speed
+        if ideal_s < 0:
+            ideal_s = 0.0
+        elif member:
+            ideal_s /= member.slowness
         agent.stepped(ideal_s, (now - step.ready_s) * speed)
         if step.transcript is not None:
             agent.chat, agent.home = step.chat, timing.instance or step.instance or ""
-        elif agent.turn.session:
+        elif type(step.notes) is Hint and agent.turn.session:
             agent.turn.session.ran(step.name, ideal_s)
         if ideal_s <= SHORT_S:
             self._admission.short_steps.add(1)
             if timing.gated_s * speed > SHORT_S:
                 self._admission.gated_short_steps.add(1)
+            elif timing.queued_s > 2 * timing.service_s + QUEUED_MIN_S:
+                self._window.late_s = now * speed
 
     def released(self, now: float) -> Sequence[StepInfo]:
-        return self._gate.release(now * self._speed)
+        time = now * self._speed
+        steps = self._gate.release(time)
+        while self._window.held and (turn_steps := self._window.release(time)):
+            for step in turn_steps:
+                agent: AgentNotes = step.agent.notes
+                alone = len(turn_steps) == 1
+                if not (alone and self._gate.holds(step, _turn_stop(agent.turn), time)):
+                    self._gate.passed(agent, True)
+                    steps.append(step)
+        return steps
+
+    def _window_holds(self, step: StepInfo, now: float) -> bool:
+        return self._switches.gate and self._window.holds(step, now * self._speed)
 
     def _slowness(self, step: StepInfo) -> float:
         member = self.fleet.members.get(step.instance or "")
@@ -170,3 +209,7 @@ class AwareDispatcher(StickyDispatcher):
     def _advise(self, home: str, chat: str | None, ranks: Ranks) -> None:
         if chat and ranks and home in self.fleet.members:
             self._advice.append(Advising(home, chat, Advice(ranks=ranks)))
+
+
+def _turn_stop(turn: TurnNotes) -> Stop:
+    return Stop.LONG_TURN if turn.long else Stop.SHORT_TURN

@@ -36,6 +36,8 @@ class Stop(Enum):
 class Gate:
     def __init__(self) -> None:
         self.budget = inf
+        self.swamped = True
+        """A pool is all but full. Short of that, holding a short turn only makes it late."""
         self.running = 0.0
         """Agents with a step outstanding that is not held, and those expected of new turns."""
         self._held: KeyedHeap[StepInfo] = KeyedHeap()
@@ -65,6 +67,8 @@ class Gate:
         turn = agent.turn
         if self.excess < stop.value or agent.active or not (turn.running or stop.opens_turn):
             return False
+        if not (turn.long or self.swamped):
+            return False
         slack_s = agent.slack_s(now)
         if slack_s <= 0 and self.excess < OVERDUE_EXCESS:
             return False
@@ -93,8 +97,9 @@ class Gate:
         if step in turn.held:
             self._withdraw(step)
             return
-        self.running -= turn.coming
-        turn.coming = 0.0
+        if turn.coming:
+            self.running -= turn.coming
+            turn.coming = 0.0
         agent.active -= 1
         if not agent.active:
             turn.running -= 1
@@ -114,7 +119,7 @@ class Gate:
         return steps
 
     def _next(self, now: float) -> StepInfo | None:
-        if self._short_turns and self.excess < Stop.SHORT_TURN.value:
+        if self._short_turns and (self.excess < Stop.SHORT_TURN.value or not self.swamped):
             return self._short_turns.peek()[1]
         if self._held:
             deadline_s, step = self._held.peek()

@@ -25,12 +25,14 @@ class Gauges:
         self._lane = lane
         self._keeper = keeper
         self._late, self._late_resuming = Rate(30.0), Rate(30.0)
+        self._overdue = Rate(30.0)
         self._slowed = Mean(100)
         self._slots_busy = Mean(10)
 
-    def step_took(self, seconds: float, warm_s: float, resuming: bool) -> None:
+    def step_took(self, seconds: float, warm_s: float, service_s: float, resuming: bool) -> None:
         self._slowed.add(seconds > SLOWED * warm_s)
         if warm_s <= SHORT_S and seconds > LATE * warm_s:
+            self._overdue.add(seconds > LATE * service_s)
             (self._late_resuming if resuming else self._late).add(1)
 
     def read(self, running: int, queued: int, waiting_s: float, now: float) -> Load:
@@ -58,5 +60,6 @@ class Gauges:
             ),
             late_per_s=self._late.update(now),
             late_resuming_per_s=self._late_resuming.update(now),
+            overdue_per_s=self._overdue.update(now),
         )
         return self.last

@@ -16,6 +16,9 @@ from stoker.protocol.signals import Directive, Instance, Load, Summary
 AGENTS_MIN = 64
 """So many may always run."""
 TARGET_MIN, TARGET_MAX = 0.4, 0.92
+FILL_MIN = 0.8
+"""Where contexts are large, one miss makes a step late even on an idle lane. So as the target nears
+its least, the running agents' contexts are held to this share of the caches."""
 LATE_SHARE = 0.008
 """Of short steps. The promise allows 0.01."""
 TARGET_GAIN = 0.0002
@@ -51,21 +54,30 @@ class Governor:
         change = TARGET_GAIN * (4 if rates else 1) * max(1 - late / LATE_SHARE, -2.0) * elapsed_s
         self._target = max(TARGET_MIN, min(self._target + change, TARGET_MAX))
 
-        pressure = self._pressure(instances)
+        pressure, strain = self._pressure(instances)
         return Directive(
             running_agents_max=self._budget(pressure, running, limited, elapsed_s),
             admissions_per_s=sum(rates) if rates else None,
             running_agents=round(running),
             pressure=pressure,
+            strain=strain,
         )
 
-    def _pressure(self, instances: Sequence[tuple[Instance, Load]]) -> float:
+    def _pressure(self, instances: Sequence[tuple[Instance, Load]]) -> tuple[float, float]:
+        """The busiest pool's load over its target, and the highest load of any pool."""
         pools: dict[str, list[float]] = {}
         for instance, load in instances:
-            sums = pools.setdefault(instance.pool, [0.0, 0.0])
-            sums[0] += load.strain * instance.slots
-            sums[1] += instance.slots * (1.0 if instance.pool == SANDBOX_POOL else self._target)
-        return max((strain / bearable for strain, bearable in pools.values()), default=0.0)
+            sums = pools.setdefault(instance.pool, [0.0, 0.0, 0.0])
+            sums[0] += instance.slots
+            sums[1] += instance.slots * load.strain
+            sums[2] += instance.slots * load.cache_fill
+        memory = (TARGET_MAX - self._target) / (TARGET_MAX - TARGET_MIN) / FILL_MIN
+        pressure = highest = 0.0
+        for pool, (slots, strain, fill) in pools.items():
+            target = 1.0 if pool == SANDBOX_POOL else self._target
+            pressure = max(pressure, strain / slots / target, fill / slots * memory)
+            highest = max(highest, strain / slots)
+        return pressure, highest
 
     def _budget(
         self, pressure: float, running: float, limited: bool, elapsed_s: float
@@ -86,8 +98,12 @@ class Governor:
 
 def _late_share(summaries: Sequence[Summary], loads: Sequence[Load], heard: float) -> float:
     """Fewer agents cure neither a wait at the gate nor a context that went cold over lunch, so only
-    so much of that lateness counts."""
+    so much of that lateness counts. Short turns are shed only by refusing sessions, which is worth
+    it for the promise alone: there a step is judged by its service time, not its warm time."""
     short = max(sum(summary.short_per_s for summary in summaries) / heard, 1.0)
-    incurable = sum(summary.gated_short_per_s for summary in summaries) / heard
-    incurable += sum(load.late_resuming_per_s for load in loads)
-    return sum(load.late_per_s for load in loads) / short + min(incurable / short, 0.6 * LATE_SHARE)
+    gated = sum(summary.gated_short_per_s for summary in summaries) / heard
+    incurable = gated + sum(load.late_resuming_per_s for load in loads)
+    late = sum(load.late_per_s for load in loads) + min(incurable, 0.6 * LATE_SHARE * short)
+    overdue = sum(load.overdue_per_s for load in loads) + min(gated, 0.6 * LATE_SHARE * short)
+    long = sum(summary.long_share * summary.share for summary in summaries) / heard
+    return (long * late + (1 - long) * overdue) / short

@@ -19,6 +19,7 @@ class Lane:
         """For one token."""
         self.brief_decode_s = 1.0
         """The decoding time of the shortest replies."""
+        self.usual_decode_s = 0.0
         self.reply_tokens = 0.0
         """In a running request. Long replies run longest, so this is above the mean."""
         self.busy = 0.0
@@ -75,6 +76,7 @@ class Lane:
             self.busy = min(tokens_per_s * self.prefill_s, 1.0)
         if self._reply.count:
             self.brief_decode_s = self._replies.quantile(0.05) * self._decode.value
+            self.usual_decode_s = self._replies.quantile(0.5) * self._decode.value
             mean = self._reply.value
             self.reply_tokens = min(self._reply_squared.value / mean, 4 * mean)
         if now > self._sent_s + PACE_LIFE_S:

@@ -6,8 +6,11 @@ from __future__ import annotations
 from bisect import bisect_left
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
+from itertools import islice
 
+from stoker.policy.aware import MOVES_MAX, SHORT_S
 from stoker.policy.aware.costs import better_peer
+from stoker.policy.aware.estimates import Mean
 from stoker.policy.aware.gauges import Gauges
 from stoker.policy.aware.keeper import UNADVISED, Keeper
 from stoker.policy.aware.lane import Lane
@@ -21,11 +24,19 @@ from stoker.protocol.signals import Advice, Instance, Load
 from stoker.protocol.transcript import Transcript
 
 PATIENCE = 8.0
+WARM_PATIENCE = 20.0
 """A prefill lets smaller ones pass for this many times its own length."""
 SLICE_SHARE = 0.6
 """Of the time of the shortest replies."""
 SLICE_MIN_S = 0.03
 """In real seconds, so that a request's own cost stays small beside it."""
+LAST_SHARE, COLD_SHARE = 0.6, 0.01
+"""Slicing makes a cold short step late itself. Where that would befall over `COLD_SHARE` of the
+steps, each sends the last part of its prompt whole."""
+LATE_S, PUT_OFF_S = 1.5, 10.0
+"""A cold job that has waited this long is late already. It lets those pass that need not be."""
+SHED_S = 5.0
+"""With this much prefill waiting, cold jobs are offered to peers again."""
 REWARM_BUSY_MAX = 0.75
 WARMS_MAX = 5
 JITTER_S = 0.01
@@ -43,6 +54,11 @@ class Request:
     """Tokens that the engine should have had already."""
     waiting_s: float = 0.0
     """Its part of the backlog, until it is sent."""
+    cold_s: float = 0.0
+    """The prefill that it needed when it came."""
+    unsliced: float = 0.0
+    """Tokens at its end that need no warming."""
+    put_off_s: float = 0.0
     cached: int = 0
     """Predicted, when it is sent."""
     sent_s: float = 0.0
@@ -65,6 +81,7 @@ class ModelScheduler(BaseScheduler):
         self._gauges = Gauges(instance, self._lane, self._keeper)
         self._cold: KeyedHeap[Job] = KeyedHeap()
         """Jobs that are being warmed in slices, or are to be."""
+        self._late_if_sliced = Mean(1000)
         self._queued = 0
         """In both heaps."""
         self._warms: dict[Warm, Request] = {}
@@ -96,7 +113,11 @@ class ModelScheduler(BaseScheduler):
             return
         self._keeper.claim(context)
         cold = max(request.tokens - cached, 0)
-        queue = self._cold if self._needs_slice(context, cold) else self.queue
+        request.cold_s = cold * self._lane.prefill_s
+        common = self._late_if_sliced.value > COLD_SHARE
+        if common and LAST_SHARE * request.cold_s < self._lane.usual_decode_s:
+            request.unsliced = LAST_SHARE * cold
+        queue = self._cold if self._needs_slice(request, cold) else self.queue
         queue.put(job, self._count_waiting(job, cold))
         self._queued += 1
 
@@ -114,8 +135,11 @@ class ModelScheduler(BaseScheduler):
         time, free = now * self._speed, self.instance.slots - self.running
         while self._cold and free > 0 and not self._slicing:
             key, job = self._cold.peek()
-            if not self._needs_slice(job.notes.context, self._cold_tokens(job)):
+            if not self._needs_slice(job.notes, self._cold_tokens(job)):
                 self.queue.put(self._cold.pop(), key)
+            elif not job.notes.put_off_s and time > job.arrived_s * self._speed + LATE_S:
+                job.notes.put_off_s = PUT_OFF_S
+                self._cold.put(job, self._count_waiting(job, self._cold_tokens(job)))
             elif free == 1 and self.queue and self.queue.peek()[0] < key:
                 break
             else:
@@ -127,7 +151,7 @@ class ModelScheduler(BaseScheduler):
         job = self.queue.pop()
         self._queued -= 1
         self._waiting_s -= job.notes.waiting_s
-        job.engine_priority = self._send(job.notes, job.arrived_s * self._speed, time)
+        job.engine_priority = self._send(job.notes, job.arrived_s * self._speed, PATIENCE, time)
         return job
 
     def finished(self, job: Job, result: Result | None, now: float) -> None:
@@ -139,13 +163,15 @@ class ModelScheduler(BaseScheduler):
             self._keeper.check_hit(request.cached, cached, request.sent_s)
             lost = max(self._mirror.whole(request.known) - cached, 0)
             timing.recompute_s = min(lost * lane.prefill_s / self._speed, timing.service_s)
-            warm_s = (request.tokens - request.known) * lane.prefill_s
-            warm_s += timing.output_tokens * lane.pace
+            decode_s = timing.output_tokens * lane.pace
+            warm_s = decode_s + (request.tokens - request.known) * lane.prefill_s
+            service_s = decode_s + (request.tokens - cached) * lane.prefill_s
             # Delay that the lane cannot explain is the network's or a busy process's.
             explained_s = request.sent_s + request.lane_s + lost * lane.prefill_s
-            ended_s = min(time, explained_s + timing.output_tokens * lane.pace)
+            ended_s = min(time, explained_s + decode_s)
             took_s = ended_s - (job.arrived_s + JITTER_S) * self._speed
-            self._gauges.step_took(took_s, warm_s, job.hint.resuming)
+            self._gauges.step_took(took_s, warm_s, service_s, job.hint.resuming)
+            self._late_if_sliced.add(warm_s <= SHORT_S and request.cold_s > 2 * decode_s)
             if context.transcript is job.transcript:
                 self._keeper.calibrate(context, request.count, timing.prompt_tokens)
                 self._mirror.fill(context, context.tokens())
@@ -186,6 +212,8 @@ class ModelScheduler(BaseScheduler):
             self.offers({}, now)
         self._keeper.advance(time)
         self._lane.review(time)
+        if self._waiting_s > SHED_S and self._switches.migration:
+            self._shed(now)
         return self._gauges.read(self.running, self._queued, self._waiting_s, time)
 
     def offers(self, peers: Mapping[str, Load], now: float) -> Sequence[tuple[Job, str]]:
@@ -211,14 +239,35 @@ class ModelScheduler(BaseScheduler):
         steps = self.running + len(self.queue)
         lost = request.count > 4 and cached < request.known * 0.8
         huge = (request.tokens - cached) * lane.prefill_s > 1.0
-        common = context.chain[0].size if len(context.chain) > 1 else 0
-        kept_s = (cached - common if context.chain else 0) * lane.prefill_s
-        stuck = (steps / self.instance.slots - 1) * lane.reply_tokens * lane.pace > 8 * kept_s
+        slot_wait_s = (steps / self.instance.slots - 1) * lane.reply_tokens * lane.pace
+        stuck = slot_wait_s > 0 and slot_wait_s > 8 * self._kept_s(context)
         if context.jobs or context.warming or not (lost or huge or stuck):
             return None
-        staying_s = lane.backlog_s(time) + self._waiting_s - 2 * kept_s
-        mine, peers = self._gauges.last, self._peers.values()
-        return better_peer(mine, steps, self.instance.slots, staying_s, peers)
+        return self._peer_for(context, self._waiting_s, time)
+
+    def _shed(self, now: float) -> None:
+        """Offer one cold job that still waits to a peer that has since become the better place."""
+        for job in islice(self._cold, self.instance.slots):
+            context: Context = job.notes.context
+            if job.movable and job.moves < MOVES_MAX and context.jobs == 1 and not context.warming:
+                others_s = self._waiting_s - job.notes.waiting_s
+                if peer := self._peer_for(context, others_s, now * self._speed):
+                    self.remove(job, now)
+                    self._offers[job] = peer
+                    self._keeper.release(context.chat)
+                return
+
+    def _peer_for(self, context: Context, waiting_s: float, time: float) -> str | None:
+        staying_s = self._lane.backlog_s(time) + waiting_s - 2 * self._kept_s(context)
+        steps, slots = self.running + len(self.queue), self.instance.slots
+        return better_peer(self._gauges.last, steps, slots, staying_s, self._peers.values())
+
+    def _kept_s(self, context: Context) -> float:
+        """The prefill that a move would have to do again."""
+        if not (chain := context.chain):
+            return 0.0
+        common = chain[0].size if len(chain) > 1 else 0
+        return (self._mirror.cached(context) - common) * self._lane.prefill_s
 
     def _count_waiting(self, job: Job, cold_tokens: int) -> float:
         """Bring the job's part of the backlog up to date, and return its place in the order."""
@@ -226,7 +275,8 @@ class ModelScheduler(BaseScheduler):
         self._waiting_s -= request.waiting_s
         request.waiting_s = cold_tokens * self._lane.prefill_s
         self._waiting_s += request.waiting_s
-        return job.arrived_s * self._speed + request.waiting_s * PATIENCE * self._switches.priority
+        patience_s = request.waiting_s * PATIENCE + request.put_off_s
+        return job.arrived_s * self._speed + patience_s * self._switches.priority
 
     def _cold_tokens(self, job: Job) -> int:
         context: Context = job.notes.context
@@ -234,10 +284,10 @@ class ModelScheduler(BaseScheduler):
             return 0
         return max(context.tokens() - self._mirror.cached(context), 0)
 
-    def _needs_slice(self, context: Context, cold_tokens: int) -> bool:
-        if not self._switches.slicing or context.misses > 1:
+    def _needs_slice(self, request: Request, cold_tokens: int) -> bool:
+        if not self._switches.slicing or request.context.misses > 1:
             return False
-        return cold_tokens > 1.5 * self._slice_tokens()
+        return cold_tokens > request.unsliced and cold_tokens > 1.5 * self._slice_tokens()
 
     def _slice_tokens(self) -> float:
         """So few that even the shortest steps can wait for them."""
@@ -266,13 +316,14 @@ class ModelScheduler(BaseScheduler):
             chars = max(round((tokens - context.tokens(count - 1)) / context.tokens_per_byte), 1)
         request = Request(context, count, tokens)
         self._keeper.take(context)
-        order = Warm(context.chat, transcript.prefix(count), self._send(request, time, time), chars)
+        priority = self._send(request, time, WARM_PATIENCE, time)
+        order = Warm(context.chat, transcript.prefix(count), priority, chars)
         context.warming += 1
         self._warms[order] = request
         self._keeper.orders.append(order)
         return request
 
-    def _send(self, request: Request, since_s: float, time: float) -> int:
+    def _send(self, request: Request, since_s: float, patience: float, time: float) -> int:
         """Book a slot, the lane and memory. Returns the request's priority in the engine."""
         mirror, lane, context = self._mirror, self._lane, request.context
         self._occupy(1)
@@ -284,7 +335,7 @@ class ModelScheduler(BaseScheduler):
         request.lane_s = lane.backlog_s(time)
         if self._born_s is None:
             self._born_s = time
-        patience_s = (request.tokens - request.cached) * lane.prefill_s * PATIENCE
+        patience_s = (request.tokens - request.cached) * lane.prefill_s * patience
         priority = int((since_s - self._born_s + patience_s) * 100)
         # A request must not overtake the warming that it builds on.
         context.priority = max(priority, context.priority + 1) if context.warming else priority

@@ -69,11 +69,11 @@ class Family:
         self.turn_steps = Mean(200, LONG_TURN_STEPS)
         self.fan_out = Mean(200)
         """The agents that a turn starts once its first step is done."""
-        self._tools: OrderedDict[str, Waits] = OrderedDict()
+        self.tools: OrderedDict[str, Waits] = OrderedDict()
         self._roles: OrderedDict[str, Role] = OrderedDict()
 
     def tool(self, name: str) -> Waits:
-        return self._tools.get(name) or remember(self._tools, name, Waits(), NAMES_MAX)
+        return self.tools.get(name) or remember(self.tools, name, Waits(), NAMES_MAX)
 
     def role(self, name: str) -> Role:
         return self._roles.get(name) or remember(self._roles, name, Role(), NAMES_MAX)
@@ -98,6 +98,8 @@ class TurnNotes:
     began_s: float
     session: SessionNotes | None
     """None until a new session's first step."""
+    inherited: bool = False
+    """It began before this host heard of it, so its agents may be in mid-course."""
     opened: bool = False
     """It took its first step on this host."""
     agents: int = 0
@@ -129,6 +131,8 @@ class AgentNotes:
     turn: TurnNotes
     delay_s: float
     """Time lost to waiting and recomputing since the turn began."""
+    earlier_steps: int = 0
+    """In earlier turns."""
     role: Role | None = None
     active: int = 0
     """Steps that are outstanding and not held."""
@@ -192,7 +196,6 @@ class Sessions:
         session = turn.session
         assert session and turn.chat
         session.family.turns.ended(max(now - turn.began_s - turn.delay_s, 0.0), session.turns)
-        session.family.turn_steps.add(turn.steps)
         session.family.person.began()
         session.step_s = turn.service_s / max(turn.steps, 1)
         remember(self._idle, name, session, IDLE_SESSIONS_MAX)

@@ -82,10 +82,12 @@ class Router:
         return best
 
     def tool(self, step: StepInfo) -> Member | None:
-        for member in self._fleet.sample(step.pool, step.instance, 1):
-            self._passed_over += member.slowness > 1.0
-            welcome = member.slowness == 1.0 or self._passed_over % PROBE_EVERY == 0
-            if welcome and member.busy < ROOMY:
+        if step.instance is None and (member := self._fleet.any(step.pool)):
+            welcome = member.slowness == 1.0
+            if not welcome:
+                self._passed_over += 1
+                welcome = self._passed_over % PROBE_EVERY == 0
+            if welcome and member.steps < ROOMY * member.instance.slots:
                 return member
         sample = self._fleet.sample(step.pool, step.instance)
         return min(sample, key=lambda m: _stretch(m, m.steps), default=None)

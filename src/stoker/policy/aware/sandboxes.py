@@ -4,9 +4,10 @@ from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from itertools import islice
 from math import exp, log, sqrt
 
-from stoker.policy.aware import SHORT_S
+from stoker.policy.aware import MOVES_MAX, SHORT_S
 from stoker.policy.aware.estimates import Mean, Rate
 from stoker.policy.aware.switches import Switches
 from stoker.policy.base import BaseScheduler
@@ -20,6 +21,8 @@ RESERVE_DEVIATIONS = 1.5
 BEARABLE_SLOTS, BEARABLE_QUEUE = 0.91, 0.43
 """Short steps need free slots. A queue of long ones wastes none, and is ordered by slack."""
 HEAD_START_S = 20.0
+OFFERS_MAX = 3
+"""A short job that finds no slot is offered to so many peers in turn, and again each tick."""
 PACE_SAMPLES = 400
 RATIO_MAX = 6.0
 PACE_MIN_S = 0.1
@@ -91,9 +94,8 @@ class SandboxScheduler(BaseScheduler):
                 self._fresh.put(job, deadline_s)
             return
         self.queue.put(job, job.arrived_s)
-        if self.running >= self.instance.slots and job.movable and not (job.moves or job.notes):
-            job.notes = True
-            self._unplaced.append(job)
+        if self.running >= self.instance.slots:
+            self._look_elsewhere(job)
 
     def remove(self, job: Job, now: float) -> None:
         for queue in (self.queue, self._long, self._fresh):
@@ -128,6 +130,9 @@ class SandboxScheduler(BaseScheduler):
         slots, short = self.instance.slots, self._short_slots.update(now * self._speed)
         self._long_slots = slots - min(round(short + RESERVE_DEVIATIONS * sqrt(short)), slots // 4)
         self._unplaced.clear()  # with no peers, nobody asks for offers
+        for job in islice(self.queue, OFFERS_MAX):
+            job.notes = None
+            self._look_elsewhere(job)
         queued = len(self.queue) + len(self._long)
         pace, doubt = self._pace.read(now * self._speed)
         bearable = BEARABLE_SLOTS * slots + BEARABLE_QUEUE * self._long_running
@@ -139,15 +144,26 @@ class SandboxScheduler(BaseScheduler):
         if not self._unplaced:
             return ()
         jobs, self._unplaced = self._unplaced, []
-        idle = [load for load in peers.values() if load.running < self.running]
-        if not idle or not self._switches.migration:
-            return ()
+        # A report is up to a tick old, so a peer that was only just full may have room.
+        idle = [load for load in peers.values() if load.running < self.running or not load.queued]
         idle.sort(key=lambda load: load.running)
-        jobs = [job for job in jobs if self.queue.discard(job)]
-        return [(job, idle[n % len(idle)].instance) for n, job in enumerate(jobs)]
+        offers: list[tuple[Job, str]] = []
+        for job in jobs:
+            untried = [load.instance for load in idle if load.instance not in job.notes]
+            if untried and self.queue.discard(job):
+                job.notes += (untried[len(offers) % len(untried)],)
+                offers.append((job, job.notes[-1]))
+        return offers
 
     def accepts(self, job: Job, now: float) -> bool:
         return self.running + len(self.queue) < self.instance.slots
+
+    def _look_elsewhere(self, job: Job) -> None:
+        """Its notes are the peers that have declined it."""
+        job.notes = job.notes or ()
+        free_to_go = job.movable and job.moves < MOVES_MAX and self._switches.migration
+        if free_to_go and len(job.notes) < OFFERS_MAX:
+            self._unplaced.append(job)
 
     def _is_long(self, job: Job) -> bool:
         return job.hint.expected_s > SHORT_S and self._switches.priority

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from math import exp, log
 
+from stoker.policy.aware import SHORT_S
 from stoker.policy.aware.estimates import BINS, EDGES, Histogram, Mean
 
 Ranks = tuple[tuple[float, float], ...]
@@ -15,6 +16,9 @@ RANK_MAX = 1.0
 HORIZON_BINS = (1, 2, 4, 7, 12, 20)
 RESIDUAL_MAX = 1.5
 HABIT_SAMPLES_MAX = 40
+ALIKE_SAMPLES = 20.0
+"""Sessions are alike at a wait if it takes more runs than this to tell one from the rest."""
+SETTLED_SAMPLES, UNWATCHED_RUNS = 1000, 7
 
 
 class Habit:
@@ -35,6 +39,9 @@ class Waits:
         """The geometric mean. 0 until it is known."""
         self.mean_s = 0.0
         self.ranks: Ranks = ()
+        self.unwatched = 0
+        """The next so many runs would teach nothing: it is well known, and brief for everyone."""
+        self._brief = False
         self._begun = 0.0
         self._scaled = Histogram()
         self._seconds = Mean(1000)
@@ -50,6 +57,8 @@ class Waits:
 
     def began(self) -> None:
         self._begun += 1
+        if self._brief:
+            self.unwatched = UNWATCHED_RUNS
 
     def ended(self, seconds: float, habit: Habit | None = None) -> None:
         if self._scaled.add(seconds / self.factor(habit)):
@@ -71,11 +80,14 @@ class Waits:
             self._review()
 
     def _review(self) -> None:
-        self._until_review = max(SAMPLES_MIN, min(int(self._scaled.total / 4), 512))
+        most = 64 if self._brief else 512
+        self._until_review = max(SAMPLES_MIN, min(int(self._scaled.total / 4), most))
         self.typical_s = exp(self._logs.value)
         self.mean_s = self._seconds.value
         between = max(self._between_sessions.value, 1e-6)
         self._prior_samples = max(self._variance.value / between - 1, 0.2)
+        alike = self._prior_samples > ALIKE_SAMPLES or self.typical_s * exp(RESIDUAL_MAX) < SHORT_S
+        self._brief = alike and self._scaled.total >= SETTLED_SAMPLES and self.mean_s < SHORT_S / 2
         unfinished = max(self._begun - self._scaled.total, 1.0)
         self.ranks = ranks_by_age(self._scaled.counts, unfinished)
 
