@@ -32,7 +32,7 @@ The question for each is whose fault it is. The server's (overload, loading, a b
 elsewhere. The request's (400) fails at once. Where it could be either (500, an empty reply, a timeout) it uses the
 call's retries, so that a request which upsets every server does not circle for ever.
 
-A request that *crashes* every server it meets still looks like their fault, and is retried until its caller cancels it.
+A request that *crashes* every server it meets looks like their fault: see `crashing-requests.md`.
 
 ## Checked against the engines
 
@@ -45,6 +45,8 @@ A request that *crashes* every server it meets still looks like their fault, and
 | blocks times block size is vLLM's cache | the same review | far off for hybrid models; `kv_cache_size_tokens` is used where it exists |
 | any order of roles is accepted | the same review | **wrong** for Gemma's, Mistral's and Llama 2's templates, and `ask(a, b)` sends two user messages. After one refusal the adapter joins them. Always joining would mean decoding every prompt |
 | a stream always carries a `finish_reason` | review | not worth assuming: `[DONE]` also ends it. Otherwise such a server would be retried for ever |
+| a stream reports errors as `data:` | a later review | **wrong**: some llama.cpp builds send `error:` and then `[DONE]`, and half a reply was committed |
+| streamed tool calls have distinct indexes | the same review | **wrong** for some servers, whose calls were merged. A new id with a name now begins a call |
 | llama.cpp aborts on a closed connection, reports hits, and says 400 for too long a context | `make test-real` | holds. Of 694 prompt tokens in a fan-out, its own counters show 287 to 356 computed |
 
 llama.cpp's `id_slot` is not used: the server already picks the slot with the longest common prefix.

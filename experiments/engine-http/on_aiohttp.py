@@ -27,6 +27,14 @@ class AiohttpClient:
             headers={"Content-Type": "application/json"},
         )
 
+    def send(self, exchange, path, body, now):
+        exchange.connecting = asyncio.create_task(self.exchange(exchange, path, body))
+
+    async def exchange(self, exchange, path, body):
+        response = await self.request(path, body, exchange.listener)
+        exchange.connecting = None
+        exchange.done(response)
+
     async def request(self, path, body=(), listener=None):
         url = self.chat_url if path == b"v1/chat/completions" else self.base / path.decode()
         method, data = ("POST", b"".join(body)) if body else ("GET", None)
