@@ -57,11 +57,10 @@ def save(instance: object) -> bytes:
     cls: type = type(instance)
     saved = {}
     for name, value in _attributes(instance).items():
-        what = f"{cls.__name__}.{name}"
         try:
             saved[name] = _pack(value)
         except (TypeError, RecursionError) as error:
-            codec = _codec(cls, name)
+            codec, what = _codec(cls, name), f"{cls.__name__}.{name}"
             if codec is None:
                 raise BadRequest(
                     f"{what} cannot be saved: {error}. Annotate it in the class body, "
