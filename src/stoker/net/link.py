@@ -12,7 +12,7 @@ import msgspec
 from stoker.net.frames import PIECE_BYTES, BadFrame, FrameDecoder
 from stoker.protocol.messages import Message
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 GREETING_S = 3.0
 """A connection that has not said who it is by then is closed."""
 
