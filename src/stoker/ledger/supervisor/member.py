@@ -35,6 +35,15 @@ _TUNING = (
     "--enable-grpc-gateway=false",
     "--logger=zap",
 )
+_GO = {
+    # Its work is serial, and more threads mostly wake each other. With fewer, the garbage collector
+    # holds commits up.
+    "GOMAXPROCS": "4",
+    # Each collection walks the index of every key.
+    "GOGC": "200",
+    # Go before 1.16 holds on to what it has freed.
+    "GODEBUG": "madvdontneed=1",
+}
 
 
 def hard_quota_bytes(ledger: LedgerConfig) -> int:
@@ -138,9 +147,7 @@ def _renamed_tuning(version: tuple[int, int]) -> list[str]:
 
 def etcd_environment() -> dict[str, str]:
     """etcd would take any `ETCD_*` variable as a flag."""
-    env = {key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
-    env.setdefault("GOMAXPROCS", "2")  # Its work is serial; more threads mostly wake each other.
-    env.setdefault("GODEBUG", "madvdontneed=1")  # Go before 1.16 holds on to what it has freed.
+    env = _GO | {key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
     if platform.machine() in ("aarch64", "arm64"):
         env["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # Only 3.4 asks for it.
     return env
