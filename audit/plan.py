@@ -15,6 +15,8 @@ RACERS_TENANT = "green"
 COUNTS = {"host": 3, "global": 2, "sandbox": 3, "models": 2, "mock": 2}
 CROWDS = ("crowd", "waking")
 """The profiles with too few slots for their users, and no faults."""
+UPGRADES = ("upgrade", "staged", "rolling")
+"""The profiles that begin on an older release."""
 SUBNET = "10.9"
 """Used only inside the run's own network namespaces."""
 

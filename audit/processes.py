@@ -11,7 +11,7 @@ from pathlib import Path
 
 import psutil
 
-from audit.plan import STOKER
+from audit.plan import STOKER, UPGRADES
 from audit.record import note, now
 
 ROOT = Path(__file__).parents[1]
@@ -32,7 +32,7 @@ class Node:
     def __init__(self, plan, place, prefix=()):
         self.name, self.role = place.name, place.role
         self.version = "1"
-        self.source = plan.older if plan.profile in ("upgrade", "rolling") else ""
+        self.source = plan.older if plan.profile in UPGRADES else ""
         self.disk = plan.folder / "data" / place.name
         self._old_disk = plan.folder / "data" / f"{place.name}.old"
         self._log = plan.folder / "records" / f"{place.name}.log"

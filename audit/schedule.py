@@ -7,7 +7,7 @@ import itertools
 from random import Random
 from typing import NamedTuple
 
-from audit.plan import CROWDS
+from audit.plan import CROWDS, UPGRADES
 
 NODES = ("ledger", "host", "global", "sandbox", "models")
 FOREVER = 1e6
@@ -22,7 +22,8 @@ PROFILES = {
     "bulk": "mostly on hosts, with many values of 1.5 MB",
     "deposed": "hosts lose the ledger but not their clients, and the door refuses by chance",
     "upgrade": "a storm, in which every node stops and starts on new code; needs --older",
-    "rolling": "a storm, in which one node at a time starts on new code; needs --older",
+    "staged": "the same, but the ledger's members follow the nodes, one at a time",
+    "rolling": "the same, but every node goes alone",
     "clocks": "a storm, with each node's wall clock up to 8 s wrong, and jumping",
     "overload": "a storm, with three slots an instance",
     "tangle": "many links cut for good, one way or both, around a core that is whole",
@@ -77,7 +78,7 @@ class Drawing:
             at += dice.expovariate(1 / gap)
         if plan.profile == "deploy":
             faults += self.deploy()
-        if plan.profile in ("upgrade", "rolling"):
+        if plan.profile in UPGRADES:
             faults += self.upgrade()
         return sorted([*faults, *self.lasting(), *self.long_absence()], key=lambda fault: fault.at)
 
@@ -157,6 +158,10 @@ class Drawing:
         at, how = self.plan.seconds * 0.7, self.dice.choice(["tree", "gently"])
         if self.plan.profile == "upgrade":
             return [Fault(at, 1, "upgrade", self.everyone, how)]
+        if self.plan.profile == "staged":
+            members = self.plan.names("ledger")
+            stages = [self.plan.names(*NODES[1:]), *([name] for name in members)]
+            return [Fault(at + 10 * n, 1, "upgrade", each, how) for n, each in enumerate(stages)]
         names = self.plan.names("ledger", "global", "sandbox", "models") + self.plan.names("host")
         gap = at / len(names)
         return [Fault(at / 3 + gap * n, 0, "upgrade", [name], how) for n, name in enumerate(names)]
