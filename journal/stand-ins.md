@@ -50,5 +50,10 @@ reported an `early_start` in a peer's run, whose driver is plainly sequential (1
 
 ## Cost
 
-`python benchmarks/engine_calls.py`, on a busy shared machine: about 320 us of the server's CPU for a 2 KB request,
-450 us for 80 KB, 1.7 ms for 800 KB. So the full `peak` needs about 1.4 cores of stand-ins.
+The HTTP face began on aiohttp. It is now 100 lines on httptools, and a request that does not stream has no task. The price is
+that a client may not pipeline. The `sglang`, `vllm-sticky` and `vllm-program` routers all give right answers on `smoke` in front of it.
+Decoding a prompt of 65 KB takes 20 us and naming its blocks 15, so remembering parsed prefixes was not worth building.
+
+On aiohttp, `python benchmarks/engine_calls.py` on a busy shared machine gave about 320 us of the server's CPU for a 2 KB request,
+450 us for 80 KB, 1.7 ms for 800 KB. On httptools it gives 130 to 200, 230 to 260, and 1,180 us. In service, with cold caches,
+a request costs twice that or more: see `model-nodes.md`.

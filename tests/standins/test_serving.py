@@ -157,6 +157,8 @@ async def test_the_pages_that_routers_read():
         metrics = await (await http.get("/metrics")).text()
         assert 'vllm:kv_cache_usage_perc{engine="0",model_name="standin"} 0.0' in metrics
         assert (await http.post("/v1/chat/completions", json={"messages": []})).status == 400
+        broken = {"messages": [{}], "response_format": {"json_schema": {"schema": {"$ref": "x"}}}}
+        assert (await http.post("/v1/chat/completions", json=broken)).status == 500
         await http.post("/reset_prefix_cache")
         assert (await Chat(engine, "a").ask(text(1, 64)))[0].timing.cached_tokens == 0
 

@@ -1,6 +1,7 @@
 """One stand-in's HTTP face: the OpenAI chat API in vLLM's dialect, and retention hints."""
 
 import asyncio
+import logging
 import time
 from collections.abc import Callable
 from contextlib import aclosing
@@ -14,6 +15,8 @@ from stoker.standins.core import Phase
 from stoker.standins.generation import Generation, Message, Options, read_prompt
 from stoker.standins.http import TEXT, Connection
 from stoker.standins.runner import Runner
+
+log = logging.getLogger(__name__)
 
 MODEL = "standin"
 
@@ -86,6 +89,9 @@ class Routes:
             handler(client, body)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             _refuse(client, str(error))
+        except Exception:  # Closing the connection would pass for a crash.
+            log.exception("cannot answer %s", route.decode())
+            client.reply(b"500: Internal Server Error", 500, TEXT)
 
     def _chat(self, client: Connection, body: bytes) -> None:
         runner, chat = self._runner, _decode_chat(body)
