@@ -110,9 +110,9 @@ class History(Struct):
 
     def _forget(self, agent: str) -> list[Entry]:
         journal = self.journals.pop(agent, [])
-        self.size -= sum(map(weight, journal))
-        for entry in journal:  # The log's tail may name these for minutes yet.
-            entry.value, entry.state = b"", None
+        for entry in journal:
+            self.size -= weight(entry)
+            entry.value, entry.state = b"", None  # The log's tail may name it for minutes yet.
         if restart := self.restarts.pop(agent, None):
             self.size -= weight(restart)
         return journal

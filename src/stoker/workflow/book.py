@@ -68,6 +68,9 @@ class Book:
         call.after = self.cause
         if work.holes:
             self._link(work)
+        elif work.lane is None and not self._queue and not self.frozen:
+            self._start(work)  # Nothing is before it, and its start can release nothing else.
+            return future
         if work.lane is not None:
             work.lane.append(work)
         self._queue.append(work)

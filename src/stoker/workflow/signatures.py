@@ -40,6 +40,8 @@ class Signature:
                 raise ConfigError(f"{name}: arguments are stored by name, so `{p}` cannot be used")
         self._names = [p.name for p in parameters]
         self._positional = [p.name for p in parameters if p.kind is p.POSITIONAL_OR_KEYWORD]
+        self._arity = len(self._names) if self._positional == self._names else None
+        """How many arguments make a call that needs no checking of names."""
         self._required = [p.name for p in parameters if p.default is p.empty]
 
     @cached_property
@@ -79,9 +81,9 @@ class Signature:
     def encode(
         self, args: tuple[Any, ...], kwargs: dict[str, Any], holes: list[Any] | None = None
     ) -> bytes:
-        if not kwargs and len(args) == len(self._positional) == len(self._names):
+        if not kwargs and len(args) == self._arity:
             if len(args) == 1:
-                codec, key, what = self._parameters[self._names[0]]
+                ((codec, key, what),) = self._parameters.values()
                 data = b"{%b%b}" % (key, codec.encode(args[0], what, holes))
                 return check_size(data, self._args_what)
             fields = []
