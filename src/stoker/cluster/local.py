@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from stoker.cluster.configfile import write_config
 from stoker.cluster.processes import Child
-from stoker.cluster.runtime import START_ENV
+from stoker.cluster.runtime import HASH_SEED, START_ENV
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError, Unavailable
 from stoker.ledger.binary import find_etcd
@@ -90,7 +90,7 @@ class LocalCluster:
                 self.children[name] = Child(
                     [*command, name],
                     self.data / "logs" / f"{name}.log",
-                    {**START_ENV, **os.environ, **self._env, **launch.env},
+                    {**START_ENV, **os.environ, **HASH_SEED, **self._env, **launch.env},
                     launch.prefix,
                 )
 

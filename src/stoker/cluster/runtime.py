@@ -13,13 +13,11 @@ import uvloop
 
 from stoker.errors import ConfigError, StokerError
 
-START_ENV = {
-    # An agent that iterates over a set of strings must replay alike on every host.
-    "PYTHONHASHSEED": "0",
-    # A large heap is mostly cold, and huge pages spare it many walks of the page table.
-    "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
-}
-"""Settings that take effect only as a process starts. The operator's own values win."""
+HASH_SEED = {"PYTHONHASHSEED": "0"}
+"""An agent that iterates over a set of strings must replay alike on every host."""
+START_ENV = HASH_SEED | {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
+"""Settings that take effect only as a process starts. A large heap is mostly cold, and huge pages
+spare it many walks of the page table."""
 
 
 def run(main: Coroutine[Any, Any, None]) -> None:
