@@ -43,7 +43,6 @@ class FullCollections:
 
 
 async def collect_garbage(work: Callable[[], int]) -> None:
-    gc.collect()
     gc.disable()
     gc.freeze()
     base = sys.getallocatedblocks()
