@@ -1,6 +1,7 @@
 """Endpoints on real loopback sockets."""
 
 import asyncio
+import gc
 from contextlib import AsyncExitStack, suppress
 
 import psutil
@@ -13,7 +14,7 @@ from stoker.errors import ConfigError
 from stoker.limits import MIB
 from stoker.net import tcp
 from stoker.net.frames import PING
-from stoker.net.link import Hello, read_hello
+from stoker.net.link import Hello, Link, read_hello
 from stoker.net.tcp import TcpEndpoint
 from stoker.protocol.requests import Told
 from tests.net.test_frames import stream_of
@@ -171,3 +172,16 @@ async def test_an_address_in_use_and_missing_files_are_named(node, tmp_path):
         await node(a.address)
     with pytest.raises(ConfigError, match=r"ca\.crt"):
         TcpEndpoint(a.address, tls_files(tmp_path))
+
+
+async def test_failed_dials_leave_no_cycles(node, until):
+    a = await node()
+    gc.collect()
+    gc.disable()
+    try:
+        a.send(new_address(), Told(1, b""))
+        await until(lambda: a.counters["net_dials_failed"] >= 4)
+        links = [each for each in gc.get_objects() if type(each) is Link and each._owner is a]
+    finally:
+        gc.enable()
+    assert len(links) <= 1

@@ -277,7 +277,7 @@ class TcpEndpoint:
 async def _open_socket(host: str, port: int) -> socket.socket:
     """Only the TCP handshake has the short deadline, not the name's look-up or TLS."""
     loop = asyncio.get_running_loop()
-    failure: OSError = ConnectionError(f"{host} has no address")
+    cause = f"{host} has no address"
     for family, kind, _, _, target in await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM):
         sock = socket.socket(family, kind, socket.IPPROTO_TCP)
         try:
@@ -289,5 +289,5 @@ async def _open_socket(host: str, port: int) -> socket.socket:
             sock.close()
             if not isinstance(error, OSError):
                 raise
-            failure = error
-    raise failure
+            cause = repr(error)  # The error itself would make a cycle with this frame.
+    raise ConnectionError(cause)
