@@ -15,7 +15,7 @@ from stoker.ledger.supervisor.admission import (
     after_barrier,
     without_majority,
 )
-from stoker.ledger.supervisor.upkeep import Padding
+from stoker.ledger.supervisor.upkeep import Padding, compaction_due
 
 CLUSTER, ME = 7, 1
 
@@ -119,3 +119,10 @@ def test_steering_moves_on_once_and_learns_patience():
     for _ in range(100):
         steering.answered(0.005)
     assert steering.deadline_s(0) == short
+
+
+def test_a_ledger_is_compacted_once_it_has_grown_in_proportion():
+    assert not compaction_due(20, 5000, 1000)
+    assert compaction_due(30, 1200, 1000)
+    assert not compaction_due(200, 1100, 1000)
+    assert compaction_due(300, 1000, 1000)

@@ -17,7 +17,6 @@ from stoker.ledger.wire import etcd_pb2 as pb
 log = logging.getLogger(__name__)
 
 _HOLD_S = 30.0
-_COMPACTION_GAP_S = 30.0
 _TIMEOUT_S = 5.0
 _CHORE_TIMEOUT_S = 600.0
 _PADDING_AT_ONCE = 64
@@ -45,6 +44,12 @@ class Padding:
         return max(0, -self._balance)
 
 
+def compaction_due(gap_s: float, used_bytes: int, compacted_bytes: int) -> bool:
+    """A pass reads every key and value, so a large ledger waits until it has grown in proportion.
+    The gap is from the last pass's start, and `compacted_bytes` is what that pass left."""
+    return gap_s >= (30 if used_bytes > compacted_bytes * 9 / 8 else 300)
+
+
 class Upkeep:
     """Each member shrinks its own file. The leader's supervisor does what is done only once."""
 
@@ -57,12 +62,14 @@ class Upkeep:
         self._padding = Padding()
         self._leading = self._tight = self._full = False
         self._hold = (0, 0.0)
+        self._used_bytes = self._compacted_bytes = 0
 
     async def step(self, status: pb.StatusResponse) -> None:
         """Call it about once a second. Raises `LedgerUnavailable`."""
         full = any("NOSPACE" in error for error in status.errors)
         leading = status.leader == status.header.member_id
         self._full, self._leading = full, leading
+        self._used_bytes = status.db_size_in_use
         self._tight = full or status.db_size_in_use > self._quota_bytes * 2 // 3
         # Freed pages are reused, so this is worth its pause only when writes have stopped anyway.
         if full and status.db_size_in_use < self._roomy_bytes <= status.db_size:
@@ -83,12 +90,13 @@ class Upkeep:
         await asyncio.gather(*calls)
 
     async def keep_compacting(self) -> None:
-        """A pass reads every key and rewrites the neighbours of dead ones, so passes are rare while
-        there is room. They never overlap, since etcd would queue them without bound."""
-        clock, compacted_at = asyncio.get_running_loop().time, -_COMPACTION_GAP_S
+        """Passes never overlap, since etcd would queue them without bound."""
+        clock = asyncio.get_running_loop().time
+        compacted_at = clock()
         while True:
             await asyncio.sleep(1)
-            if self._leading and (self._tight or clock() - compacted_at >= _COMPACTION_GAP_S):
+            due = compaction_due(clock() - compacted_at, self._used_bytes, self._compacted_bytes)
+            if self._leading and (self._tight or due):
                 compacted_at = clock()
                 with contextlib.suppress(LedgerUnavailable):
                     await self._compact(compacted_at)
@@ -103,6 +111,8 @@ class Upkeep:
                 return
         compaction = pb.CompactionRequest(revision=reply.header.revision, physical=True)
         await self._own.call("KV/Compact", compaction, pb.Ack, _CHORE_TIMEOUT_S)
+        if status := await self._own.status():
+            self._compacted_bytes = status.db_size_in_use
 
     async def _disarm(self) -> None:
         sizes = [status.db_size for status in await self._ledger.statuses() if status]
