@@ -44,6 +44,31 @@ second. With slicing it ran at full rate. Slices put cold work last, so thrash n
 - Slices first took only the slots that jobs left over, and starved when slots were scarce.
 - The cold step itself pays: a 166,000-token miss takes about 9.5 s in place of 8.3 s.
 
+## The cold step itself
+
+At 46,000 sessions, three quarters of the late steps are the misses themselves. `peak n=46000 gate=0 door=0`, scale 0.04, 1,500 s
+measured, one seed; runs that should be equal differ by about 0.05 in the late share.
+
+| Change | Late, % | short p99_warm | Kept |
+|---|---|---|---|
+| None | 1.41 | 3.66 | |
+| A cold job that has waited 2 s, or 1.2 s, lets newer ones pass | 1.30, 1.26 | 3.53, 3.47 | 1.5 s |
+| And slices yield in the engine for 20 times their length, not 8 | 1.20 | 3.32 | yes |
+| The same for 2, or 60 times | 2.26, 1.22 | 4.49, 3.37 | no |
+| Evict small contexts first (rank times size to the 0.5, 1), or large (-0.4, -0.8) | 1.56, 2.30, 1.43, 1.30 | | no |
+| Offer waiting cold jobs to peers from 0.7 s of backlog | 1.54 | 4.03 | only from 5 s |
+| Move more readily; less readily | 1.54; 1.31 | | no |
+| Re-warm sooner; slices twice as long; weigh full caches more; pack siblings harder | 1.30; 1.45; 1.31; 1.48 | | no |
+| Send the last 45% of every cold prompt whole | 1.79 | 4.29 | see below |
+
+I expected small victims to win, since a small miss is seldom late. They come back as often and free less. A move loses the
+prefixes and whatever part of the context was left, so it pays only after a fault, when one server has 30 s of backlog and another none.
+
+A sliced step is late against its own service time as soon as its prefill is twice its reply, because the slices do not count as
+service. In `cold-chats` that was 4% of short steps, and without slicing 2% were late by waiting for others. Sending the last 40%, 45%
+or 60% whole gave a short p99 of 3.8, 3.6 and 3.3 against 5.6 (scale 0.01), and 72% was no better than 60%. It hurts `peak`, so a server does it only while over
+0.5% of its steps would be late otherwise. The user's wait is the same either way, and the hit rate shows more of the misses.
+
 ## Re-warming: a wrong guess
 
 We expected warming just in time to be the new idea that beats clairvoyant eviction. It earns nothing in

@@ -95,6 +95,8 @@ tickets when its share was due; a unit test counted 420 tries a session, now und
 
 ## Small fleets
 
+[crowds.md](crowds.md) continues this section, and replaces its window.
+
 An audit sent 80 users at once to 9 slots, on real processes. Short steps ran at 30x, and when the count of
 turns fell below the door's floor of 32, it let in 43 more. The door now also has a window on working turns,
 which starts at half the slots. The first crowd is still let in (79 of 80, short p99 20x over the run): those
