@@ -127,7 +127,9 @@ class Folder:
         self._sealed, self._inherited_cuts, log.grown_bytes = log.applied, [], 0
 
     def _count_young(self) -> int:
-        room, count = self._working_bytes, 0
+        """A shard that holds less than a stretch would copy it all, so it gets more room."""
+        working, count = self._working_bytes, 0
+        room = max(working, min(4 * working, 5 * STRETCH_BYTES_MIN // 2))
         for stretch in reversed(self._stretches[-STRETCHES_MAX:]):
             room -= stretch.size
             if room <= 0:
