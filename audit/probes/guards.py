@@ -203,7 +203,8 @@ async def refusals_to_start(lab):
             code, text = await lab.command(
                 "node", path, node.name, prefix=["timeout", "20", *prefix]
             )
-            lab.expect(f"{claim}: {text.strip()[-70:]}", [code, "Traceback" in text], [1, False])
+            traceback = "".join(text.partition("Traceback")[1:])
+            lab.expect(f"{claim}: {text.strip()[-70:]}", [code, traceback], [1, ""])
 
 
 async def private_caches(lab):

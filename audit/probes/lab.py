@@ -23,7 +23,7 @@ class Lab:
 
     def expect(self, claim, got, wanted):
         self.held.append(got == wanted)
-        detail = "" if got == wanted else f": {str(got)[-700:]}, not {str(wanted)[:300]}"
+        detail = "" if got == wanted else f": {str(got)[-2000:]}, not {str(wanted)[:300]}"
         print(f"  {'holds ' if got == wanted else 'BROKEN'} {claim}{detail}", flush=True)
 
     def name(self):
