@@ -19,9 +19,11 @@ agent's loop 28% and the policy 27%.
 |---|---|---|
 | Send a commit's new steps after all its agents have run, not after each | -6% | yes |
 | Also end its steps in a pass of their own; structs for `Call`, `Future` and `Callback`; enum members read once | -14% with the row above | yes |
-| Split the middle pass in three (journal, agent, new calls), for plain step results only | -3%, -2% and 0% in three pairs | no: a second copy of the delivery logic |
+| Split the middle pass in three (journal, agent, new calls), for plain step results only (`experiments/host-passes`, a sketch for timing that ignores parking) | 0 to -3% in six pairs | no: a second copy of the delivery logic |
+| Passes over 48 records at a time, so that their data stays in cache | +3 to +6% in three pairs | no |
 | Huge pages, on a 350 MB heap | -3% | They pay on a real host's heap, and every node now asks for them |
 | Setting the running loop and generator hooks once a commit | 1.2 us, by timing the calls; not built | no |
+| No `getpid` in asyncio's look-up of the running loop, by preloading a cached one. A profiler that stops the process blamed it for 9% | -1.5% | no |
 | Spans made from the journal on demand | a span is one C call and 20 KB a session; not built | no |
 
 Passes help although they do the same work. My reading is that one record's whole way is more code than the processor's
@@ -35,8 +37,12 @@ On real processes, side by side on four cores each and then swapped, a host's st
 passes have nothing to share, and the core is under half of the host's time. The rest is waking, sockets, the ledger's client and
 long polls.
 
-The aim was a third. What remains is spread over 110 calls, and only compiling them would remove much. That would cost
+With the policy's own trimming, a step is now 3,200 bytecodes in 91 calls. The aim was a third off. What remains is spread over those calls, and only compiling them would remove much. That would cost
 every install a compiler or a wheel for each platform, and was not tried.
+
+**Folding cost more than any of this on `no-op`.** Four shards beat six by 15%, which a difference of two keys a commit could not explain.
+With six, a shard's working sessions held less than one stretch of the log, so no stretch counted as young and every live journal was
+copied. Keeping up to 20 MiB in that case gave 3,869 and 3,846 steps a CPU-second against 3,308 and 3,319, alternately.
 
 ## Pauses
 
