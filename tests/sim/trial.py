@@ -34,6 +34,8 @@ KNOBS = {
     "stoker.host.steward.EVICT_AFTER_S": 1.0,
     "stoker.host.folding.CHUNKS_MAX": 2,
     "stoker.host.folding.STRETCHES_MAX": 2,
+    "stoker.host.holdings.UNLOAD_SESSIONS": 1,
+    "stoker.host.holdings.UNLOAD_GAP_S": 0.3,
     "stoker.host.log.PIECE_BYTES": 150,
     "stoker.host.session.LONG_SLEEP_S": 0.5,
     "stoker.sandbox.node.SWEEP_S": 2.0,

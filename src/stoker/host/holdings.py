@@ -15,6 +15,8 @@ from stoker.host.steward import Steward
 from stoker.ledger.interface import ledger_of
 
 PACED_SESSIONS_MIN = 16
+UNLOAD_SESSIONS = 4
+UNLOAD_GAP_S = 0.001
 
 Spawn = Callable[[Coroutine[None, None, None]], asyncio.Task[None]]
 
@@ -41,6 +43,7 @@ class Holdings:
         self._spawn = spawn
         self._poke_hosts = poke_hosts
         self._logs: dict[int, ShardLog] = {}
+        self._unloading: dict[int, Shard] = {}
         self._tasks: dict[int, asyncio.Task[None]] = {}
 
     def _pace(self) -> tuple[float, float]:
@@ -51,7 +54,10 @@ class Holdings:
         return -self._rt.wall() % beat_s if paced else 0.0, beat_s
 
     def held(self) -> dict[int, int]:
-        self._logs = {number: log for number, log in self._logs.items() if not log.gone}
+        """A shard must not come back while its old sessions still have steps in the table."""
+        self._logs = {
+            n: log for n, log in self._logs.items() if not log.gone or n in self._unloading
+        }
         return {number: log.head.epoch for number, log in self._logs.items()}
 
     def busy(self, shard: int) -> bool:
@@ -79,10 +85,25 @@ class Holdings:
 
     def stop_all(self) -> None:
         for shard in list(self.stewards):
-            self._stop(shard)
+            self._abandon(shard)
+        for abandoned in self._unloading.values():
+            abandoned.unload(len(abandoned.abandoned))
 
     def _stop(self, shard: int) -> None:
-        if (steward := self.stewards.pop(shard, None)) is not None:
-            self._tasks.pop(shard).cancel()
-            steward.shard.abandon()
-            steward.settled.set()
+        if shard in self.stewards:
+            self._abandon(shard)
+            self._spawn(self._unload(self._unloading[shard]))
+
+    def _abandon(self, shard: int) -> None:
+        steward = self.stewards.pop(shard)
+        self._tasks.pop(shard).cancel()
+        self._unloading[shard] = steward.shard
+        steward.shard.abandon()
+        steward.settled.set()
+
+    async def _unload(self, shard: Shard) -> None:
+        """In one go, a large shard would stop the host for long enough to lose it the others."""
+        while shard.abandoned:
+            await asyncio.sleep(UNLOAD_GAP_S)
+            shard.unload(UNLOAD_SESSIONS)
+        del self._unloading[shard.number]

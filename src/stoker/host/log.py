@@ -106,6 +106,8 @@ class ShardLog:
         )
 
     def append(self, item: Item) -> None:
+        if self._leaving:
+            return
         if not self._queue:
             self._wake(self)
         self._queue.append(item)
@@ -120,7 +122,7 @@ class ShardLog:
         self._wake(self)
 
     def leave(self, done: Callable[[], None]) -> None:
-        """Commit the records that wait, then let the shard go."""
+        """Commit the records that wait, and no later ones. Then let the shard go."""
         self._leaving = True
         self._chores.clear()
         self.barrier(done)

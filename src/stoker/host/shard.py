@@ -33,6 +33,7 @@ class Shard:
         self.sessions: dict[str, Session] = {}
         self.rows: dict[str, Row] = {}
         """Of the sessions that are not in memory."""
+        self.abandoned: list[Session] = []
         self.alarms: dict[str, Timer] = {}
         self.live = 0
         self.owned = True
@@ -81,13 +82,11 @@ class Shard:
         self._rt.dispatch.announce(sorted(orphans, key=lambda step: step.instance is None))
 
     def abandon(self) -> None:
-        """Another host has the shard, or is about to."""
+        """Another host has the shard, or is about to. Until `unload` reaches them its sessions are
+        like those of a host that does not know it is deposed: nothing that they propose commits."""
         self.owned = False
         del self._rt.shards[self.number]
-        for session in self.sessions.values():
-            session.unload()
-            session.binder.stop()
-            del session.binder
+        self.abandoned = list(self.sessions.values())
         for alarm in self.alarms.values():
             alarm.cancel()
         for id in list(self.watchers):
@@ -96,6 +95,14 @@ class Shard:
         self.rows.clear()
         self.alarms.clear()
         self.orphans.clear()
+
+    def unload(self, count: int) -> None:
+        """Let go of some abandoned sessions. A working one takes a millisecond or two."""
+        for _ in range(min(count, len(self.abandoned))):
+            session = self.abandoned.pop()
+            session.unload()
+            session.binder.stop()
+            del session.binder
 
     def _on_items(self, items: list[Item]) -> None:
         self._rt.committed.append((self, items))

@@ -1,0 +1,26 @@
+"""A host lets go of a shard's sessions a few at a time."""
+
+import asyncio
+from collections import Counter
+
+from stoker.host.holdings import UNLOAD_SESSIONS
+from stoker.host.session import Session
+from tests.host.rig import reach, simulated
+
+
+@simulated(shards=1)
+async def test_a_deposed_host_unloads_its_sessions_in_slices(c, monkeypatch):
+    sessions = [await c.user.open("once", {"label": f"s{n}", "seconds": 60}) for n in range(40)]
+    unloaded, unload = Counter(), Session.unload
+
+    def counting(self, for_good=False):
+        unloaded[asyncio.get_running_loop().time()] += not self.shard.owned
+        unload(self, for_good)
+
+    monkeypatch.setattr(Session, "unload", counting)
+    for name in c.hosts:
+        await c.fault("pause", "host", [name], 5)
+    await reach(lambda: unloaded.total() >= len(sessions))
+    assert max(unloaded.values()) == UNLOAD_SESSIONS
+    assert [await s.result() for s in sessions] == [f"s{n}@1" for n in range(40)]
+    assert {count for name, count in c.runs.items() if name.startswith("began")} == {1}
