@@ -65,6 +65,9 @@ class Holdings:
             session.turn for session in self._rt.shards[shard].sessions.values()
         )
 
+    def recovering(self) -> bool:
+        return any(shard.recovering for shard in self._rt.shards.values())
+
     def acquire(self, shard: int, head: Head) -> None:
         log = self._logs[shard] = ShardLog(shard, head, ledger_of(self.committers, shard).wake)
         log.on_lost = partial(self._stop, shard)
