@@ -167,6 +167,7 @@ def main():
         print(f"{rig.replay_us():.1f} us a replayed entry")
         for shard in list(rig.rt.shards.values()):
             shard.abandon()
+            shard.unload(len(shard.abandoned))
 
 
 if __name__ == "__main__":
