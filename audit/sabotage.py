@@ -38,7 +38,7 @@ EDITS = {
 _THRESHOLDS = {
     "host/steward.py": {"FOLD_EVERY_S": 2.0, "EVICT_AFTER_S": 1.0, "SLICE_BYTES": 2000},
     "host/folding.py": {"TRIM_KEYS": 10, "CHUNKS_MAX": 4},
-    "host/holdings.py": {"PACED_SESSIONS_MIN": 2},
+    "host/holdings.py": {"PACED_SESSIONS_MIN": 2, "UNLOAD_SESSIONS": 1, "UNLOAD_GAP_S": 0.3},
     "host/log.py": {"PIECE_RECORDS_MAX": 4},
     "host/rounds.py": {"STEPS_A_SYNC": 8, "SLICE_KEYS": 2},
     "sandbox/worker/pace.py": {"CROWD": 2},
