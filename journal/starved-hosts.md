@@ -36,6 +36,13 @@ host, 0.99 s for a paused one and 1.28 s for an isolated one.
 I considered two other signals, and built neither. A ping on the hosts' own connection shows that a process lives, not that it can
 commit. A wait in proportion to the cost of the replay would slow every real failover.
 
+## A host that comes back
+
+In whole `peak` a killed host returned, and each of the other three gave it a shard in the same moment. "One at a time" had been a
+rule for each giver, so the newcomer replayed three large shards together, and all their sessions waited for the last. Now every host works
+out the same `next_giver` from the ledger's view, and nobody gives while any beat says that a replay is under way
+(`tests/host/test_balance.py`). Staggered timers would have done the same only while beats were on time.
+
 ## Clients in an outage
 
 When the ledger has no majority, every waiting request fails and tries again. Each did so about three times a second, so 8,000 of them

@@ -30,8 +30,8 @@ CONFIRMED_S = 2.0
 BEATS_BEHIND_MAX = 4
 """Hosts notice a lost instance at slightly different times, so a difference must last."""
 BALANCE_GAP_S = 1.0
-"""A working shard costs its next owner a replay, so it moves for balance only when no shard has
-changed hands for this long."""
+"""A working shard costs its next owner a replay, so only one at a time moves for balance, and only
+when no shard has changed hands or been replayed, and no host has come or gone, for this long."""
 _BEATS = b"beat/"
 
 
@@ -44,6 +44,7 @@ class Beat(Struct, array_like=True):
     reach: dict[str, int]
     """How many instances of each pool it reaches. Empty while it drains."""
     cut_off: bool = False
+    recovering: bool = False
 
 
 @dataclass(slots=True)
@@ -62,6 +63,7 @@ class Holder(Protocol):
         """The epoch of each shard that it runs or is still letting go of."""
 
     def busy(self, shard: int) -> bool: ...
+    def recovering(self) -> bool: ...
     def acquire(self, shard: int, head: Head) -> None: ...
     def give_up(self, shard: int) -> None: ...
     def lose(self, shard: int) -> None: ...
@@ -130,7 +132,7 @@ class Ownership:
         self._beats_behind = self._beats_behind + 1 if behind else 0
         fit = able and self._beats_behind < BEATS_BEHIND_MAX
         beat = Beat(ctx.incarnation, ctx.endpoint.address, self._count, fit, self._home, reach)
-        beat.cut_off = self.cut_off
+        beat.cut_off, beat.recovering = self.cut_off, self._holder.recovering()
         put = Put(_BEATS + ctx.node.name.encode(), stored.encode(beat))
         beats, found = (await ctx.ledgers[0].txn([], [put], [Range.prefix(_BEATS), heads])).reads
         self._count += 1  # only now, so that a host which hears no answers looks dead
@@ -164,7 +166,7 @@ class Ownership:
             self._patience.heard_after(gap_s, now)  # what slowed our beat may slow theirs
         elapsed_s = min(gap_s, 1.5 * BEAT_S)
         limit_s = self._patience.limit_s(now)
-        self.hosts = {}
+        before, self.hosts = self.hosts, {}
         for key, value in beats:
             beat, watch = stored.decode(value, Beat), self._watches.get(key)
             if watch is None or watch.beat.incarnation != beat.incarnation:
@@ -178,6 +180,8 @@ class Ownership:
             watch.beat = beat
             if not watch.dead:
                 self.hosts[beat.incarnation] = beat
+        if before.keys() != self.hosts.keys() or any(b.recovering for b in self.hosts.values()):
+            self._moved_s = now
 
     def _observe_head(self, shard: int, value: bytes) -> None:
         if value == self._values[shard]:
@@ -200,21 +204,26 @@ class Ownership:
         unfinished = [s for s, head in enumerate(self.heads) if head.owner == me and s not in held]
         hosts = {name: placement.Candidate(b.fit, b.home) for name, b in self.hosts.items()}
         moves = placement.plan(owners, hosts, len(self._ctx.ledgers), me)
-        self._give(moves.give, hosts[me].fit if me in hosts else True)
+        if moves.give:
+            self._give(moves.give, self._working_allowed(owners, hosts))
         wanted = [shard for shard in sorted({*moves.take, *unfinished}) if shard not in held]
         await asyncio.gather(*map(self._take, wanted))
 
-    def _give(self, shards: list[int], fit: bool) -> None:
-        now, holder = asyncio.get_running_loop().time(), self._holder
-        busy = [shard for shard in shards if holder.busy(shard)]
-        if fit:
-            calm = now - self._moved_s > BALANCE_GAP_S * self._patience.limit_s(now) / SUSPECT_S
-            allowed = 1 if calm else 0
-        else:
-            allowed = 1 if holder.draining() else len(busy)
+    def _working_allowed(self, owners: list[str], hosts: dict[str, placement.Candidate]) -> int:
+        """How many working shards this host may give up now."""
+        me, now = self._ctx.incarnation, asyncio.get_running_loop().time()
+        if me in hosts and not hosts[me].fit:
+            return 1 if self._holder.draining() else len(owners)
+        calm = now - self._moved_s > BALANCE_GAP_S * self._patience.limit_s(now) / SUSPECT_S
+        return int(calm and placement.next_giver(owners, hosts, len(self._ctx.ledgers)) == me)
+
+    def _give(self, shards: list[int], working_allowed: int) -> None:
+        busy = [shard for shard in shards if self._holder.busy(shard)]
+        if busy[:working_allowed]:
+            self._moved_s = asyncio.get_running_loop().time()
         for shard in shards:
-            if shard not in busy[allowed:]:
-                holder.give_up(shard)
+            if shard not in busy[working_allowed:]:
+                self._holder.give_up(shard)
 
     async def _take(self, shard: int) -> None:
         old, key = self.heads[shard], head_key(shard)

@@ -71,3 +71,8 @@ def plan(owners: Sequence[str], hosts: Mapping[str, Candidate], ledgers: int, me
     if surplus > 0:
         return Moves([], sorted(mine, key=lambda shard: shard not in foreign)[:surplus])
     return Moves([], [shard for shard in foreign if homes(shard)][:1])
+
+
+def next_giver(owners: Sequence[str], hosts: Mapping[str, Candidate], ledgers: int) -> str | None:
+    """The one host whose turn it is to give a working shard up."""
+    return next((name for name in sorted(hosts) if plan(owners, hosts, ledgers, name).give), None)

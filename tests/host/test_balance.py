@@ -1,0 +1,33 @@
+"""Working shards move for balance one at a time in the whole cluster."""
+
+import asyncio
+
+from stoker.host.shard import shard_of
+from stoker.host.steward import Steward
+from tests.host.rig import reach, simulated
+
+REPLAY_S = 5
+
+
+@simulated(shards=12, hosts=4, policy="blind")
+async def test_a_returning_host_replays_one_shard_at_a_time(c, monkeypatch):
+    ids = {shard_of(id, 12): id for id in map(str, range(200))}.values()
+    sessions = [await c.user.open("once", {"label": id, "seconds": 100}, id=id) for id in ids]
+    name = next(iter(c.hosts))
+    c.kill(name)
+    await reach(lambda: [host.stats().shards for host in c.hosts.values()] == [4, 4, 4])
+    await asyncio.sleep(REPLAY_S)
+    replaying, at_once, recover = set(), [], Steward._recover
+
+    async def slowly(self):
+        replaying.add(self)
+        at_once.append(len(replaying))
+        await asyncio.sleep(REPLAY_S)
+        await recover(self)
+        replaying.remove(self)
+
+    monkeypatch.setattr(Steward, "_recover", slowly)
+    c.start(name)
+    await reach(lambda: [host.stats().shards for host in c.hosts.values()] == [3, 3, 3, 3])
+    assert at_once == [1, 1, 1]
+    assert [await s.result() for s in sessions] == [f"{id}@1" for id in ids]
