@@ -66,7 +66,7 @@ class Holdings:
         )
 
     def recovering(self) -> bool:
-        return any(shard.recovering for shard in self._rt.shards.values())
+        return bool(self._unloading) or any(shard.recovering for shard in self._rt.shards.values())
 
     def acquire(self, shard: int, head: Head) -> None:
         log = self._logs[shard] = ShardLog(shard, head, ledger_of(self.committers, shard).wake)

@@ -96,10 +96,12 @@ class Shard:
         self.alarms.clear()
         self.orphans.clear()
 
-    def unload(self, count: int) -> None:
-        """Let go of some abandoned sessions. A working one takes a millisecond or two."""
-        for _ in range(min(count, len(self.abandoned))):
+    def unload(self, count: float) -> None:
+        """Let go of some abandoned sessions. A working one takes a millisecond or two, and counts
+        for eight idle ones."""
+        while self.abandoned and count > 0:
             session = self.abandoned.pop()
+            count -= 1 if session.turn else 1 / 8
             session.unload()
             session.binder.stop()
             del session.binder
