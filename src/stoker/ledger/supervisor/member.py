@@ -28,7 +28,7 @@ _TUNING = (
     # Entries stay in memory until the next snapshot, and ours are whole batches.
     "--snapshot-count=1000",
     # No write is applied while the file is being synced, so keep each sync small.
-    "--backend-batch-interval=10ms",
+    "--backend-batch-interval=25ms",
     # Its check refuses a learner for 5 s after any member connects, and while any is down.
     "--strict-reconfig-check=false",
     # The JSON gateway would let any web page write to a ledger on loopback.

@@ -28,6 +28,7 @@ from stoker.ledger.supervisor.member import (
     etcd_environment,
 )
 from stoker.ledger.supervisor.membership import Membership
+from stoker.ledger.supervisor.shredder import Shredder
 from stoker.ledger.supervisor.upkeep import Upkeep
 from stoker.ledger.supervisor.wal import commit_whole_log, read_log
 
@@ -142,7 +143,7 @@ class Supervisor:
         try:
             async with asyncio.TaskGroup() as tasks:
                 upkeep = Upkeep(self._ledger, membership.ledger, membership.own, self._folder.data)
-                chores = self._tend(membership, upkeep), upkeep.keep_compacting()
+                chores = self._tend(membership, upkeep), upkeep.keep_compacting(), self._shred()
                 running = [tasks.create_task(chore) for chore in chores]
                 code = await etcd.wait()
                 for task in running:
@@ -154,6 +155,12 @@ class Supervisor:
         if code >= 0 and not self._served and not self._short_of_space:
             self._distrusted_until = asyncio.get_running_loop().time() + _DISTRUST_S
         await asyncio.sleep(_POLL_S if self._served else _UPKEEP_S)
+
+    async def _shred(self) -> None:
+        with contextlib.closing(Shredder(self._folder.data)) as shredder:
+            while True:
+                shredder.step()
+                await asyncio.sleep(_UPKEEP_S)
 
     async def _tend(self, membership: Membership, upkeep: Upkeep) -> None:
         while True:

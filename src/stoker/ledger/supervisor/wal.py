@@ -15,7 +15,7 @@ _LENGTH_MASK = (1 << 56) - 1
 def read_log(data_dir: Path) -> Log | None:
     """None if there is no log. A torn tail was never confirmed, and is left out."""
     records: list[pb.WalRecord] = []
-    for segment in reversed(_segments(data_dir)):
+    for segment in reversed(segments(data_dir)):
         records[:0] = (record for record, _ in _records(segment.read_bytes()))
         if any(record.type == pb.WalRecord.ENTRY for record in records):
             break
@@ -46,7 +46,7 @@ def commit_whole_log(data_dir: Path) -> None:
     etcd then drops all that is not so marked. The mark trails the log and is not synced, so that
     would lose confirmed writes which this disk holds.
     """
-    log, segment = read_log(data_dir), _segments(data_dir)[-1]
+    log, segment = read_log(data_dir), segments(data_dir)[-1]
     assert log is not None
     records = list(_records(segment.read_bytes()))
     states = [record.data for record, _ in records if record.type == pb.WalRecord.STATE]
@@ -68,10 +68,10 @@ def commit_whole_log(data_dir: Path) -> None:
 
 def segments_written(data_dir: Path) -> int:
     """How many segments of 64 MB have been filled. This one is safe while the member runs."""
-    return max((int(path.name.partition("-")[0], 16) for path in _segments(data_dir)), default=0)
+    return max((int(path.name.partition("-")[0], 16) for path in segments(data_dir)), default=0)
 
 
-def _segments(data_dir: Path) -> list[Path]:
+def segments(data_dir: Path) -> list[Path]:
     return sorted((data_dir / "member" / "wal").glob("*.wal"))
 
 
