@@ -32,6 +32,9 @@ BEATS_BEHIND_MAX = 4
 BALANCE_GAP_S = 1.0
 """A working shard costs its next owner a replay, so only one at a time moves for balance, and only
 when no shard has changed hands or been replayed, and no host has come or gone, for this long."""
+HEADS_CALM_S = 1.0
+"""A beat brings the first ledger's heads. Reading the others' costs hosts times ledgers, so that
+is done this seldom while nothing moves. A host that takes or frees a shard pokes the rest."""
 _BEATS = b"beat/"
 
 
@@ -83,6 +86,7 @@ class Ownership:
         self._watches: dict[bytes, _Watch] = {}
         self._patience = Patience(SUSPECT_S)
         self._moved_s = -BALANCE_GAP_S
+        self._heads_read_s = -inf
         self._count = 0
         self._beats_behind = 0
         names = [node.name for node in ctx.cluster.nodes if node.role == "host"]
@@ -110,9 +114,12 @@ class Ownership:
 
     async def run(self) -> None:
         while True:
+            poked = self._poked.is_set()
             self._poked.clear()
             try:
                 await self._beat()
+                if poked or self._heads_due():
+                    await self._read_other_heads()
                 await self._move_shards()
             except LedgerUnavailable:
                 # The others are probably stalled too, so their silence means nothing yet.
@@ -138,8 +145,17 @@ class Ownership:
         self._count += 1  # only now, so that a host which hears no answers looks dead
         self._observe_beats(beats)
         self._confirmed_s = asyncio.get_running_loop().time()
+        self._observe_heads(found)
+
+    def _heads_due(self) -> bool:
+        now = asyncio.get_running_loop().time()
+        calm = self._whole and all(head.owner in self.hosts for head in self.heads)
+        return not (calm and now - self._heads_read_s < HEADS_CALM_S < now - self._moved_s)
+
+    async def _read_other_heads(self) -> None:
+        self._heads_read_s, heads = asyncio.get_running_loop().time(), Range.prefix(HEADS)
         others = await asyncio.gather(
-            *(ledger.read([heads]) for ledger in ctx.ledgers[1:]), return_exceptions=True
+            *(ledger.read([heads]) for ledger in self._ctx.ledgers[1:]), return_exceptions=True
         )
         self._whole = True
         for answer in others:
@@ -148,7 +164,9 @@ class Ownership:
             elif isinstance(answer, BaseException):
                 raise answer
             else:
-                found += answer[0]
+                self._observe_heads(answer[0])
+
+    def _observe_heads(self, found: list[tuple[bytes, bytes]]) -> None:
         for key, value in found:
             self._observe_head(int(key[len(HEADS) :]), value)
 
