@@ -18,6 +18,8 @@ R = TypeVar("R", bound=Message)
 _PREFIX_BYTES = 5
 """Before each message: whether it is compressed, and its length."""
 _LAST_LOOK_S = 0.005
+_SILENCE_S = 2.0
+"""After a partition, a silent connection would sit in TCP's backoff. A new one does not."""
 _PING_DELAY_S = 0.5
 """To size its window, etcd pings at every request unless a ping is out already. Answering at once
 would wake both sides twice as often."""
@@ -37,12 +39,16 @@ class _Connection(asyncio.Protocol):
         self._http = Http2()
         self._waiting: dict[int, asyncio.Future[Response]] = {}
         self._arrivals = 0
+        self._silence: asyncio.TimerHandle | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
 
     def data_received(self, data: bytes) -> None:
         self._arrivals += 1
+        if self._silence:
+            self._silence.cancel()
+            self._silence = None
         owed = bool(self._http.pings)
         try:
             for response in self._http.receive(data):
@@ -84,12 +90,14 @@ class _Connection(asyncio.Protocol):
             self._flush()
             return await answer
         except TimeoutError:
-            # After a partition, a silent connection would sit in TCP's backoff. A new one does not.
             if arrivals == self._arrivals and len(self._waiting) == 1:
                 self.abort("it fell silent")
             raise
         finally:
             timer.cancel()
+            if arrivals == self._arrivals and self.open and not self._silence:
+                # Other calls may have more patience, or this one was cancelled.
+                self._silence = loop.call_later(_SILENCE_S, self.abort, "it fell silent")
             del self._waiting[stream], answer  # A failed future and this frame would form a cycle.
             self._http.cancel(stream)
             self._flush()
