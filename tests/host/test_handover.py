@@ -8,9 +8,10 @@ from stoker.host.session import Session
 from tests.host.rig import reach, simulated
 
 
-@simulated(shards=1)
+@simulated(shards=1, policy="blind")
 async def test_a_deposed_host_unloads_its_sessions_in_slices(c, monkeypatch):
-    sessions = [await c.user.open("once", {"label": f"s{n}", "seconds": 60}) for n in range(40)]
+    sessions = [await c.user.open("once", {"label": f"s{n}", "seconds": 600}) for n in range(40)]
+    assert not any(name.startswith("ended") for name in c.runs), "all must still be working"
     unloaded, unload = Counter(), Session.unload
 
     def counting(self, for_good=False):

@@ -29,8 +29,10 @@ from stoker.protocol import stored
 FOLD_EVERY_S = 40.0
 EVICT_AFTER_S = 60.0
 RETRY_S = 0.1
-SLICE_BYTES = 200_000
+SLICE_BYTES = 100_000
 """How much is replayed or folded before the event loop gets a turn."""
+SLICE_GAP_S = 0.015
+"""Between slices that can wait. Back to back, they would take half of a busy host for a while."""
 EVICTION_BYTES = 30_000
 """What an eviction counts for, of a slice."""
 READ_SESSIONS = 64
@@ -102,7 +104,8 @@ class Steward:
         self._sliced_bytes += size
         if self._sliced_bytes > SLICE_BYTES:
             self._sliced_bytes = 0
-            await asyncio.sleep(0)
+            hurried = self.shard.recovering or self._folder.overdue
+            await asyncio.sleep(0 if hurried else SLICE_GAP_S)
 
     async def _recover(self) -> None:
         """The head has moved, so nothing that an earlier owner sent can change what is read."""
