@@ -46,17 +46,32 @@ Tools that end on I/O still wake their worker, and save only the node's and the 
 
 | cause | how it showed | what was done |
 |---|---|---|
-| Python's collector in the stateful worker | over 1% of its steps started 140 to 300 ms late, while the calls grew to 15,000 | what is over 0.4 s old is frozen, and looked at only when the heap outgrows the calls. The latest start is then 20 to 35 ms |
-| A turn's first stateful call | 11 ms more, on 0.4 to 0.7% of all steps: its binding is proposed just after a commit, and waited a whole beat | such a commit does not wait for the beat |
+| Python's collector in the stateful worker | over 1% of its steps started 140 to 300 ms late, while the calls grew to 15,000 | what is over 0.4 s old is frozen, and looked at only when the heap outgrows the calls. The latest start is then 17 to 35 ms |
+| A turn's first stateful call | 11 ms more, on 0.4 to 0.7% of all steps: its binding is proposed just after a commit, and waited a whole beat | such a commit does not wait for the beat. It still starts 7 to 10 ms later than other calls, for that commit and the sandbox's read of the binding |
 | The sweep of idle sessions | found by reading: one pass over every object, every 30 s | 200 sessions at a time |
 
 The node's own way of collecting does not suit workers. It turns automatic collection off, which a synchronous tool would run without,
 and lets a gigabyte of old cycles gather, which in a tool may hold files and sockets.
 
+## Result
+
+Whole commits, alternately, three times each. Other parts changed between them too, and the later one's door let fewer steps through.
+
+| | 6b8b5c6 | 1bcbb71 |
+|---|---|---|
+| the run above: tool steps a second | 1,340, 1,396, 1,381 | 1,111, 1,125, 1,092 |
+| node and workers, cores | 0.82, 0.78, 0.78 | 0.64, 0.62, 0.55 |
+| the same, us a step | 615, 560, 568 | 578, 553, 503 |
+| a stateful step's overhead, p99 ms | 263, 124, 150 | 37, 35, 30 |
+| `stoker bench no-op`: node and worker, us a step | 86, 90, 88 | 77, 78, 76 |
+
+The aims were 0.4 cores for a node's share and 55 us, and both are missed. What is left follows the beats and not the steps: a worker still
+wakes about 300 times a second, and the node 400. Fewer, fuller nodes or a longer `commit_every_ms` would lower it; neither was measured here.
+
 ## Wrong guesses
 
 - **That leases and bindings load the ledger.** A node renews for all its sandboxes at once, 2.5 times a second, and reads a binding about once a turn.
 - **That a lapse stops a full node for long.** With 18,000 stateful calls it is two pauses, of 78 and 93 ms.
-- **That `no-op` had much to give.** Its calls are batched already. Taking two wrappers and a dataclass off the path made a worker's call 12.7 us
-  from 15.8 on warm caches, which is inside the noise of a whole run. Running a call without a task until it first waits would save
+- **That `no-op` had a third to give.** Its calls are batched already. Taking two wrappers and a dataclass off the path made a worker's call 12.7 us
+  from 15.8 on warm caches, and a step an eighth cheaper. Running a call without a task until it first waits would save
   perhaps 3 us, but only for tools that never wait, and was not built.
