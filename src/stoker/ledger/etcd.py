@@ -44,6 +44,7 @@ class EtcdLedger:
         self.channels = [Channel(member.client, tls) for member in config.members]
         self._steering = Steering(len(self.channels))
         self._survey: asyncio.Task[None] | None = None
+        self._surveyed_at = -_SURVEY_GAP_S
         self._reading = asyncio.Semaphore(_CALLS_AT_ONCE)
         self._writing = asyncio.Semaphore(_CALLS_AT_ONCE)
         self._term = 0
@@ -155,7 +156,8 @@ class EtcdLedger:
             self._rewound.set()
             raise LedgerUnavailable(_REWOUND)
         self.revision = max(self.revision, header.revision)
-        if header.raft_term != self._term and (self._survey is None or self._survey.done()):
+        rested = clock() - self._surveyed_at >= _SURVEY_GAP_S
+        if header.raft_term != self._term and rested and (not self._survey or self._survey.done()):
             self._survey = asyncio.create_task(self._follow_leader(header.raft_term))
         return reply
 
@@ -169,7 +171,7 @@ class EtcdLedger:
         for member, status in enumerate(await self.statuses(_SURVEY_GAP_S)):
             if status and status.leader == status.header.member_id and status.raft_term >= term:
                 self._steering.member = member
-        await asyncio.sleep(_SURVEY_GAP_S)
+        self._surveyed_at = asyncio.get_running_loop().time()
 
     async def statuses(self, timeout_s: float = 1.0) -> list[pb.StatusResponse | None]:
         """Each member's view, in the order of the configuration."""
@@ -194,7 +196,7 @@ class EtcdLedger:
 
     async def close(self) -> None:
         if self._survey is not None:
-            self._survey.cancel()
+            # It is brief, and uvloop logs an error if it is cancelled as a TLS handshake ends.
             await asyncio.wait([self._survey])
         for channel in self.channels:
             await channel.close()
