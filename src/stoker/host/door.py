@@ -1,6 +1,5 @@
 """The door: whether a new session may open, and the tickets that order those refused."""
 
-import asyncio
 import hmac
 
 from stoker.errors import Refused
@@ -10,7 +9,7 @@ from stoker.limits import RETRY_AFTER_MAX_S
 TICKET_LIFE_S = 5 * RETRY_AFTER_MAX_S
 LEDGER_FULL_SHARE = 0.8
 """New sessions are refused from here on, so that the admitted ones have room to finish."""
-MOMENT_S, MOMENTS_MAX = 0.05, 16
+MOMENT_S, WAIT_MAX_S = 0.05, 0.75
 """A request waits here, and is not refused, while the policy says to try again so soon."""
 
 
@@ -20,23 +19,20 @@ class Door:
         self.ledger_share_used = 0.0
         self._rt = runtime
 
-    async def admit(self, session: str, tenant: str, ticket: str) -> bool:
-        """Raises `Refused`. True if it had to wait."""
+    def admit(self, session: str, tenant: str, ticket: str, waited_s: float) -> float:
+        """0, or a moment to wait before asking again. Raises `Refused`."""
         rt, wall = self._rt, self._rt.wall()
-        first_try = self._first_try(session, tenant, ticket, wall)
-        moments = 0
+        first_try = min(self._first_try(session, tenant, ticket, wall), wall - waited_s)
         if self.ledger_share_used > LEDGER_FULL_SHARE:
             reason, wait_s = "the ledger is nearly full", RETRY_AFTER_MAX_S
         else:
             reason = "the cluster is at capacity"
-            wait_s = rt.policy.admit(tenant, max(wall - first_try, 0), rt.now())
-            while 0 < wait_s <= MOMENT_S and moments < MOMENTS_MAX:
-                moments += 1
-                await asyncio.sleep(wait_s)
-                wait_s = rt.policy.admit(tenant, max(rt.wall() - first_try, 0), rt.now())
+            wait_s = rt.policy.admit(tenant, wall - first_try, rt.now())
+        if 0 < wait_s <= MOMENT_S and waited_s < WAIT_MAX_S:
+            return MOMENT_S
         if wait_s <= 0:
             rt.counters["admitted"] += 1
-            return moments > 0
+            return 0.0
         rt.counters["refused"] += 1
         times = f"{first_try:.3f}_{wall + TICKET_LIFE_S:.0f}"
         raise Refused(

@@ -167,13 +167,15 @@ class Service:
     async def _open(self, steward: Steward, request: rq.Open) -> rq.SessionStatus:
         rt, tenant = self._rt, request.tenant or ""
         _check_size(request.args)
-        session = await self._find(steward, request.session, load=True)
-        if session is None:
-            self._program_for(request.agent).check_args(request.agent, request.args)
-            if await self._door.admit(request.session, tenant, request.ticket):
-                session = await self._find(steward, request.session, load=True)
-        if session is None:
+        session, waited_s = await self._find(steward, request.session, load=True), 0.0
+        while session is None:
             program = self._program_for(request.agent)
+            program.check_args(request.agent, request.args)
+            if moment_s := self._door.admit(request.session, tenant, request.ticket, waited_s):
+                await asyncio.sleep(moment_s)
+                waited_s += moment_s
+                session = await self._find(steward, request.session, load=True)
+                continue
             uid = f"{request.session}~{rt.rng.getrandbits(40):010x}"
             opened = Opened(
                 uid, tenant, request.agent, request.args, program.version, LOOP_RULES, rt.wall()
