@@ -2,8 +2,8 @@
 # Makes etcd available to this checkout: the one on PATH, or else one unpacked into .tools/etcd.
 # Nothing is installed system-wide, and no service is started.
 #
-# Debian 13's 3.5 is tried first, since it needs a third less CPU than 3.4, which is all that
-# conda-forge and Debian 12 have. With `older`, 3.4 goes into .tools/etcd-older, for the upgrade test.
+# Debian 13's 3.5 is tried first, since it is faster than 3.4, which is all that Debian 12 and
+# conda-forge have. With `older`, 3.4 goes into .tools/etcd-older, for the upgrade test.
 set -uo pipefail
 cd "$(dirname "$0")/.."
 target=$PWD/.tools/etcd${1:+-$1}
@@ -29,9 +29,18 @@ from_apt() {
     cp "$scratch/unpacked/usr/bin/etcd" "$target/bin/etcd"
 }
 
+# 3.5 recovers quickly from a partition only if its supervisor can reach its sockets.
+can_tend_sockets() {
+  python3 -B - <<'END'
+import runpy, socket, subprocess
+child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=socket.socket())
+runpy.run_path("src/stoker/ledger/supervisor/sockets.py")["Sockets"](child.pid).limit_new()
+END
+}
+
 # From the Debian mirror that this machine already uses, checked against its Debian keys.
 from_debian_13() {
-  command -v apt-get >/dev/null || return 1
+  command -v apt-get >/dev/null && can_tend_sockets || return 1
   local mirror keys=/usr/share/keyrings/debian-archive-keyring.gpg
   mirror=$(apt-get indextargets --no-release-info --format '$(REPO_URI)' | grep -m1 '/debian/$')
   [ -n "$mirror" ] || return 1
@@ -42,7 +51,7 @@ from_debian_13() {
 if [ "${1:-}" = older ]; then
   minors=4 package='etcd=3.4' sources=(conda_forge apt)
 else
-  minors='[4-9]|[1-9][0-9]' package='etcd>=3.4' sources=(debian_13 conda_forge apt)
+  minors='[4-9]|[1-9][0-9]' package='etcd>=3.4' sources=(debian_13 apt conda_forge)
   works "${STOKER_ETCD:-etcd}" && exit 0
 fi
 works "$target/bin/etcd" && exit 0

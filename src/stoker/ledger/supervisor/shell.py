@@ -29,6 +29,7 @@ from stoker.ledger.supervisor.member import (
 )
 from stoker.ledger.supervisor.membership import Membership
 from stoker.ledger.supervisor.shredder import Shredder
+from stoker.ledger.supervisor.sockets import Sockets
 from stoker.ledger.supervisor.upkeep import Upkeep
 from stoker.ledger.supervisor.wal import commit_whole_log, read_log
 
@@ -145,6 +146,8 @@ class Supervisor:
                 upkeep = Upkeep(self._ledger, membership.ledger, membership.own, self._folder.data)
                 chores = self._tend(membership, upkeep), upkeep.keep_compacting(), self._shred()
                 running = [tasks.create_task(chore) for chore in chores]
+                if etcd_version(command[0]) >= (3, 5):
+                    running.append(tasks.create_task(_limit_silence(etcd.pid)))
                 code = await etcd.wait()
                 for task in running:
                     task.cancel()
@@ -182,6 +185,17 @@ class Supervisor:
             except LedgerUnavailable as error:
                 log.debug("upkeep failed", extra={"cause": str(error)})
             await asyncio.sleep(_UPKEEP_S)
+
+
+async def _limit_silence(pid: int) -> None:
+    try:
+        with contextlib.closing(Sockets(pid)) as sockets:
+            while True:
+                await asyncio.sleep(_UPKEEP_S)
+                sockets.limit_new()
+    except OSError as error:
+        if not isinstance(error, FileNotFoundError | ProcessLookupError):  # etcd has exited.
+            log.warning("this etcd will be slow to recover from a partition: %s", error.strerror)
 
 
 async def _stop(etcd: asyncio.subprocess.Process) -> None:
