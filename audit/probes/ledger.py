@@ -59,6 +59,25 @@ async def forgetful_majority(lab):
         await lab.members_running()
 
 
+async def needed_after_a_cut(lab):
+    """A member is cut off for long enough that TCP backs off. Soon after, the majority needs it."""
+    members = lab.nodes("ledger")
+    for healed, lost in zip(members, [*members[1:], members[0]], strict=True):
+        links = [(healed.name, other.name) for other in members if other is not healed]
+        async with Crowd(lab).talking(4) as crowd:
+            with lab.machine.network.cut([*links, *((b, a) for a, b in links)]):
+                await asyncio.sleep(29)
+            await asyncio.sleep(5)
+            since = time.time()
+            async with lost.down():
+                await asyncio.sleep(8)
+                longest_s = crowd.longest_turn_s(since)
+        lab.expect(
+            f"{healed.name} stands in for {lost.name}: {longest_s:.1f} s", longest_s < 4, True
+        )
+        await lab.members_running()
+
+
 async def majority_of_disks_lost(lab):
     survivor, *lost = lab.nodes("ledger")
     async with Crowd(lab).talking(4) as crowd:
@@ -175,6 +194,7 @@ PROBES = [
     quota,
     every_disk_in_turn,
     forgetful_majority,
+    needed_after_a_cut,
     majority_of_disks_lost,
     back_in_time,
     full_disks,
