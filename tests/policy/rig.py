@@ -120,8 +120,9 @@ class Server:
         self.warms = 0
         self.load = None
 
-    def ask(self, name, transcript, reply_tokens=20):
-        job = Job("key", "session", "model", Hint(), self.now, True, 0, name, transcript)
+    def ask(self, name, transcript, reply_tokens=20, priority=0.0):
+        hint = Hint(priority=priority)
+        job = Job("key", "session", "model", hint, self.now, True, 0, name, transcript)
         self.replies[job] = reply_tokens
         self.scheduler.enqueue(job, self.now)
         self.poll()

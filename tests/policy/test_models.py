@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from stoker.protocol.signals import Load
-from tests.policy.rig import Server, chat, message
+from tests.policy.rig import Host, Server, chat, message
 
 
 def trained(**options):
@@ -46,6 +46,34 @@ def test_a_cold_job_that_is_late_already_lets_a_newer_one_pass():
     second = server.ask("second", chat(("second", 30_000)))
     server.wait(5)
     assert list(server.results)[-2:] == [second, first]
+
+
+def test_the_step_that_a_whole_turn_waits_for_passes_a_backlog():
+    host = Host()
+    root = host.agent()
+    steps = [host.call(host.agent(root.turn, root)) for _ in range(3)]
+    assert steps[0].notes.priority < steps[1].notes.priority < steps[2].notes.priority == 0
+    server = trained()
+    for n in range(12):
+        server.ask(f"cold {n}", chat((f"cold {n}", 40_000)))
+    last = server.ask("last", chat(("last", 60_000)), priority=steps[0].notes.priority)
+    server.wait(5)
+    assert last in server.results
+
+
+@pytest.mark.parametrize(("rank", "forgets"), [(0.1, True), (0.001, False)])
+def test_misses_of_contexts_that_were_next_to_go_do_not_mean_a_lost_cache(rank, forgets):
+    server = trained(cache_tokens=120_000, rewarming=0, slicing=0)
+    crowd(server, 0.001)
+    chats = {name: chat((name, 8000)) for name in ("one", "two", "three")}
+    for name, each in chats.items():
+        server.answer(name, each)
+        server.advise(name, each, rank)
+    server.wait(3)
+    server.engine.drop_cache()
+    for name, each in chats.items():
+        server.answer(name, each)
+    assert (server.scheduler._mirror.used < 40_000) is forgets
 
 
 def test_a_backlog_of_cold_jobs_spreads_to_a_peer_that_comes_back():

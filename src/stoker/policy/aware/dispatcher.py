@@ -17,6 +17,8 @@ from stoker.protocol.outcomes import Result, Status
 from stoker.protocol.signals import Advice, Directive, Hint, Load, Summary
 
 LONG_S = 2 * SHORT_S
+LAST_AGENTS, HEAD_START_S = 2, 30.0
+"""While a turn's last agents wait for a model, the whole turn stands still."""
 _OK = Status.OK
 QUEUED_MIN_S = 0.1
 """In real seconds. A shorter wait for a slot says nothing of the load."""
@@ -149,7 +151,10 @@ class AwareDispatcher(StickyDispatcher):
             return Hint(step.notes.typical_s)
         agent: AgentNotes = step.agent.notes
         hint: Hint = step.notes
-        if hint.expected_s and agent.turn.session:
+        if step.transcript is not None:
+            if (running := agent.turn.running) <= LAST_AGENTS:
+                hint.priority = -HEAD_START_S / max(running, 1)
+        elif hint.expected_s and agent.turn.session:
             if hint.expected_s > SHORT_S:
                 waited_s = (now - step.ready_s) * self._speed
                 hint.priority = agent.slack_s(now * self._speed) - waited_s

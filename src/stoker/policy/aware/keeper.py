@@ -30,6 +30,8 @@ REWARM_GAIN = 2.5
 """A lost context is warmed again once it ranks this many times above what it would push out."""
 AMNESIA_SHARE = 0.2
 """Of the last eight or so steps. It takes two surprises close together."""
+SAFE_GAIN = 2.0
+"""A context that ranks this many times above the price is not evicted by a small error."""
 SOON_RANK = 0.01
 """A context of this rank or more counts in full as demand for memory."""
 
@@ -109,6 +111,10 @@ class Keeper:
             if not self._ranked:
                 self._unreviewed[context] = now
         self._note_loss(context)
+
+    def safe(self, context: Context) -> bool:
+        """Whether only the loss of the whole cache would explain its miss."""
+        return context.rank >= self.price * SAFE_GAIN
 
     def check_hit(self, predicted: int, observed: int, sent_s: float) -> None:
         """When steps in a row miss against the prediction, the engine has lost its cache."""

@@ -16,6 +16,8 @@ MESSAGE_BYTES = 30
 """About the JSON around a message's text."""
 CORRECTION, CORRECTION_MAX = 0.4, 0.007
 """A wrong prediction moves the capacity by this share of the error, and at most this of itself."""
+UPWARD = 0.25
+"""Of that, for a hit that was not expected. It costs little, and such a miss holds the lane."""
 GUESSED_SLOT_TOKENS = 32_768
 
 
@@ -124,7 +126,8 @@ class Mirror:
         if abs(error) <= max(self.block, predicted / 8):
             return
         limit = self._stated * CORRECTION_MAX
-        self.capacity += max(-limit, min(error * CORRECTION, limit))
+        change = min(abs(error) * CORRECTION, limit)
+        self.capacity += UPWARD * change if error > 0 else -change
         self.capacity = max(self._stated / 4, min(self.capacity, self._stated * 4))
 
     def check_invariants(self, contexts: Iterable[Context]) -> None:

@@ -30,7 +30,7 @@ SLICE_SHARE = 0.6
 """Of the time of the shortest replies."""
 SLICE_MIN_S = 0.03
 """In real seconds, so that a request's own cost stays small beside it."""
-LAST_SHARE, COLD_SHARE = 0.6, 0.01
+LAST_SHARE, COLD_SHARE = 0.6, 0.005
 """Slicing makes a cold short step late itself. Where that would befall over `COLD_SHARE` of the
 steps, each sends the last part of its prompt whole."""
 LATE_S, PUT_OFF_S = 1.5, 10.0
@@ -54,6 +54,8 @@ class Request:
     """Tokens that the engine should have had already."""
     waiting_s: float = 0.0
     """Its part of the backlog, until it is sent."""
+    safe: bool = False
+    """Its context was far from eviction."""
     cold_s: float = 0.0
     """The prefill that it needed when it came."""
     unsliced: float = 0.0
@@ -111,6 +113,7 @@ class ModelScheduler(BaseScheduler):
             self._offers[job] = peer
             self._keeper.release(job.chat)
             return
+        request.safe = self._keeper.safe(context)
         self._keeper.claim(context)
         cold = max(request.tokens - cached, 0)
         request.cold_s = cold * self._lane.prefill_s
@@ -137,7 +140,7 @@ class ModelScheduler(BaseScheduler):
             key, job = self._cold.peek()
             if not self._needs_slice(job.notes, self._cold_tokens(job)):
                 self.queue.put(self._cold.pop(), key)
-            elif not job.notes.put_off_s and time > job.arrived_s * self._speed + LATE_S:
+            elif self._may_put_off(job, time):
                 job.notes.put_off_s = PUT_OFF_S
                 self._cold.put(job, self._count_waiting(job, self._cold_tokens(job)))
             elif free == 1 and self.queue and self.queue.peek()[0] < key:
@@ -160,7 +163,8 @@ class ModelScheduler(BaseScheduler):
         if self._ended(request, result, time) and result:
             timing = result.timing
             cached = timing.cached_tokens if timing.cached_tokens >= 0 else request.cached
-            self._keeper.check_hit(request.cached, cached, request.sent_s)
+            if request.safe:
+                self._keeper.check_hit(request.cached, cached, request.sent_s)
             lost = max(self._mirror.whole(request.known) - cached, 0)
             timing.recompute_s = min(lost * lane.prefill_s / self._speed, timing.service_s)
             decode_s = timing.output_tokens * lane.pace
@@ -171,7 +175,8 @@ class ModelScheduler(BaseScheduler):
             ended_s = min(time, explained_s + decode_s)
             took_s = ended_s - (job.arrived_s + JITTER_S) * self._speed
             self._gauges.step_took(took_s, warm_s, service_s, job.hint.resuming)
-            self._late_if_sliced.add(warm_s <= SHORT_S and request.cold_s > 2 * decode_s)
+            bearable_s = 2 * decode_s + 3 * SLICE_SHARE * lane.brief_decode_s
+            self._late_if_sliced.add(warm_s <= SHORT_S and request.cold_s > bearable_s)
             if context.transcript is job.transcript:
                 self._keeper.calibrate(context, request.count, timing.prompt_tokens)
                 self._mirror.fill(context, context.tokens())
@@ -269,13 +274,17 @@ class ModelScheduler(BaseScheduler):
         common = chain[0].size if len(chain) > 1 else 0
         return (self._mirror.cached(context) - common) * self._lane.prefill_s
 
+    def _may_put_off(self, job: Job, time: float) -> bool:
+        late = time > job.arrived_s * self._speed + LATE_S
+        return late and not job.notes.put_off_s and job.hint.priority >= 0
+
     def _count_waiting(self, job: Job, cold_tokens: int) -> float:
         """Bring the job's part of the backlog up to date, and return its place in the order."""
         request: Request = job.notes
         self._waiting_s -= request.waiting_s
         request.waiting_s = cold_tokens * self._lane.prefill_s
         self._waiting_s += request.waiting_s
-        patience_s = request.waiting_s * PATIENCE + request.put_off_s
+        patience_s = request.waiting_s * PATIENCE + request.put_off_s + job.hint.priority
         return job.arrived_s * self._speed + patience_s * self._switches.priority
 
     def _cold_tokens(self, job: Job) -> int:
