@@ -170,7 +170,8 @@ class Service:
         session, waited_s = await self._find(steward, request.session, load=True), 0.0
         while session is None:
             program = self._program_for(request.agent)
-            program.check_args(request.agent, request.args)
+            if not waited_s:
+                program.check_args(request.agent, request.args)
             if moment_s := self._door.admit(request.session, tenant, request.ticket, waited_s):
                 await asyncio.sleep(moment_s)
                 waited_s += moment_s
