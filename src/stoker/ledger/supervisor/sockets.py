@@ -13,8 +13,15 @@ import sys
 from pathlib import Path
 
 SILENCE_S = 4
-_PIDFD_GETFD = 438
-"""The system call's number, on every architecture that etcd runs on."""
+_PIDFD_OPEN, _PIDFD_GETFD = 434, 438
+"""The same on every architecture that etcd runs on. Not every Python has `os.pidfd_open`."""
+
+
+def _system_call(*arguments: int) -> int:
+    result: int = ctypes.CDLL(None, use_errno=True).syscall(*map(ctypes.c_long, arguments))
+    if result < 0:
+        raise OSError(code := ctypes.get_errno(), os.strerror(code))
+    return result
 
 
 class Sockets:
@@ -24,8 +31,7 @@ class Sockets:
         if sys.platform != "linux":
             raise OSError(errno.ENOSYS, "only Linux can")
         self._folder = Path(f"/proc/{pid}/fd")
-        self._process = os.pidfd_open(pid)
-        self._call = ctypes.CDLL(None, use_errno=True).syscall
+        self._process = _system_call(_PIDFD_OPEN, pid, 0)
         self._seen: set[str] = set()
 
     def limit_new(self) -> None:
@@ -39,10 +45,12 @@ class Sockets:
                     self._seen.add(name)
 
     def _limit(self, number: int) -> None:
-        if (borrowed := self._call(_PIDFD_GETFD, self._process, number, 0)) < 0:
-            if (code := ctypes.get_errno()) in (errno.EBADF, errno.ESRCH):  # It has just gone.
+        try:
+            borrowed = _system_call(_PIDFD_GETFD, self._process, number, 0)
+        except OSError as error:
+            if error.errno == errno.EBADF:  # It has just been closed.
                 return
-            raise OSError(code, os.strerror(code))
+            raise
         try:
             with contextlib.suppress(OSError):  # It is not TCP.
                 each = socket.socket(fileno=borrowed)
