@@ -2,8 +2,8 @@
 # Makes etcd available to this checkout: the one on PATH, or else one unpacked into .tools/etcd.
 # Nothing is installed system-wide, and no service is started.
 #
-# Debian 13's 3.5 is tried first, since it is faster than 3.4, which is all that Debian 12 and
-# conda-forge have. With `older`, 3.4 goes into .tools/etcd-older, for the upgrade test.
+# The newest build is tried first: Debian 13's, this system's, then conda-forge's.
+# With `older`, 3.4 goes into .tools/etcd-older, for the upgrade test.
 set -uo pipefail
 cd "$(dirname "$0")/.."
 target=$PWD/.tools/etcd${1:+-$1}
