@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import time
+import timeit
 from dataclasses import dataclass
 
 import pytest
@@ -213,9 +214,9 @@ def test_a_line_known_to_block_is_stopped_early_and_no_other(monkeypatch):
 
 
 def test_a_call_that_ignores_signals_parks_its_session_when_it_repeats():
-    began_s = time.thread_time()
-    sum(range(10_000_000))
-    count = int(10_000_000 * 1.5 / (time.thread_time() - began_s))
+    # A shared machine's speed can double, so size the call by its best.
+    trials_s = timeit.repeat("sum(range(2_000_000))", timer=time.thread_time, number=1, repeat=40)
+    count = int(2_000_000 * 1.5 / min(trials_s))
     runs = []
 
     async def main():
