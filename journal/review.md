@@ -54,14 +54,40 @@ After reports of `early_start` on several machines (`scaling-out.md`), remote re
 with the run. On reading, that is sound, and one-machine and simulated runs are unaffected. It is not exactly as
 strict: starts after the run go unchecked, and the tolerance gains 5 ms.
 
+## The second pass, for 0.2.0
+
+Another model read the runtime file by file at 30b894c, and then the runtime's changes as they landed. It did not read
+`bench/`, `sim/`, the stand-ins, the page's scripts, `policy/` beyond its changes, or the sandbox's process control
+(`killing/`, `children.py`, `scopes.py`). `vulture` and a duplicate finder again found no dead code and no repeated logic.
+
+| Fault, worst first | Evidence | Fix |
+|---|---|---|
+| A replay that made a different call while its step was in flight adopted that step: `refund("B")` returned "refunded A", and nothing parked | A failing test | A step carries its call's fingerprint |
+| A llama.cpp error in mid-stream (`error: {...}`, then `[DONE]`) committed half a reply as finished | Copies of its source, then a failing test | The line is an error |
+| Streamed tool calls with one index or none were merged, with the arguments `{}{}` | Ollama's reports 7881 and 15457, then a failing test | A new id begins a new call |
+| A deposed host answered from memory, and a poll outlasted its deadline | [stale-hosts.md](stale-hosts.md) | There |
+| One session could stop every node that it met: `timeout=sys.float_info.max`, a model pool named `sandbox`, a `BaseException` in a task or callback | 4 of 23 odd agents, in the simulator | Capped, refused, caught |
+| etcd's linearizable reads can be stale after a pause before 3.4.42, 3.5.28 and 3.6.9. Lease renewals rested on them, and one stale read would have stopped a node as "rewound" | etcd's report 20418. Not reproduced | Reads go through the log |
+| A lone etcd member confirms before it syncs before 3.4.21 and 3.5.5, and 3.5.0 to 3.5.2 can lose writes | etcd's report 14370, and its notice. Not reproduced | A second round trip; those versions are refused |
+| New: the supervisor called `os.pidfd_open`, which conda-forge's Python lacks | Every `os`, `socket` and `signal` name in the source was looked up in that build | A system call |
+| New: a host that was still unloading a shard could be named its heir, and leave it with no owner for seconds | Reading | Nothing moves for balance meanwhile |
+| New: `stoker up` let the shell's `PYTHONHASHSEED` through to hosts | Reading | Forced again |
+
+Suspicions that came to nothing: an emitted set in hash order (nodes fix the seed); the gateway branching a chat whose edits are
+still queued (the cancellation always commits first); partial folds losing a record; reference cycles in the API with the collector
+off (none in ten kinds of request, but for aiohttp's own on an unknown route); and paced timers hiding overhead in the benchmark's
+service times (those are the planned times).
+
 ## Left
 
 - A call that ignores signals and never returns still stops each host in turn. Only running agents in processes of
   their own would cure that.
 - `if tool(x):` with no `await` is true, as for any asyncio future. Raising there would break `if task:`.
 - `Iterable[int]` and `Counter[str]` are refused at the first call, not when the app loads. `str | Path` is refused.
-- A request that crashes its engine is retried without limit.
 - A pool whose controllers are all on one machine stops with that machine.
 - etcd 3.6 and 3.7 have not been run. 3.7 keeps `--snapshot-count`, which 3.6 had marked for removal.
 - No test mixes two releases' nodes.
-- `bench/` and `sandbox/` are flat folders of over 20 files each, and would read better in groups.
+- `bench/` and `host/` are flat folders of over 20 files each, and would read better in groups.
+- Decoding a large value holds its host: 0.1 s for 1 MB of small objects, and 0.6 s for 8 MB.
+- `emit` and `send` turn NaN into `null`, where a tool's argument or result is refused.
+- The gateway passes a message's `image_url` on, so a tenant can have an engine fetch a URL.
