@@ -104,7 +104,7 @@ class Watchdog:
         signal.signal(_SIGNAL, self._interrupt)
         os.register_at_fork(after_in_child=self.__init__)  # type: ignore[misc]
         threading.Thread(target=self._watch, name="stoker-watchdog", daemon=True).start()
-        self._tick = -1, time.thread_time(), 0
+        self._tick = -1, time.thread_time(), gc.get_stats()[2]["collections"]
         signal.signal(signal.SIGPROF, self._count_cpu)
         signal.siginterrupt(signal.SIGPROF, False)
         signal.setitimer(signal.ITIMER_PROF, _TICK_S, _TICK_S)
