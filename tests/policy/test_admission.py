@@ -85,6 +85,20 @@ def test_a_later_turn_of_a_session_is_held_like_its_first():
     assert host.call(host.agent(host.turn("woken"), steps_done=7)).instance is None
 
 
+@pytest.mark.parametrize("overloaded", [False, True])
+def test_the_loss_of_servers_holds_no_turn_for_a_while_unless_turns_were_held_before(overloaded):
+    host, _ = full_host()
+    if overloaded:
+        host.call(host.agent())
+        limit(host, 100)
+    host.dispatcher.instance_down("m0", host.now)
+    limit(host, 100)
+    assert (host.call(host.agent()).instance is None) is overloaded
+    host.now += 100
+    limit(host, 100)
+    assert host.call(host.agent()).instance is None
+
+
 def test_a_cancelled_step_leaves_the_gate():
     host, _ = full_host()
     host.dispatcher.step_ended(host.call(host.agent()), None, host.now)

@@ -24,6 +24,9 @@ TURNS_MIN = 32
 """With fewer turns at work than this, only the window refuses anybody."""
 PATIENCE_S, MOMENT_S = 0.5, 0.04
 """In real seconds. With nobody in line, a place may come free at any moment."""
+LOST_SHARE, REPAIR_S = 0.05, 90.0
+"""When a fleet that was coping loses this share of a pool, its load is high for about so long,
+while contexts are made again. Holding turns would hardly shorten that, and would stall them."""
 WAKING_SHARE = 0.5
 """Idle sessions count at the door when this share of the load is short turns of those that wake."""
 DOOR_SETTLING_S = 30.0
@@ -48,6 +51,8 @@ class Admission:
         self._population = Population()
         self._directive = Directive()
         self._directed_s = -inf
+        self._lost = Rate(REPAIR_S)
+        self._repaired_s = self._limited_s = -inf
         self._turns = 0
         self._freed = Rate(60.0)
         """Turns that end, less those that admitted sessions begin."""
@@ -59,6 +64,13 @@ class Admission:
     def on_directive(self, directive: Directive, real_now: float) -> None:
         if self._switches.directives:
             self._directive, self._directed_s = directive, real_now
+
+    def instance_down(self, name: str, now: float) -> None:
+        if member := self._fleet.members.get(name):
+            self._lost.add(REPAIR_S / len(self._fleet.pools[member.instance.pool]))
+            coping = now > max(self._limited_s, self._repaired_s + REPAIR_S)
+            if self._lost.update(now) >= LOST_SHARE and coping:
+                self._repaired_s = now + REPAIR_S
 
     def admit(self, tenant: str, waited_s: float, now: float) -> float:
         if not self._switches.door:
@@ -112,7 +124,9 @@ class Admission:
         waking = self._woken.value * (1 - summary.long_share) > WAKING_SHARE
         self._population.update(sessions, directive.pressure, waking, now)
         budget = max(_own_budget(directive, summary), AGENTS_MIN * share, 1.0)
-        gate.budget = budget if self._switches.gate else inf
+        if gate.held:
+            self._limited_s = now + REPAIR_S
+        gate.budget = budget if self._switches.gate and now >= self._repaired_s else inf
         gate.swamped = directive.strain >= 1.0
         door.rate = self._door_rate(budget, share, now)
         return summary

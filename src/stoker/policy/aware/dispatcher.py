@@ -36,6 +36,10 @@ class AwareDispatcher(StickyDispatcher):
         self._router = Router(self.fleet, self._switches.sharing)
         self._sessions = Sessions()
 
+    def instance_down(self, name: str, now: float) -> None:
+        self._admission.instance_down(name, now * self._speed)
+        super().instance_down(name, now)
+
     def on_load(self, load: Load, now: float) -> None:
         if member := self.fleet.report(load):
             member.added = 0
