@@ -34,7 +34,9 @@ class Members(LocalCluster):
     def start_bare(self, *names):
         """Start etcd with no supervisor."""
         for name in names:
-            command = etcd_command(*find_member(self.config, name), self.data / name / "etcd", None)
+            command = etcd_command(
+                *find_member(self.config, name), self.data / name / "etcd", None, 64
+            )
             self.children[name] = Child(command, self.data / "bare.log", etcd_environment())
 
     async def write(self, count, size=10):

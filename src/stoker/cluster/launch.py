@@ -21,4 +21,5 @@ def run_named(path: Path, name: str, embedded: bool = False) -> None:
         runtime.run(run_nodes(config, nodes))
     else:
         ledger, member = find_member(config, name)
-        runtime.run(Supervisor(ledger, member, Path(config.data) / name, config.tls).run())
+        folder, shards = Path(config.data) / name, config.shards // len(config.ledgers)
+        runtime.run(Supervisor(ledger, member, folder, config.tls, shards).run())

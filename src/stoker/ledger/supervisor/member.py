@@ -110,6 +110,7 @@ def etcd_command(
     member: LedgerMember,
     data: Path,
     tls: TlsConfig | None,
+    shards: int,
     joining: Mapping[str, str] | None = None,
 ) -> list[str]:
     """`joining` gives the peer URLs, by name, of a cluster that exists. A disk overrules it."""
@@ -128,7 +129,7 @@ def etcd_command(
         f"--log-level={'info' if log.isEnabledFor(logging.DEBUG) else 'error'}",
         *_TUNING,
     ]
-    command += _renamed_tuning(etcd_version(command[0]))
+    command += _renamed_tuning(etcd_version(command[0]), _compaction_batch(shards))
     for side in ("", "peer-") if tls else ():
         assert tls is not None
         command += [f"--{side}cert-file={tls.cert}", f"--{side}key-file={tls.key}"]
@@ -136,9 +137,15 @@ def etcd_command(
     return command
 
 
-def _renamed_tuning(version: tuple[int, int]) -> list[str]:
+def _compaction_batch(shards: int) -> int:
+    """Keys a batch. Commits queue behind large batches, and small ones must keep up with the keys
+    that hosts write. Those grow in number, and shrink in size, with the ledger's shards."""
+    return max(100, min(8 * shards, 250))
+
+
+def _renamed_tuning(version: tuple[int, int], batch: int) -> list[str]:
     """Flags whose names depend on the version."""
-    flags = [f"--{'experimental-' if version < (3, 6) else ''}compaction-batch-limit=250"]
+    flags = [f"--{'experimental-' if version < (3, 6) else ''}compaction-batch-limit={batch}"]
     if version == (3, 4):
         # The default since. The other list is scanned for every large value, and stalls a big file.
         flags.append("--experimental-backend-bbolt-freelist-type=map")

@@ -47,8 +47,14 @@ _EXIT_WAIT_S = 3.0
 
 class Supervisor:
     def __init__(
-        self, ledger: LedgerConfig, member: LedgerMember, folder: Path, tls: TlsConfig | None
+        self,
+        ledger: LedgerConfig,
+        member: LedgerMember,
+        folder: Path,
+        tls: TlsConfig | None,
+        shards: int,
     ) -> None:
+        self._shards = shards
         self._ledger = ledger
         self._member = member
         self._folder = Folder(folder)
@@ -135,7 +141,9 @@ class Supervisor:
         elif start is Start.ALONE:
             await asyncio.to_thread(commit_whole_log, self._folder.data)
         log.info("starting etcd", extra={"how": start.name.lower()})
-        command = etcd_command(self._ledger, self._member, self._folder.data, self._tls, peers)
+        command = etcd_command(
+            self._ledger, self._member, self._folder.data, self._tls, self._shards, peers
+        )
         return [*command, "--force-new-cluster"] if start is Start.ALONE else command
 
     async def _run_etcd(self, command: list[str], membership: Membership) -> None:
