@@ -99,6 +99,11 @@ of everything older, and those contexts are re-warmed, sliced or moved. In the m
 300 s, steps delayed by over 5 s fell from 188 to 6, and short p99_warm from 3.1 to 1.7. Waiting for a third
 miss left 34. Runs of `peak`, `stock` and `trace` without faults did not change.
 
+That rule could feed itself. Under memory pressure, two contexts at the edge of eviction missed, the mirror was cleared, and the hits that
+followed raised its capacity, which caused more surprises. One server in 16 sat at 1.3 times its true capacity, and `peak` at 46,000 gave 3.44 for
+3.04. I first blamed the unsliced last part, and was wrong. Now only contexts that rank twice above the price count, and an unexpected hit moves the capacity a
+quarter as far as an unexpected miss: 2.95. At a sixteenth it was 3.15.
+
 ## Learning speeds
 
 - A least-squares fit of prefill and decode speeds ranged from 0 to 28 times the truth in `trace`, and shut
