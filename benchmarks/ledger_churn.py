@@ -28,6 +28,7 @@ from stoker.cluster.local import LocalCluster
 from stoker.config import ClusterConfig
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Guard, Put, Range, Write
+from stoker.ledger.memory import MemoryLedger
 from stoker.ledger.retry import patiently
 
 HOSTS, TRIM_KEYS, CHORE_BYTES = 4, 200, 64_000
@@ -110,11 +111,17 @@ class Host:
         return [g for part in parts for g in part[0]], [w for part in parts for w in part[1]]
 
     async def fill(self, seconds: float) -> None:
+        """Write, in order, what would be left after so long."""
+        model, order = MemoryLedger(), list[bytes]()
         while self._beat * self._args.beat < seconds:
-            writes: dict[bytes, Write] = {}
-            while len(writes) < 40 and sum(len(write[1]) for write in writes.values()) < 200_000:
-                writes |= {write[0]: write for write in self._next(1)[1]}
-            await patiently(partial(self._ledger.txn, [], [*writes.values()]))
+            writes = self._next(1)[1]
+            await model.txn([], writes)
+            order += (write[0] for write in writes)
+        (found,) = await model.read([Range(b"\0", b"\xff")])
+        left = dict(found)
+        puts = [Put(key, left.pop(key)) for key in order if key in left]
+        for at in range(0, len(puts), 9):
+            await patiently(partial(self._ledger.txn, [], puts[at : at + 9]))
 
     async def play(self, seconds: float) -> list[float]:
         """The latency of every beat. One that a slow commit overran joins the next commit."""
@@ -172,6 +179,17 @@ async def measure(cluster: LocalCluster, ledger: EtcdLedger, args: argparse.Name
     print(f"  compacting {held:.0%};  {keys:.0f} keys;  {rate['read'] / 1e6:.1f} MB/s read")
 
 
+async def restart(cluster: LocalCluster, ledger: EtcdLedger) -> None:
+    for name in cluster.members:
+        cluster.kill(name)
+    began = time.monotonic()
+    cluster.start(*cluster.members)
+    await patiently(partial(ledger.txn, [], []), 300)
+    serving_s = time.monotonic() - began
+    await cluster.wait_ready()
+    print(f"  restarted: serves in {serving_s:.1f} s, whole in {time.monotonic() - began:.1f} s")
+
+
 async def main(args: argparse.Namespace) -> None:
     with tempfile.TemporaryDirectory() as folder:
         cluster = LocalCluster(plan(ClusterConfig(app="unused", data=folder)))
@@ -180,6 +198,7 @@ async def main(args: argparse.Namespace) -> None:
             cluster.start(*cluster.members)
             await cluster.wait_ready()
             await measure(cluster, ledger, args)
+            await restart(cluster, ledger)
         finally:
             await ledger.close()
             await cluster.stop()
@@ -188,7 +207,7 @@ async def main(args: argparse.Namespace) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     defaults = {"mb_s": 6.5, "beat": 0.01, "shards": 3, "keys": 3, "trim": 20, "keep": 150}
-    defaults |= {"fold": 0.3, "chunk": 30_000, "life": 120, "settle": 25, "seconds": 60}
+    defaults |= {"fold": 0.3, "chunk": 30_000, "life": 120, "settle": 35, "seconds": 60}
     for name, default in defaults.items():
         parser.add_argument(f"--{name.replace('_', '-')}", type=type(default), default=default)
     uvloop.run(main(parser.parse_args()))
