@@ -192,7 +192,8 @@ async def restart(cluster: LocalCluster, ledger: EtcdLedger) -> None:
 
 async def main(args: argparse.Namespace) -> None:
     with tempfile.TemporaryDirectory() as folder:
-        cluster = LocalCluster(plan(ClusterConfig(app="unused", data=folder)))
+        base = ClusterConfig(app="unused", data=folder, shards=HOSTS * args.shards)
+        cluster = LocalCluster(plan(base))
         ledger = EtcdLedger(cluster.config.ledgers[0])
         try:
             cluster.start(*cluster.members)
