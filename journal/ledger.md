@@ -103,7 +103,10 @@ without rarer passes, gave 83 to 114 ms on the slowed VMs. Folding every
 30 ms was not reached in these runs.
 
 What should help is not to copy young journals at all: trim the log by age, and fold only sessions whose live records
-are older than that. Deleting in order costs etcd almost nothing. This has not been built.
+are older than that. Deleting in order costs etcd almost nothing.
+
+`ledger-tail.md` continues from here, with today's settings. It found that the two threads were a mistake too. The benchmark has
+been rewritten since the table above.
 
 ## Backups
 
