@@ -37,6 +37,29 @@ The profile is flat: about 190 Python calls a step, each on objects that were la
 - Peers' silence is kept once a node, not once for each of eight watchers, and the scheduler counts a prompt's tokens once.
   Simulated runs of `peak` and `stock` gave the same `turns.jsonl` before and after those two.
 
+## Result
+
+Four runs in turn, with nothing else on the VM but a one-core benchmark during part of the first. `95a66fd` also has other
+parts' changes, so the overhead's gain is not this node's alone.
+
+| | `95a66fd` | `30b894c` | `95a66fd` | `30b894c` |
+|---|---|---|---|---|
+| model node, cores | 0.50 | 0.61 | 0.54 | 0.62 |
+| model node, MB | 770 | 1,015 | 770 | 1,014 |
+| its longest pause, ms | 31 | 109 | 14 | 58 |
+| stand-ins, cores | 0.56 | 0.96 | 0.60 | 0.98 |
+| stand-ins, MB | 249 | 904 | 248 | 907 |
+| overhead p50 / p99, ms | 15 / 35 | 23 / 50 | 15 / 32 | 25 / 55 |
+
+**The aim is missed.** The gain is 15% of the CPU and 24% of the memory, where 40% of each was wanted. The window is early, and
+the simulated run had about 40% more live text once sessions had aged. That text is as large as the engines' caches, 2.1 GB
+in all, so 2 GB is out of reach while controllers keep it.
+
+Timed inside the node at 900 steps a second: a tick's slice takes 0.26 ms and at most 0.9, an answer to `Sync` 1.2 ms and at
+most 2.3, and a timer is 3.3 to 3.7 ms late at p99. In every 30 s one read of a host's messages took 10 to 15 ms of CPU. That was not traced.
+
+An early reading of 0.47 cores came from a run confined to four busy cores, which batches events by itself.
+
 ## What lost
 
 Sleeping between batches of events, so that each wake-up does more (`experiments/naps/`). One process changed its manner every
