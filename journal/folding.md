@@ -53,3 +53,44 @@ number cannot change and bounds the hosts.
 What remained was etcd stalling all four hosts at once, for 30 to 100 ms, about every 2 s, with clean syncs and no compaction
 running. That was Go 1.13's collector marking the key index on two threads. `GOMAXPROCS=8` took the transaction's p99 from 29 ms to 10 and the
 ledger from 2.4 cores to 3.0. `ledger.md` has the cure. So the guess about write amplification explained the median, and not the tail.
+
+## Then the tail moved twice more
+
+With a newer Go, runs that were long enough to reach their first trims had a p99 of 75 to 103 ms, though transactions had a p99 of
+16. **I misread that for a while:** a 60 ms stall is one slow transaction a host, and six beats' worth of slow steps. Percentiles of commits
+hide what percentiles of steps show. Polling etcd's counters four times a second put the slow commits 4 to 12 s after each compaction began, where its scan
+reaches the dead keys. No batch held the lock for over 16 ms, but with a 10 ms sleep between them it was held over half of the time, and commits queued.
+
+| keys a compaction batch | overhead p50 / p99, ms | a pass takes | the file |
+|---|---|---|---|
+| 250 | 26 / 103 | 13 s or so | 2.3 GB |
+| 100 | 22 / 46, and 22 / 48 later in the run | about 45 s | 2.8 GB |
+
+A pass scans the live keys, and a put and a tombstone for each new one. At 100 a batch that is about 7,000 a second, which 64 shards (3,300 puts a second) would
+outrun. So the batch follows the number of shards.
+
+A fold's slices, back to back, also took half of a host that was already 70% busy. They are now 15 ms apart unless the log is overdue.
+
+## What a commit costs
+
+The ledger's CPU follows the number of commits, hardly their size. Two runs side by side, on a machine that they overloaded:
+
+| | commits a second | ledger cores | overhead p50 / p99, ms |
+|---|---|---|---|
+| 4 hosts, a commit every 20 ms | 201 | 1.3 | 41 / 93 |
+| 6 hosts, every 6 ms | 411 | 2.5 | 31 / 80 |
+
+So the targets for cores and for overhead pull against each other, and `commit_every_ms` chooses. A process that merged all hosts' commits into one
+nested transaction should save about 0.7 of a core (calculated). It adds a hop and a part that can fail, and was not built.
+
+## The machine
+
+The same loop of pure Python took 0.9 s on some of this VM's cores and 1.8 s on most, even with nothing else running in it. They are threads of cores that other tenants use. The same
+code took 7.1 to 7.6 cores on one VM and 9.2 on this one. What I tried about that, each within one run:
+
+| | CPU |
+|---|---|
+| Python built with profile guidance, or 3.13, or 3.14 (one host alone in a process) | about 4% less, within the noise |
+| huge pages for `malloc` | 4% less; kept |
+| and for Python's own small objects, through `PYTHONMALLOC=malloc` | 7 to 9% less, for 7% more memory |
+| everything on 16 of the 32 cores | the ledger 15% less, the rest the same |

@@ -45,8 +45,8 @@ saved nothing: 1.91.) I kept that, at 10 ms. None of it touched the stalls.
 **What earned nothing:** 24 shards for 64 (p99 459 against 275 ms, on a noisy node); folding every 120 s (p99 61 against
 37); 16 KB chunk parts (16% fewer disk writes, no better latency). `ledger.md` has the compaction settings.
 
-Each member still writes about six times the payload. The cure would be never to copy a young journal: trim the log by
-age, and fold only what is older than a turn. It costs a longer read at a takeover, and was not built.
+Each member still wrote about six times the payload. [folding.md](folding.md) continues from here. The cure would be never to copy a young journal: trim the log by
+age, and fold only what is older than a turn. It costs a longer read at a takeover.
 
 ## Garbage collection
 
