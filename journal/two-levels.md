@@ -40,29 +40,32 @@ Control delay of a step at p99 in ms, and steps a second:
 
 | pending | two levels | central, same policy | central, no policy |
 |---|---|---|---|
-| 1,000 | 0.6 at 170 | 0.5 at 170 | 0.4 at 160 |
-| 16,000 | 0.6 at 2,700 | 0.7 at 2,690 | 0.4 at 2,670 |
-| 64,000 | 1.1 at 11,000 | 1.9 at 10,960 | 0.4 at 11,040 |
-| 90,000 |  | 284.0 at 15,830 |  |
-| 131,000 | 2.8 at 22,850 | 1,555.1 at 18,980 | 0.4 at 22,540 |
-| 300,000 | 7.0 at 48,310 | 2,264.5 at 17,430 | 0.4 at 48,810 |
-| 1,200,000 |  |  | 0.5 at 195,760 |
-| 2,400,000 |  |  | 2,548.8 at 298,560 |
+| 1,000 | 0.7 at 170 | 0.8 at 170 | 0.4 at 170 |
+| 16,000 | 0.7 at 2,680 | 1.2 at 2,660 | 0.4 at 2,670 |
+| 48,000 |  | 3.2 at 8,240 |  |
+| 64,000 | 1.0 at 11,020 | 903 at 10,000 | 0.4 at 11,070 |
+| 131,000 | 2.0 at 22,580 | 2,985 at 13,490 | 0.4 at 22,670 |
+| 300,000 | 3.9 at 37,210 | 8,089 at 9,270 | 0.4 at 49,090 |
+| 600,000 |  |  | 0.5 at 97,730 |
+| 1,200,000 |  |  | 653 at 180,910 |
 
-An earlier run, with an earlier policy and a fault campaign beside it, was worse for the centre: it saturated at
-12,400 steps a second, and had 136 ms at 64,000.
+That is `98a9629`. The centre's limit follows the machine and the policy: two earlier runs, of earlier policies on other VMs,
+saturated at 12,400 and at about 17,000 steps a second. The second had 1.9 ms at 64,000.
+
+At 300,000, two levels make 37,000 steps a second where `1e8a26b` made 48,000. No process is over a third busy, so control is not
+the limit. The likely cause is the changed gate of `c976cab`, which came between them; it was not traced.
 
 ## What it showed
 
-- **The wrong guess:** that a central scheduler becomes the tail at 16,000 pending futures. At 16,000 it is a sixth
-  busy and as quick as two levels. Pending futures cost it nothing. Only the *rate* of steps does.
-- **Where it does:** with our policy, at about 16,000 steps a second, which is about 90,000 pending futures here.
+- **The wrong guess:** that a central scheduler becomes the tail at 16,000 pending futures. At 16,000 it is under a third
+  busy and about as quick as two levels. Pending futures cost it nothing. Only the *rate* of steps does.
+- **Where it does:** with our policy, at 10,000 to 17,000 steps a second, which is 60,000 to 90,000 pending futures here.
   Past that, delay is whatever makes the closed loop fit, and throughput stops. `peak` needs about 5,400 steps a
   second, so **a central scheduler would serve the headline scenario**. It would not serve `all-busy`, at 27,000.
-- With no policy one core lasts to about 250,000 steps a second. The cost of central control is the thinking, not the
-  messages: a cache mirror, a lane model and rankings take some 55 us a step, and two levels put them on many cores.
+- With no policy one core lasts to 180,000 to 300,000 steps a second. The cost of central control is the thinking, not the
+  messages: a cache mirror, a lane model and rankings take 55 to 100 us a step, and two levels put them on many cores.
 - Two levels cost about twice the CPU a step in all, for the codec, the payloads, the books that survive a lost
-  message, and the reports. Their p99 rises to 7 ms because an event can wait behind a node's tick.
+  message, and the reports. Their p99 rises to 4 ms because an event can wait behind a slice of a node's tick.
 - The argument that holds at every size is not speed. A central scheduler's death stops every step until a standby has
   relearnt every queue. Killing every global controller pauses nothing (`tests/sim/test_failover.py`).
 
@@ -70,25 +73,26 @@ An earlier run, with an earlier policy and a fault campaign beside it, was worse
 
     python -m benchmarks.control_cost
 
-CPU time of one event in microseconds, p50 / p99, with `aware` and the codec, from the same run:
+CPU time of one event in microseconds, p50 / p99, with `aware` and the codec, at `98a9629` on the same VM:
 
-| pending | `Run` arrives | step finishes | host places | node's tick | global round, mean |
-|---|---|---|---|---|---|
-| 1,000 | 24 / 53 | 25 / 58 | 12 / 39 | 453 / 725 | 967 |
-| 4,000 | 25 / 55 | 27 / 60 | 11 / 37 | 557 / 792 | 1,098 |
-| 16,000 | 29 / 66 | 28 / 63 | 12 / 59 | 922 / 1,252 | 1,173 |
-| 64,000 | 27 / 69 | 28 / 63 | 12 / 57 | 1,764 / 2,815 | 1,086 |
-| 131,000 | 30 / 77 | 31 / 74 | 15 / 63 | 3,447 / 5,045 | 1,213 |
-| 300,000 | 27 / 71 | 35 / 71 | 27 / 66 | 7,388 / 10,617 | 1,203 |
+| pending | `Run` arrives | step finishes | host places | slice of a tick | `Sync` | global round, mean |
+|---|---|---|---|---|---|---|
+| 1,000 | 45 / 127 | 50 / 161 | 34 / 105 | 190 / 314 | 100 / 173 | 3,030 |
+| 4,000 | 43 / 113 | 48 / 139 | 24 / 90 | 213 / 366 | 126 / 207 | 2,980 |
+| 16,000 | 34 / 71 | 38 / 77 | 14 / 72 | 150 / 387 | 110 / 170 | 1,510 |
+| 64,000 | 35 / 105 | 48 / 114 | 22 / 101 | 484 / 1,061 | 238 / 335 | 2,050 |
+| 131,000 | 40 / 110 | 46 / 117 | 22 / 116 | 796 / 1,765 | 332 / 532 | 1,860 |
+| 300,000 | 29 / 107 | 55 / 122 | 37 / 115 | 1,161 / 2,642 | 384 / 636 | 1,670 |
 
-- A local decision stays under its 100 us at p99, and rises by a third over a 300-fold range. The earlier, busier run
-  gave 79 to 115 us. A global round, with the decoding of every report, is flat at about 1.2 ms.
-- The controller's own part of a whole tool step is 2.6 us in a hot loop, or 3.4 us with `aware`. The table is ten times
+- A local decision does not grow, but **misses its 100 us at p99** at five sizes of six. The machine decides that. `30b894c` gave
+  85 to 168 us on this VM, beside `29e645f` at 90 to 161; on a faster one, an earlier commit gave 53 to 77.
+  The tail is ordinary model steps with cold caches. A global round, with the decoding of every report, is flat at 1.5 to 3 ms.
+- The controller's own part of a whole tool step is 4 to 8 us in a hot loop. The table is ten times
   that because each event finds the CPU's caches cold, as it will in service.
-- **A node's tick does grow**, to 10 ms for 40 instances: the policy ages its cache ranks there. It is the next thing
-  to slice. So does the answer to `Sync`, which lists every key that a node holds for a host.
-- With `--fleet 10` (6,500 instances, 160 nodes, 80 hosts) and 64,000 pending, a global round takes 17 ms, and control
-  as a whole takes 8.0 cores against 1.2. Every node reports to every host, which is quadratic, and is what cells remove.
+- **A node's tick does grow**, since the policy ages its cache ranks there. Whole, it held the loop for 18 ms at p99 at 300,000
+  on this VM. It now takes eight controllers at a time. `Sync` still lists every key that a node holds for a host.
+- At an earlier commit, with `--fleet 10` (6,500 instances, 160 nodes, 80 hosts) and 64,000 pending, a global round took 17 ms, and control
+  as a whole took 8.0 cores against 1.2. Every node reports to every host, which is quadratic, and is what cells remove.
 
 ## Smaller decisions
 
