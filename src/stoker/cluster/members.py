@@ -36,6 +36,8 @@ def _state(report: Report | None) -> str:
     if report is None:
         return "its supervisor does not answer"
     log = f"log at term {report.log.term}, index {report.log.index}" if report.log else "no log"
+    if report.starting:
+        return f"{log}; starting"
     if report.running:
         return f"{log}; {'catching up' if report.unfit else 'running'}"
     return f"{log}; waiting: {report.waiting or 'it has just started'}"

@@ -41,6 +41,8 @@ class Report(Struct, frozen=True):
     """It cannot help to form a majority: it is a learner, or its etcd fails to start."""
     waiting: str = ""
     """Why it has not started, for an operator."""
+    starting: bool = False
+    """Its etcd runs but has not answered yet, and may still fail. For an operator."""
 
     @property
     def used(self) -> bool:

@@ -92,7 +92,8 @@ class Supervisor:
         if not self._log_known:
             return None
         unfit = self._folder.learner_mark.exists() or self._distrusted or self._short_of_space
-        return Report(self._log, self._running, unfit, self._waiting)
+        starting = self._running and not self._served
+        return Report(self._log, self._running, unfit, self._waiting, starting)
 
     @property
     def _distrusted(self) -> bool:
