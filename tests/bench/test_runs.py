@@ -58,11 +58,13 @@ def test_smoke_gives_the_same_answers_under_every_policy(tmp_path, etcd):
 @pytest.mark.parametrize("placed", [False, True], ids=["users_at_the_driver", "users_on_machines"])
 def test_a_cluster_on_other_addresses_is_driven_and_reported_again(tmp_path, etcd, placed):
     rng = Random(os.getpid())
-    first, second = (f"127.{rng.randint(2, 250)}.{rng.randint(0, 250)}.{n}" for n in (1, 2))
+    first, second, third = (
+        f"127.{rng.randint(2, 250)}.{rng.randint(0, 250)}.{n}" for n in (1, 2, 3)
+    )
     remote, plan, out = [*STOKER, "remote-bench"], tmp_path / "plan", tmp_path / "out"
     sets = ["--set=run.measure_s=2", "--set=load.think_s=0"]
     places = [f"--ledger={first}", f"--machines={first},{second}", f"--out={plan}"]
-    places += [f"--load={first},{second}"] * placed
+    places += [f"--load={second},{third}"] * placed
     subprocess.run([*remote, "plan", write_tiny(tmp_path), *sets, *places], check=True)
     servers = [
         subprocess.Popen(
@@ -77,7 +79,7 @@ def test_a_cluster_on_other_addresses_is_driven_and_reported_again(tmp_path, etc
                 tmp_path / f"r{name}",
             ]
         )
-        for name in (first, second)
+        for name in (first, second, third)[: 2 + placed]
     ]
     try:
         subprocess.run([*remote, "drive", plan, "--out", out], check=True)
@@ -88,7 +90,7 @@ def test_a_cluster_on_other_addresses_is_driven_and_reported_again(tmp_path, etc
             server.wait(60)
     assert assert_clean(out)["cost"]["by_role"]["ledger"]["cores"] > 0
     assert {path.parent.name for path in out.glob("records/*/*.visits*")} == (
-        {first, second} if placed else {"driver"}
+        {second, third} if placed else {"driver"}
     )
     epoch_at = json.loads((out / "course.json").read_text())["epoch_at"]
     faults = [{"do": "power", "began_at": epoch_at + 1, "ended_at": epoch_at + 2}]

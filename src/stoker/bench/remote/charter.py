@@ -14,7 +14,7 @@ from stoker.bench.layout import Layout, lay_out, model_specs, setup_for
 from stoker.bench.plan import Plan
 from stoker.bench.runs import Job
 from stoker.bench.standins import place_standins
-from stoker.cluster.credentials import authority_key_path, secure, tls_files
+from stoker.cluster.credentials import authority_key_path, issue_certificates, secure, tls_files
 from stoker.cluster.validation import validate
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
@@ -89,6 +89,7 @@ def write_charter(
     token = secure(config)
     validate(config)
     assert config.tls is not None
+    issue_certificates(config.tls, machine_of.values())  # some may hold only load generators
     authority_key_path(config.tls).unlink()
     machines: dict[str, list[str]] = {}
     for name, machine in machine_of.items():
