@@ -37,6 +37,7 @@ On real processes, side by side on four cores each and then swapped, a host's st
 passes have nothing to share, and the core is under half of the host's time. The rest is waking, sockets, the ledger's client and
 long polls.
 
+At `98a9629`, with every part's changes, it is 106 us against the first release's 138 (medians of seven; `restate.md`): 23% off.
 With the policy's own trimming, a step is now 3,200 bytecodes in 91 calls. The aim was a third off. What remains is spread over those calls, and only compiling them would remove much. That would cost
 every install a compiler or a wheel for each platform, and was not tried.
 
@@ -55,6 +56,17 @@ place must update it, and it would save under 1% more.
 **A fan-out of 10,000** made 22 commits of 800 to 4,200 records, which took 24 to 146 ms each to apply. A shard now puts at most
 256 records in a commit, and children start 100 at a time. The parent's own 10,000 calls still take 0.15 s in one piece: an agent's
 step cannot be sliced. Nor can decoding one large value.
+
+`python benchmarks/large_sessions.py`, two alternating runs each. The time it took, and the worst turn of eight small sessions beside it:
+
+| | first release | `98a9629` |
+|---|---|---|
+| a fan-out of 1,000 | 0.20, 0.21 s; 187, 154 ms | 0.22, 0.17 s; 112, 125 ms |
+| cancelling it | 0.12, 0.13 s; 90, 98 ms | 0.18, 0.13 s; 58, 53 ms |
+| a fan-out of 10,000 | 1.5, 1.9 s; 379, 441 ms | 1.9, 1.4 s; 261, 161 ms |
+| cancelling it | 0.9, 1.1 s; 746, 588 ms | 1.5, 1.0 s; 175, 115 ms |
+| 10,000 steps in a row (one run) | | 52 s; 72 ms |
+| its next answer after both hosts are killed and restarted (2.5 s for 100 steps) | | 3.8 s |
 
 ## Memory
 
@@ -75,8 +87,12 @@ whole. It takes one search and one comparison. It misses results that the agent 
 their size. Two options lost on paper. Reading values back from the ledger makes a fold or a resume wait for it. Compressing cold text saves
 41% of the stand-ins' text at 2 ns a byte, on the process that is short of CPU.
 
+Over 80 minutes of `peak` at scale 0.05 and speed 6, one host with about 450 working sessions was at 375 MB after 27 minutes, and 409 MB
+at the end. That is about what the kept timelines add before they reach their 32 MiB; I did not trace it.
+
 An ended agent's values are freed at once, since the log's tail can name its entries for minutes.
 
 ## Replay
 
-An entry replays in a third to a half of a live step's time, and that profile is as flat. Nothing here changed it by much.
+An entry of `peak` replays in about 49 us, and takes 4.5 more to unpack. That profile is as flat, and nothing here aimed at it. A shard's
+sessions all wait until the last has replayed. The cure is to let each go on by itself, those with a waiting result first; it is not built.

@@ -3,7 +3,8 @@
 ## The target
 
 Three times Restate's steps per CPU-second on `no-op`, and with one session no more than its step overhead at
-p50 and p99. **The first is missed, at 2.8 times. The second is met on medians, and lost in one run of three.**
+p50 and p99. **The first is met, at 4.0 times; the reach of 5 is missed. The second is met on medians, and lost in one
+pair of five.** The first release measured 2.8 times on another machine.
 
 ## Method
 
@@ -33,6 +34,36 @@ best p99 too (9.3 ms, against 13.9 with 1 and 11.0 with 24).
 
 ## Result
 
+Commit `98a9629` with etcd 3.5.16, and the first release (`30b894c`) with 3.4.16, in turn with Restate on an 8-core AMD EPYC
+VM that ran nothing else. Its speed wandered by about a fifth. Median and range; every answer was right.
+
+| 256 sessions, seven rounds | Restate | first release | `98a9629` |
+|---|---|---|---|
+| steps per CPU-s | 1,167 (936-1,388) | 3,917 (3,366-4,442) | 4,690 (4,260-5,113) |
+| times Restate | | 3.4 | **4.0** (3.6-4.7 by round) |
+| steps/s | 8,851 (7,044-10,600) | 13,062 (11,536-14,416) | 17,493 (15,729-19,146) |
+| us a step: host, sandbox, ledger | | 138, 67, 42 | 106, 58, 40 |
+
+| one session, five rounds | Restate | `98a9629` |
+|---|---|---|
+| p50, ms | 6.00 (5.04-6.93) | 5.34 (3.13-6.40) |
+| p99, ms | 9.90 (7.62-11.87) | 8.41 (6.75-9.25) |
+
+```console
+$ python benchmarks/restate/compare.py --server PATH
+$ python benchmarks/restate/compare.py --server PATH --sessions 1 --workers 1
+```
+
+**Part of the rise from 2.8 is the machine.** Here the first release already makes 3.4 times. The code's own gain is 1.20 times
+(0.96 to 1.51 by round), which on the earlier machine would come to about 3.4. Stoker's worst run against Restate's best is 3.07.
+
+The benchmark gives Stoker three shards a host, as Restate has three partitions. With the default of 64, three runs gave 3,631, 4,060 and
+5,406. Restate's settings were checked again: five service processes gave 1,163 (1,057-1,257, five runs), three gave 981, and four partitions 1,105.
+
+Five times would need a step in 170 us, against 213 now. `host-cost.md` says where the host's half goes.
+
+## Before the first release
+
 Median and range of three runs. "Stoker" is commit 1011e5e.
 
 | | Restate | `baseline` | Stoker |
@@ -55,7 +86,7 @@ policy (8%) and the workload itself (9%).
 One host instead of two gave 3,687 against 2,727 in an earlier pair of runs, through larger commits. That might
 pass the target, but a cluster that cannot lose a host is no fair match for three Restate nodes.
 
-## Again on the final code
+## Again, just before that release
 
 `baseline` against `0ba790e`, alternately, three runs each, on 8 cores of an otherwise idle 32-core AMD EPYC VM.
 Every run was valid and every answer right. Restate was not run here, so these give no new ratio to it.
