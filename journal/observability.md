@@ -63,3 +63,16 @@ appeared in 1.1 s, half of it the wait for a second sample. A refresh was 130 KB
   Listing all sessions instead lets old, finished turns hold the top for a day. It is now those at work first.
 
 "Slowest" is by the turn's age. Age over floor would be better, but the runtime knows no floor until the turn ends.
+
+## On 0.2.0
+
+`python benchmarks/observability.py` at 98a9629, on an 8-core VM, with traces at the default of 2% of turns. Hosts' CPU time a
+step, as the median and range of three rounds:
+
+| | Unwatched, us | With a page and scrapes, us |
+|---|---|---|
+| No traces | 206 (202 to 208) | 207 (203 to 218), +0.1% |
+| Traces | 216 (210 to 216), +4.5% | 211 (205 to 216), +2.1% |
+
+Rounds differ by as much as these effects do: in one, watching cost 7.9%. An earlier run sent no traces, since the `otel` extra was
+missing. In its six pairs, watching cost 0 to 4.8%.
