@@ -112,7 +112,7 @@ whoever asks.
 In `--sim`, a 40 s partition of a quarter of the model servers at `peak` (scale 0.04, seed 11) stalled turns for 42 to 45 s. It looked like
 starvation in the servers' queues. Offering the backlog to peers again, and giving a turn's last agents a head start, changed nothing; both stay, as bounds on
 that wait. The cause was the gate, which took the repair for an overload: without it the longest stall was 8.3 s, and short steps were no
-worse (14.0 against 14.3). So the gate stays open for 90 s when a fleet that held no turns loses 5% of a pool. At `chaos`'s load it had not engaged (6 to 7 s).
+worse (14.0 against 14.3). So the gate stays open for 90 s when a fleet that held no turns loses 5% of a pool. The same run then gave 14.3 s. At `chaos`'s load it had not engaged (6 to 7 s).
 
 ## Rejected without a run
 

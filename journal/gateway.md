@@ -55,7 +55,11 @@ etcd members and a shared machine.
 
 ## What it gains on `stock`
 
-**On real processes it has not shown a gain in slowdown.** It keeps more of the cache and, on a quiet machine, has better
+On `98a9629` it gives 1.10 / 2.60 / 0.977 against sglang's 1.14 / 4.14 / 0.959, side by side (scale 0.02, speed 3, seed 101), and `first_step_s.p99` is
+1.4 s. The door now sheds short turns only for steps that break the promise, and not for misses ([crowds.md](crowds.md)). A call's overhead also fell, and
+no run tells the two apart. What follows is from before.
+
+**On real processes it had not shown a gain in slowdown.** It keeps more of the cache and, on a quiet machine, has better
 short steps. `stoker bench stock --scale 0.02 --speed 2.5 --set run.drain_s=1500 --peer NAME`, one run each, as
 `slowdown.p99` / `short_steps.p99_warm` / hit rate:
 

@@ -50,6 +50,8 @@ slowdowns are lower bounds. sglang's short steps at 5,000 and 6,000 ran beside r
 | 34,000 | 1.09 / 4.73 | 1.56 / 10.2 |
 | 36,000 | 1.17 / 7.33 | |
 
+At scale 0.1 and speed 3, sglang does better: it holds 31,000 on two seeds, and fails 32,000 with 3.17 ([policy-results.md](policy-results.md)).
+
 **The best peer's capacity is at least 30,000 and under 32,000.** It is short steps that end it: on slowdown alone,
 sglang holds 36,000. vllm-program's capacity was not found. It missed at 30,000 with every setting tried.
 

@@ -2,6 +2,42 @@
 
 Figures are written `slowdown.p99` / `short_steps.p99_warm` unless a column says otherwise.
 
+## On commit `98a9629`
+
+    stoker bench SCENARIO --scale 0.1 --speed 3 --seed N --set run.drain_s=1200 [--set load.sessions=N] --out DIR
+
+Real processes, etcd 3.5.16, 8-core VMs. All valid, with no wrong answer or violation. The rows are in `benchmarks/results/headline.jsonl`.
+No more VMs could be had, so there are fewer runs than planned, and some shared a VM. Seeds 101 to 103 had been played at 46,000 in the quick
+model, and 101 once on real processes (`c976cab`: 1.04 / 2.86); tuning was on seeds 1 and 3.
+
+| Run | Seed | Result | Short p99 | Turns an hour | Overhead p99, ms | Beside it |
+|---|---|---|---|---|---|---|
+| `peak`, 40,000 | 101 | 1.024 / 1.87 | 1.78 | 73,760 | 21 | a peer's run |
+| | 102 | 1.031 / 2.12 | 2.03 | 73,820 | 36 | |
+| the tag `baseline`, drain 1,100 | 101 | 1.042 / 2.40 | 2.25 | 73,480 | 97 | |
+| `peak`, 45,000 | 102 | 1.059 / 2.79 | 2.46 | 83,180 | 16 | |
+| `peak`, 46,000 | 101 | 1.083 / 2.89 | 2.54 | 84,280 | 21 | two peers' runs, early in the warm-up |
+| | 102 | 1.186 / **3.25** | 2.84 | 83,780 | 46 | |
+| | 103 | 1.173 / 2.93 | 2.56 | 84,340 | 15 | |
+| `head-of-line`, scale 0.04, drain 1,100 | 101 | 1.084 / 1.66 | 1.62 | 45,800 | 18 | the two `stock` runs |
+| `saturated`, speed 2, 1,400 s, no drain | 101 | short p99_warm 3.03 | 2.69 | 82,800 | 75 | `trace` |
+| `trace`, drain 1,100, 146 unfinished | 101 | 2.78 / 2.03 | 2.01 | 79,600 | 45 | `saturated` |
+| `stock` through the gateway, scale 0.02 | 101 | 1.097 / 2.60 | 2.15 | 59,200 | 190 | |
+| `stock` through sglang, scale 0.02 | 101 | 1.136 / 4.14 | 3.43 | 58,600 | 8 | |
+| sglang, `peak` at 30,000 | 101, 102 | 1.03 / 2.40, 1.03 / 2.53 | | | 17 | two peers' runs |
+| at 31,000 | 101, 102 | 1.03 / 2.58, 1.03 / 2.82 | | | 12 | the same |
+| at 32,000 | 102 | 1.04 / 3.17 | | | 8 | `peak` at 40,000 |
+| at 40,000, cap 7,100 | 101 | 3.30 / 2.93 | | 58,680 | 11 | two peers' runs |
+
+- Seed 102 failed at 46,000 on the slowest VM, and passed at 45,000 on the fastest, which I chose for it. So 45,000 is inferred, and not shown on three seeds.
+- Against `baseline` the gain at this scale is in short steps and overhead. Its slowdown was near 1 already.
+- The rise from 44,000 is not shown to be the policy's. In the model at scale 0.1, the old and new policies were alike at 46,000 before the
+  mirror's fix (2.87 and 3.11 against 2.91 and 3.03). But real hosts now have the gate that the model always had ([crowds.md](crowds.md)), and cost less.
+- Five peer runs on one VM overloaded it, and are left out: 4.69 and 4.80 at 31,000, and 3.80 to 3.94 / 3.11 to 3.42 under a cap of 6,800.
+- `saturated` was not run at speed 1. `cache-thrash` was stopped in its warm-up, to unload its VM, and `stock` as a workflow was not run.
+
+The ablations of this commit are in `benchmarks/results/policy-model-ablations.jsonl` and docs/benchmarks.md. **All that follows is from earlier commits.**
+
 ## On real processes
 
     stoker bench SCENARIO --scale 0.1 --speed 3 --seed N [--set load.sessions=N] --out DIR
@@ -49,11 +85,6 @@ At speed 3 the runtime's own 10 to 40 ms a step count three times over, which sh
 | `stock` at 90% of the capacity with hints | at 40,000: 1.13 / 3.26, 1.18 / 2.77, 1.11 / 2.56 | Two seeds of three |
 | `trace` at half the best peer's slowdown | 0.78 to 0.94 of it | Missed |
 
-![Slowdown, short steps and throughput against live sessions](../docs/images/curve.png)
-
-The chart's simulated lines are the quick model's. vllm-program is drawn at its first settings; at its best it gave
-6.28 / 255 at 40,000. `experiments/policy_model/curve.py` draws the chart.
-
 ## Agreement
 
 | Same seed and scale | `--sim` | Real, speed 3 | Quick model |
@@ -78,7 +109,7 @@ second, and a session asks for one every 2,020 s. That is 51,000 sessions with e
 
 From the quick model, which drives the real policy objects and the stand-in's core, with no text, hosts or ledger.
 Commit `8f8f256`, scale 0.04, seed 1, one run each, so differences under 0.05 in slowdown or 0.1 in short steps are
-noise. The rows are in `benchmarks/results/policy-model-ablations.jsonl`.
+noise.
 
     python experiments/policy_model/run.py "peak n=46000" "peak n=46000 slicing=0"
 

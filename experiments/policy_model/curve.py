@@ -4,7 +4,9 @@ python experiments/policy_model/curve.py docs/images/curve.png
 """
 
 import sys
+from collections import defaultdict
 from pathlib import Path
+from statistics import median
 
 from msgspec.structs import replace
 
@@ -12,27 +14,33 @@ from stoker.bench.curves.chart import draw
 from stoker.bench.curves.rows import read_rows
 
 RESULTS = Path(__file__).parents[2] / "benchmarks" / "results"
-FILES = ["policy.jsonl", "policy-model-curve.jsonl", "peers.jsonl"]
-BEST_CAP = 7000
-BUSY_SPEED = 5
-"""The two light loads were run at this speed, on a machine that was doing other work."""
+FILES = ["headline.jsonl", "policy-model-curve.jsonl", "peers.jsonl"]
+BEST_CAPS = {"sglang": 7100, "sticky": 7000}
+"""The highest that were seen to keep short steps near 3x."""
 
 
 def shown(row):
     point = row.point
-    capped = point.cap == BEST_CAP and point.policy in ("sticky", "sglang")
-    whole = all("drain" in each for each in point.sets)
-    return point.scenario == "peak" and whole and (point.cap is None or capped)
+    return (
+        point.scenario == "peak" and row.sound and point.cap in (None, BEST_CAPS.get(point.policy))
+    )
+
+
+def at_their_best(rows):
+    """At each load, a line keeps the runs of whichever settings gave it the promptest steps."""
+    loads = defaultdict(lambda: defaultdict(list))
+    for row in rows:
+        p = row.point
+        loads[p.policy, p.mode, p.cap, p.sessions][p.scale, p.speed, p.sets].append(row)
+    for settings in loads.values():
+        yield from min(settings.values(), key=lambda runs: median(r.short_p99_warm for r in runs))
 
 
 def plain(row):
-    """Runs that differ only in how long they drained go on one line."""
     mode = "real" if row.point.mode == "real" else "sim"
-    busy = mode == "real" and row.point.policy == "aware" and row.point.speed == BUSY_SPEED
-    sets = ("on a busy machine",) if busy else ()
-    return replace(row, point=replace(row.point, sets=sets, mode=mode))
+    return replace(row, point=replace(row.point, sets=(), mode=mode))
 
 
 if __name__ == "__main__":
-    rows = read_rows(RESULTS / name for name in FILES)
-    draw([plain(row) for row in rows if shown(row)], Path(sys.argv[1]))
+    rows = filter(shown, read_rows(RESULTS / name for name in FILES))
+    draw([plain(row) for row in at_their_best(rows)], Path(sys.argv[1]))
