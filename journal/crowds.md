@@ -52,6 +52,26 @@ than the proof takes.
 
 Doubling was too fast because a turn's load comes seconds after it starts: 120 turns became 900 first prompts, 8 s of every lane.
 
+## What is still open
+
+**The fix is not reliable on 9 slots.** My four runs held (p99 1.4 to 2.4), and I took that for enough. Of the audit's own eight, five held
+(0 to 2 late of about 300) and three missed:
+
+| Seed | Late | p99 |
+|---|---|---|
+| 336695121 | 4 of 273 | 7.5 |
+| 219419913 | 13 of 305 | 10.9 |
+| 401167614 | 37 of 341 | 48.5; its last user also outlasted the 90 s allowed, still progressing |
+
+Pooled, 58 of 2,391 were late. Five of the eight ran on 2 cores. In the one miss that was traced, steps waited 1 to 7 s for a slot, with 7 to 9
+of the 9 busy, from 5 s to 37 s of the run.
+
+The cause is not proven. The likeliest is overshoot at the cold start: each host's window grows as `2 * settled + 1` while the pressure is under 0.3
+or still being averaged, and a session that is let in stays for up to 12 turns. One of my runs that held admitted 14 in its first 10 s, where others took 8 or 9, and kept 7.5 slots
+busy for 20 s. Past four turns a host, the window then holds first steps, which would explain a 48x. Also, the audit's 7 s runs share a name
+with its short ones, so no slot is kept from them. Next: grow a small window by one place for the whole fleet, once a turn's length, and
+judge it on 20 seeds. The door's slow turnover on so few places needs watching, since it already comes near the audit's time limit.
+
 ## What cannot be done
 
 Let `n` admitted sessions each begin a turn at the same instant, with a first step of `s` seconds, on `c` slots. A step's time runs
