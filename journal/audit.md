@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator and the fault tests were written beside the code, and share its client, its stand-ins and its assumptions.
-`audit/` checks the same promises from outside, on real processes and etcd 3.4.16. Its author, a model, wrote none of
+`audit/` checks the same promises from outside, on real processes and real etcd. Its author, a model, wrote none of
 `src/`. The list of promises, and the check for each, is in [audit/README.md](../audit/README.md).
 
 ## Choices
@@ -16,7 +16,7 @@ The simulator and the fault tests were written beside the code, and share its cl
 | One fixed minority takes all disk faults in a random run | It keeps the promises' own condition true with no judgement of when a member has recovered. A probe spoils each disk in turn |
 | Users must finish *before* the last blackout | A restart would clear a stuck session and hide it |
 | A cancellation seen while `replaying` is ignored | An agent that is put aside is told the same thing. A real one still shows in what follows from it |
-| Racers try each request once, at any host, without waiting for the last reply | A client that retries hides a wrong refusal, and repairs a close that never committed. The first audit's clients all retried, so it could not see that kind |
+| Racers try each request once, at any host, without waiting for the last reply | A client that retries hides a wrong refusal, and repairs a close that never committed. The first audit's session clients all retried, so it could not see that kind |
 | Each reply is read as a least and a most of (turns, events, ended) | A session only moves forward, so comparing pairs of replies does the work of a linearizability search. A 409 says "ended", a 404 or 429 "not open", a 400 which type the agent awaited |
 | `deposed` kills each host that it has cut off | One that comes back doubles the others' patience, and the takeover then falls outside the 2 s in which the old owner still answers |
 | `--hurried` lowers thresholds in a copy of the product | A shard folds after 20 to 60 s with one owner, which a storm seldom allows. Paced commits and batched results need more load than an audit has |
@@ -82,7 +82,7 @@ racers were written, and run on the released code to show that they see it. Each
 | 10 | 0.1.0, by reading, then in 6 runs | A host that had just lost a shard showed an old timeline, list or short poll, and gave 400, 413 or 429 from its old state. Runs showed the timeline, the list and the 400, some over 4 s stale | Fixed in `ad911a7`: every reply and refusal waits for a commit made after its request |
 | 11 | 0.1.0, by reading | An expired session got 404 before its deletion had committed, so it could come back | Fixed in `d78bcdc`. No run of the audit reproduces it |
 | 12 | `1e8a26b`, five machines | A sandbox node exited when its first worker was killed while loading | Fixed in `1bcbb71` |
-| 13 | `c28e2a8`, 4 of 4 | **Promise 5.** With etcd 3.5.16, the new default, nothing committed for 36 s after a 70 s cut healed. `ss` showed Raft's streams still open and in TCP's backoff; 3.4 closes them. A member that had been cut off could not vote either, so losing another stopped the ledger and lapsed every lease | Fixed in `0ca7ec0`. The new probe `needed_after_a_cut` stalls for over 8 s without the fix, 3 of 3, and 0.2 to 1.1 s with it |
+| 13 | `c28e2a8` and after, 3 of 3 | **Promise 5.** With etcd 3.5.16, the new default, nothing committed for 36 s after a 70 s cut healed. `ss` showed Raft's streams still open and in TCP's backoff; 3.4 closes them. A member that had been cut off could not vote either, so losing another stopped the ledger and lapsed every lease | Fixed in `0ca7ec0`. The new probe `needed_after_a_cut` stalls for over 8 s without the fix, 3 of 3, and 0.2 to 1.1 s with it |
 | 14 | `c28e2a8`, 3 of 5 on two cores | A node that refused its configuration also logged a traceback | Fixed in `57d173a`; 0 of 4 after |
 | 15 | `98a9629`, 1 of 2 | `stoker ledger members` said "running" of an etcd that was about to exit on a corrupt log. The probe went on to spoil the next disk, as an operator would, and the ledger rightly refused to start | Fixed in `c1ae464`: it says "starting" until etcd answers |
 
