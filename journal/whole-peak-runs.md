@@ -1,4 +1,67 @@
-# The whole of `peak` on one machine: the baseline against `faa0263`
+# The whole of `peak` on one machine
+
+40,000 sessions, 400 model servers and 250 sandboxes, on real processes at speed 1, with three etcd members. Each comparison is six
+alternating runs on a 32-core AMD EPYC VM of its own, shared only with the stand-ins and the load generator. Each side has its own
+harness, and the etcd that its `make etcd` fetches: 3.5.16 for `98a9629`, and 3.4.16 for the others.
+
+    stoker bench scenarios/peak.toml --seed 42 --set run.warmup_s=270 --set run.measure_s=60 --set run.drain_s=0 --out DIR
+
+The window is short and early, at 5,600 to 5,700 steps a second and 74,000 pending futures. It shows cost and overhead, but not slowdown, nor
+whether memory stays flat. All twelve runs were valid, with no wrong answer, violation or repeated run.
+
+## `30b894c` against `98a9629`
+
+| run | 1 | 3 | 5 | 2 | 4 | 6 |
+|---|---|---|---|---|---|---|
+| code | `30b894c` | `30b894c` | `30b894c` | `98a9629` | `98a9629` | `98a9629` |
+| CPU seconds that the VM waited for its host | 3 | 10 | 16 | 2 | 21 | **104** |
+| overhead p50 / p99, ms | 36 / 131 | 42 / 139 | 43 / 137 | 18 / 32 | 19 / 37 | 29 / 87 |
+| short steps p99 / p99 warm | 1.86 / 1.90 | 1.92 / 1.97 | 1.95 / 1.99 | 1.61 / 1.66 | 1.62 / 1.68 | 1.80 / 1.84 |
+| steps a CPU second | 774 | 717 | 705 | 847 | 747 | 735 |
+| cores, runtime and ledger | 7.34 | 7.93 | 8.06 | 6.73 | 7.62 | 7.73 |
+| of which hosts | 2.39 | 2.62 | 2.65 | 2.22 | 2.52 | 2.57 |
+| ledger | 1.83 | 1.89 | 1.91 | 1.75 | 2.02 | 1.91 |
+| model controllers | 1.71 | 1.87 | 1.92 | 1.50 | 1.67 | 1.77 |
+| sandbox nodes and workers | 1.39 | 1.53 | 1.56 | 1.23 | 1.40 | 1.46 |
+| memory / of which anonymous, GB | 18.6 / 12.9 | 18.7 / 13.0 | 18.7 / 13.0 | 15.2 / 9.6 | 15.3 / 9.7 | 15.5 / 10.1 |
+| hosts / ledger / model controllers, GB | 6.0 / 8.6 / 3.3 | 6.0 / 8.6 / 3.3 | 6.0 / 8.6 / 3.3 | 4.4 / 7.6 / 2.5 | 4.4 / 7.7 / 2.5 | 4.4 / 7.9 / 2.5 |
+| longest pause, ms, with start-up / under load | 81 | 78 | 72 | 72 / 39 | 54 / 22 | 94 / 30 |
+
+- The median p99 fell to 0.27 of what it was. Some of that is the harness: the older stand-ins paused for garbage collection,
+  and that counted as overhead.
+- CPU fell by 4 to 8% in each pair, but the median is inside the older code's range, so that gain is not shown. The ledger's did not fall.
+
+## The baseline against `98a9629` with a 20 ms beat
+
+The warm-up was 260 s, and `98a9629` had `--set cluster.commit_every_ms=20`. Its default is 10.
+
+| run | 1 | 3 | 5 | 2 | 4 | 6 |
+|---|---|---|---|---|---|---|
+| code | baseline | baseline | baseline | `98a9629` | `98a9629` | `98a9629` |
+| CPU seconds that the VM waited for its host | 12 | **96** | 6 | 2 | 2 | 1 |
+| overhead p50 / p99, ms | 75 / 698 | 62 / 359 | 56 / 437 | 25 / 43 | 25 / 41 | 25 / 42 |
+| short steps p99 / p99 warm | 2.76 / 2.91 | 2.15 / 2.28 | 2.11 / 2.22 | 1.65 / 1.69 | 1.64 / 1.68 | 1.65 / 1.70 |
+| steps a CPU second | 550 | 562 | 569 | 938 | 961 | 970 |
+| cores, runtime and ledger | 10.17 | 10.03 | 9.91 | 6.03 | 5.89 | 5.84 |
+| of which hosts | 2.91 | 2.90 | 2.86 | 2.13 | 2.08 | 2.05 |
+| ledger | 2.80 | 2.72 | 2.70 | 1.24 | 1.21 | 1.19 |
+| model controllers | 2.91 | 2.89 | 2.84 | 1.49 | 1.47 | 1.46 |
+| sandbox nodes and workers | 1.51 | 1.50 | 1.48 | 1.15 | 1.12 | 1.12 |
+| memory / of which anonymous, GB | 25.6 | 25.3 | 25.5 | 14.9 / 9.8 | 14.8 / 9.9 | 14.8 / 9.8 |
+| hosts / ledger / model controllers, GB | 6.9 / 11.4 / 6.6 | 6.9 / 11.1 / 6.6 | 6.9 / 11.2 / 6.6 | 4.3 / 7.4 / 2.5 | 4.3 / 7.3 / 2.5 | 4.3 / 7.2 / 2.5 |
+| longest pause, ms, with start-up / under load | 372 | 219 | 224 | 55 / 32 | 57 / 28 | 103 / 27 |
+
+## Against the targets, in these windows
+
+| target | 10 ms beat | 20 ms beat |
+|---|---|---|
+| overhead p99 at most 30 ms | 32 to 87: **missed** | 41 to 43: **missed** |
+| at most 6 cores | 6.7 to 7.7: **missed** | 5.84 to 6.03: met in two runs of three |
+| at most 16 GB | 15.2 to 15.5 | 14.8 to 14.9 |
+
+The two beats ran on different VMs. Between their quiet runs, the slower beat saves about 0.8 cores, two thirds of it in the ledger, and adds about 9 ms.
+
+## Earlier: the baseline against `faa0263`
 
 40,000 sessions, 400 model servers and 250 sandboxes, on real processes at speed 1, with three etcd 3.4.16 members.
 Six runs alternated between `baseline` (`521b953`) and `faa0263`, on a 32-core AMD EPYC VM that ran nothing else.
