@@ -3,6 +3,8 @@
 Nothing was run at this size. The control plane's figures come from `python -m benchmarks.control_cost --fleet 10 64000`
 (real code, measured CPU, **simulated** queues); the rest are the whole-`peak` costs multiplied by ten.
 
+Since this was written a working session has come down to 0.6 MB and a replayed entry to 54 µs, and hosts read other ledgers' heads seldom. The three limits stand.
+
 At that size there are 57,000 steps a second, 80,000 working sessions, and about 80 hosts.
 
 ## What breaks first

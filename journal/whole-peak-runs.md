@@ -111,3 +111,31 @@ The four valid runs had no wrong answer, no violation and no repeated run. The b
 | at most 16 GB | 19.0, of which 5.6 is the ledger's mapped files | **missed**, unless only anonymous memory counts |
 | no pause over 100 ms | 63 and 77 | met, but not in run 2 |
 | short steps within 3x at p99 | 1.8 | met, but `p99_warm` was 3.02 in run 2 |
+
+## The full length, at `98a9629`
+
+    stoker bench scenarios/peak.toml --seed 41 --set run.drain_s=1500 --out DIR
+
+One run, on the slow VM of [folding.md](folding.md), with nothing else of ours on it but an editor. It was valid: 45,720 right answers, 22 turns unfinished, no
+violation, refusal or repeated run. Slowdown was 1.027 at p99 and 1.052 at most, and short steps 1.95 (2.06 warm). Overhead was 32 ms at the median and 93 at p99, on 9.8 cores.
+
+| from second | steps/s | overhead p99, ms | cores | resident, GB | not mapped, GB |
+|---|---|---|---|---|---|
+| 1500 | 5737 | 75 | 9.6 | 22.3 | 12.4 |
+| 1650 | 5625 | 75 | 9.6 | 22.3 | 12.3 |
+| 1800 | 5620 | 80 | 9.6 | 22.7 | 12.7 |
+| 1950 | 5653 | 74 | 9.7 | 22.4 | 12.4 |
+| 2100 | 6091 | 75 | 9.8 | 23.4 | 13.0 |
+| 2250 | 6624 | 98 | 10.1 | 24.5 | 13.7 |
+| 2400 | 6271 | 87 | 10.1 | 25.0 | 13.8 |
+| 2550 | 5720 | 96 | 9.9 | 25.1 | 13.9 |
+| 2700 | 5594 | 101 | 9.8 | 24.9 | 13.6 |
+| 2850 | 5625 | 113 | 9.8 | 24.9 | 13.7 |
+| 3000 | 5734 | 114 | 9.8 | 24.9 | 13.6 |
+| 3150 | 5621 | 87 | 9.7 | 24.8 | 13.5 |
+
+**The early window flatters every figure.** At 330 s the ledger's file and the idle sessions' histories are still growing, and few sessions have yet been evicted or woken. On this same VM, six minutes
+into a run, overhead had a p99 of 48 ms. I do not know what the other 45 are: this run had no probes. Hosts took 3.4 cores over four processes, which is enough to queue, and their longest pauses were 105 to 117 ms.
+A fifth host is the first thing to try. The benchmark sizes a cluster by its steps, and knows nothing of how slow the machine is.
+
+Memory was level before the burst and level after it, 2.6 GB higher. Neither etcd's file nor Python's heap gives space back.
