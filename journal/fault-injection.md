@@ -110,3 +110,14 @@ evidence and not proof. **The whole scenario has not been run at speed 1 with th
 On the final code (d358935), the same 13 faults were played at speed 1 and scale 0.1 on seed 77, between seconds 410 and 905, each for at most 40 s, with
 no burst and 120 s of drain: 890 turns right, 601 still running, no violation, short steps 2.01, and a longest stall of 13.0 s, in the split. One
 `--sim` run at scale 0.02 stalled for 30.7 s in the split, and was not explained. 6,000 fresh seeds of the simulated trials, from 100,000, had no failure there.
+
+## The whole of `chaos` at `98a9629`
+
+`stoker bench chaos --scale 0.1 --seed N`, two fresh seeds side by side on 8-core VMs. Neither had a wrong answer or a violation.
+
+- **Seed 502 met its targets:** all 3,647 turns finished, short steps were 1.65 and the longest stall 12.8 s.
+- **Seed 501 was not finished.** I ran out of time, and ended it at second 5,412 by killing a global controller, so its report is invalid. Three of 3,588 turns were
+  still running; I did not look at why. Short steps were 1.58 and the longest stall 7.8 s.
+
+The worst fault was no crash: dropping a tenth of the caches gave short steps of 5.3 and 4.5 around it, and seed 502's longest stall. One step in each run had an overhead
+of 590 or 917 s. My guess is a test run of several minutes that a sandbox fault started again, which counts as overhead. It was not traced.
