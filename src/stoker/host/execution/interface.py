@@ -1,0 +1,101 @@
+"""The boundary between the host's core, which runs no agent's code, and what does run it.
+
+The core's effects are `StartAgent`, `FeedAgent` and `StopAgent`. Its events are `AgentRan` and
+`AgentParked`. Where and when the code runs is hidden from it: it sees each run as one unbroken
+sequence of events, even if the run was moved to a worker process and replayed there.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Protocol
+
+from msgspec import Struct
+
+from stoker.protocol.outcomes import Entry
+from stoker.workflow.calls import Call, Ended, Parked, Start
+
+CALLS_A_PIECE_MAX = 256
+"""A larger fan-out reaches the core in several events, with other tenants' work between them."""
+
+
+@dataclass(slots=True, eq=False)
+class AgentTask:
+    """One run of one agent, from its first line to its end or its restart."""
+
+    start: Start
+    version: str
+    """Of the app."""
+
+
+class StartAgent(Struct, gc=False):
+    task: AgentTask
+    journal: list[Entry]
+    """The entries to replay first. The list is the executor's to keep."""
+    replaying: bool
+    """Whether the code before the first entry may have run before."""
+
+
+class FeedAgent(Struct, gc=False):
+    """The next entry, after all that were given before."""
+
+    task: AgentTask
+    entry: Entry
+
+
+class StopAgent(Struct, gc=False):
+    """Every run gets one, also after it has ended or parked. No event about it may follow."""
+
+    task: AgentTask
+
+
+class AgentRan(Struct, gc=False):
+    """The run has started, or has had one entry, and waits again. There is one for the start and
+    one for every entry, in order, even for an entry that comes after the run's end.
+
+    While the core handles this, each call's `chat` and `object` are as that entry left them.
+    """
+
+    task: AgentTask
+    entry: Entry | None
+    """None for the start, and for each piece after the first."""
+    calls: Sequence[Call]
+    cancels: Sequence[int]
+    """Only in the last piece, as is `ended`."""
+    ended: Ended | None
+    more: bool = False
+    """Another piece follows for the same start or entry."""
+
+
+class AgentParked(Struct, gc=False):
+    """The last event of a run that cannot go on."""
+
+    task: AgentTask
+    reason: Parked
+
+
+class Executor(Protocol):
+    """It is made with a callback that takes each event. None of these methods calls that callback
+    or runs an agent's code, except `run_slice`. The callback may call any of the others."""
+
+    def start(self, order: StartAgent) -> None: ...
+
+    def feed(self, order: FeedAgent) -> None: ...
+
+    def stop(self, order: StopAgent) -> None: ...
+
+    def defer(self, tenant: str, session: str, work: Callable[[], None]) -> None:
+        """Do a small piece of a session's other work, out of its tenant's share of the time.
+        `session` is the uid."""
+
+    def run_slice(self) -> None:
+        """Do one slice of the waiting work now. The host calls this after each commit, to spare
+        a turn of its loop. Whatever waits is done soon in any case."""
+
+    async def check_args(self, tenant: str, version: str, agent: str, args: bytes) -> None:
+        """Raises `NotFound` or `BadRequest`."""
+
+    async def check_message(self, task: AgentTask, index: int, value: bytes) -> None:
+        """Raises `BadRequest` if the receive call `index` could not take this value."""
+
+    async def run(self) -> None:
+        """Until cancelled. Then it stops every run and worker."""
