@@ -27,6 +27,9 @@ class NodeContext:
     wall: Callable[[], float] = time.time
     counters: Counter[str] = field(default_factory=Counter)
     """Events by name, rare paths above all. Metrics show them, and fault tests demand them."""
+    warnings: dict[str, str] = field(default_factory=dict)
+    """What an operator should know now, as whole sentences by topic. Whoever sets one removes it
+    when it is over. Those of hosts and instance nodes are shown by `stoker status` and the page."""
 
     @property
     def tick_s(self) -> float:

@@ -103,7 +103,7 @@ class InstanceNode:
         log.info("an engine's health changed", extra={"down": down})
         self._on_membership()
         self.board.survey(changed, self._loop.time())
-        self.board.report(self._loop.time())
+        self.board.report(self._loop.time(), self._ctx.warnings.values())
         self._flush()
 
     async def _tick(self) -> None:
@@ -120,7 +120,7 @@ class InstanceNode:
         now = self._loop.time()
         for driver in self._drivers.values():
             driver.tick(now)
-        self.board.report(now)
+        self.board.report(now, self._ctx.warnings.values())
         self._flush()
 
     def _receive(self, sender: str, message: Message) -> None:

@@ -125,6 +125,7 @@ class Host:
             self._ctx.node.name, len(rt.shards), session_counts(rt),
             len(rt.dispatch.steps) + agents, dict(rt.counters), cuts[49], cuts[98],
             self._ownership.confirmed, self._summary,
+            [*self._ctx.warnings.values(), *rt.fleet.warnings(rt.now())],
         )  # fmt: skip
 
     def observe_turns(self, observer: Callable[[Callable[[], rq.Timeline]], None]) -> None:

@@ -203,6 +203,7 @@ def summarise(
     overview.warnings += _of_ledgers(overview.ledgers)
     overview.warnings += _of_hosts(overview, stats.shards, nodes)
     overview.warnings += _of_fleet(overview)
+    overview.warnings += dict.fromkeys(text for host in stats.hosts for text in host.warnings)
     return overview
 
 

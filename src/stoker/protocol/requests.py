@@ -176,6 +176,8 @@ class HostStats(Struct):
     commit_ms_p99: float
     ledger_reachable: bool
     summary: Summary
+    warnings: list[str] = []
+    """Its own, and those of the nodes that it hears."""
 
 
 class InstanceStats(Struct):

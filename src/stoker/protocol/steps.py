@@ -208,6 +208,7 @@ class Report(Wire):
     node: str
     incarnation: str
     loads: list[Load]
+    warnings: list[str] = []
 
 
 class Summarise(Wire):

@@ -25,6 +25,8 @@ class Node:
     answered_s: float
     answered_round: int = 0
     servers: list["Server"] = field(default_factory=list)
+    warnings: list[str] = field(default_factory=list)
+    reported_s: float = -inf
 
     @property
     def heard(self) -> bool:
@@ -77,6 +79,7 @@ class Fleet:
         node = self.nodes.get(address)
         if node is None or node.member.incarnation != report.incarnation:
             return
+        node.warnings, node.reported_s = report.warnings, now
         loads = {load.instance: load for load in report.loads}
         hears_us = now - node.answered_s < UNANSWERED_S
         for server in node.servers:
@@ -120,6 +123,10 @@ class Fleet:
         patient has yet to miss the instances that the other hosts know to be dead."""
         since_s = max(now - SILENCE_S, self._excused_s + BACKLOG_S)
         return self._count(lambda s: not s.lost and s.load is not None and s.heard_s > since_s)
+
+    def warnings(self, now: float) -> list[str]:
+        heard = (node for node in self.nodes.values() if now - node.reported_s < UNANSWERED_S)
+        return [warning for node in heard for warning in node.warnings]
 
     def serves(self, pool: str) -> bool:
         return any(s.up and s.instance.pool == pool for s in self.servers.values())
