@@ -12,7 +12,10 @@ from stoker.protocol.outcomes import Entry, Status
 from stoker.protocol.transcript import Transcript
 
 LOOP_RULES = 1
-"""The version of the order in which an agent's loop runs things. Sessions record it."""
+"""The version of the rules by which an agent's loop runs things. A new session records it, and
+all its agents follow those rules for as long as it lives."""
+KNOWN_LOOP_RULES = range(1, LOOP_RULES + 1)
+"""The rules that this release can replay."""
 
 
 class Kind(StrEnum):
@@ -81,6 +84,8 @@ class Start(NamedTuple):
     at: float
     first_index: int = 0
     """Where calls, chats and objects are numbered from. Above 0 after a restart."""
+    loop_rules: int = LOOP_RULES
+    """Those that its session recorded."""
 
 
 class Ended(NamedTuple):
