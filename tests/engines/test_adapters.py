@@ -49,6 +49,27 @@ async def test_a_release_that_drops_the_salt_gets_no_private_prompt(kind, versio
     assert (result.status is Status.OK, bool(mock.chats)) == (private, private)
 
 
+@pytest.mark.parametrize(
+    ("kind", "version", "sent", "shared"),
+    [
+        ("openai", "1.0.0", False, True),
+        ("llamacpp", "1.0.0", False, True),
+        ("vllm", "0.8.5", False, True),
+        ("vllm", "", True, True),
+        ("vllm", "0.10.0", True, False),
+        ("sglang", "0.0.0.dev1", True, True),
+        ("sglang", "0.5.11", True, False),
+        ("standin", "", True, False),
+    ],
+)
+async def test_an_optional_salt_is_served_anywhere_and_says_if_it_held(kind, version, sent, shared):
+    pages = {page: {"version": version} for page in ("/server_info", "/version")}
+    async with engine_on(kind=kind, pages=pages) as (engine, mock):
+        result = await ask(engine, cache_salt="ab", salt_optional=True)
+    assert result.status is Status.OK
+    assert ("cache_salt" in mock.chats[0], result.cache_shared) == (sent, shared)
+
+
 async def test_tool_calls_read_the_same_whole_and_streamed():
     pieces = streamed(
         b": a comment\r\n\r\n",

@@ -24,6 +24,7 @@ class _Chat:
     options: bytes = b"{}"
     """Those of its last step. Engines put `tools` into the prefix that they cache."""
     cache_salt: str = ""
+    salt_optional: bool = False
     charged_bytes: int = 0
     lent: bool = False
     """A step is using the transcript, and may append its reply."""
@@ -61,7 +62,8 @@ class Chats:
             transcript.append(message)
         if chat is None:
             chat = self._chats[prompt.chat] = _Chat(transcript)
-        chat.transcript, chat.lent, chat.cache_salt = transcript, lend, prompt.cache_salt
+        chat.transcript, chat.lent = transcript, lend
+        chat.cache_salt, chat.salt_optional = prompt.cache_salt, prompt.salt_optional
         if lend:
             chat.options, chat.warmable = prompt.options, warmable
         self._charge(prompt.chat, chat)
@@ -101,7 +103,10 @@ class Chats:
         for option in _REPLY_OPTIONS:
             options.pop(option, None)
         options["max_tokens"] = 1
-        return Prompt(order.chat, 0, 0, messages, msgspec.json.encode(options), chat.cache_salt)
+        return Prompt(
+            order.chat, 0, 0, messages, msgspec.json.encode(options), chat.cache_salt,
+            salt_optional=chat.salt_optional,
+        )  # fmt: skip
 
     def _charge(self, name: str, chat: _Chat) -> None:
         size = chat.transcript.sizes[-1] + len(chat.options) + _ENTRY_BYTES

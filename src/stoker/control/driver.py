@@ -67,7 +67,7 @@ class EngineDriver:
         on_text = partial(self._on_text, run) if prompt.stream else None
         completion = Completion(
             prompt.chat, start.messages, prompt.options, start.priority, prompt.cache_salt,
-            run.timeout_s, on_text,
+            run.timeout_s, on_text, prompt.salt_optional,
         )  # fmt: skip
         suspicion, now = prompt.suspicion or CLEAN, self._now()
         if suspicion.crashes < SUSPECT_CRASHES:
@@ -146,12 +146,11 @@ class EngineDriver:
         if prompt is None:
             result = failed("Forgotten", "the chat is no longer here")
         else:
-            priority, salt = start.order.engine_priority, prompt.cache_salt
-            result = await self.engine.complete(
-                Completion(
-                    prompt.chat, prompt.messages, prompt.options, priority, salt, WARM_TIMEOUT_S
-                )
-            )
+            completion = Completion(
+                prompt.chat, prompt.messages, prompt.options, start.order.engine_priority,
+                prompt.cache_salt, WARM_TIMEOUT_S, None, prompt.salt_optional,
+            )  # fmt: skip
+            result = await self.engine.complete(completion)
         now = self._now()
         result.timing.service_s = now - began_s
         controller.on_warmed(start.order, result, now)

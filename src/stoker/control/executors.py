@@ -20,6 +20,7 @@ class Completion(Struct, frozen=True):
     timeout_s: float | None = None
     on_text: Callable[[str], None] | None = None
     """Stream the reply, and pass each piece here."""
+    salt_optional: bool = False
 
 
 class Engine(Protocol):

@@ -20,6 +20,7 @@ class Adapter(Protocol):
     quirks: frozenset[str]
     known_quirks: tuple[str, ...]
     pulse: Pulse
+    takes_salt: bool | None
 
     def send(
         self, exchange: Exchange, completion: Completion, quirks: frozenset[str], now: float
@@ -73,6 +74,8 @@ class Call(asyncio.Future[Result]):
             result = reply.result(self._bytes, options)
         except Exception as error:
             return self._on_error(error)
+        if self._completion.salt_optional and self._completion.cache_salt:
+            result.cache_shared = not self._adapter.takes_salt
         if not self._quirks <= self._adapter.quirks:
             self._adapter.quirks |= self._quirks
         self._settle(result, answered=True)

@@ -41,8 +41,9 @@ class OpenAIEngine:
 
     keepalive_s = 4.0
     """Under the 5 s after which vLLM, SGLang and llama.cpp close an idle connection."""
-    takes_salt = False
-    """Whether `cache_salt` keeps one tenant's cache from another's."""
+    takes_salt: bool | None = False
+    """Whether `cache_salt` keeps one tenant's cache from another's. None: its version is unknown,
+    so it gets salts, and may ignore them."""
     known_quirks: tuple[str, ...] = (ALTERNATES,)
     """Refusals that `send` can avoid, each named by the words that it holds."""
 
@@ -83,7 +84,7 @@ class OpenAIEngine:
 
     def complete(self, completion: Completion) -> asyncio.Future[Result]:
         call = Call()
-        if completion.cache_salt and not self.takes_salt:
+        if completion.cache_salt and self.takes_salt is False and not completion.salt_optional:
             needs = "this tenant's private cache needs vLLM 0.9 or SGLang 0.5.11, or newer"
             call.set_result(failed("NoPrivateCache", f"{self._config.name}: {needs}"))
         else:
@@ -102,7 +103,7 @@ class OpenAIEngine:
     ) -> int:
         """Joins what is already encoded. Our fields come last, and so win over the options."""
         fields = self._dialect(completion, quirks)
-        if completion.cache_salt:
+        if completion.cache_salt and self.takes_salt is not False:
             fields["cache_salt"] = completion.cache_salt
         fields["model"] = self._model
         fields["stream"] = completion.on_text is not None
@@ -169,10 +170,11 @@ class OpenAIEngine:
             return None
 
 
-def predates(version: str, release: tuple[int, int, int]) -> bool:
-    """False for a build from source, which says 0.0.0 or 0.1.dev, and for no version at all."""
-    numbers = re.match(r"(\d+)\.(\d+)\.(\d+)", version)
-    return numbers is not None and (0, 0, 0) < tuple(map(int, numbers.groups())) < release
+def at_least(version: str, release: tuple[int, int, int]) -> bool | None:
+    """None for a build from source, which says 0.0.0 or 0.1.dev, and for no version at all."""
+    match = re.match(r"(\d+)\.(\d+)\.(\d+)", version)
+    numbers = tuple(map(int, match.groups())) if match else ()
+    return numbers >= release if any(numbers) else None
 
 
 def _base_url(config: InstanceConfig) -> URL:

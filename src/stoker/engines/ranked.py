@@ -49,7 +49,9 @@ class RankedEngine(VllmEngine):
     async def _read_cache(self) -> Cache:
         models = await self._ask("v1/models", _Models)
         hints = bool(models and any(model.retention_hints for model in models.data))
-        return (await super()._read_cache())._replace(hints=hints)
+        cache = await super()._read_cache()
+        self.takes_salt = True
+        return cache._replace(hints=hints)
 
     def _dialect(self, completion: Completion, quirks: frozenset[str]) -> dict[str, object]:
         fields = super()._dialect(completion, quirks)

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
-from stoker.engines.generic import Cache, OpenAIEngine, predates
+from stoker.engines.generic import Cache, OpenAIEngine, at_least
 from stoker.engines.outbox import Orders, Outbox
 from stoker.policy.interface import Evict, Rank
 
@@ -26,7 +26,7 @@ class _ServerInfo(Struct):
 class SGLangEngine(OpenAIEngine):
     """Uses only what the server says that it was started with."""
 
-    takes_salt = True
+    takes_salt: bool | None = None
 
     def __init__(self, config: InstanceConfig) -> None:
         super().__init__(config)
@@ -53,7 +53,7 @@ class SGLangEngine(OpenAIEngine):
             or await self._ask("get_server_info", _ServerInfo)
             or _ServerInfo()
         )
-        self.takes_salt = not predates(self._info.version, _SALTS_SINCE)
+        self.takes_salt = at_least(self._info.version, _SALTS_SINCE)
         return Cache(self._info.max_total_num_tokens or 0, self._info.page_size or 0)
 
     def _dialect(self, completion: Completion, quirks: frozenset[str]) -> dict[str, object]:

@@ -5,7 +5,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from stoker.control.executors import Completion
 from stoker.engines.failures import EngineError
-from stoker.engines.generic import Cache, OpenAIEngine, predates
+from stoker.engines.generic import Cache, OpenAIEngine, at_least
 
 _CACHE_INFO = "vllm:cache_config_info"
 _GENERATED = "vllm:generation_tokens_total"
@@ -21,7 +21,7 @@ class _Build(Struct):
 
 
 class VllmEngine(OpenAIEngine):
-    takes_salt = True
+    takes_salt: bool | None = None
     known_quirks = (*OpenAIEngine.known_quirks, _NO_PRIORITY)
     _progress: tuple[str, ...] = ()
 
@@ -45,7 +45,7 @@ class VllmEngine(OpenAIEngine):
         await self._call("v1/models")  # Unlike /health, it checks the key.
         self.quirks -= {_NO_PRIORITY}
         build = await self._ask("version", _Build) or _Build()
-        self.takes_salt = not predates(build.version, _SALTS_SINCE)
+        self.takes_salt = at_least(build.version, _SALTS_SINCE)
         try:
             lines = await self._metrics(_CACHE_INFO)
             labels = next(iter(text_string_to_metric_families(lines[0]))).samples[0].labels

@@ -81,6 +81,8 @@ class Result(Struct, array_like=True, gc=False):
     """Names the attempt that made `state`, uniquely."""
     finish_reason: str = ""
     suspicion: Suspicion | None = None
+    cache_shared: bool = False
+    """The prompt had an optional salt, and the engine is not known to honour salts."""
 
 
 def failed(kind: str, message: str, retry: Retry = Retry.NEVER, traceback: str = "") -> Result:

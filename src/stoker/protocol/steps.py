@@ -27,6 +27,8 @@ class Prompt(Wire):
     cache_salt: str = ""
     stream: bool = False
     suspicion: Suspicion | None = None
+    salt_optional: bool = False
+    """An engine without salts may serve it all the same. The result then has `cache_shared`."""
 
 
 class Target(Wire):
