@@ -15,7 +15,7 @@ EDITS = {
     ],
     "early-refusal": [("host/serving/service.py", f"{_BARRIER}\n            raise\n", "raise\n")],
     "early-page": [("host/serving/service.py", "shard.log.applied >= fresh_seq and ", "")],
-    "message-ids": [("host/storage/history.py", "self.message_ids[message_id] = None", "pass")],
+    "message-ids": [("host/storage/history.py", "self.message_ids[message_id] = digest", "pass")],
     "lease": [
         ("limits.py", "LEASE_S = 3.5", "LEASE_S = 60.0"),
         ("limits.py", "LEASE_WAIT_S = 4.0", "LEASE_WAIT_S = 0.0"),

@@ -1,6 +1,10 @@
 """A session's durable state: what its committed records add up to."""
 
+from contextlib import suppress
+
+import msgspec
 from msgspec import Struct
+from xxhash import xxh3_64_intdigest
 
 from stoker.host.storage.records import (
     Delivered,
@@ -30,6 +34,15 @@ def weight(record: Record) -> int:
     return RECORD_BYTES
 
 
+def message_digest(value: bytes) -> int:
+    """64 bits that tell one JSON body from another, whatever the whitespace between its tokens.
+    For 16 MiB it takes 3 ms, or up to 150 ms if there is whitespace among millions of values."""
+    if any(space in value for space in b" \n\r\t"):
+        with suppress(msgspec.DecodeError, RecursionError):
+            value = msgspec.json.format(value, indent=-1)
+    return xxh3_64_intdigest(value)
+
+
 def may_end_agent(record: Record) -> bool:
     """Whether applying it can make a history forget a journal."""
     if type(record) is Entry:
@@ -47,7 +60,8 @@ class History(Struct):
     """Of the agents that have not ended."""
     restarts: dict[str, Restarted] = {}
     inbox: list[bytes] = []
-    message_ids: dict[str, None] = {}
+    message_ids: dict[str, int | None] = {}
+    """The `message_digest` of each message. None if it was stored without one."""
     events: list[tuple[float, bytes]] = []
     binding: Binding | None = None
     revoked: bool = False
@@ -74,9 +88,10 @@ class History(Struct):
                 self.turns += 1
                 self.turn_at = at
                 return self._journal(Entry(agent, index, fingerprint, Status.OK, value, at))
-            case Posted(message_id, value):
+            case Posted(message_id, value, digest):
                 self.inbox.append(value)
-                self.message_ids[message_id] = None
+                digest = message_digest(value) if digest is None else digest
+                self.message_ids[message_id] = digest
                 self.size += weight(record)
             case Restarted(agent):
                 # A cancellation outlives a restart, or the two could race and lose it.

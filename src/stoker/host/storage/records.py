@@ -37,6 +37,8 @@ class Posted(_Record, tag=2):
 
     message_id: str
     value: bytes
+    digest: int | None = None
+    """The value's `message_digest`, if the sender has worked it out already."""
 
 
 class Delivered(_Record, tag=3):

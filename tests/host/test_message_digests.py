@@ -1,0 +1,21 @@
+from stoker.host.storage import chunks, packing
+from stoker.host.storage.history import History, message_digest
+from stoker.host.storage.records import Opened, Posted
+
+
+def test_only_the_whitespace_between_tokens_is_ignored():
+    assert message_digest(b' {"a" :\n[1,\t"b c"]}\r') == message_digest(b'{"a":[1,"b c"]}')
+    assert message_digest(b'"b c"') != message_digest(b'"bc"')
+    assert message_digest(b"[1, 2]") != message_digest(b"[2, 1]")
+
+
+def test_a_body_that_cannot_be_parsed_has_a_digest_too():
+    deep = b"[ " * 100_000
+    assert len({message_digest(body) for body in (b"no json", b"nor this", deep)}) == 3
+
+
+def test_digests_are_stored_with_the_history():
+    opened = Opened("s~1", "", "agent", b"{}", "1", 1, 0.0)
+    history = chunks.history_of([opened, Posted("a", b"[1, 2]"), Posted("b", b"3", digest=7)])
+    stored = packing.unpack(packing.pack(history), History)
+    assert stored.message_ids == {"a": message_digest(b"[1,2]"), "b": 7}
