@@ -57,7 +57,14 @@ class Agents:
     def launch_root(self) -> None:
         session, opened = self._session, self._session.history.opened
         start = Start(
-            session.id, opened.uid, opened.tenant, ROOT, opened.agent, opened.args, opened.at
+            session.id,
+            opened.uid,
+            opened.tenant,
+            ROOT,
+            opened.agent,
+            opened.args,
+            opened.at,
+            loop_rules=opened.loop_rules,
         )
         self._add(start, None)
         self._launch_waiting()
@@ -264,7 +271,7 @@ class Agents:
             if child.run is not None:
                 self.cancel(child)
         else:
-            start = Start(*parent[:3], path, call.name, call.args, call.at)
+            start = Start(*parent[:3], path, call.name, call.args, call.at, 0, parent.loop_rules)
             self._add(start, future)
 
     def _emit(self, future: Future) -> None:

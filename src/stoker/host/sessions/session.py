@@ -28,7 +28,7 @@ from stoker.limits import SESSION_BYTES_MAX
 from stoker.policy.interface import TurnInfo
 from stoker.protocol.outcomes import Entry, Failure, Result, Status, failed
 from stoker.protocol.requests import Provisional, Span, State
-from stoker.workflow.calls import LOOP_RULES, Blocking, Parked
+from stoker.workflow.calls import KNOWN_LOOP_RULES, Blocking, Parked
 
 if TYPE_CHECKING:
     from stoker.host.runtime import Runtime
@@ -131,11 +131,11 @@ class Session:
         assert not self.unsettled
         opened = self.history.opened
         program = self._rt.programs.get(opened.version)
-        if program is None or opened.loop_rules != LOOP_RULES:
+        if program is None or opened.loop_rules not in KNOWN_LOOP_RULES:
             reason = (
                 f"the session began on version {opened.version!r} of the app with loop rules "
                 f"{opened.loop_rules}; this host has versions {list(self._rt.programs)} and rules "
-                f"{LOOP_RULES}. Keep the old app in `App(previous=[...])`"
+                f"{list(KNOWN_LOOP_RULES)}. Keep the old app in `App(previous=[...])`"
             )
             self._park(Parked(reason))
             return
