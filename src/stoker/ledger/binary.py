@@ -51,6 +51,14 @@ class Version(NamedTuple):
         return f"{self.major}.{self.minor}.{self.patch}"
 
 
+_UPGRADE_FROM = {
+    # Earlier ones leave promotions out of the copy of the membership that 3.6 reads.
+    (3, 6): Version(3, 5, 26),
+    (3, 7): Version(3, 6, 11),
+}
+"""The oldest release from which a disk may move up to each series, from etcd's upgrade guides."""
+
+
 def etcd_version(program: str) -> Version:
     """Raises `ConfigError` for a program that is unsafe, or does not run. It is asked each time,
     since a package manager may replace it at any moment."""
@@ -76,9 +84,9 @@ def check_upgrade(disk: Path, last: Version, version: Version) -> None:
         rule = "etcd cannot go back to an earlier minor version"
     elif version.series > (last.major, last.minor + 1):
         rule = "etcd cannot skip a minor version"
-    elif version.series == (3, 6) and last < (3, 5, 26):
-        # Earlier ones leave promotions out of the copy of the membership that 3.6 reads.
-        rule = "Every member must run 3.5.26 or a later 3.5 before 3.6"
+    elif version.series > last.series and last < (least := _UPGRADE_FROM.get(version.series, last)):
+        earlier, later = (f"{each.major}.{each.minor}" for each in (least, version))
+        rule = f"Every member must run {least} or a later {earlier} before {later}"
     else:
         return
     raise ConfigError(
