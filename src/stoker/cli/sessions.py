@@ -14,6 +14,7 @@ from stoker.cli.text import echo, echo_json, echo_table, echo_value
 from stoker.cli.timeline import echo_timeline
 from stoker.cli.tokens import Floor
 from stoker.errors import BadRequest, Refused
+from stoker.limits import VALUE_BYTES_MAX
 from stoker.observe.wording import duration, state_of
 from stoker.protocol.requests import Provisional, State
 
@@ -30,7 +31,9 @@ def _parse_json(what: str, text: bytes) -> Any:
 
 
 def _read_file(file: BinaryIO) -> Any:
-    return _parse_json("--file", file.read().removeprefix(codecs.BOM_UTF8))
+    """Reads just enough to know that an input is too large: it may be a pipe that never ends."""
+    data = file.read(len(codecs.BOM_UTF8) + VALUE_BYTES_MAX + 1)
+    return _parse_json("--file", data.removeprefix(codecs.BOM_UTF8))
 
 
 def _parse_arguments(pairs: tuple[str, ...], file: BinaryIO | None) -> dict[str, Any]:

@@ -29,9 +29,11 @@ def naming(path: Path) -> Iterator[None]:
 
 def read_toml(path: Path) -> dict[str, Any]:
     try:
-        if path.stat().st_size > _FILE_BYTES_MAX:
+        with path.open("rb") as file:  # A pipe or a device has no size to ask for.
+            data = file.read(_FILE_BYTES_MAX + 1)
+        if len(data) > _FILE_BYTES_MAX:
             raise ConfigError(f"the file is over the limit of {_FILE_BYTES_MAX >> 20} MiB")
-        return tomllib.loads(path.read_text("utf-8-sig"))
+        return tomllib.loads(data.decode("utf-8-sig"))
     except OSError as error:
         raise ConfigError(f"cannot read it: {error.strerror}") from None
     except UnicodeDecodeError:
