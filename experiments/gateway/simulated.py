@@ -17,7 +17,8 @@ from stoker.cli.main import main
 from stoker.errors import Refused
 from stoker.gateway import agent
 from stoker.gateway.bodies import read_request
-from stoker.gateway.relay import Identity, Relay
+from stoker.gateway.ids import Identity
+from stoker.gateway.relay import Relay
 
 run = SimpleNamespace()
 

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from stoker.api.checks import check_name
 from stoker.errors import StokerError
 from stoker.gateway.bodies import read_request
-from stoker.gateway.relay import Identity, session_id
+from stoker.gateway.ids import Identity, session_id
 
 VALUES = st.recursive(
     st.none() | st.booleans() | st.integers() | st.floats() | st.text(st.characters()),
@@ -28,8 +28,10 @@ BODIES = st.fixed_dictionaries(
 @given(BODIES.map(lambda body: json.dumps(body).encode()) | st.binary())
 def test_any_body_is_read_or_refused(body):
     with suppress(StokerError):
-        bases = read_request(body, ["coder"]).bases()
-        assert bases == sorted(set(bases), reverse=True) and bases[-1] == 0
+        chat = read_request(body, ["coder"], keyed=True)
+        lines = (chat.earlier + chat.reply + chat.latest).split(b"\n")[:-1]
+        assert list(map(json.loads, lines)) == json.loads(body)["messages"]
+        assert list(chat.digests) == sorted({0, chat.earlier_count, len(lines)})
 
 
 NAMES = st.text("ab:/ é", min_size=1, max_size=4) | st.just("a" * 200)

@@ -10,7 +10,7 @@ import pytest
 from aiohttp import web
 
 from stoker.errors import Refused, Unavailable
-from stoker.gateway import agent, bodies, relay, threads
+from stoker.gateway import agent, bodies, relay, replies, threads
 from stoker.gateway.orders import Failed
 from stoker.host.sessions import session as host_session
 from stoker.protocol import requests as rq
@@ -138,7 +138,7 @@ async def test_a_key_makes_one_call_and_one_reply(gateway, until, session):
         await until(lambda: mock.chats)
         lost.cancel()
         waiting = asyncio.create_task(create(clients[1], key="k"))
-        await until(lambda: sum(isinstance(each, rq.Send) for each in cluster.requests) == 2)
+        await until(lambda: stored(cluster).count('"Request"') == 2)
         go.set()
         first, again = await waiting, await create(clients[0], key="k")
         assert (first, first.choices[0].message.content, mock.aborted) == (again, "one", 0)
@@ -286,7 +286,7 @@ async def test_a_stream_carries_heartbeats_while_the_model_reasons(gateway, monk
 @pytest.mark.parametrize(("kind", "tries"), [("CrashesEngine", 1), ("EngineError", 2)])
 async def test_a_client_does_not_repeat_a_request_that_crashes_servers(kind, tries):
     async def refuse(request):
-        return bodies.error_response(Failed("id", kind, "why"))
+        return replies.error_response(Failed("id", kind, "why"))
 
     async with (
         mocked(refuse) as mock,
@@ -317,4 +317,4 @@ async def test_the_agents_sdk_runs_a_tool_loop(gateway, streams):
     *_, asked, told = mock.chats[1]["messages"]
     assert (asked["tool_calls"], json.loads(told["content"])) == ([CALL], 5)
     assert stored(cluster).count("ADD-THINGS") == 1
-    assert "tool_calls" not in stored(cluster)
+    assert ":2,\\" not in stored(cluster).partition("tool_calls")[2]

@@ -4,117 +4,145 @@ import asyncio
 from typing import Any
 
 import msgspec
-from msgspec import Struct
+from xxhash import xxh3_64_intdigest
 
-import stoker
-from stoker.gateway import orders
-from stoker.gateway.orders import Abort, Answered, Ask, Began, Failed, Missing, Notice, Repeated
+from stoker.errors import StokerError
+from stoker.gateway import echoes, orders
+from stoker.gateway.calls import Calls, Memory, remember
+from stoker.gateway.orders import Abort, Ask, Failed, Missing, Notice, Order, Part, Request
 from stoker.gateway.threads import Thread, Threads
 from stoker.limits import MIB
+from stoker.workflow import verbs
+from stoker.workflow.app import App
+from stoker.workflow.messages import Reply
+from stoker.workflow.replay.futures import Future
 
-KEYS_MAX = 4096
 OPTIONS_MAX = 64
 HISTORY_BYTES = 32 * MIB
 HISTORY_CALLS = 2048
-"""Past either of these the agent sheds its history, as soon as no call is under way."""
+"""Past either of these the agent sheds its history, as soon as no request is under way."""
 OVERDUE = 4
 """At this many times as much, new requests wait until it has."""
 
-app = stoker.App("gateway", version=orders.VERSION)
-
-
-class Memory(Struct):
-    """What outlives the agent's history. Chats do not: their clients send them again."""
-
-    events: int = 0
-    keys: dict[str, tuple[str, int]] = {}
-    """For each idempotency key, its request's fingerprint and its answer's event number."""
+app = App("gateway", version=orders.VERSION)
 
 
 class _Desk:
     def __init__(self, memory: Memory) -> None:
         self.memory = memory
-        self.calls: dict[str, stoker.Future[stoker.Reply]] = {}
+        self.calls = Calls(memory, self._tell)
         self.taken = 0
         self.full: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         """Fails if a notice cannot be stored. The agent then ends, so that no client waits on."""
         self._taken_bytes = 0
-        self._threads = Threads()
+        self._threads = Threads(seed=xxh3_64_intdigest(verbs.info().tenant.encode()))
+        """With a seed for each tenant, a chat is never sent to a server because another tenant's
+        began alike there, which its timeline would show."""
+        self._old_threads = Threads(seed=0)
         self._options: dict[str, dict[str, Any]] = {}
-        self._awaited: dict[str, list[Ask]] = {}
-        """For each key whose call is under way, the requests that wait for it."""
+        self._parts: dict[str, list[bytes]] = {}
 
     @property
     def weight(self) -> float:
         return max(self.taken / HISTORY_CALLS, self._taken_bytes / HISTORY_BYTES)
 
-    def take(self, order: Ask | Abort) -> None:
+    @property
+    def may_shed(self) -> bool:
+        return not self.calls.futures and self.weight >= (OVERDUE if self._parts else 1)
+
+    def take(self, order: Order) -> None:
         self.taken += 1
-        if isinstance(order, Abort):
-            if call := self.calls.get(order.id):
-                call.cancel()
+        match order:
+            case Request():
+                self._taken_bytes += len(order.text)
+                self._take_request(order)
+            case Part():
+                self._parts.setdefault(order.id, []).append(part := order.text.encode())
+                self._taken_bytes += len(part)
+            case Abort():
+                self._parts.pop(order.id, None)
+                self.calls.leave(order)
+            case Ask():
+                self._taken_bytes += len(msgspec.json.encode(order))
+                self._take_old_request(order)
+
+    def _take_request(self, request: Request) -> None:
+        parts = self._parts.pop(request.id, [])
+        if self.calls.join(request):
             return
-        self._taken_bytes += len(msgspec.json.encode(order))
-        if order.options is not None:
-            _remember(self._options, order.options_digest, order.options, OPTIONS_MAX)
-        if order.key in self.memory.keys or order.key in self._awaited:
-            self._repeat(order)
+        if len(parts) != request.part_count:
+            self._tell(Missing(request.id, base=False, options=False))
             return
-        options, based = self._options.get(order.options_digest), self._threads.hold_base(order)
+        lines = b"".join([*parts, request.text.encode()]).split(b"\n")[:-1]
+        if request.option_count is not None:
+            pairs = (line.partition(b" ") for line in lines[: request.option_count])
+            given = {name.decode(): msgspec.Raw(value) for name, _, value in pairs}
+            remember(self._options, request.options_digest, given, OPTIONS_MAX)
+            del lines[: request.option_count]
+        base = request.base_count, request.digests[request.base_count]
+        options = self._options.get(request.options_digest)
+        replied = self._threads.find_reply(request.reply_digest) if request.reply_digest else None
+        lacks = (
+            not self._threads.hold(*base),
+            options is None,
+            bool(request.reply_digest) and not replied,
+        )
+        if options is None or any(lacks):
+            self._tell(Missing(request.id, *lacks))
+            return
+        if replied:
+            lines[0] = echoes.restore(lines[0], replied.reply_texts)
+        whole = next(reversed(request.digests.values()))
+        thread = self._threads.take(request.pool, request.thread, base, whole, replied)
+        self._begin(request, thread, lines, request.digests, options)
+
+    def _take_old_request(self, ask: Ask) -> None:
+        """Stored sessions replay through this, so what it decides must never change."""
+        if ask.options is not None:
+            remember(self._options, ask.options_digest, ask.options, OPTIONS_MAX)
+        if self.calls.join(ask):
+            return
+        base = ask.base_count, ask.base_digest
+        options, based = self._options.get(ask.options_digest), self._old_threads.hold(*base)
         if options is None or not based:
-            self._tell(Missing(order.id, base=not based, options=options is None))
-        else:
-            self._begin(order, options)
+            self._tell(Missing(ask.id, base=not based, options=options is None))
+            return
+        digests, digest = {}, ask.base_digest
+        for count, message in enumerate(ask.messages, ask.base_count + 1):
+            digest = digests[count] = orders.chain(digest, message)
+        options = options.copy()
+        if tools := options.pop("tools", None):
+            options["tools"] = tools
+        thread = self._old_threads.take(ask.pool, ask.thread, base)
 
-    def _repeat(self, ask: Ask) -> None:
-        waiting = self._awaited.get(ask.key)
-        fingerprint, seq = (waiting[0].fingerprint, 0) if waiting else self.memory.keys[ask.key]
-        if fingerprint != ask.fingerprint:
-            self._tell(Failed(ask.id, "KeyReused", "this Idempotency-Key names another request"))
-        elif waiting:
-            waiting.append(ask)
-        else:
-            self._tell(Repeated(ask.id, seq))
+        def name_reply(call: Future[Reply]) -> None:
+            if not call.cancelled() and not call.exception():
+                thread.digests[len(thread.messages)] = orders.chain(digest, call.result().message)
 
-    def _begin(self, ask: Ask, options: dict[str, Any]) -> None:
-        thread = self._threads.take(ask)
+        messages = list(map(msgspec.json.encode, ask.messages))
+        if call := self._begin(ask, thread, messages, digests, options):
+            call.add_done_callback(name_reply)
+
+    def _begin(
+        self,
+        request: Request | Ask,
+        thread: Thread,
+        messages: list[bytes],
+        digests: dict[int, str],
+        options: dict[str, Any],
+    ) -> Future[Reply] | None:
         try:
-            thread.add(ask.messages)
-            call = self.calls[ask.id] = thread.chat.reply(**options)
-        except (stoker.StokerError, TypeError) as error:
+            thread.rewrite(request.base_count, messages, digests)
+            call = thread.chat.reply_encoded(options.copy())
+        except StokerError as error:
             thread.busy = False
-            self._tell(Failed(ask.id, "BadRequest", str(error)))
-            return
-        if ask.key:
-            self._awaited[ask.key] = [ask]
-        if ask.stream:
-            self._tell(Began(ask.id, call.id))
-        call.add_done_callback(lambda _: self._end(ask, thread))
-
-    def _end(self, ask: Ask, thread: Thread) -> None:
-        call, waiting = self.calls.pop(ask.id), self._awaited.pop(ask.key, [ask])
-        thread.busy = False
-        if call.cancelled():
-            return
-        if error := call.exception():
-            kind, message = type(error).__name__, str(error)
-            if isinstance(error, stoker.CallFailed):
-                kind, message = error.kind, error.message
-            for each in waiting:
-                self._tell(Failed(each.id, kind, message))
-            return
-        reply, timing = call.result(), call.timing
-        assert timing is not None
-        thread.saw(reply.message)
-        counts = timing.prompt_tokens, timing.cached_tokens, timing.output_tokens
-        seq = self._tell(Answered(ask.id, reply.message, reply.finish_reason, *counts))
-        if ask.key:
-            _remember(self.memory.keys, ask.key, (ask.fingerprint, seq), KEYS_MAX)
-        for each in waiting[1:]:
-            self._tell(Repeated(each.id, seq))
+            self._tell(Failed(request.id, "BadRequest", str(error)))
+            return None
+        self.calls.begin(request, thread, call)
+        return call
 
     def _tell(self, notice: Notice) -> int:
-        stoker.emit(notice).add_done_callback(self._told)
+        verbs.emit(notice).add_done_callback(self._told)
         self.memory.events += 1
         return self.memory.events
 
@@ -123,23 +151,18 @@ class _Desk:
             self.full.set_exception(error)
 
 
-def _remember(table: dict[str, Any], key: str, value: object, most: int) -> None:
-    table[key] = value
-    if len(table) > most:
-        del table[next(iter(table))]
-
-
 @app.agent(name=orders.AGENT)
 async def serve(quiet_s: float, memory: Memory | None = None) -> None:
     """After `quiet_s` to twice that with no request, drop the chats and release their caches."""
     desk = _Desk(memory or Memory())
+    calls = desk.calls.futures
     alarm: asyncio.Task[None] | None = None
-    order: stoker.Future[Ask | Abort] | None = None
+    order: Future[Order] | None = None
     taken = 0
-    while desk.calls or desk.weight < 1:
+    while not desk.may_shed:
         if order is None and desk.weight < OVERDUE:
-            order = stoker.receive(orders.Order)
-        watched = [desk.full, order, alarm, *(desk.calls.values() if desk.weight >= 1 else ())]
+            order = verbs.receive(Order)
+        watched = [desk.full, order, alarm, *(calls.values() if desk.weight >= 1 else ())]
         await asyncio.wait([each for each in watched if each], return_when="FIRST_COMPLETED")
         if desk.full.done():
             desk.full.result()
@@ -147,10 +170,10 @@ async def serve(quiet_s: float, memory: Memory | None = None) -> None:
             if order.exception() is None:
                 desk.take(order.result())
             order = None
-        if alarm and alarm.done() and taken == desk.taken and not desk.calls:
+        if alarm and alarm.done() and taken == desk.taken and not calls:
             break
         if alarm is None or alarm.done():
             alarm, taken = asyncio.create_task(asyncio.sleep(quiet_s)), desk.taken
     if order:
         order.cancel()
-    stoker.restart(quiet_s, desk.memory)
+    verbs.restart(quiet_s, desk.memory)

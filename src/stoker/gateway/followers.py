@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 import msgspec
@@ -22,7 +22,8 @@ decode_notice = msgspec.json.Decoder(Notice).decode
 class Waiter:
     """One request's view: its notices and, if it streams, the text so far."""
 
-    def __init__(self, streams: bool) -> None:
+    def __init__(self, streams: bool, on_began: Callable[[], None]) -> None:
+        self.on_began = on_began
         self.streams = streams
         self.notices: deque[tuple[Notice, float]] = deque()
         self.future: str | None = None
@@ -34,6 +35,9 @@ class Follower:
     """Sees every event after `cursor`, which must have been read before any order was sent."""
 
     def __init__(self, sessions: Sessions, session: str, tenant: str, cursor: int) -> None:
+        self.session = session
+        self.uploading = asyncio.Lock()
+        """Long requests go one at a time. Many half-sent ones would not fit the agent's history."""
         self.waiters: dict[str, Waiter] = {}
         self.texts: dict[str, str] = {}
         """Provisional text, by future."""
@@ -42,8 +46,8 @@ class Follower:
         self._task: asyncio.Task[None] | None = None
 
     @contextmanager
-    def waiting(self, id: str, streams: bool) -> Iterator[Waiter]:
-        waiter = self.waiters[id] = Waiter(streams)
+    def waiting(self, id: str, streams: bool, on_began: Callable[[], None]) -> Iterator[Waiter]:
+        waiter = self.waiters[id] = Waiter(streams, on_began)
         if streams and self._request.tokens_after is None:
             self._request.tokens_after = 0
             self._stop()
@@ -94,6 +98,7 @@ class Follower:
         if waiter := self.waiters.get(notice.id):
             if isinstance(notice, Began):
                 waiter.future = notice.future
+                waiter.on_began()
             else:
                 waiter.notices.append((notice, event.at))
             waiter.news.set()

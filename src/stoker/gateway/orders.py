@@ -4,7 +4,7 @@ from typing import Any
 
 import msgspec
 from msgspec import Struct
-from xxhash import xxh3_64_hexdigest
+from xxhash import xxh3_64_hexdigest, xxh3_128_hexdigest
 
 VERSION = "gateway-1"
 AGENT = "stoker.chat"
@@ -12,8 +12,46 @@ AGENT = "stoker.chat"
 Message = dict[str, Any]
 
 
+class Request(Struct, tag=True, omit_defaults=True):
+    """One HTTP request, without what the agent should have from earlier ones.
+
+    The client's JSON travels as lines of text that no host decodes: first `NAME VALUE` for each
+    option, then each message that follows the first `base_count`.
+    """
+
+    id: str
+    pool: str
+    thread: str
+    base_count: int
+    digests: dict[int, str]
+    """Of the first so many messages, in rising order: the base, and what may be a later base."""
+    options_digest: str
+    option_count: int | None
+    """None: the options are left out."""
+    text: str = ""
+    part_count: int = 0
+    """How many parts come before `text`."""
+    reply_digest: str = ""
+    """Names the texts that are cut out of the first message: see `echoes`."""
+    stream: bool = False
+    acknowledge: bool = False
+    """Its host wants `Began` even without a stream, so that it can free a long body."""
+    timeout_s: float | None = None
+    key: str = ""
+    """The digest of the idempotency key."""
+    fingerprint: str = ""
+    """With a key, the digest of the whole request."""
+
+
+class Part(Struct, tag=True):
+    """A piece of a long request's text. Each has a commit of its own, so none holds a host."""
+
+    id: str
+    text: str
+
+
 class Ask(Struct, tag=True, omit_defaults=True):
-    """One HTTP request, without what the agent should have from earlier ones."""
+    """A request as release 0.3.0 stored it. Its digests are those of `chain`."""
 
     id: str
     pool: str
@@ -21,30 +59,31 @@ class Ask(Struct, tag=True, omit_defaults=True):
     base_count: int
     base_digest: str
     messages: list[Message]
-    """Those that follow the first `base_count`."""
     options_digest: str
     options: dict[str, Any] | None = None
     stream: bool = False
     key: str = ""
-    """The digest of the idempotency key."""
     fingerprint: str = ""
-    """With a key, the digest of the whole request."""
 
 
-class Abort(Struct, tag=True):
+class Abort(Struct, tag=True, omit_defaults=True):
+    """The request's client has left. A call with a key goes on for at least `grace_s`."""
+
     id: str
+    grace_s: float = 0.0
 
 
-class Missing(Struct, tag=True):
-    """The agent lacks something that the request left out."""
+class Missing(Struct, tag=True, omit_defaults=True):
+    """The agent lacks something that the request left out. With no flag set, it lacks a part."""
 
     id: str
     base: bool
     options: bool
+    reply: bool = False
 
 
 class Began(Struct, tag=True):
-    """Names the future whose provisional text answers a streamed request."""
+    """The agent has the whole request. The future's provisional text answers a streamed one."""
 
     id: str
     future: str
@@ -72,14 +111,15 @@ class Failed(Struct, tag=True):
     message: str
 
 
-Order = Ask | Abort
+Order = Request | Part | Ask | Abort
 Notice = Missing | Began | Answered | Repeated | Failed
 
 
-def chain(digest: str, message: Message) -> str:
-    """The digest of a chat after one more message.
+def digest_of(data: bytes) -> str:
+    return xxh3_128_hexdigest(data)
 
-    Clients echo a reply with their own key order and empty fields, so neither counts.
-    """
+
+def chain(digest: str, message: Message) -> str:
+    """The digest of a chat after one more message. Key order and empty fields do not count."""
     said = {key: value for key, value in message.items() if value not in (None, "", [])}
     return xxh3_64_hexdigest(digest.encode() + msgspec.json.encode(said, order="sorted"))

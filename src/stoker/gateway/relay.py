@@ -1,25 +1,42 @@
 """Carries one chat request to its session's agent, and the outcome back."""
 
 import asyncio
-import secrets
+import codecs
 import sys
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
-from hashlib import sha256
+from itertools import chain
 from typing import NamedTuple
 
 import msgspec
 
-from stoker.api.checks import check_name
 from stoker.api.streams import HEARTBEAT_S
-from stoker.errors import BadRequest, Conflict, NotFound, Refused, StokerError
+from stoker.errors import Conflict, NotFound, Refused, StokerError
 from stoker.gateway.bodies import ChatRequest
 from stoker.gateway.followers import Follower, Waiter, decode_notice, patiently
-from stoker.gateway.orders import AGENT, Abort, Answered, Ask, Failed, Missing, Notice, Repeated
+from stoker.gateway.ids import Identity, hashed, session_id, spare_ids
+from stoker.gateway.orders import (
+    AGENT,
+    Abort,
+    Answered,
+    Failed,
+    Missing,
+    Notice,
+    Order,
+    Part,
+    Repeated,
+    Request,
+)
+from stoker.limits import MIB
 from stoker.protocol import requests as rq
 
 QUIET_S = 300.0
+GRACE_S = 120.0
+"""A call with a key goes on for at least this long after its client has left."""
+PART_BYTES = MIB
+LONG_BYTES = 128 << 10
+"""A longer request is freed as soon as the agent has it, which costs an event."""
 TICKETS_MAX = 100_000
 
 
@@ -27,37 +44,18 @@ OnText = Callable[[str | None], Awaitable[None]]
 """Given all that the present attempt has said, or None each time that a heartbeat is due."""
 
 
-class Identity(NamedTuple):
-    """From the request's token and headers. All but the tenant may be empty."""
-
-    tenant: str
-    session: str
-    agent: str
-    key: str
-
-
 class Outcome(NamedTuple):
     notice: Answered | Failed
     at: float
 
 
-def _digest(text: str) -> str:
-    return sha256(text.encode(errors="surrogateescape")).hexdigest()[:32]
-
-
-def session_id(who: Identity) -> str:
-    """Each tenant has its own names. One that cannot be a session's id is hashed."""
-    if who.session and ":" not in who.tenant:
-        with suppress(BadRequest):
-            return check_name("session", f"chat:{who.tenant}:{who.session}")
-    key = "" if who.session else who.key or secrets.token_hex(16)
-    return f"chat:{_digest(repr((who.tenant, who.session, key)))}"
-
-
 class Relay:
-    def __init__(self, sessions: rq.Sessions, speed: float) -> None:
+    def __init__(self, sessions: rq.Sessions, speed: float, shared: bool = False) -> None:
+        """`shared`: the cluster has several tenants."""
         self._sessions = sessions
+        self._shared = shared
         self._args = msgspec.json.encode({"quiet_s": QUIET_S / speed})
+        self._grace_s = GRACE_S / speed
         self._followers: dict[str, Follower] = {}
         self._tickets: OrderedDict[str, str] = OrderedDict()
         """Kept for refused clients, who do not know to bring one back."""
@@ -68,21 +66,27 @@ class Relay:
             chore.cancel()
         await asyncio.gather(*self._chores, return_exceptions=True)
 
-    async def call(self, who: Identity, id: str, chat: ChatRequest, on_text: OnText) -> Outcome:
-        """Cancelling this aborts the model call, unless it has a key that a retry could bring."""
-        session, ended = session_id(who), False
-        async with self._following(session, who.tenant) as follower:
+    async def call(
+        self,
+        who: Identity,
+        id: str,
+        chat: ChatRequest,
+        on_text: OnText,
+        on_began: Callable[[], None] = lambda: None,
+    ) -> Outcome:
+        """Cancelling this aborts the model call, or with a key leaves it to wait for a retry."""
+        async with self._following(who) as follower:
+            session, ended = follower.session, False
             try:
-                with follower.waiting(id, chat.stream) as waiter:
-                    notice, at = await self._deliver(
-                        session, who, id, chat, lambda: _next(follower, waiter, on_text)
-                    )
+                with follower.waiting(id, chat.stream, on_began) as waiter:
+                    notice, at = await self._deliver(follower, waiter, who, id, chat, on_text)
                 ended = True
             finally:
                 if not who.key and not who.session:
                     self._later(rq.Close(session, who.tenant))
-                elif not who.key and not ended:
-                    self._later(_send(session, who.tenant, f"{id}-abort", Abort(id)))
+                elif not ended:
+                    abort = Abort(id, self._grace_s if who.key else 0.0)
+                    self._later(_send(session, who.tenant, f"{id}-abort", abort))
         if isinstance(notice, Repeated):
             event = (await self._read(session, who.tenant, notice.seq - 1)).events[0]
             notice, at = decode_notice(event.value), event.at
@@ -91,66 +95,88 @@ class Relay:
 
     async def _deliver(
         self,
-        session: str,
+        follower: Follower,
+        waiter: Waiter,
         who: Identity,
         id: str,
         chat: ChatRequest,
-        hear: Callable[[], Awaitable[tuple[Notice, float]]],
+        on_text: OnText,
     ) -> tuple[Notice, float]:
         """Leave out what the agent is likely to have, and send more each time that it lacks it."""
-        bases, attempt = chat.bases() if who.session else [0], 0
-        with_options = not bases[0] or not chat.options
+        whole = not who.session or not chat.earlier_count
+        lacks = Missing(id, base=whole, options=whole or not chat.options, reply=whole)
+        attempt = 0
         while True:
-            ask = Ask(
-                id,
-                chat.pool,
-                who.agent and _digest(who.agent),
-                bases[0],
-                chat.digests[bases[0]],
-                chat.messages[bases[0] :],
-                chat.options_digest,
-                chat.options if with_options else None,
-                chat.stream,
-                who.key and _digest(who.key),
-                who.key and chat.fingerprint,
-            )
-            await patiently(self._sessions, _send(session, who.tenant, f"{id}-{attempt}", ask))
-            notice, at = await hear()
+            await self._submit(follower, who.tenant, attempt, *_compose(who, chat, lacks))
+            notice, at = await _next(follower, waiter, on_text)
             if not isinstance(notice, Missing):
                 return notice, at
-            bases = bases[notice.base :]
-            with_options, attempt = with_options or notice.options, attempt + 1
+            lacks.base |= notice.base
+            lacks.options |= notice.options
+            lacks.reply |= notice.reply or notice.base
+            attempt += 1
+
+    async def _submit(
+        self, follower: Follower, tenant: str, attempt: int, request: Request, texts: list[bytes]
+    ) -> None:
+        """Each message id is used for one body only, however often it is sent."""
+
+        async def send(suffix: str, order: Order) -> None:
+            id = f"{request.id}-{attempt}{suffix}"
+            await patiently(self._sessions, _send(follower.session, tenant, id, order))
+
+        if sum(map(len, texts)) <= PART_BYTES:
+            request.text = b"".join(texts).decode()
+            await send("", request)
+            return
+        pieces = (t[at : at + PART_BYTES] for t in texts for at in range(0, len(t), PART_BYTES))
+        async with follower.uploading:
+            for text in codecs.iterdecode(pieces, "utf-8"):
+                await send(f"-{request.part_count}", Part(request.id, text))
+                request.part_count += 1
+            await send("", request)
 
     @asynccontextmanager
-    async def _following(self, session: str, tenant: str) -> AsyncIterator[Follower]:
-        follower = self._followers.get(session)
+    async def _following(self, who: Identity) -> AsyncIterator[Follower]:
+        name = session_id(who)
+        follower = self._followers.get(name)
         if follower is None:
-            cursor = await self._enter(session, tenant)
-            fresh = Follower(self._sessions, session, tenant, cursor)
-            follower = self._followers.setdefault(session, fresh)
+            status = await self._find(name, who) or await self._open(name, who.tenant)
+            fresh = Follower(self._sessions, status.id, who.tenant, status.events)
+            follower = self._followers.setdefault(name, fresh)
         try:
             yield follower
         finally:
             if not follower.waiters:
-                del self._followers[session]
+                del self._followers[name]
 
-    async def _enter(self, session: str, tenant: str) -> int:
-        """Open the session through the door if it is new. Returns how many events it has."""
-        try:
-            status = (await self._read(session, tenant, sys.maxsize)).status
-        except NotFound:
-            ticket = self._tickets.pop(session, "")
+    async def _find(self, name: str, who: Identity) -> rq.SessionStatus | None:
+        if not who.session and not who.key:
+            return None
+        for session in (name, next(spare_ids(name))) if self._shared else (name,):
+            with suppress(NotFound):
+                status = (await self._read(session, who.tenant, sys.maxsize)).status
+                if status.agent != AGENT:
+                    raise Conflict(f"the session {session!r} was not opened by a chat request")
+                return status
+        return None
+
+    async def _open(self, name: str, tenant: str) -> rq.SessionStatus:
+        """Through the door, under the first id that is no other tenant's."""
+        ticket, ids = self._tickets.pop(name, ""), chain([name], spare_ids(name))
+        while True:
+            opening = rq.Open(next(ids), tenant, AGENT, self._args, ticket)
             try:
-                await patiently(self._sessions, rq.Open(session, tenant, AGENT, self._args, ticket))
+                status = await patiently(self._sessions, opening)
+            except Conflict:
+                continue
             except Refused as refusal:
-                self._tickets[session] = refusal.ticket
+                self._tickets[name] = refusal.ticket
                 if len(self._tickets) > TICKETS_MAX:
                     self._tickets.popitem(last=False)
                 raise
-            return 0
-        if status.agent != AGENT:
-            raise Conflict(f"the session {session!r} was not opened by a chat request")
-        return status.events
+            assert isinstance(status, rq.SessionStatus)
+            return status
 
     async def _read(self, session: str, tenant: str, after: int) -> rq.Events:
         page = await patiently(self._sessions, rq.ReadEvents(session, tenant, after))
@@ -167,8 +193,31 @@ class Relay:
         chore.add_done_callback(self._chores.discard)
 
 
-def _send(session: str, tenant: str, id: str, order: Ask | Abort) -> rq.Send:
-    stream = isinstance(order, Ask) and order.stream
+def _compose(who: Identity, chat: ChatRequest, lacks: Missing) -> tuple[Request, list[bytes]]:
+    """The order, and the text that it is to carry."""
+    base_count = 0 if lacks.base else chat.earlier_count
+    request = Request(
+        lacks.id,
+        chat.pool,
+        who.agent and hashed(who.agent),
+        base_count,
+        {count: digest for count, digest in chat.digests.items() if count >= base_count},
+        chat.options_digest,
+        chat.option_count if lacks.options else None,
+        stream=chat.stream,
+        acknowledge=chat.size > LONG_BYTES,
+        timeout_s=chat.timeout_s,
+        key=who.key and hashed(who.key),
+        fingerprint=chat.fingerprint,
+    )
+    request.reply_digest = "" if lacks.reply else chat.reply_digest
+    options = chat.options if lacks.options else b""
+    earlier = chat.earlier if lacks.base else b""
+    return request, [options, earlier, chat.reply if lacks.reply else chat.cut_reply, chat.latest]
+
+
+def _send(session: str, tenant: str, id: str, order: Order) -> rq.Send:
+    stream = isinstance(order, Request) and order.stream
     return rq.Send(session, tenant, id, msgspec.json.encode(order), stream)
 
 
@@ -181,7 +230,7 @@ async def _next(follower: Follower, waiter: Waiter, on_text: OnText) -> tuple[No
             return waiter.notices.popleft()
         if waiter.error:
             raise waiter.error
-        if text := follower.texts.get(waiter.future or ""):
+        if waiter.streams and (text := follower.texts.get(waiter.future or "")):
             await on_text(text)
         with suppress(TimeoutError):
             async with asyncio.timeout_at(beat_s):

@@ -1,18 +1,22 @@
 """`/v1/chat/completions` and `/v1/models`, mounted on a host's HTTP server."""
 
 import secrets
+from typing import cast
 
 from aiohttp import web
 
 from stoker.api.access import CALLER
 from stoker.api.exchange import read_body, reply, write
+from stoker.api.routes import SESSIONS
 from stoker.api.streams import HEARTBEAT, STREAM_HEADERS
 from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
 from stoker.errors import StokerError
-from stoker.gateway.bodies import Chunks, check_model, completion, error_response, read_request
+from stoker.gateway.bodies import check_model, read_request
+from stoker.gateway.ids import GuardedSessions, Identity
 from stoker.gateway.orders import Failed
-from stoker.gateway.relay import Identity, Relay
+from stoker.gateway.relay import Relay
+from stoker.gateway.replies import Chunks, completion, error_response
 from stoker.protocol.requests import Sessions
 
 
@@ -24,7 +28,7 @@ class _Gateway:
     def __init__(self, ctx: NodeContext, sessions: Sessions) -> None:
         pools = (each.pool for node in ctx.cluster.nodes for each in node.instances)
         self._pools = [pool for pool in dict.fromkeys(pools) if pool != SANDBOX_POOL]
-        self._relay = Relay(sessions, ctx.cluster.speed)
+        self._relay = Relay(sessions, ctx.cluster.speed, shared=len(ctx.cluster.tenants) > 1)
 
     async def close(self, _: web.Application) -> None:
         await self._relay.close()
@@ -38,9 +42,9 @@ class _Gateway:
     async def chat(self, request: web.Request) -> web.StreamResponse:
         """A stream's headers wait for its first text or heartbeat, so an early failure has its own
         status."""
-        chat = read_request(await read_body(request), self._pools)
         names = ("X-Session-ID", "X-Agent-ID", "Idempotency-Key")
         who = Identity(request[CALLER].tenant, *(request.headers.get(name, "") for name in names))
+        chat = read_request(await read_body(request), self._pools, bool(who.key))
         id = secrets.token_hex(12)
         chunks = Chunks(id, chat)
         stream = web.StreamResponse(headers=STREAM_HEADERS)
@@ -53,7 +57,7 @@ class _Gateway:
             await send(HEARTBEAT if text is None else chunks.so_far(text))
 
         try:
-            notice, at = await self._relay.call(who, id, chat, on_text)
+            notice, at = await self._relay.call(who, id, chat, on_text, chat.shed)
         except StokerError as error:
             if not stream.prepared:
                 raise
@@ -69,6 +73,7 @@ class _Gateway:
 
 def mount(app: web.Application, ctx: NodeContext, sessions: Sessions) -> None:
     gateway = _Gateway(ctx, sessions)
+    app[SESSIONS] = cast(Sessions, GuardedSessions(sessions, ctx.cluster.tenants))
     app.router.add_post("/v1/chat/completions", gateway.chat)
     app.router.add_get("/v1/models", gateway.models)
     app.router.add_get("/v1/models/{id}", gateway.model)

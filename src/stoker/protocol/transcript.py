@@ -21,14 +21,15 @@ class Transcript:
     """Each message is the JSON of one OpenAI chat message.
 
     `digests[n]` and `sizes[n]` describe the first `n` messages, so two chats share a prefix
-    exactly where their digests agree.
+    exactly where their digests agree. Chats with different seeds share none, so where one is
+    placed says nothing of the other.
     """
 
     __slots__ = ("digests", "messages", "sizes")
 
-    def __init__(self, messages: Iterable[bytes] = ()) -> None:
+    def __init__(self, messages: Iterable[bytes] = (), seed: int = 0) -> None:
         self.messages: list[bytes] = []
-        self.digests = [0]
+        self.digests = [seed]
         self.sizes = [0]
         for message in messages:
             self.append(message)

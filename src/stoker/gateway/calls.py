@@ -1,0 +1,143 @@
+"""A session's model calls under way, the requests that wait for each, and the answers by key."""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any
+
+from msgspec import Struct
+
+from stoker.gateway.orders import Abort, Answered, Ask, Began, Failed, Notice, Repeated, Request
+from stoker.gateway.threads import Thread
+from stoker.workflow.failures import CallFailed
+from stoker.workflow.messages import Reply
+from stoker.workflow.replay.futures import Future
+
+KEYS_MAX = 4096
+
+
+class Memory(Struct):
+    """What outlives the agent's history. Chats do not: their clients send them again."""
+
+    events: int = 0
+    keys: dict[str, tuple[str, int]] = {}
+    """For each idempotency key, its request's fingerprint and its answer's event number."""
+
+
+@dataclass(slots=True, eq=False)
+class _Call:
+    first: Request | Ask
+    thread: Thread
+    future: Future[Reply]
+    began_s: float
+    waiting: list[str] = field(default_factory=list)
+    """The ids of the requests whose clients are still there."""
+    timers: list[asyncio.TimerHandle] = field(default_factory=list)
+    due_s: float | None = None
+    """From this time on, it is cancelled as soon as nobody waits for it."""
+
+
+def remember(table: dict[str, Any], key: str, value: object, most: int) -> None:
+    table[key] = value
+    if len(table) > most:
+        del table[next(iter(table))]
+
+
+class Calls:
+    def __init__(self, memory: Memory, tell: Callable[[Notice], int]) -> None:
+        self.futures: dict[str, Future[Reply]] = {}
+        """By the id of the request that began each."""
+        self._memory = memory
+        self._tell = tell
+        self._loop = asyncio.get_running_loop()
+        self._by_key: dict[str, _Call] = {}
+        self._by_waiter: dict[str, _Call] = {}
+        self._given_up: dict[str, int] = {}
+        """For each key, how often its call was cancelled because nobody waited."""
+
+    def join(self, request: Request | Ask) -> bool:
+        """Answer the request from its key's reply, now or when that comes. False: it has none."""
+        if call := self._by_key.get(request.key):
+            fingerprint, seq = call.first.fingerprint, 0
+        elif request.key in self._memory.keys:
+            fingerprint, seq = self._memory.keys[request.key]
+        else:
+            return False
+        if fingerprint not in (request.fingerprint, request.fingerprint.rpartition(":")[2]):
+            message = "this Idempotency-Key names another request"
+            self._tell(Failed(request.id, "KeyReused", message))
+        elif call:
+            self._wait(call, request, stream=False)
+        else:
+            self._tell(Repeated(request.id, seq))
+        return True
+
+    def begin(self, request: Request | Ask, thread: Thread, future: Future[Reply]) -> None:
+        call = _Call(request, thread, future, self._loop.time())
+        self.futures[request.id] = future
+        if request.key:
+            self._by_key[request.key] = call
+        self._wait(call, request, request.stream)
+        future.add_done_callback(lambda _: self._end(call))
+
+    def leave(self, abort: Abort) -> None:
+        """A call with a key waits for a retry, but not for ever, since it may hang. Retries that
+        come and go do not extend the wait. A call that is only slow gets longer each time."""
+        call = self._by_waiter.pop(abort.id, None)
+        if call is None:
+            return
+        call.waiting.remove(abort.id)
+        key, now = call.first.key, self._loop.time()
+        if not key:
+            call.future.cancel()
+        elif call.due_s is None and not call.waiting:
+            wait_s = max(abort.grace_s, now - call.began_s) * 2 ** self._given_up.get(key, 0)
+            call.due_s = now + wait_s
+            call.timers.append(self._loop.call_later(wait_s, self._give_up, call))
+        elif call.due_s is not None and now >= call.due_s:
+            self._give_up(call)
+
+    def _wait(self, call: _Call, request: Request | Ask, stream: bool) -> None:
+        call.waiting.append(request.id)
+        self._by_waiter[request.id] = call
+        if stream or (isinstance(request, Request) and request.acknowledge):
+            self._tell(Began(request.id, call.future.id))
+        if isinstance(request, Request) and (timeout_s := request.timeout_s):
+            call.timers.append(self._loop.call_later(timeout_s, self._time_out, call, timeout_s))
+
+    def _give_up(self, call: _Call) -> None:
+        if not call.waiting and call.future.cancel():
+            key = call.first.key
+            remember(self._given_up, key, self._given_up.get(key, 0) + 1, KEYS_MAX)
+
+    def _time_out(self, call: _Call, timeout_s: float) -> None:
+        if call.future.cancel():
+            self._fail(call, "Timeout", f"no reply within the `timeout` of {timeout_s:g} s")
+
+    def _fail(self, call: _Call, kind: str, message: str) -> None:
+        for id in call.waiting:
+            self._tell(Failed(id, kind, message))
+
+    def _end(self, call: _Call) -> None:
+        first, future = call.first, self.futures.pop(call.first.id)
+        self._by_key.pop(first.key, None)
+        for id in call.waiting:
+            self._by_waiter.pop(id, None)
+        while call.timers:
+            call.timers.pop().cancel()
+        call.thread.busy = False
+        if future.cancelled():
+            return
+        if isinstance(error := future.exception(), CallFailed):
+            self._fail(call, error.kind, error.message)
+            return
+        reply, timing = future.result(), future.timing
+        assert timing is not None
+        call.thread.saw_reply(reply.message)
+        counts = timing.prompt_tokens, timing.cached_tokens, timing.output_tokens
+        seq = self._tell(Answered(first.id, reply.message, reply.finish_reason, *counts))
+        if first.key:
+            remember(self._memory.keys, first.key, (first.fingerprint, seq), KEYS_MAX)
+        for id in call.waiting:
+            if id != first.id:
+                self._tell(Repeated(id, seq))

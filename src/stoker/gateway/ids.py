@@ -1,0 +1,92 @@
+"""The ids of gateway sessions, and how the sessions API is kept from taking or probing them."""
+
+import re
+import secrets
+from collections.abc import Collection, Iterator
+from contextlib import suppress
+from hashlib import sha256
+from itertools import count
+from typing import Any, NamedTuple
+
+from stoker.api.checks import check_name
+from stoker.errors import BadRequest, Forbidden, NotFound
+from stoker.gateway.orders import AGENT
+from stoker.protocol import requests as rq
+
+PREFIX = "chat:"
+_HASHED = re.compile(rf"{PREFIX}[0-9a-f]{{32}}")
+
+
+class Identity(NamedTuple):
+    """From the request's token and headers. All but the tenant may be empty."""
+
+    tenant: str
+    session: str
+    agent: str
+    key: str
+
+
+def hashed(text: str) -> str:
+    return sha256(text.encode(errors="surrogateescape")).hexdigest()[:32]
+
+
+def session_id(who: Identity) -> str:
+    """Each tenant has its own names. One that cannot be a session's id is hashed."""
+    if who.session and ":" not in who.tenant:
+        with suppress(BadRequest):
+            return check_name("session", f"{PREFIX}{who.tenant}:{who.session}")
+    key = "" if who.session else who.key or secrets.token_hex(16)
+    return PREFIX + hashed(repr((who.tenant, who.session, key)))
+
+
+def spare_ids(id: str) -> Iterator[str]:
+    """For a session whose id someone took before it was reserved, as before its tenant existed."""
+    return (PREFIX + hashed(f"{id} {number}") for number in count())
+
+
+class GuardedSessions:
+    """Stands between the sessions API and the host. No refusal depends on another's session."""
+
+    def __init__(self, sessions: rq.Sessions, tenants: Collection[str]) -> None:
+        self._sessions = sessions
+        self._tenants = tenants
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._sessions, name)
+
+    async def ask(self, request: rq.Request) -> rq.Reply:
+        if isinstance(request, rq.Open):
+            await self._check_open(request)
+        elif isinstance(request, rq.Send) and request.session.startswith(PREFIX):
+            await self._check_send(request)
+        return await self._sessions.ask(request)
+
+    async def _check_send(self, request: rq.Send) -> None:
+        """The agent trusts its messages, so a forged one could set a salt or a priority."""
+        if await self._agent_of(request) == AGENT:
+            raise Forbidden("a gateway session takes requests at /v1/chat/completions only")
+
+    async def _check_open(self, request: rq.Open) -> None:
+        if request.agent == AGENT:
+            raise Forbidden(f"{AGENT!r} is the gateway's agent: call /v1/chat/completions")
+        if self._is_reserved(request.session, request.tenant):
+            try:
+                await self._agent_of(request)  # One that it already has can be opened again.
+            except NotFound:
+                raise Forbidden(
+                    f"the id {request.session!r} is kept for other tenants' gateway sessions:"
+                    f" choose one that does not begin with {PREFIX!r}"
+                ) from None
+
+    def _is_reserved(self, id: str, tenant: str | None) -> bool:
+        if not id.startswith(PREFIX):
+            return False
+        if _HASHED.fullmatch(id):
+            return any(other != tenant for other in self._tenants)
+        named, colon, _ = id.removeprefix(PREFIX).partition(":")
+        return bool(colon) and named != tenant and named in self._tenants
+
+    async def _agent_of(self, request: rq.Open | rq.Send) -> str:
+        status = await self._sessions.ask(rq.Describe(request.session, request.tenant))
+        assert isinstance(status, rq.SessionStatus)
+        return status.agent
