@@ -12,7 +12,7 @@ from stoker.api.checks import check_value
 from stoker.api.exchange import decode_body
 from stoker.errors import BadRequest, NotFound, TooLarge
 from stoker.gateway import echoes
-from stoker.gateway.fields import options_of
+from stoker.gateway.fields import PASSED_ON_BY_0_3, options_of
 from stoker.gateway.orders import chain, digest_of
 
 MESSAGES_MAX = 50_000
@@ -163,5 +163,6 @@ def _fingerprint(body: bytes, known: _Known, options: dict[str, Raw]) -> str:
     said = ""
     for message in messages:
         said = chain(said, message)
-    loose = f"{said} {xxh3_64_hexdigest(msgspec.json.encode(plain))} {known.model}"
+    passed = {name: value for name, value in plain.items() if name in PASSED_ON_BY_0_3}
+    loose = f"{said} {xxh3_64_hexdigest(msgspec.json.encode(passed))} {known.model}"
     return f"{exact}:{xxh3_64_hexdigest(loose.encode())}"

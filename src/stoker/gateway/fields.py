@@ -7,33 +7,33 @@ from msgspec import Raw
 from stoker.errors import BadRequest
 
 READ_HERE = frozenset({"model", "messages", "stream", "stream_options", "timeout"})
-PASSED_ON = frozenset(
+PASSED_ON_BY_0_3 = frozenset(
     {
-        # OpenAI
-        "frequency_penalty", "logit_bias", "max_completion_tokens", "max_tokens",
-        "parallel_tool_calls", "prediction", "presence_penalty", "reasoning_effort",
-        "response_format", "seed", "stop", "temperature", "tool_choice", "tools", "top_p", "user",
-        "verbosity",
-        # vLLM and SGLang
-        "add_generation_prompt", "add_special_tokens", "allowed_token_ids", "bad_words",
-        "chat_template_kwargs", "continue_final_message", "documents", "echo", "ignore_eos",
-        "include_reasoning", "include_stop_str_in_output", "length_penalty", "min_p", "min_tokens",
-        "no_stop_trim", "repetition_penalty", "separate_reasoning", "skip_special_tokens",
-        "spaces_between_special_tokens", "stop_regex", "stop_token_ids", "stream_reasoning",
-        "thinking_token_budget", "top_k", "truncate_prompt_tokens", "truncation_side",
-        # Constraints on the reply, by each engine's names for them
-        "ebnf", "grammar", "guided_choice", "guided_grammar", "guided_json", "guided_regex",
-        "guided_whitespace_pattern", "json_schema", "regex", "structural_tag",
-        "structured_outputs",
-        # llama.cpp
-        "dry_allowed_length", "dry_base", "dry_multiplier", "dry_penalty_last_n",
-        "dry_sequence_breakers", "dynatemp_exponent", "dynatemp_range", "min_keep", "mirostat",
-        "mirostat_eta", "mirostat_tau", "reasoning_format", "repeat_last_n", "repeat_penalty",
-        "samplers", "top_n_sigma", "typical_p", "xtc_probability", "xtc_threshold",
-        # Hosted APIs' switches for reasoning
-        "enable_thinking", "reasoning", "thinking", "thinking_budget",
+        "chat_template_kwargs", "ebnf", "frequency_penalty", "grammar", "guided_choice",
+        "guided_grammar", "guided_json", "guided_regex", "ignore_eos", "json_schema", "logit_bias",
+        "max_completion_tokens", "max_tokens", "min_p", "min_tokens", "parallel_tool_calls",
+        "presence_penalty", "reasoning_effort", "regex", "repeat_penalty", "repetition_penalty",
+        "response_format", "seed", "stop", "structured_outputs", "temperature", "tool_choice",
+        "tools", "top_k", "top_p", "user", "verbosity",
     }
 )  # fmt: skip
+"""The idempotency keys that release 0.3.0 stored know of these alone, so never change this."""
+PASSED_ON = PASSED_ON_BY_0_3 | {
+    # vLLM and SGLang
+    "add_generation_prompt", "add_special_tokens", "allowed_token_ids", "bad_words",
+    "continue_final_message", "documents", "echo", "guided_whitespace_pattern",
+    "include_reasoning", "include_stop_str_in_output", "length_penalty", "no_stop_trim",
+    "separate_reasoning", "skip_special_tokens", "spaces_between_special_tokens", "stop_regex",
+    "stop_token_ids", "stream_reasoning", "structural_tag", "thinking_token_budget",
+    "truncate_prompt_tokens", "truncation_side",
+    # llama.cpp
+    "dry_allowed_length", "dry_base", "dry_multiplier", "dry_penalty_last_n",
+    "dry_sequence_breakers", "dynatemp_exponent", "dynatemp_range", "min_keep", "mirostat",
+    "mirostat_eta", "mirostat_tau", "reasoning_format", "repeat_last_n", "samplers",
+    "top_n_sigma", "typical_p", "xtc_probability", "xtc_threshold",
+    # Hosted APIs
+    "enable_thinking", "prediction", "reasoning", "thinking", "thinking_budget",
+}  # fmt: skip
 IGNORED = frozenset(
     {
         # Stoker decides these
