@@ -2,6 +2,7 @@
 
 import asyncio
 import ssl
+from functools import partial
 from typing import TypeVar, cast
 from urllib.parse import unquote
 
@@ -9,6 +10,7 @@ from google.protobuf.message import Message
 
 from stoker.config import TlsConfig, split_address
 from stoker.ledger.interface import LedgerUnavailable
+from stoker.ledger.vetting import IDENTITY_KEY, Vetting
 from stoker.ledger.wire import etcd_pb2 as pb
 from stoker.ledger.wire.http2 import Broken, Http2, Response, encode_headers
 from stoker.net.tls import client_context
@@ -38,6 +40,7 @@ class EtcdError(LedgerUnavailable):
 class _Connection(asyncio.Protocol):
     def __init__(self) -> None:
         self.open = True
+        self.vetted = False
         self._http = Http2()
         self._waiting: dict[int, asyncio.Future[Response]] = {}
         self._arrivals = 0
@@ -113,8 +116,9 @@ def _expire(answer: asyncio.Future[Response]) -> None:
 class Channel:
     """Connects on first use, and again after a loss. It never resends a call."""
 
-    def __init__(self, address: str, tls: TlsConfig | None) -> None:
+    def __init__(self, address: str, tls: TlsConfig | None, vetting: Vetting | None = None) -> None:
         self.address = address
+        self._vetting = vetting
         self._context = _context(tls) if tls else None
         self._connection: _Connection | None = None
         self._connecting = asyncio.Lock()
@@ -122,29 +126,60 @@ class Channel:
 
     async def call(self, method: str, request: Message, reply: type[R], timeout_s: float) -> R:
         """Call a method such as `KV/Txn`. Connecting, if needed, may take as long again."""
+        connection = self._connection
+        if connection is None or not (connection.open and connection.vetted):
+            connection = await self._connect(timeout_s)
+            await self._vet(connection, timeout_s)
+        return await self._call(connection, method, request, reply, timeout_s)
+
+    async def _call(
+        self, connection: _Connection, method: str, request: Message, reply: type[R], limit_s: float
+    ) -> R:
         data = request.SerializeToString()
         headers = self._headers.get(method) or self._encode_headers(method)
-        connection = self._connection
         try:
-            if connection is None or not connection.open:
-                connection = await self._connect(timeout_s)
             body = len(data).to_bytes(_PREFIX_BYTES) + data
-            response = await connection.exchange(headers, body, timeout_s)
-        except TimeoutError:
-            raise EtcdError(self.address, f"no answer in {timeout_s:.2f} s", True) from None
+            response = await connection.exchange(headers, body, limit_s)
         except (OSError, Broken) as error:
-            raise EtcdError(self.address, str(error)) from None
+            raise self._failure(error, limit_s) from None
         if response.headers.get("grpc-status") != "0":
             cause = unquote(response.headers.get("grpc-message", "it dropped the call"))
             raise EtcdError(self.address, cause)
         return reply.FromString(response.body[_PREFIX_BYTES:])
 
+    def _failure(self, error: Exception, timeout_s: float) -> EtcdError:
+        if isinstance(error, TimeoutError):
+            return EtcdError(self.address, f"no answer in {timeout_s:.2f} s", True)
+        return EtcdError(self.address, str(error))
+
+    async def _vet(self, connection: _Connection, timeout_s: float) -> None:
+        if (vetting := self._vetting) and not connection.vetted:
+            ask = partial(self._call, connection, limit_s=timeout_s)
+            request = pb.RangeRequest(key=IDENTITY_KEY, serializable=True)
+            listing = await ask("Cluster/MemberList", pb.Empty(), pb.MemberListResponse)
+            found = (await ask("KV/Range", request, pb.RangeResponse)).kvs
+            identity = found[0].value if found else None
+            if why := vetting.objection(self.address, listing.members, identity):
+                raise EtcdError(self.address, why)
+        connection.vetted = True
+
+    def vet_again(self) -> None:
+        if self._connection:
+            self._connection.vetted = False
+
     async def status(self, timeout_s: float = 1.0) -> pb.StatusResponse | None:
-        """The member's own view, which needs no majority. None if it does not answer."""
+        """The member's own view, which needs no majority. None if it does not answer, or belongs
+        to another cluster."""
         try:
-            return await self.call("Maintenance/Status", pb.Empty(), pb.StatusResponse, timeout_s)
+            connection = await self._connect(timeout_s)
+            status = await self._call(
+                connection, "Maintenance/Status", pb.Empty(), pb.StatusResponse, timeout_s
+            )
+            if not status.is_learner:  # A learner will not list the members.
+                await self._vet(connection, timeout_s)
         except EtcdError:
             return None
+        return status
 
     async def look_up(self, key: bytes, default: T, timeout_s: float = 1.0) -> T:
         """A stored value of the default's type, from the member's own copy."""
@@ -157,12 +192,15 @@ class Channel:
             self._connection.abort("the connection was closed")
 
     async def _connect(self, timeout_s: float) -> _Connection:
-        async with asyncio.timeout(timeout_s), self._connecting:
-            if self._connection is None or not self._connection.open:
-                _, self._connection = await asyncio.get_running_loop().create_connection(
-                    _Connection, *split_address(self.address), ssl=self._context
-                )
-            return self._connection
+        try:
+            async with asyncio.timeout(timeout_s), self._connecting:
+                if self._connection is None or not self._connection.open:
+                    _, self._connection = await asyncio.get_running_loop().create_connection(
+                        _Connection, *split_address(self.address), ssl=self._context
+                    )
+                return self._connection
+        except OSError as error:
+            raise self._failure(error, timeout_s) from None
 
     def _encode_headers(self, method: str) -> bytes:
         headers = {

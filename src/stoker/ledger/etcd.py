@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import suppress
 
 from stoker.config import LedgerConfig, TlsConfig
@@ -21,6 +21,7 @@ from stoker.ledger.interface import (
     check_txn,
 )
 from stoker.ledger.steering import Steering
+from stoker.ledger.vetting import Vetting
 from stoker.ledger.wire import etcd_pb2 as pb
 
 _PAGE_BYTES = 4 << 20
@@ -36,7 +37,10 @@ of etcd's linearizable reads. In 3.4, one that meets an election holds up all of
 for 6 s, and before 3.4.42, 3.5.28 and 3.6.9 one can be stale after a leader was paused."""
 QUOTA_KEY = b"ledger/quota"
 """The quota that the leader runs with. A node's own configuration may be older."""
-_REWOUND = "the ledger has gone back in time, as after a restore, so this process must restart"
+_REWOUND = (
+    "the ledger has gone back in time or become another cluster's, as after a restore, "
+    "so this process must restart"
+)
 
 
 class EtcdLedger:
@@ -45,7 +49,8 @@ class EtcdLedger:
     def __init__(self, config: LedgerConfig, tls: TlsConfig | None = None) -> None:
         self._config = config
         self._quota_bytes = config.quota_bytes
-        self.channels = [Channel(member.client, tls) for member in config.members]
+        self._vetting = Vetting(config)
+        self.channels = [Channel(member.client, tls, self._vetting) for member in config.members]
         self._steering = Steering(len(self.channels))
         self._survey: asyncio.Task[None] | None = None
         self._surveyed_at = -_SURVEY_GAP_S
@@ -62,6 +67,13 @@ class EtcdLedger:
     def channel(self) -> Channel:
         """The member in use."""
         return self.channels[self._steering.member]
+
+    def insist_on(self, identity: bytes, on_verdict: Callable[[str, str], None]) -> None:
+        """From now on use only the members that hold this cluster. `on_verdict` gets the address
+        of each member that is vetted, and why it is refused or an empty string."""
+        self._vetting.identity, self._vetting.on_verdict = identity, on_verdict
+        for channel in self.channels:
+            channel.vet_again()
 
     async def txn(
         self, guards: Sequence[Guard], writes: Sequence[Write], reads: Sequence[Range] = ()
@@ -148,6 +160,8 @@ class EtcdLedger:
             )
         except EtcdError as error:
             steering.failed(member, error.timed_out)
+            if self._vetting.replaced:
+                self._rewound.set()
             raise
         steering.answered(clock() - started)
         header = reply.header

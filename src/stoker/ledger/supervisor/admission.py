@@ -46,6 +46,8 @@ class Report(Struct, frozen=True):
     """Why it has not started, for an operator."""
     starting: bool = False
     """Its etcd runs but has not answered yet, and may still fail. For an operator."""
+    peers: tuple[str, ...] = ()
+    """The members of its ledger, by peer address. Another cluster's supervisor has others."""
 
     @property
     def used(self) -> bool:

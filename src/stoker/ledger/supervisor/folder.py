@@ -1,6 +1,7 @@
 """One member's folder: etcd's data, and marks that must outlive the supervisor."""
 
 import errno
+import mmap
 import shutil
 import tempfile
 import time
@@ -27,6 +28,8 @@ class Stamp(Struct, frozen=True):
     """The last to serve from it."""
     founding: str = ""
     """See `Log.founding`."""
+    peer_url: str = ""
+    """Where the other members knew it."""
 
 
 class Folder:
@@ -57,6 +60,22 @@ class Folder:
             return stored.decode(self._stamp.read_bytes(), Stamp)
         except (OSError, IndexError, ConfigError, msgspec.DecodeError):
             return Stamp()
+
+    def moved_from_elsewhere(self, peer_url: str) -> bool:
+        """Whether the disk last served at another address. Its etcd would then call the members
+        that the disk names, and take the original's place among them."""
+        if stamped := self.read_stamp().peer_url:
+            return stamped != peer_url
+        # Release 0.3.0 stamped no address, but etcd's own file lists the members as JSON.
+        try:
+            with (
+                (self.data / "member/snap/db").open("rb") as file,
+                mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as db,
+            ):
+                listed = b'"peerURLs":["'
+                return db.find(listed + f'{peer_url}"'.encode()) < 0 <= db.find(listed)
+        except (OSError, ValueError):  # There is no file, or an empty one.
+            return False
 
     def amend_stamp(self, **facts: object) -> Stamp:
         before = self.read_stamp()

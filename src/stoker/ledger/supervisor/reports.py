@@ -12,6 +12,7 @@ from stoker.config import LedgerConfig, LedgerMember, TlsConfig, split_address
 from stoker.errors import ConfigError
 from stoker.ledger.supervisor.admission import Report
 from stoker.ledger.supervisor.member import url
+from stoker.ledger.vetting import same_ledger
 from stoker.net.tls import client_context, server_context
 
 _PATH = "/v1/report"
@@ -41,16 +42,25 @@ async def serving(
         await runner.cleanup()
 
 
-async def gather(ledger: LedgerConfig, tls: TlsConfig | None) -> dict[str, Report | None]:
-    """Every member's report, or None where none came."""
+async def gather(
+    ledger: LedgerConfig,
+    tls: TlsConfig | None,
+    on_stranger: Callable[[LedgerMember], None] = lambda member: None,
+) -> dict[str, Report | None]:
+    """Every member's report, or None where none came from this ledger's supervisor."""
+    peers = [member.peer for member in ledger.members]
     context = client_context(tls) if tls else True
 
     async def ask(member: LedgerMember) -> Report | None:
         try:
             async with http.get(url(member.supervisor, tls) + _PATH, ssl=context) as response:
-                return msgspec.json.decode(await response.read(), type=Report)
+                report = msgspec.json.decode(await response.read(), type=Report)
         except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
             return None
+        if report.peers and not same_ledger(report.peers, peers):
+            on_stranger(member)
+            return None
+        return report
 
     async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=2)) as http:
         reports = await asyncio.gather(*map(ask, ledger.members))

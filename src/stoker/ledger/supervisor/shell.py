@@ -27,6 +27,7 @@ from stoker.ledger.supervisor.member import (
     coarsen_timers,
     etcd_command,
     etcd_environment,
+    url,
 )
 from stoker.ledger.supervisor.membership import Membership
 from stoker.ledger.supervisor.shredder import Shredder
@@ -62,6 +63,8 @@ class Supervisor:
         self._tls = tls
         self._log: Log | None = None
         self._log_known = False
+        self._peer_url = url(member.peer, tls)
+        self._moved = False
         self._running = False
         self._served = False
         self._waiting = ""
@@ -91,6 +94,9 @@ class Supervisor:
     async def _read_disk(self) -> None:
         await self._outlast_earlier_etcd()
         self._log = await asyncio.to_thread(self._folder.read_log)
+        self._moved = bool(self._log and self._log.used) and await asyncio.to_thread(
+            self._folder.moved_from_elsewhere, self._peer_url
+        )
         self._log_known = True
 
     async def _outlast_earlier_etcd(self) -> None:
@@ -106,7 +112,9 @@ class Supervisor:
             return None
         unfit = self._folder.learner_mark.exists() or self._distrusted or self._short_of_space
         starting = self._running and not self._served
-        return Report(self._log, self._running, unfit, self._waiting, starting)
+        unfit = unfit or (self._moved and not self._running)
+        peers = tuple(member.peer for member in self._ledger.members)
+        return Report(self._log, self._running, unfit, self._waiting, starting, peers)
 
     @property
     def _distrusted(self) -> bool:
@@ -136,13 +144,22 @@ class Supervisor:
     async def _decide(self, membership: Membership) -> Start | Wait:
         if self._short_of_space:
             return Wait(f"{self._folder.path} has under {FREE_BYTES_MIN >> 20} MiB free")
-        if self._log and (start := self._folder.take_override()):
+        start = self._folder.take_override() if self._log else None
+        if start and (start is Start.ALONE or not self._moved):  # Alone, it calls no other member.
             log.warning("starting on an operator's word: confirmed writes may be lost")
             return start
         with contextlib.suppress(LedgerUnavailable):
             barrier = await membership.barrier()
             return after_barrier(Report(self._log, unfit=self._distrusted), barrier)
-        gathered = await reports.gather(self._ledger, self._tls)
+        if self._moved:
+            return Wait(
+                f"its disk served at another address than {self._peer_url}, so it may be a copy of "
+                "another cluster's. To copy or move a cluster, back it up and restore it"
+            )
+        strangers: list[LedgerMember] = []
+        gathered = await reports.gather(self._ledger, self._tls, strangers.append)
+        if strangers:
+            return Wait(f"the supervisor at {strangers[0].supervisor} belongs to another cluster")
         return without_majority(self._member.name, gathered | {self._member.name: self._report()})
 
     async def _prepare(self, start: Start, membership: Membership) -> tuple[Version, list[str]]:
@@ -189,7 +206,7 @@ class Supervisor:
             await asyncio.sleep(_POLL_S)
             with contextlib.suppress(LedgerUnavailable, OSError):
                 if self._served:
-                    if not self._folder.amend_stamp(etcd=version).founding:
+                    if not self._folder.amend_stamp(etcd=version, peer_url=self._peer_url).founding:
                         self._folder.amend_stamp(founding=await membership.founding())
                     return
 

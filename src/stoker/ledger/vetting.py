@@ -1,0 +1,56 @@
+"""Decides whether the etcd that answers at an address is a member of this cluster's ledger.
+
+Each new connection is vetted before it carries a call. A connection ends with its etcd process,
+and a ledger keeps its cluster for as long as it runs, so the calls themselves need no check.
+"""
+
+from collections.abc import Callable, Collection, Iterable
+
+from stoker.config import LedgerConfig
+from stoker.ledger.wire import etcd_pb2 as pb
+
+IDENTITY_KEY = b"cluster/identity"
+
+
+def same_ledger(theirs: Collection[str], ours: Iterable[str]) -> bool:
+    """Whether two lists of peer addresses describe one ledger. They differ by a member while one
+    is being replaced, so it is enough that most of theirs are ours."""
+    return 2 * len(set(theirs).intersection(ours)) > len(theirs)
+
+
+class Vetting:
+    def __init__(self, config: LedgerConfig) -> None:
+        self._peers = [member.peer for member in config.members]
+        self._peer_by_client = {(each.name, each.client): each.peer for each in config.members}
+        self._superseded: set[str] = set()
+        self.identity: bytes | None = None
+        """What a member must hold under `IDENTITY_KEY`. With None, any cluster's will do."""
+        self.on_verdict: Callable[[str, str], None] = lambda address, objection: None
+
+    @property
+    def replaced(self) -> bool:
+        """Whether most members now hold another cluster, as after a restore."""
+        return 2 * len(self._superseded) > len(self._peers)
+
+    def objection(self, address: str, members: Iterable[pb.Member], identity: bytes | None) -> str:
+        """Why the member that says this of itself must not be used. Empty if it may be."""
+        peers = sorted(self._peer_of(member) for member in members if not member.is_learner)
+        objection = ""
+        self._superseded.discard(address)
+        if not same_ledger(peers, self._peers):
+            objection = f"it belongs to another cluster, whose members are at {', '.join(peers)}"
+        elif self.identity is not None and identity is None:
+            objection = "it holds none of this cluster's data"
+        elif self.identity not in (None, identity):
+            objection = "it now belongs to another cluster, as after a restore"
+            self._superseded.add(address)
+        self.on_verdict(address, objection)
+        return objection
+
+    def _peer_of(self, member: pb.Member) -> str:
+        """As our file has it, if it can be known. A disk that is forced to start alone on another
+        machine keeps its old peer address, and only its client address is new."""
+        client, peer = (
+            "".join(urls[:1]).partition("://")[2] for urls in (member.client_urls, member.peer_urls)
+        )
+        return self._peer_by_client.get((member.name, client), peer)
