@@ -127,7 +127,7 @@ async def test_a_stalled_upload_is_refused(http, monkeypatch):
         yield b'{"agent":'
         await asyncio.Future()
 
-    monkeypatch.setattr("stoker.api.exchange.STALL_S", 0.05)
+    monkeypatch.setattr("stoker.api.budget.STALL_S", 0.05)
     response = await http.put("/v1/sessions/s", data=stalling(), headers=JSON)
     assert "stalled" in (await problem(response))[2]
 
@@ -138,7 +138,7 @@ async def test_a_reader_that_takes_nothing_is_dropped(rig, http, monkeypatch, un
         session = await client.open("echo", id="s")
         await session.send("x" * 15 * MIB)
         await session.next_event()
-    monkeypatch.setattr("stoker.api.exchange.STALL_S", 0.05)
+    monkeypatch.setattr("stoker.api.budget.STALL_S", 0.05)
     with socket.socket() as reader:
         reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
         reader.connect(split_address(rig.url.removeprefix("http://")))
@@ -162,7 +162,7 @@ def hung_up(client):
 
 @pytest.mark.skipif(not hasattr(socket, "TCP_USER_TIMEOUT"), reason="needs Linux")
 async def test_a_reader_that_takes_none_of_many_small_replies_is_dropped(rig, monkeypatch, until):
-    monkeypatch.setattr("stoker.api.exchange.STALL_S", 0.2)
+    monkeypatch.setattr("stoker.api.budget.STALL_S", 0.2)
     url = await rig.front()
     with socket.socket() as reader:
         reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)

@@ -31,7 +31,7 @@ class Caller(NamedTuple):
 
 
 CALLER = web.RequestKey("caller", Caller)
-"""Set on every request that reaches a handler, but for those that are open to all."""
+"""Set on every request that reaches a handler, unless that is open to all."""
 
 
 class Access:

@@ -5,8 +5,13 @@ Clients and hosts are upgraded apart, so a field that is added to a reply needs 
 
 from __future__ import annotations
 
-from msgspec import Raw, Struct, field
+from typing import Annotated
 
+import msgspec
+from msgspec import Meta, Raw, Struct, field
+
+from stoker.api.checks import check_unambiguous, compacted, decode_body
+from stoker.errors import BadRequest
 from stoker.observe.account import Account, account_for
 from stoker.protocol import requests
 from stoker.protocol.outcomes import Failure
@@ -18,9 +23,9 @@ _NULL = Raw(b"null")
 class Opening(Struct, forbid_unknown_fields=True, omit_defaults=True):
     """The agent to run, and its arguments by name. `ticket` is from an earlier refusal."""
 
-    agent: str
+    agent: Annotated[str, Meta(max_length=1024)]
     args: Raw = field(default_factory=lambda: Raw(b"{}"))
-    ticket: str = ""
+    ticket: Annotated[str, Meta(max_length=1024)] = ""
 
 
 class Status(Struct, gc=False):
@@ -98,6 +103,21 @@ STREAM_ITEMS: dict[bytes, type[StreamItem]] = {
 """By the name of the server-sent event."""
 
 
+def read_opening(body: bytes) -> tuple[str, bytes, str]:
+    """The agent, its checked arguments, and the ticket."""
+    opening = decode_body(body, Opening)
+    args = compacted("`args`", opening.args)
+    if not args.startswith(b"{"):
+        raise BadRequest("`args` must be an object of the agent's arguments, by name")
+    check_unambiguous("the request's body", body)
+    return opening.agent, args, opening.ticket
+
+
+def encode_timeline(packed: bytes) -> bytes:
+    """From a host's reply as MessagePack to what a client sees, for a worker process to call."""
+    return msgspec.json.encode(present(msgspec.msgpack.decode(packed, type=requests.Timeline)))
+
+
 def present_status(status: requests.SessionStatus) -> Status:
     result = _NULL if status.result is None else Raw(status.result)
     return Status(
@@ -123,4 +143,5 @@ def present(reply: requests.Reply) -> Body:
         case requests.Timeline():
             return Timeline(present_status(reply.status), account_for(reply))
         case _:
+            assert not isinstance(reply, requests.Oversize)
             return reply

@@ -1,6 +1,7 @@
 """Limits on what a client may send, checked before a host sees it."""
 
 import re
+from typing import TypeVar
 
 import msgspec
 
@@ -13,9 +14,27 @@ PAGE_SESSIONS_MAX = 5000
 WAIT_MAX_S = 60.0
 NAME_PATTERN = rf"[A-Za-z0-9._:@-]{{1,{NAME_CHARS_MAX}}}"
 
+QUICK_BYTES_MAX = 512 << 10
+QUICK_MARKS_MAX = 8192
+"""Commas, brackets and escapes. Within both, JSON takes a few milliseconds at most to parse."""
+
 _NAME = re.compile(NAME_PATTERN)
 _ALL_BUT_STRUCTURE = bytes(set(range(256)) - set(b'"[]{}'))
 _BRACES_AS_BRACKETS = bytes.maketrans(b"{}", b"[]")
+_STRING = rb'"[^"\\]*+(?:\\.[^"\\]*+)*+"'
+_MODEST_NUMBER = rb"\d{1,200}+(?:\.\d{1,200}+)?+(?:[eE][-+]?\d\d?+)?+(?![\d.eE])"
+"""Lies within 1e-300 and 1e300, or is 0."""
+_NEXT_OF_NOTE = re.compile(
+    rb'(?:[^"{}\d]++|%b(?!\s*:)|%b)*+(?:(%b)|(\{)|(\})|([-+.eE\d]++)|\Z)'
+    % (_STRING, _MODEST_NUMBER, _STRING)
+)
+"""Skips to the next key, brace or extreme number of valid JSON."""
+_KEY, _OPEN, _CLOSE, _EXTREME = 1, 2, 3, 4
+_LONE_SURROGATE = re.compile(
+    rb"(?:[^\\]++|\\ud[89ab]..\\ud[c-f]..|\\(?!ud[89a-f]).)*+\\ud[89a-f]", re.IGNORECASE
+)
+
+T = TypeVar("T")
 
 
 def check_name(what: str, name: str) -> str:
@@ -32,20 +51,88 @@ def too_large(what: str) -> TooLarge:
     return TooLarge(f"{what} is over the limit of {VALUE_BYTES_MAX // MIB} MiB")
 
 
+def is_quick_to_parse(json: bytes) -> bool:
+    if len(json) > QUICK_BYTES_MAX:
+        return False
+    return len(json) - len(json.translate(None, b",[{\\")) <= QUICK_MARKS_MAX
+
+
+def check_message(body: bytes) -> bytes:
+    return check_value("the message", body)
+
+
 def check_value(what: str, value: bytes | msgspec.Raw) -> bytes:
     """Return the JSON without its white space, so that equal values are equal bytes."""
+    compact = compacted(what, value)
+    check_unambiguous(what, compact)
+    return compact
+
+
+def compacted(what: str, value: bytes | msgspec.Raw) -> bytes:
+    """`check_value`, for a part of a body that gets `check_unambiguous` as a whole."""
     if len(value) > VALUE_BYTES_MAX:
         raise too_large(what)
     try:
         compact = msgspec.json.format(value, indent=-1)
         compact.decode()
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise BadRequest(f"{what} is not valid JSON: {error}") from None
+        raise _not_json(what, value, error) from None
     except RecursionError:
         raise too_deep(what) from None
     if _nests_too_deep(compact):
         raise too_deep(what)
     return compact
+
+
+def decode_body(body: bytes, kind: type[T]) -> T:
+    try:
+        return msgspec.json.decode(body, type=kind)
+    except msgspec.ValidationError as error:
+        raise BadRequest(f"the request's body does not fit: {str(error)[:200]}") from None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise _not_json("the request's body", body, error) from None
+    except RecursionError:
+        raise too_deep("the request's body") from None
+
+
+def _not_json(what: str, json: bytes | msgspec.Raw, error: Exception) -> BadRequest:
+    if _LONE_SURROGATE.match(json):
+        return BadRequest(f"{what} is not valid JSON: a string has half of a UTF-16 surrogate pair")
+    return BadRequest(f"{what} is not valid JSON: {error}")
+
+
+def check_unambiguous(what: str, json: bytes) -> None:
+    """Refuse valid JSON that a parser would change or choke on. It builds no value."""
+    if json.startswith(b'"'):
+        return
+    objects: list[set[bytes]] = []
+    for found in _NEXT_OF_NOTE.finditer(json):
+        kind = found.lastindex
+        if kind == _KEY:
+            key = found[_KEY]
+            if b"\\" in key:
+                key = b'"%b"' % msgspec.json.decode(key).encode()
+            if key in objects[-1]:
+                shown = key[:80].decode(errors="replace")
+                raise BadRequest(f"{what} has the key {shown} twice in one object")
+            objects[-1].add(key)
+        elif kind == _OPEN:
+            objects.append(set())
+        elif kind == _CLOSE:
+            objects.pop()
+        elif kind == _EXTREME and not _is_in_range(found[_EXTREME]):
+            raise BadRequest(
+                f"{what} has a number that is out of range, {found[_EXTREME][:40].decode()}:"
+                " send it as a string"
+            )
+
+
+def _is_in_range(number: bytes) -> bool:
+    try:
+        value = msgspec.json.decode(number)
+    except msgspec.DecodeError:
+        return False
+    return bool(value) or not number.lower().partition(b"e")[0].strip(b"0.")
 
 
 def too_deep(what: str) -> TooLarge:

@@ -3,100 +3,183 @@
 import asyncio
 import math
 import random
+import re
 import socket
-from collections.abc import Awaitable
+import zlib
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from contextlib import aclosing, suppress
 from typing import TypeVar
 
 import msgspec
 from aiohttp import web
 
+from stoker.api import budget
 from stoker.api.bodies import ErrorBody, Problem
-from stoker.api.checks import check_value, too_deep, too_large
+from stoker.api.budget import FREE_BYTES, Room
+from stoker.api.checks import decode_body as decode_body
+from stoker.api.checks import is_quick_to_parse, too_large
+from stoker.api.parsing import Parsers
 from stoker.errors import BadRequest, Refused, StokerError, Unauthorized, Unavailable
 from stoker.limits import VALUE_BYTES_MAX
 
 BODY_BYTES_MAX = VALUE_BYTES_MAX + 4096
-STALL_S = 30.0
-"""A client that sends or takes less than `_CHUNK_BYTES` in this long is disconnected."""
-_CHUNK_BYTES = 256 << 10
+PIECE_BYTES = 256 << 10
+"""A client must send or take this much within the time that `Room.transferring` allows."""
+LINGER_S = 10.0
 _CLOSED_SHARE = 0.1
 """Of the connections that get a 503, so that a client behind a load balancer finds another host.
 Closing all would cost a TLS handshake for each retry of an outage."""
+_ZLIB_WINDOW_BITS = {"gzip": 16 + zlib.MAX_WBITS, "deflate": zlib.MAX_WBITS}
+_FIELD = re.compile(rb'\s*\{\s*"')
+
+ROOM = web.RequestKey("room", Room)
+PARSERS = web.AppKey("parsers", Parsers)
 
 T = TypeVar("T")
 
 
 async def read_body(request: web.Request) -> bytes:
-    """The bytes of a JSON body. No form in a browser can send that content type."""
+    """The bytes of a JSON body. No form in a browser can send that content type.
+
+    A large body waits for room in the host's budget, and holds it until the request ends.
+    """
     if request.content_type != "application/json":
         raise BadRequest("send the body with `Content-Type: application/json`")
-    if (request.content_length or 0) > BODY_BYTES_MAX:
+    length, room = request.content_length, request[ROOM]
+    if (length or 0) > BODY_BYTES_MAX:
         raise too_large("the request's body")
-    body = bytearray()
-    try:
-        while not request.content.at_eof():
-            async with asyncio.timeout(STALL_S):
-                goal = len(body) + _CHUNK_BYTES
-                while len(body) < goal and (chunk := await request.content.readany()):
-                    body += chunk
-            if len(body) > BODY_BYTES_MAX:
+    encoding = request.headers.get("Content-Encoding", "identity").lower()
+    if encoding == "identity" and length is not None:
+        if length <= FREE_BYTES and request.content.is_eof():
+            return request.content.read_nowait()
+        await room.reserve_for_upload(length)
+    pieces, size = [], 0
+    async with aclosing(_received(request)) as received:
+        async for piece in received if encoding == "identity" else _inflated(received, encoding):
+            pieces.append(piece)
+            if (size := size + len(piece)) > BODY_BYTES_MAX:
                 raise too_large("the request's body")
-    except TimeoutError:
-        raise BadRequest(f"the request's body stalled for {STALL_S:g} s") from None
-    except web.RequestPayloadError:
-        raise BadRequest("the request's body is not framed or encoded as it says") from None
-    return bytes(body)
+            if size > max(room.size, FREE_BYTES):  # Its length is not known.
+                await room.reserve_for_upload(BODY_BYTES_MAX)
+    room.hold(size)
+    return b"".join(pieces)
 
 
-async def checked(what: str, value: bytes | msgspec.Raw) -> bytes:
-    """`check_value`, which for a large value must not keep the loop from running."""
-    if len(value) > _CHUNK_BYTES:
-        return await asyncio.to_thread(check_value, what, value)
-    return check_value(what, value)
+async def refuse_fields(request: web.Request) -> None:
+    """For a route that takes no body. Many clients send `{}` or the like, which does no harm."""
+    async with aclosing(_received(request)) as received:
+        if _FIELD.match(await anext(received, b"")):
+            raise BadRequest("this route takes no body: its options go in the query")
 
 
-def decode_body(body: bytes, kind: type[T]) -> T:
-    try:
-        return msgspec.json.decode(body, type=kind)
-    except msgspec.ValidationError as error:
-        raise BadRequest(f"the request's body does not fit: {str(error)[:200]}") from None
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise BadRequest(f"the request's body is not valid JSON: {error}") from None
-    except RecursionError:
-        raise too_deep("the request's body") from None
+def release_body(request: web.Request) -> None:
+    """For a long request that has dropped its body, and all that it made from it."""
+    request[ROOM].hold(0)
+
+
+async def _received(request: web.Request) -> AsyncGenerator[bytes]:
+    content, room = request.content, request[ROOM]
+    while not content.at_eof():
+        piece, goal = bytearray(), PIECE_BYTES if room.size else FREE_BYTES + 1
+        try:
+            async with room.transferring():
+                while len(piece) < goal and (chunk := await content.readany()):
+                    piece += chunk
+                    if not content.at_eof():
+                        await asyncio.sleep(0)  # Reading what has arrived does not yield.
+        except TimeoutError as stall:
+            raise _stalled(stall) from None
+        except web.RequestPayloadError:
+            raise BadRequest("the request's body is not framed as it says") from None
+        if content.total_bytes > BODY_BYTES_MAX:
+            raise too_large("the request's body")
+        yield bytes(piece)
+
+
+def _stalled(stall: TimeoutError) -> StokerError:
+    slow = f"the request's body stalled: less than {PIECE_BYTES >> 10} KiB came in"
+    if isinstance(stall, budget.CrowdedOut):
+        waiting = "while this tenant's other requests waited for its room"
+        return Unavailable(f"{slow} {budget.CROWDED_STALL_S:g} s, {waiting}")
+    return BadRequest(f"{slow} {budget.STALL_S:g} s")
+
+
+async def _inflated(pieces: AsyncIterator[bytes], encoding: str) -> AsyncIterator[bytes]:
+    """aiohttp would inflate on nobody's share of the time, even a body that was refused."""
+    if encoding not in _ZLIB_WINDOW_BITS:
+        raise BadRequest("a body's `Content-Encoding` may be only gzip or deflate")
+    inflater = zlib.decompressobj(_ZLIB_WINDOW_BITS[encoding])
+    with suppress(zlib.error):
+        async for piece in pieces:
+            while inflated := inflater.decompress(piece, FREE_BYTES):
+                yield inflated
+                piece = inflater.unconsumed_tail
+                await asyncio.sleep(0)
+            if inflater.unused_data:
+                break
+    if not inflater.eof or inflater.unused_data:
+        raise BadRequest(f"the request's body is not one whole {encoding} stream")
+
+
+async def discard_body(request: web.Request, response: web.StreamResponse) -> None:
+    """Answer, and then read what is left. Closing at once would reset the connection, and a
+    client that is still sending would never see the answer."""
+    with suppress(TimeoutError, ConnectionError, web.RequestPayloadError):
+        async with asyncio.timeout(LINGER_S):
+            await response.prepare(request)
+            await response.write_eof()
+            while await request.content.readany():  # noqa: ASYNC110
+                await asyncio.sleep(0)
+
+
+async def parse(request: web.Request, function: Callable[..., T], body: bytes, *args: object) -> T:
+    """`function(body, *args)`: at once if that JSON is quick to parse, or else in a worker
+    process. See `Parsers.call` for what `function` must be."""
+    if is_quick_to_parse(body):
+        return function(body, *args)
+    return await request.app[PARSERS].call(request[ROOM].tenant, function, body, args)
 
 
 async def write(request: web.Request, response: web.StreamResponse, data: bytes) -> None:
     """Write to a prepared response. Raises `ConnectionError` if the reader is gone or stalls."""
-    for start in range(0, len(data), _CHUNK_BYTES):
-        await _unless_stalled(request, response.write(data[start : start + _CHUNK_BYTES]))
-
-
-async def _unless_stalled(request: web.Request, writing: Awaitable[None]) -> None:
+    room, view = request[ROOM], memoryview(data)
+    held = room.size
+    room.hold(max(len(data), held))
     try:
-        async with asyncio.timeout(STALL_S):
-            await writing
+        for start in range(0, len(data), PIECE_BYTES):
+            if start:
+                await asyncio.sleep(0)  # Writing to a quick reader does not yield.
+            async with room.transferring():
+                await response.write(view[start : start + PIECE_BYTES])
     except TimeoutError:
         if request.transport is not None:
             request.transport.abort()
         raise ConnectionResetError("the reader is too slow") from None
+    room.hold(held)
 
 
 def drop_stalled_readers(listener: socket.socket) -> None:
-    """For what `write` cannot time: aiohttp sends small replies and the end of each itself, and
-    waits for ever. Connections inherit this, and Linux then ends one whose peer takes nothing."""
+    """Connections inherit these options."""
+    # For what `write` cannot time: aiohttp sends small replies and the end of each itself, and
+    # waits for ever. Linux ends a connection whose peer takes nothing.
     if hasattr(socket, "TCP_USER_TIMEOUT"):
-        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(STALL_S * 1000))
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(budget.STALL_S * 1000))
+    # Or the kernel would hold megabytes for each, and show a reader's progress only in those steps.
+    if hasattr(socket, "TCP_NOTSENT_LOWAT"):
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, PIECE_BYTES // 2)
 
 
 async def reply(request: web.Request, body: object) -> web.StreamResponse:
-    data = msgspec.json.encode(body)
-    if len(data) <= 64 << 10:  # aiohttp buffers this much without waiting for the reader.
-        return web.Response(body=data, content_type="application/json")
+    return await reply_encoded(request, msgspec.json.encode(body))
+
+
+async def reply_encoded(request: web.Request, json: bytes) -> web.StreamResponse:
+    if len(json) <= FREE_BYTES:  # aiohttp buffers this much without waiting for the reader.
+        return web.Response(body=json, content_type="application/json")
     response = web.StreamResponse(headers={"Content-Type": "application/json"})
-    response.content_length = len(data)
+    response.content_length = len(json)
     await response.prepare(request)
-    await write(request, response, data)
+    await write(request, response, json)
     return response
 
 

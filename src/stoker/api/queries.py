@@ -54,7 +54,11 @@ Q = TypeVar("Q", bound=Query)
 
 
 def read_query(request: web.Request, kind: type[Q], **overrides: str) -> Q:
+    query = request.query
+    if len(given := dict(query)) < len(query):
+        repeated = next(name for name in given if len(query.getall(name)) > 1)
+        raise BadRequest(f"the query has {repeated[:40]!r} more than once")
     try:
-        return msgspec.convert({**request.query, **overrides}, kind, strict=False)
+        return msgspec.convert(given | overrides, kind, strict=False)
     except (msgspec.ValidationError, UnicodeError) as error:
         raise BadRequest(f"the query does not fit: {str(error)[:200]}") from None

@@ -1,23 +1,43 @@
 """The routes that stand on `Sessions`. Each one's table entry also feeds the OpenAPI document."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
-from contextlib import aclosing, suppress
-from typing import Any, NamedTuple, TypeVar
+from contextlib import suppress
+from typing import Any, NamedTuple, TypeVar, cast
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from stoker.api import bodies, queries
 from stoker.api.access import CALLER
-from stoker.api.checks import check_name
-from stoker.api.exchange import checked, decode_body, read_body, reply, write
-from stoker.api.streams import STREAM_HEADERS, encode_frames, follow
-from stoker.errors import BadRequest, StokerError
+from stoker.api.budget import FREE_BYTES
+from stoker.api.checks import check_message, check_name
+from stoker.api.exchange import (
+    PARSERS,
+    ROOM,
+    parse,
+    read_body,
+    refuse_fields,
+    reply,
+    reply_encoded,
+    write,
+)
+from stoker.api.polls import Poll, SharedPolls
+from stoker.api.streams import STREAM_HEADERS, advance, encode_frames
+from stoker.errors import StokerError
 from stoker.observe.overview import Overview
 from stoker.observe.watch import Watch
 from stoker.protocol import requests
 
+SURVEYS_MAX = 2
+"""A tenant's listings and timelines that a host asks for at once. Each is long work for others."""
+QUICK_SPANS_MAX = 200
+"""The account of a longer turn is made in a worker process."""
+
+POLLS = web.AppKey("polls", SharedPolls)
+SURVEYS = web.AppKey[defaultdict[str, asyncio.Semaphore]]("surveys")
 SESSIONS = web.AppKey[requests.Sessions]("sessions")
 WATCH = web.AppKey("watch", Watch)
 
@@ -38,6 +58,8 @@ class Route(NamedTuple):
     async def handle(self, request: web.Request) -> web.StreamResponse:
         if self.for_operators:
             request[CALLER].require_operator()
+        if request.body_exists and not self.body:
+            await refuse_fields(request)
         return await self.handler(request, queries.read_query(request, self.query))
 
 
@@ -63,7 +85,50 @@ def _session(request: web.Request, query: queries.Scoped) -> tuple[str, str | No
     return check_name("session id", request.match_info["id"]), request[CALLER].scope(query.tenant)
 
 
-async def _answer(request: web.Request, question: requests.Request) -> web.StreamResponse:
+async def _ask(
+    request: web.Request, question: requests.SessionRequest, stream: bool = False
+) -> requests.Reply:
+    """Returns with room for the reply. Its size is known only once it is made, so one that finds
+    no room is dropped, and asked for again when there is some."""
+    sessions, room = request.app[SESSIONS], request[ROOM]
+    question.reply_bytes_max = FREE_BYTES
+    while True:
+        if isinstance(question, Poll) and question.wait_s:
+            answer = await request.app[POLLS].ask(sessions, room.tenant, question, stream)
+            question = replace(question, wait_s=0.0)
+        else:
+            answer = await sessions.ask(cast(requests.Request, question))
+        size = requests.value_bytes(answer)
+        if not isinstance(answer, requests.Oversize) and room.try_reserve(size):
+            return answer
+        del answer
+        size += size // 4  # A page may grow meanwhile.
+        await room.reserve(size)
+        question = replace(question, reply_bytes_max=size)
+
+
+async def _answer(request: web.Request, question: requests.SessionRequest) -> web.StreamResponse:
+    json = msgspec.json.encode(bodies.present(await _ask(request, question)))
+    return await reply_encoded(request, json)
+
+
+async def _survey(request: web.Request, question: requests.Request) -> web.StreamResponse:
+    """Answer what takes long to gather, and has a size that is known only then."""
+    room = request[ROOM]
+    async with request.app[SURVEYS][room.tenant]:
+        json = await _encode(request, await request.app[SESSIONS].ask(question))
+        await room.reserve(len(json))
+    return await reply_encoded(request, json)
+
+
+async def _encode(request: web.Request, answer: requests.Reply) -> bytes:
+    if isinstance(answer, requests.Timeline) and len(answer.spans) > QUICK_SPANS_MAX:
+        packed = msgspec.msgpack.encode(answer)
+        return await request.app[PARSERS].call(request[ROOM].tenant, bodies.encode_timeline, packed)
+    return msgspec.json.encode(bodies.present(answer))
+
+
+async def _operate(request: web.Request, question: requests.Request) -> web.StreamResponse:
     return await reply(request, bodies.present(await request.app[SESSIONS].ask(question)))
 
 
@@ -72,22 +137,18 @@ async def open_session(request: web.Request, query: queries.Writing) -> web.Stre
     """Open a session. Repeating it is safe; the same id with other arguments is a conflict.
     A full cluster answers 429: come back after `retry_after_s`, with the ticket."""
     session, tenant = _session(request, query)
-    opening = decode_body(await read_body(request), bodies.Opening)
-    args = await checked("`args`", opening.args)
-    if not args.startswith(b"{"):
-        raise BadRequest("`args` must be an object of the agent's arguments, by name")
+    agent, args, ticket = await parse(request, bodies.read_opening, await read_body(request))
     tenant = tenant or request[CALLER].tenant
-    question = requests.Open(session, tenant, opening.agent, args, opening.ticket, query.stream)
-    return await _answer(request, question)
+    return await _answer(request, requests.Open(session, tenant, agent, args, ticket, query.stream))
 
 
 @_route("PUT /v1/sessions/{id}/messages/{message_id}", queries.Writing, bodies.Status, msgspec.Raw)
 async def send_message(request: web.Request, query: queries.Writing) -> web.StreamResponse:
     """Send the body, any JSON value, to the session. It is durable once this answers.
-    A message whose id was seen before is ignored."""
+    Repeating it is safe; the same id with another body is a conflict."""
     session, tenant = _session(request, query)
     message_id = check_name("message id", request.match_info["message_id"])
-    value = await checked("the message", await read_body(request))
+    value = await parse(request, check_message, await read_body(request))
     return await _answer(request, requests.Send(session, tenant, message_id, value, query.stream))
 
 
@@ -111,15 +172,23 @@ async def stream_events(request: web.Request, query: queries.Following) -> web.S
     if last_seen := request.headers.get("Last-Event-ID"):
         query = queries.read_query(request, queries.Following, after=last_seen)
     tokens_after = 0 if query.tokens else None
-    question = requests.ReadEvents(*_session(request, query), query.after, 0.0, tokens_after)
-    async with aclosing(follow(request.app[SESSIONS], question)) as batches:
-        first = await anext(batches)  # Until something is sent, an error can have its own status.
-        response = web.StreamResponse(headers=STREAM_HEADERS)
+    response = web.StreamResponse(headers=STREAM_HEADERS)
+
+    async def relay(question: requests.ReadEvents) -> requests.ReadEvents | None:
+        batch, following = advance(question, await _ask(request, question, stream=True))
+        frames = encode_frames(batch)
+        del batch
         await response.prepare(request)
-        with suppress(StokerError):
-            await write(request, response, encode_frames(first))
-            async for batch in batches:
-                await write(request, response, encode_frames(batch))
+        await write(request, response, frames)
+        request[ROOM].hold(0)
+        return following
+
+    # Until something is sent, an error can have its own status.
+    first = requests.ReadEvents(*_session(request, query), query.after, 0.0, tokens_after)
+    question = await relay(first)
+    with suppress(StokerError):
+        while question:
+            question = await relay(question)
     return response
 
 
@@ -144,9 +213,7 @@ async def resume_session(request: web.Request, query: queries.Scoped) -> web.Str
 @_route("GET /v1/sessions/{id}/timeline", queries.Scoped, bodies.Timeline)
 async def get_timeline(request: web.Request, query: queries.Scoped) -> web.StreamResponse:
     """Get the futures of the current turn, or else the last one, and where its time went."""
-    timeline = await request.app[SESSIONS].ask(requests.ReadTimeline(*_session(request, query)))
-    # A turn of 10,000 futures takes long enough that the loop must keep running meanwhile.
-    return await reply(request, await asyncio.to_thread(bodies.present, timeline))
+    return await _survey(request, requests.ReadTimeline(*_session(request, query)))
 
 
 @_route("GET /v1/sessions", queries.Listing, bodies.SessionPage)
@@ -154,7 +221,7 @@ async def list_sessions(request: web.Request, query: queries.Listing) -> web.Str
     """List sessions by id, a page at a time, or the slowest first."""
     tenant = request[CALLER].scope(query.tenant)
     question = requests.ListSessions(tenant, query.state, query.order, query.after, query.limit)
-    return await _answer(request, question)
+    return await _survey(request, question)
 
 
 @_route("GET /v1/overview", queries.Query, Overview, for_operators=True)
@@ -166,16 +233,16 @@ async def get_overview(request: web.Request, query: queries.Query) -> web.Stream
 @_route("GET /v1/stats", queries.Query, requests.ClusterStats, for_operators=True)
 async def get_stats(request: web.Request, query: queries.Query) -> web.StreamResponse:
     """Get every host's and instance's raw figures. Their shape follows the policy's signals."""
-    return await _answer(request, requests.ReadStats())
+    return await _operate(request, requests.ReadStats())
 
 
 @_route("PUT /v1/drains/{name}", queries.Query, requests.Drained, for_operators=True)
 async def start_drain(request: web.Request, query: queries.Query) -> web.StreamResponse:
     """Stop giving work to a node or an instance. Repeat it until `remaining` is 0."""
-    return await _answer(request, requests.Drain(request.match_info["name"]))
+    return await _operate(request, requests.Drain(request.match_info["name"]))
 
 
 @_route("DELETE /v1/drains/{name}", queries.Query, requests.Drained, for_operators=True)
 async def end_drain(request: web.Request, query: queries.Query) -> web.StreamResponse:
     """Give work to a node or an instance again."""
-    return await _answer(request, requests.Drain(request.match_info["name"], undo=True))
+    return await _operate(request, requests.Drain(request.match_info["name"], undo=True))

@@ -7,21 +7,35 @@ import logging
 import os
 import resource
 import ssl
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager, closing
+from contextlib import asynccontextmanager, closing, suppress
 from functools import cache
 from importlib.resources import files
 from typing import TYPE_CHECKING
 
+import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from stoker.api import openapi
 from stoker.api.access import CALLER, Access
-from stoker.api.exchange import BODY_BYTES_MAX, drop_stalled_readers, error_reply, reply
+from stoker.api.budget import Budget
+from stoker.api.exchange import (
+    PARSERS,
+    ROOM,
+    discard_body,
+    drop_stalled_readers,
+    error_reply,
+    reply,
+    reply_encoded,
+)
 from stoker.api.occupancy import Occupancy
-from stoker.api.routes import ROUTES, SESSIONS, WATCH
+from stoker.api.parsing import Parsers
+from stoker.api.polls import SharedPolls
+from stoker.api.routes import POLLS, ROUTES, SESSIONS, SURVEYS, SURVEYS_MAX, WATCH
+from stoker.api.timeshare import TimeShare
 from stoker.config import TlsConfig, is_loopback, split_address
 from stoker.context import NodeContext
 from stoker.errors import BadRequest, ConfigError, NotFound, StokerError, Unavailable
@@ -42,10 +56,14 @@ log = logging.getLogger(__name__)
 log.addFilter(_is_our_fault)
 
 IDLE_CONNECTION_S = 75.0
+READ_AHEAD_BYTES = 32 << 10
+"""aiohttp stops reading a body that waits once it holds twice this, or 2,048 chunks."""
 
 Mount = Callable[[web.Application, NodeContext, Sessions], None]
 
 _ACCESS = web.AppKey("access", Access)
+_BUDGET = web.AppKey("budget", Budget)
+_TIMESHARE = web.AppKey("timeshare", TimeShare)
 _OCCUPANCY = web.AppKey("occupancy", Occupancy)
 _METRICS = web.AppKey("metrics", metrics.NodeMetrics)
 
@@ -74,10 +92,26 @@ _OPEN_TO_ALL = frozenset({"/health", "/ready", "/openapi.json", *_PAGE})
 
 @web.middleware
 async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
-    response = await _respond(request, handler)
+    """Handle a request on its tenant's share of the host. Strangers have one share between them.
+    A tenant's probes have another, so that its own load does not make the host seem dead."""
+    tenant = ""
+    with suppress(StokerError):
+        caller = request[CALLER] = request.app[_ACCESS].identify(request)
+        tenant = f"{caller.tenant}/probes" if request.path in _OPEN_TO_ALL else caller.tenant
+    request[ROOM] = request.app[_BUDGET].room(tenant)
+    return await request.app[_TIMESHARE].run(tenant, _handle(request, handler))
+
+
+async def _handle(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        response = await _respond(request, handler)
+    finally:
+        request[ROOM].hold(0)
     route = request.match_info.route
     label = f"{route.method} {route.resource.canonical}" if route.resource else "unknown"
     request.app[_METRICS].requests[label, response.status] += 1
+    if not request.content.is_eof():
+        await discard_body(request, response)
     return response
 
 
@@ -88,7 +122,7 @@ async def _respond(request: web.Request, handler: Handler) -> web.StreamResponse
         access.check_origin(request)
         if request.path in _OPEN_TO_ALL:
             return await handler(request)
-        caller = request[CALLER] = access.identify(request)
+        caller = request.get(CALLER) or access.identify(request)
         occupancy = request.app[_OCCUPANCY]
         try:
             occupancy.enter(caller)
@@ -141,8 +175,13 @@ async def _cluster_metrics(request: web.Request) -> web.Response:
     return web.Response(body=body, headers={"Content-Type": metrics.CONTENT_TYPE})
 
 
+@cache
+def _description() -> bytes:
+    return msgspec.json.encode(openapi.describe())
+
+
 async def _openapi(request: web.Request) -> web.StreamResponse:
-    return await reply(request, openapi.describe())
+    return await reply_encoded(request, _description())
 
 
 @cache
@@ -160,7 +199,10 @@ async def _page(request: web.Request) -> web.Response:
 
 
 def _build(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount]) -> web.Application:
-    app = web.Application(middlewares=[_guard], client_max_size=BODY_BYTES_MAX)
+    app = web.Application(middlewares=[_guard])
+    app[_BUDGET] = Budget()
+    app[_TIMESHARE] = TimeShare()
+    app[PARSERS] = Parsers()
     app[_ACCESS] = Access(ctx.cluster.tenants)
     app[_OCCUPANCY] = Occupancy(resource.getrlimit(resource.RLIMIT_NOFILE)[0])
     app[_METRICS] = metrics.NodeMetrics(ctx, sessions)
@@ -170,6 +212,8 @@ def _build(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount])
     if sessions is None:
         return app
     app[SESSIONS] = sessions
+    app[POLLS] = SharedPolls(app[_TIMESHARE])
+    app[SURVEYS] = defaultdict(lambda: asyncio.Semaphore(SURVEYS_MAX))
     app[WATCH] = Watch(sessions, ctx.ledgers, ctx.cluster.nodes)
     for route in ROUTES:
         app.router.add_route(route.method, route.path, route.handle)
@@ -258,6 +302,9 @@ async def serve(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mo
         handler_cancellation=True,
         keepalive_timeout=IDLE_CONNECTION_S,
         shutdown_timeout=0.1,
+        read_bufsize=READ_AHEAD_BYTES,
+        auto_decompress=False,
+        lingering_time=0,
     )
     await runner.setup()
     try:
@@ -266,3 +313,4 @@ async def serve(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mo
                 await app[_METRICS].pauses.run()
     finally:
         await runner.cleanup()
+        app[PARSERS].close()

@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from stoker.api.bodies import STREAM_ITEMS, Emitted, StreamItem, present_events, present_status
-from stoker.protocol.requests import Events, ReadEvents, Sessions
+from stoker.protocol.requests import Events, ReadEvents, Reply, Sessions
 
 HEARTBEAT_S = 30.0
 """A quiet stream carries a comment this often, which keeps proxies from closing it."""
@@ -21,29 +21,33 @@ HEARTBEAT = b":\n\n"
 _NAMES = {kind: name for name, kind in STREAM_ITEMS.items()}
 
 
-async def follow(sessions: Sessions, request: ReadEvents) -> AsyncGenerator[list[StreamItem]]:
+def advance(request: ReadEvents, reply: Reply) -> tuple[list[StreamItem], ReadEvents | None]:
+    """What a reply adds to a stream, and the next request, unless that was the end."""
+    assert isinstance(reply, Events)
+    after = reply.events[-1].seq if reply.events else request.after
+    status = present_status(reply.status)
+    batch: list[StreamItem] = [*reply.provisional, *present_events(reply)]
+    if status.stopped and after >= status.events:
+        return [*batch, status], None
+    tokens_after = None if request.tokens_after is None else reply.tokens_cursor
+    return batch, replace(request, after=after, wait_s=HEARTBEAT_S, tokens_after=tokens_after)
+
+
+async def follow(sessions: Sessions, first: ReadEvents) -> AsyncGenerator[list[StreamItem]]:
     """Yield batches: the first at once, and an empty one for each heartbeat."""
-    while True:
-        reply = await sessions.ask(request)
-        assert isinstance(reply, Events)
-        after = reply.events[-1].seq if reply.events else request.after
-        status = present_status(reply.status)
-        batch: list[StreamItem] = [*reply.provisional, *present_events(reply)]
-        if status.stopped and after >= status.events:
-            yield [*batch, status]
-            return
+    request: ReadEvents | None = first
+    while request:
+        batch, request = advance(request, await sessions.ask(request))
         yield batch
-        tokens_after = None if request.tokens_after is None else reply.tokens_cursor
-        request = replace(request, after=after, wait_s=HEARTBEAT_S, tokens_after=tokens_after)
 
 
 def encode_frames(items: Iterable[StreamItem]) -> bytes:
-    frames = []
+    frames: list[bytes] = []
     for item in items:
         # In JSON a line break can only be white space, and here it would end the field.
         data = msgspec.json.encode(item).replace(b"\n", b" ").replace(b"\r", b" ")
         cursor = b"id: %d\n" % item.seq if isinstance(item, Emitted) else b""
-        frames.append(b"event: %b\n%bdata: %b\n\n" % (_NAMES[type(item)], cursor, data))
+        frames += b"event: %b\n%bdata: " % (_NAMES[type(item)], cursor), data, b"\n\n"
     return b"".join(frames) or HEARTBEAT
 
 

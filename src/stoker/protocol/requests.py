@@ -13,7 +13,12 @@ State = Literal["working", "waiting", "parked", "done", "failed", "cancelled", "
 """`waiting`: for a message or a timer. `parked`: its code cannot replay its journal."""
 
 
-class SessionRequest(Wire):
+class _Bounded(Wire, kw_only=True):
+    reply_bytes_max: int | None = None
+    """Another host answers `Oversize` in place of a reply whose `value_bytes` are more."""
+
+
+class SessionRequest(_Bounded):
     session: str
     tenant: str | None
     """Another tenant's session is not found. None, for operators, matches any."""
@@ -30,7 +35,8 @@ class Open(SessionRequest):
 
 
 class Send(SessionRequest):
-    """Replies with `SessionStatus` once the message is durable. A repeated id is ignored."""
+    """Replies with `SessionStatus` once the message is durable. A repeat is ignored, but the same
+    id with another value is a `Conflict`."""
 
     message_id: str
     value: bytes
@@ -207,11 +213,34 @@ class Drained(Struct, tag=True, tag_field="type", omit_defaults=True):
     shards: list[int] = []
 
 
+class Oversize(Struct, tag=True, tag_field="type"):
+    """The request was served, but its reply passes `reply_bytes_max`. Make room and repeat it."""
+
+    value_bytes: int
+
+
 Request = (
     Open | Send | Cancel | Close | Resume | Describe | ReadEvents | ReadTimeline
     | ListSessions | ReadStats | Drain
 )  # fmt: skip
-Reply = SessionStatus | Events | Timeline | SessionList | ClusterStats | Drained
+Reply = SessionStatus | Events | Timeline | SessionList | ClusterStats | Drained | Oversize
+
+_ITEM_BYTES = 64
+
+
+def value_bytes(reply: Reply) -> int:
+    """About how much JSON the events, tokens, result and error in a reply make."""
+    if isinstance(reply, SessionStatus):
+        error = reply.error
+        return len(error.message) + len(error.traceback) if error else len(reply.result or b"")
+    if isinstance(reply, Events):
+        size = value_bytes(reply.status)
+        for event in reply.events:
+            size += len(event.value) + _ITEM_BYTES
+        for piece in reply.provisional:
+            size += len(piece.text) + _ITEM_BYTES
+        return size
+    return reply.value_bytes if isinstance(reply, Oversize) else 0
 
 
 class Ask(Wire):
@@ -233,9 +262,10 @@ class Told(Wire):
 
 
 class Chase(Wire):
-    """Host to host: I still wait for the answers to these."""
+    """Host to host: of my requests up to `last_id`, I still wait for the answers to these."""
 
     ids: list[int]
+    last_id: int = 0
 
 
 class Chased(Wire):

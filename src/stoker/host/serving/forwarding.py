@@ -2,15 +2,18 @@
 
 import asyncio
 import logging
-from collections import defaultdict
-from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Mapping
 from dataclasses import dataclass, field
+from weakref import WeakValueDictionary
 
 import msgspec
 
 from stoker.errors import Refused, StokerError, Unavailable, error_for
 from stoker.host.serving.service import ShardMoved
+from stoker.limits import MIB
 from stoker.net.interface import Endpoint
+from stoker.protocol import requests as rq
 from stoker.protocol.requests import Ask, Chase, Chased, Reply, Request, Told
 
 logger = logging.getLogger(__name__)
@@ -18,6 +21,14 @@ logger = logging.getLogger(__name__)
 CHASE_S = 0.3
 CHASES_UNANSWERED_MAX = 8
 CHASES_IGNORED_MAX = 2
+LARGE_BYTES = MIB // 4
+HUGE_BYTES = 2 * MIB
+LARGE_IN_FLIGHT_MAX = 16
+"""A tenant may have this many large requests out at one host, and one that is huge. Large messages
+cross a connection one after another, so more would only delay other tenants' and fill memory."""
+CHASED_BYTES = 2 * MIB
+"""A chase overtakes a large message, so one is lost only if it is still missing after one more
+chase for each of these."""
 
 _UNREACHABLE = "this host cannot reach the session's host; try another"
 _decode_reply = msgspec.msgpack.Decoder(Reply).decode
@@ -26,9 +37,15 @@ Serve = Callable[[Request], Awaitable[Reply]]
 
 
 @dataclass(slots=True)
+class _Asked:
+    shard: int | None
+    answer: asyncio.Future[Told]
+    misses_allowed: int
+
+
+@dataclass(slots=True)
 class _Peer:
-    asked: dict[int, tuple[int | None, asyncio.Future[Told]]] = field(default_factory=dict)
-    """By id: the shard, and where the answer goes."""
+    asked: dict[int, _Asked] = field(default_factory=dict)
     chased_id: int = 0
     """Requests up to this one have been out for a whole period."""
     unanswered: int = 0
@@ -45,8 +62,8 @@ class _Peer:
             self.resolve(Told(id, b"", kind.code, message))
 
     def resolve(self, told: Told) -> None:
-        if (asked := self.asked.get(told.id)) is not None and not asked[1].done():
-            asked[1].set_result(told)
+        if (asked := self.asked.get(told.id)) is not None and not asked.answer.done():
+            asked.answer.set_result(told)
 
 
 class Forwarder:
@@ -58,14 +75,32 @@ class Forwarder:
         self._last_id = first_id
         self._peers: defaultdict[str, _Peer] = defaultdict(_Peer)
         self._serving: set[int] = set()
+        self._polls: defaultdict[str, dict[int, asyncio.Timeout]] = defaultdict(dict)
+        """The long polls being served, by their asker's address and their id."""
+        self._windows: WeakValueDictionary[Hashable, asyncio.Semaphore] = WeakValueDictionary()
+        self._moves = Counter[int | None]()
 
     async def ask(self, address: str, request: Request, shard: int | None = None) -> Reply:
+        if (size := _bytes_moved(request)) <= LARGE_BYTES:
+            return await self._ask(address, request, shard, 0)
+        assert isinstance(request, rq.SessionRequest)
+        huge = size > HUGE_BYTES
+        window = asyncio.Semaphore(1 if huge else LARGE_IN_FLIGHT_MAX)
+        moves = self._moves[shard]
+        async with self._windows.setdefault((address, request.tenant, huge), window):
+            if self._moves[shard] != moves:
+                raise ShardMoved(f"shard {shard} has moved")
+            return await self._ask(address, request, shard, 1 + size // CHASED_BYTES)
+
+    async def _ask(
+        self, address: str, request: Request, shard: int | None, misses_allowed: int
+    ) -> Reply:
         peer = self._peers[address]
         if peer.unreachable:
             raise Unavailable(_UNREACHABLE)
         self._last_id = id = self._last_id + 1
         answer: asyncio.Future[Told] = asyncio.get_running_loop().create_future()
-        peer.asked[id] = shard, answer
+        peer.asked[id] = _Asked(shard, answer, misses_allowed)
         self._endpoint.send(address, Ask(id, request))
         try:
             told = await answer
@@ -86,7 +121,7 @@ class Forwarder:
             if address not in beats and not peer.asked:
                 del self._peers[address]
                 continue
-            ids = [id for id in peer.asked if id <= peer.chased_id]
+            chase = Chase([id for id in peer.asked if id <= peer.chased_id], peer.chased_id)
             if not stalled:
                 peer.ignored += peer.unanswered > 0 and beats.get(address, peer.beats) != peer.beats
                 peer.unanswered += 1
@@ -94,8 +129,8 @@ class Forwarder:
             if peer.unreachable:
                 peer.fail(list(peer.asked), Unavailable, _UNREACHABLE)
             elif peer.unanswered > CHASES_UNANSWERED_MAX:
-                peer.fail(ids, Unavailable, "the session's host did not answer")
-            self._endpoint.send(address, Chase(ids))
+                peer.fail(chase.ids, Unavailable, "the session's host did not answer")
+            self._endpoint.send(address, chase)
         return sum(self._peers[address].unreachable for address in beats)
 
     def on_told(self, address: str, told: Told) -> None:
@@ -104,16 +139,26 @@ class Forwarder:
 
     def on_chase(self, address: str, chase: Chase) -> None:
         self._endpoint.send(address, Chased([id for id in chase.ids if id not in self._serving]))
+        if polls := self._polls.get(address):
+            # Or a client that leaves each long poll at once could pile them up here.
+            awaited = set(chase.ids)
+            for id in [id for id in polls if id <= chase.last_id and id not in awaited]:
+                polls.pop(id).reschedule(0)
 
     def on_chased(self, address: str, chased: Chased) -> None:
         if (peer := self._peers.get(address)) is not None:
             peer.unanswered = peer.ignored = 0
-            peer.fail(chased.missing, ShardMoved, "the request was lost")
+            for id in chased.missing:
+                if (asked := peer.asked.get(id)) and asked.misses_allowed:
+                    asked.misses_allowed -= 1
+                else:
+                    peer.fail([id], ShardMoved, "the request was lost")
 
     def on_moved(self, moved: int) -> None:
         """The old owner may be dead, so stop waiting for it."""
+        self._moves[moved] += 1
         for peer in self._peers.values():
-            ids = [id for id, (shard, _) in peer.asked.items() if shard == moved]
+            ids = [id for id, asked in peer.asked.items() if asked.shard == moved]
             peer.fail(ids, ShardMoved, f"shard {moved} has moved")
 
     def answer(self, address: str, ask: Ask, serve: Serve) -> Coroutine[None, None, None]:
@@ -124,7 +169,7 @@ class Forwarder:
     async def _answer(self, address: str, ask: Ask, serve: Serve) -> None:
         id = ask.id
         try:
-            told = Told(id, msgspec.msgpack.encode(await serve(ask.request)))
+            told = Told(id, msgspec.msgpack.encode(await self._serve(address, ask, serve)))
         except Refused as refusal:
             told = Told(id, b"", refusal.code, str(refusal), refusal.retry_after_s, refusal.ticket)
         except StokerError as error:
@@ -134,3 +179,29 @@ class Forwarder:
             told = Told(id, b"", StokerError.code, "the session's host failed; see its log")
         self._serving.discard(id)
         self._endpoint.send(address, told)
+
+    async def _serve(self, address: str, ask: Ask, serve: Serve) -> Reply:
+        request = ask.request
+        if isinstance(request, rq.Describe | rq.ReadEvents) and request.wait_s:
+            try:
+                async with asyncio.timeout(None) as self._polls[address][ask.id]:
+                    reply = await serve(request)
+            except TimeoutError:
+                raise ShardMoved("the poll was given up") from None
+            finally:
+                self._polls[address].pop(ask.id, None)
+        else:
+            reply = await serve(request)
+        limit = request.reply_bytes_max if isinstance(request, rq.SessionRequest) else None
+        if limit is not None and (size := rq.value_bytes(reply)) > limit:
+            return rq.Oversize(size)
+        return reply
+
+
+def _bytes_moved(request: Request) -> int:
+    if not isinstance(request, rq.SessionRequest):
+        return 0
+    size = request.reply_bytes_max or 0
+    if isinstance(request, rq.Open):
+        return size + len(request.args)
+    return size + len(request.value) if isinstance(request, rq.Send) else size

@@ -1,0 +1,159 @@
+"""Worker processes for JSON that would take too long to read or write on the event loop.
+
+A thread would not do, because the parsers hold the interpreter's lock from start to end. Run as a
+module, this file is the worker: it serves the socket on its standard input until that closes.
+"""
+
+import asyncio
+import gc
+import inspect
+import os
+import pkgutil
+import socket
+import struct
+import subprocess
+import sys
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from functools import cache
+from typing import Any, TypeVar, get_type_hints
+
+import msgspec
+
+from stoker.errors import StokerError, Unavailable, error_for
+
+WORKERS_MAX = 4
+"""A tenant uses one at a time, so it takes this many tenants to make another wait."""
+IDLE_S = 60.0
+"""An unused worker ends after this long."""
+
+_LENGTH = struct.Struct("!I")
+_NICENESS = 10
+
+T = TypeVar("T")
+
+
+class _Job(msgspec.Struct, array_like=True):
+    """Its first argument follows as a frame of its own, which spares a copy."""
+
+    function: str
+    args: list[msgspec.Raw]
+
+
+class _Outcome(msgspec.Struct, array_like=True):
+    result: msgspec.Raw
+    code: str = ""
+    message: str = ""
+
+
+_types_of = cache(get_type_hints)
+
+
+class _Worker:
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._socket, theirs = socket.socketpair()
+        with theirs:
+            command = sys.executable, "-P", "-m", __name__
+            self._process = subprocess.Popen(command, stdin=theirs.fileno(), process_group=0)
+        self._socket.setblocking(False)
+        self.expiry: asyncio.TimerHandle | None = None
+
+    async def call(self, job: _Job, data: bytes) -> _Outcome:
+        head = msgspec.msgpack.encode(job)
+        for part in (_LENGTH.pack(len(head)) + head + _LENGTH.pack(len(data)), data):
+            await self._loop.sock_sendall(self._socket, part)
+        (size,) = _LENGTH.unpack(await self._receive(_LENGTH.size))
+        return msgspec.msgpack.decode(await self._receive(size), type=_Outcome)
+
+    async def _receive(self, size: int) -> bytearray:
+        data = bytearray()
+        while len(data) < size:
+            piece = await self._loop.sock_recv(self._socket, min(size - len(data), 1 << 18))
+            if not piece:
+                raise ConnectionResetError("it ended")
+            data += piece
+            await asyncio.sleep(0)
+        return data
+
+    def stop(self) -> None:
+        if self.expiry:
+            self.expiry.cancel()
+        self._process.kill()
+        self._socket.close()
+        self._loop.run_in_executor(None, self._process.wait)
+
+
+class Parsers:
+    def __init__(self) -> None:
+        self._idle: list[_Worker] = []
+        self._slots = asyncio.Semaphore(WORKERS_MAX)
+        self._tenants = defaultdict[str, asyncio.Lock](asyncio.Lock)
+
+    async def call(
+        self, tenant: str, function: Callable[..., T], data: bytes, args: Sequence[object] = ()
+    ) -> T:
+        """`function(data, *args)` in a worker. It must be importable and fully annotated, since
+        its arguments and result cross as MessagePack. A `StokerError` from it is raised here."""
+        encoded = [msgspec.Raw(msgspec.msgpack.encode(arg)) for arg in args]
+        job = _Job(f"{function.__module__}:{function.__qualname__}", encoded)
+        async with self._tenants[tenant], self._slots:
+            try:
+                outcome = await self._run(job, data)
+            except OSError as error:
+                raise Unavailable(f"this host's parser of large values failed: {error}") from None
+        if outcome.code:
+            raise error_for(outcome.code, outcome.message)
+        result: T = msgspec.msgpack.decode(outcome.result, type=_types_of(function)["return"])
+        return result
+
+    async def _run(self, job: _Job, data: bytes) -> _Outcome:
+        worker = self._idle.pop() if self._idle else _Worker()
+        if worker.expiry:
+            worker.expiry.cancel()
+        try:
+            outcome = await worker.call(job, data)
+        except BaseException:
+            worker.stop()
+            raise
+        worker.expiry = asyncio.get_running_loop().call_later(IDLE_S, self._retire, worker)
+        self._idle.append(worker)
+        return outcome
+
+    def _retire(self, worker: _Worker) -> None:
+        self._idle.remove(worker)
+        worker.stop()
+
+    def close(self) -> None:
+        while self._idle:
+            self._retire(self._idle[-1])
+
+
+def _perform(job: _Job, data: bytes) -> _Outcome:
+    function: Any = pkgutil.resolve_name(job.function)
+    types, (_, *names) = _types_of(function), inspect.signature(function).parameters
+    args = [msgspec.msgpack.decode(a, type=types[n]) for a, n in zip(job.args, names, strict=False)]
+    try:
+        return _Outcome(msgspec.Raw(msgspec.msgpack.encode(function(data, *args))))
+    except StokerError as error:
+        message = str(error).encode(errors="replace").decode()
+        return _Outcome(msgspec.Raw(msgspec.msgpack.encode(None)), error.code, message)
+
+
+def _serve() -> None:
+    os.nice(_NICENESS)
+    gc.disable()  # It would pass over a large value's containers again and again.
+    with socket.socket(fileno=0) as host, host.makefile("rb") as reader:
+
+        def frame() -> bytes:
+            return reader.read(_LENGTH.unpack(reader.read(_LENGTH.size))[0])
+
+        while reader.peek(1):
+            job = msgspec.msgpack.decode(frame(), type=_Job)
+            answer = msgspec.msgpack.encode(_perform(job, frame()))
+            host.sendall(_LENGTH.pack(len(answer)) + answer)
+            gc.collect(0)
+
+
+if __name__ == "__main__":
+    _serve()

@@ -1,0 +1,132 @@
+"""Shares the event loop's time between the tenants whose requests a host is handling.
+
+Every stretch of a handler between two waits is timed and charged to its tenant. A tenant that has
+used its slice waits for the loop's next turn, so no flood can make a turn long, and an idle host
+still gives one tenant all its time. The measurements are in journal/noisy-clients.md.
+"""
+
+import asyncio
+import math
+import types
+from collections import defaultdict, deque
+from collections.abc import Callable, Coroutine, Generator, Iterable
+from dataclasses import dataclass, field
+from time import perf_counter
+from typing import Any, TypeVar
+
+SLICE_S = 0.0005
+"""What all busy tenants together get in one turn of an otherwise idle loop."""
+SLICE_MAX_S = 0.02
+SHARE_OF_OTHER_WORK = 0.5
+"""On a busy host the slice grows with the rest of the turn, or requests would starve."""
+DEBT_MAX_S = 0.02
+"""A longer stretch was probably a pause of the whole process, and not the tenant's doing."""
+REQUEST_S = 0.00005
+"""Charged for what aiohttp does before and after a handler."""
+
+T = TypeVar("T")
+
+
+class Turn(asyncio.Future[None]):
+    """Waiting for one is waiting in a tenant's queue. See `TimeShare.wake`."""
+
+
+@dataclass(slots=True, eq=False)
+class _Account:
+    credit_s: float = SLICE_S
+    mean_stretch_s: float = REQUEST_S
+    queue: deque[Turn] = field(default_factory=deque)
+
+    def release(self) -> None:
+        """Wake about as many handlers as the credit will pay for."""
+        count = math.ceil(self.credit_s / self.mean_stretch_s)
+        while count > 0 and self.queue:
+            if not (turn := self.queue.popleft()).done():
+                turn.set_result(None)
+                count -= 1
+
+
+class TimeShare:
+    def __init__(self, clock: Callable[[], float] = perf_counter) -> None:
+        self._clock = clock
+        self._accounts = defaultdict[str, _Account](_Account)
+        self._busy: dict[_Account, None] = {}
+        """Those with a debt or a queue. While there are any, `_tick` runs in every turn."""
+        self._turn_began_s = 0.0
+        self._charged_s = 0.0
+
+    @types.coroutine
+    def run(self, tenant: str, handler: Coroutine[Any, Any, T]) -> Generator[Any, None, T]:
+        """Await `handler`, but resume it only while its tenant has credit."""
+        account, clock = self._accounts[tenant], self._clock
+        awaited: object = None
+        error: BaseException | None = None
+        extra_s = REQUEST_S
+        try:
+            while True:
+                had_turn = type(awaited) is Turn and error is None
+                try:
+                    while account.credit_s <= 0:
+                        yield from self._queue(account, first=had_turn)
+                        had_turn = True
+                except asyncio.CancelledError as cancelled:
+                    error = cancelled
+                began_s = clock() - extra_s
+                try:
+                    awaited = handler.send(None) if error is None else handler.throw(error)
+                except StopIteration as stop:
+                    result: T = stop.value
+                    return result
+                finally:
+                    error, extra_s = None, 0.0
+                    self._charge(account, clock() - began_s)
+                try:
+                    yield awaited
+                except (Exception, asyncio.CancelledError) as thrown:
+                    error = thrown
+        finally:
+            handler.close()
+
+    def wake(self, tenant: str, turns: Iterable[Turn]) -> None:
+        """Resolve these a few at a time, since even waking thousands at once makes a turn long."""
+        account = self._accounts[tenant]
+        account.queue.extend(turns)
+        self._keep_ticking(account)
+
+    def _queue(self, account: _Account, first: bool) -> Turn:
+        turn = Turn()
+        if first:
+            account.queue.appendleft(turn)
+        else:
+            account.queue.append(turn)
+        return turn
+
+    def _charge(self, account: _Account, took_s: float) -> None:
+        self._charged_s += took_s
+        account.mean_stretch_s += (min(took_s + 1e-6, SLICE_S) - account.mean_stretch_s) / 8
+        account.credit_s -= took_s
+        if account.credit_s <= 0:
+            account.credit_s = max(account.credit_s, -DEBT_MAX_S)
+            self._keep_ticking(account)
+
+    def _keep_ticking(self, account: _Account) -> None:
+        if not self._busy:
+            self._turn_began_s, self._charged_s = self._clock(), 0.0
+            asyncio.get_running_loop().call_soon(self._tick)
+        self._busy[account] = None
+
+    def _tick(self) -> None:
+        now = self._clock()
+        other_work_s = now - self._turn_began_s - self._charged_s
+        self._turn_began_s, self._charged_s = now, 0.0
+        slice_s = min(max(SHARE_OF_OTHER_WORK * other_work_s, SLICE_S), SLICE_MAX_S)
+        slice_s /= len(self._busy)
+        for account in self._busy:
+            account.credit_s = min(account.credit_s, 0.0) + slice_s
+        self._busy = {each: None for each in self._busy if each.credit_s <= 0 or each.queue}
+        if self._busy:
+            # In this order, those who have queued run straight after the next tick, and so get its
+            # credit before any newcomer.
+            asyncio.get_running_loop().call_soon(self._tick)
+            for account in self._busy:
+                account.release()
