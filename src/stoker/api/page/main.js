@@ -13,14 +13,14 @@ const link = document.getElementById("link");
 const signIn = document.getElementById("sign-in");
 let view, timer, loaded;
 
-async function get(path) {
+async function get(path, parse = JSON.parse) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(`v1/${path}`, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(TIMEOUT_MS),
     cache: "no-store",
   });
-  const body = await response.json();
+  const body = parse(await response.text());
   if (!response.ok) throw Object.assign(new Error(body.error.message), { code: body.error.code });
   return body;
 }

@@ -43,7 +43,8 @@ async function getSlowest(get) {
   return [...working, ...ended].slice(0, SLOWEST);
 }
 
-const withCode = (text) => text.split("`").map((part, at) => (at % 2 ? h("code", part) : part));
+const withCode = (text) =>
+  text.split(/`([^`]+)`/).map((part, at) => (at % 2 ? h("code", part) : part));
 
 const title = ({ app, version, policy, global_controller }) =>
   h(

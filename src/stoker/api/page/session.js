@@ -1,6 +1,7 @@
 // One session: why its turn took as long as it did.
 
 import { h, tip } from "./dom.js";
+import { indent, parseSparingValues } from "./json.js";
 import { badge, card, count, duration, facts, percent, table } from "./parts.js";
 import { PARTS, Timeline } from "./timeline.js";
 
@@ -14,10 +15,11 @@ export function sessionView(id, redraw) {
   let status, turn, latest;
   return {
     async load(get) {
-      ({ status, turn } = await get(`sessions/${id}/timeline`));
+      ({ status, turn } = await get(`sessions/${id}/timeline`, parseSparingValues));
       timeline.show(turn);
       if (status.events > (latest?.seq ?? 0)) {
-        latest = (await get(`sessions/${id}/events?after=${status.events - 1}`)).events.at(-1);
+        const path = `sessions/${id}/events?after=${status.events - 1}`;
+        latest = (await get(path, parseSparingValues)).events.at(-1);
       }
     },
     render: (width) => [
@@ -30,7 +32,7 @@ export function sessionView(id, redraw) {
       ],
       latest && card("Latest event", `number ${count(latest.seq)}`, excerpt(latest.value)),
       status.state === "done" &&
-        status.result !== null &&
+        status.result !== "null" &&
         card("Result", "", excerpt(status.result)),
     ],
     on(event) {
@@ -61,9 +63,11 @@ const failure = ({ id, state, error }) =>
     state === "parked" && h("p", "Once its code is put right: ", h("code", `stoker resume ${id}`)),
   );
 
-function excerpt(value) {
-  const text = typeof value === "string" ? value : JSON.stringify(value, null, 2);
-  return h("pre", text.slice(0, VALUE_CHARS_MAX), text.length > VALUE_CHARS_MAX && "…");
+function excerpt(json) {
+  const text = json.startsWith('"') ? JSON.parse(json) : indent(json, VALUE_CHARS_MAX);
+  if (text.length <= VALUE_CHARS_MAX) return h("pre", text);
+  const shown = text.slice(0, VALUE_CHARS_MAX).replace(/\p{Surrogate}$/u, "");
+  return [h("pre", shown, "…"), h("p.dim", "Only the beginning is shown.")];
 }
 
 const ownName = ({ kind, name }) => (name === kind ? "" : name);

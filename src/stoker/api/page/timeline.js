@@ -163,7 +163,8 @@ export class Timeline {
   label({ id, agent, depth, top }) {
     const name = agent ? `${agent.name} ${id}` : "root agent";
     const room = 24 - 2 * Math.min(depth, 6);
-    const shown = name.length > room ? `${name.slice(0, room - 1)}…` : name;
+    const letters = [...name];
+    const shown = letters.length > room ? `${letters.slice(0, room - 1).join("")}…` : name;
     const tone = !agent || agent.critical ? "strong" : "";
     return h(`text.${tone}`, { x: 12 * Math.min(depth, 6), y: top + 17 }, shown);
   }
