@@ -41,7 +41,7 @@ class Direct(Driver):
         relay = self.relays[caller.session % len(self.relays)]
         while True:
             try:
-                outcome = await relay.call(who, secrets.token_hex(12), chat, None)
+                outcome = await relay.call(who, secrets.token_hex(12), chat, None, chat.shed)
             except Refused as refusal:
                 await asyncio.sleep(refusal.retry_after_s)
             else:

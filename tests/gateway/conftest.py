@@ -20,7 +20,18 @@ from stoker.ledger.memory import MemoryLedger
 from stoker.net.tcp import TcpEndpoint
 from stoker.policy.registry import load_policy
 
-TENANTS = {n: TenantConfig(token_sha256=sha256(n.encode()).hexdigest()) for n in ("ann", "bob")}
+
+def tenants_named(*names):
+    return {n: TenantConfig(token_sha256=sha256(n.encode()).hexdigest()) for n in names}
+
+
+TENANTS = tenants_named("ann", "bob")
+APP = stoker.App("idle")
+
+
+@APP.agent
+async def idle() -> str:
+    return await stoker.receive(str)
 
 
 class Watched:
@@ -44,9 +55,9 @@ def gateway(until):
     its name."""
 
     @asynccontextmanager
-    async def running(url, speed=1.0):
-        model = InstanceConfig(name="m", pool="coder", url=url, slots=64)
-        base = ClusterConfig(app="", shards=4, tenants=TENANTS, speed=speed)
+    async def running(url, speed=1.0, tenants=TENANTS, **instance):
+        model = InstanceConfig(name="m", pool="coder", url=url, **{"slots": 64} | instance)
+        base = ClusterConfig(app="", shards=4, tenants=tenants, speed=speed)
         config, ledgers = plan(base, [[model]], globals=0, ledgers=0), [MemoryLedger()]
         *on_hosts, on_model = contexts = [
             NodeContext(
@@ -55,7 +66,7 @@ def gateway(until):
             for n in config.nodes
         ]
         engine, clients = open_engine(model), []
-        hosts = [Host(ctx, stoker.App("empty"), agent.app) for ctx in on_hosts]
+        hosts = [Host(ctx, APP, agent.app) for ctx in on_hosts]
 
         def client(session="", host=0, tenant="ann"):
             clients.append(
@@ -68,7 +79,12 @@ def gateway(until):
             )
             return clients[-1]
 
-        cluster = SimpleNamespace(client=client, requests=[], trouble=lambda _: None, host=hosts[0])
+        def api(tenant):
+            return stoker.AsyncClient(f"http://{on_hosts[0].node.http}", token=tenant)
+
+        cluster = SimpleNamespace(
+            api=api, client=client, requests=[], trouble=lambda _: None, host=hosts[0]
+        )
         work = [InstanceNode(on_model, {"m": engine}, None).run()]
         for ctx, host in zip(on_hosts, hosts, strict=True):
             work += [host.run(), serve(ctx, Watched(host, cluster), [mount])]

@@ -8,8 +8,7 @@ import msgspec
 from msgspec import Meta, Raw, Struct
 from xxhash import xxh3_64_hexdigest, xxh3_128
 
-from stoker.api.checks import check_value
-from stoker.api.exchange import decode_body
+from stoker.api.checks import check_value, decode_body
 from stoker.errors import BadRequest, NotFound, TooLarge
 from stoker.gateway import echoes
 from stoker.gateway.fields import PASSED_ON_BY_0_3, options_of

@@ -72,7 +72,7 @@ class Relay:
         id: str,
         chat: ChatRequest,
         on_text: OnText,
-        on_began: Callable[[], None] = lambda: None,
+        on_began: Callable[[], None],
     ) -> Outcome:
         """Cancelling this aborts the model call, or with a key leaves it to wait for a retry."""
         async with self._following(who) as follower:

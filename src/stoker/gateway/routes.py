@@ -6,7 +6,7 @@ from typing import cast
 from aiohttp import web
 
 from stoker.api.access import CALLER
-from stoker.api.exchange import read_body, reply, write
+from stoker.api.exchange import parse, read_body, release_body, reply, write
 from stoker.api.routes import SESSIONS
 from stoker.api.streams import HEARTBEAT, STREAM_HEADERS
 from stoker.config import SANDBOX_POOL
@@ -44,7 +44,9 @@ class _Gateway:
         status."""
         names = ("X-Session-ID", "X-Agent-ID", "Idempotency-Key")
         who = Identity(request[CALLER].tenant, *(request.headers.get(name, "") for name in names))
-        chat = read_request(await read_body(request), self._pools, bool(who.key))
+        chat = await parse(
+            request, read_request, await read_body(request), self._pools, bool(who.key)
+        )
         id = secrets.token_hex(12)
         chunks = Chunks(id, chat)
         stream = web.StreamResponse(headers=STREAM_HEADERS)
@@ -56,8 +58,12 @@ class _Gateway:
         async def on_text(text: str | None) -> None:
             await send(HEARTBEAT if text is None else chunks.so_far(text))
 
+        def on_began() -> None:
+            chat.shed()
+            release_body(request)
+
         try:
-            notice, at = await self._relay.call(who, id, chat, on_text, chat.shed)
+            notice, at = await self._relay.call(who, id, chat, on_text, on_began)
         except StokerError as error:
             if not stream.prepared:
                 raise

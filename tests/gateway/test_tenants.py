@@ -1,0 +1,78 @@
+"""One tenant cannot take, block or detect another's gateway sessions, nor learn of its prompts."""
+
+import pytest
+
+import stoker
+from stoker.gateway.ids import Identity, session_id, spare_ids
+from stoker.gateway.orders import AGENT
+from stoker.protocol import requests as rq
+from tests.engines.mock import mocked, said
+from tests.gateway.conftest import tenants_named
+from tests.gateway.test_gateway import create
+
+CALLERS = [
+    Identity("ann", "ticket", "", ""),
+    Identity("ann", "bob:ticket", "", ""),
+    Identity("ann", "with spaces", "", ""),
+    Identity("ann", "", "", "key"),
+    Identity("bob:x", "ticket", "", ""),
+]
+
+
+async def probe(api, id):
+    """All that the sessions API tells of an id."""
+    session, told = api.session(id), []
+    for attempt in (
+        lambda: api.open("idle", id=id),
+        lambda: api.open(AGENT, {"quiet_s": 300.0}, id=id),
+        lambda: api.open("nonesuch", id=id),
+        lambda: session.send("x"),
+        *(session.status, session.timeline, session.cancel, session.close),
+    ):
+        with pytest.raises(stoker.StokerError) as error:
+            await attempt()
+        told.append(repr(error.value))
+    return told
+
+
+async def test_an_id_can_be_neither_taken_nor_detected(gateway):
+    tenants = tenants_named("ann", "bob", "bob:x")
+    async with (
+        mocked() as mock,
+        gateway(mock.url, tenants=tenants) as cluster,
+        cluster.api("bob") as bob,
+    ):
+        for who in CALLERS:
+            before = await probe(bob, session_id(who))
+            await create(cluster.client(who.session, tenant=who.tenant), key=who.key)
+            assert await probe(bob, session_id(who)) == before
+            await cluster.host.ask(rq.Describe(session_id(who), who.tenant))
+        for id in ("chat:42", "chat:user:42", "chat:bob:x:ticket", "chat:ann"):
+            session = await bob.open("idle", id=id)
+            await session.send("mine")
+            assert await session.result() == "mine"
+
+
+@pytest.mark.parametrize("taken", [1, 2])
+@pytest.mark.parametrize("who", [CALLERS[0], CALLERS[3]])
+async def test_an_id_that_was_taken_before_it_was_reserved_blocks_nobody(gateway, who, taken):
+    ids = [session_id(who), next(spare_ids(session_id(who)))][:taken]
+    async with mocked(said("one"), said("two")) as mock, gateway(mock.url) as cluster:
+        for id in ids:
+            await cluster.host.ask(rq.Open(id, "bob", "idle", b"{}"))
+        first = await create(cluster.client(who.session), key="key")
+        assert await create(cluster.client(who.session, host=1), key="key") == first
+        async with cluster.api("bob") as bob:
+            session = await bob.open("idle", id=ids[0])
+            await session.send("still mine")
+            assert await session.result() == "still mine"
+
+
+async def test_a_tenant_cannot_write_to_the_gateways_agent_itself(gateway):
+    async with mocked() as mock, gateway(mock.url) as cluster, cluster.api("ann") as ann:
+        await create(cluster.client("s"))
+        with pytest.raises(stoker.Forbidden):
+            await ann.session("chat:ann:s").send({"type": "Abort", "id": "x"})
+        with pytest.raises(stoker.Forbidden):
+            await ann.open(AGENT, {"quiet_s": 1}, id="mine")
+        assert (await ann.session("chat:ann:s").status()).events == 1
