@@ -213,6 +213,7 @@ async def test_every_route_answers_as_the_openapi_document_says(http):
         for method, operation in methods.items()
     ]
     assert {(m.upper(), path) for m, path, _ in operations} == {(r.method, r.path) for r in ROUTES}
+    operations.sort(key=lambda each: each[2]["operationId"] == "delete_session")
     for method, path, operation in operations:
         url = path.format(id="s", message_id="m", name="global-0")
         async with http.request(method, url, json=bodies.get(operation["operationId"])) as response:

@@ -216,6 +216,12 @@ async def get_timeline(request: web.Request, query: queries.Scoped) -> web.Strea
     return await _survey(request, requests.ReadTimeline(*_session(request, query)))
 
 
+@_route("DELETE /v1/sessions/{id}", queries.Scoped, bodies.Status)
+async def delete_session(request: web.Request, query: queries.Scoped) -> web.StreamResponse:
+    """Close the session if it has not ended, and delete it now with its events and result."""
+    return await _answer(request, requests.Close(*_session(request, query), delete=True))
+
+
 @_route("GET /v1/sessions", queries.Listing, bodies.SessionPage)
 async def list_sessions(request: web.Request, query: queries.Listing) -> web.StreamResponse:
     """List sessions by id, a page at a time, or the slowest first."""

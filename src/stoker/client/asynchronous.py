@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import json
 from collections.abc import AsyncGenerator, Mapping, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from dataclasses import dataclass
 from random import Random, SystemRandom
 from ssl import SSLContext
@@ -19,7 +19,7 @@ from stoker.api.checks import PAGE_SESSIONS_MAX, check_name
 from stoker.client.errors import SessionFailed, why_stopped
 from stoker.client.failover import Failover
 from stoker.client.links import DirectLink, HttpLink, Link
-from stoker.errors import BadRequest, ConfigError, Refused, Unavailable
+from stoker.errors import BadRequest, ConfigError, NotFound, Refused, Unavailable
 from stoker.limits import RETRY_AFTER_MAX_S
 from stoker.observe.overview import Overview
 from stoker.protocol import requests
@@ -252,6 +252,12 @@ class AsyncSession:
     async def close(self) -> Status:
         """End the session now, running none of its code."""
         return await self._client._ask(requests.Close(self.id, self.tenant), Status)
+
+    async def delete(self) -> None:
+        """Close the session if it has not ended, and delete it now with its events and result.
+        It is no error if there is none, since a retry finds none."""
+        with suppress(NotFound):
+            await self._client._ask(requests.Close(self.id, self.tenant, delete=True), Status)
 
     async def resume(self) -> Status:
         """Replay a parked session again."""

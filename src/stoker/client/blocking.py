@@ -111,6 +111,7 @@ class Session(_Blocking):
     timeline = _blocking(AsyncSession.timeline)
     cancel = _blocking(AsyncSession.cancel)
     close = _blocking(AsyncSession.close)
+    delete = _blocking(AsyncSession.delete)
     resume = _blocking(AsyncSession.resume)
 
     def result(self, returns: type[T] = ANY, *, timeout_s: float | None = None) -> T:

@@ -113,6 +113,8 @@ def _call_for(request: Request) -> _Call:
         case requests.ReadEvents(after=after, wait_s=wait_s):
             query |= {"after": after, "wait_s": wait_s}
             return _Call("GET", f"{path}/events", bodies.EventPage, query)
+        case requests.Close(delete=True):
+            return _Call("DELETE", path, bodies.Status, query)
         case requests.ReadTimeline():
             return _Call("GET", f"{path}/timeline", bodies.Timeline, query)
     return _Call("POST", f"{path}/{_VERBS[type(request)]}", bodies.Status, query)

@@ -50,6 +50,9 @@ class Cancel(SessionRequest):
 class Close(SessionRequest):
     """End the session now, running none of its code."""
 
+    delete: bool = False
+    """Also delete it now, with its events and result, without waiting for `retention_s`."""
+
 
 class Resume(SessionRequest):
     """Replay a parked session again."""
