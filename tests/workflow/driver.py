@@ -6,7 +6,7 @@ import msgspec
 
 import stoker
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Failure, Status
-from stoker.workflow.calls import Start
+from stoker.workflow.calls import LOOP_RULES, Start
 
 app = stoker.App("test")
 model = app.model("m")
@@ -32,11 +32,14 @@ class Box:
 
 
 class Driver:
-    def __init__(self, function, args=b"{}", path="0", first_index=0, replaying=False):
+    def __init__(
+        self, function, args=b"{}", path="0", first_index=0, replaying=False, rules=LOOP_RULES
+    ):
         self.app = stoker.App("test")
         self.app.routines, self.app.pools = app.routines, app.pools
         self.app.agent(name="main")(function)
-        self.run = self.app.begin(Start("s", "s~1", "t", path, "main", args, 100.0, first_index))
+        start = Start("s", "s~1", "t", path, "main", args, 100.0, first_index, rules)
+        self.run = self.app.begin(start)
         self.out, self.cancels, self.journal, self.handed = {}, [], [], []
         self.now = 100.0
         weakref.finalize(self, self.run.close)

@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 from random import Random
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from xxhash import xxh3_64_hexdigest
 
 import stoker
 from stoker.protocol.outcomes import Status
-from stoker.workflow.calls import LOOP_RULES, Kind
+from stoker.workflow.calls import KNOWN_LOOP_RULES, Kind
 from tests.workflow.driver import Box, Driver, echo, model
 
 LEAVES = ["tool", "use", "ask", "add", "fork", "method", "emit", "receive", "sleep", "drop", "dice"]
@@ -176,15 +177,18 @@ def draw_plan(chance, depth=0):
     return chance.choice(BRANCHES), branches
 
 
-def trace_of(seed):
+def trace_of(seed, rules):
     chance = Random(seed)
-    d, _ = start(draw_plan(chance))
+    d, _ = start(draw_plan(chance), rules=rules)
     while d.out:
         answer_one(d, chance)
     return repr([(index, mark, at) for index, _, mark, at, _ in d.handed])
 
 
-def test_the_loop_s_rules_have_not_changed():
-    """Journals outlive releases. If this digest must change, so must `LOOP_RULES`."""
-    traces = "".join(map(trace_of, range(200)))
-    assert (LOOP_RULES, xxh3_64_hexdigest(traces.encode())) == (1, "67c36a586df2035b")
+@pytest.mark.parametrize("rules", KNOWN_LOOP_RULES)
+def test_the_loop_s_rules_have_not_changed(rules):
+    """Journals outlive releases. If a digest must change, so must `LOOP_RULES`."""
+    traces = "".join(trace_of(seed, rules) for seed in range(200))
+    assert (
+        xxh3_64_hexdigest(traces.encode()) == {1: "67c36a586df2035b", 2: "ff841141f99ad173"}[rules]
+    )

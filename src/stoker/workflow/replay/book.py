@@ -16,18 +16,21 @@ from stoker.workflow.calls import Call, Kind
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.loop import AgentLoop
+from stoker.workflow.replay.unhandled import FailedEmits, Unhandled
 
 _FAILURE = msgspec.json.Decoder(Failure)
 _EMIT = Kind.EMIT
+_MADE_TOO_LATE = -(1 << 62)
+"""As `Work.waiting`: a dependency had failed before the call was made. Any below 0 means failed."""
 
 
 class Book:
     __slots__ = (
         "_advancing", "_fresh", "_loop", "_queue", "cancels", "cause", "errors", "fed",
-        "frozen", "next_index", "open", "unheard",
+        "frozen", "next_index", "open", "unhandled",
     )  # fmt: skip
 
-    def __init__(self, loop: AgentLoop, first_index: int) -> None:
+    def __init__(self, loop: AgentLoop, first_index: int, loop_rules: int) -> None:
         self._loop = loop
         self.next_index = first_index
         self.open: dict[int, Work] = {}
@@ -40,8 +43,7 @@ class Book:
         """The run is being abandoned, so nothing starts."""
         self.errors: list[BaseException] = []
         """Each may reach itself through its traceback, so the run clears those at its end."""
-        self.unheard: list[Future[Any]] = []
-        """Emits that failed in this step, while nobody waited for them."""
+        self.unhandled = Unhandled() if loop_rules >= 2 else FailedEmits()
         self._fresh: list[Work] = []
         self._queue: list[Work] = []
         self._advancing = False
@@ -62,8 +64,8 @@ class Book:
             self.open[call.index] = work
         future: Future[Any] = Future(loop=loop)
         future._serial, future._index, future._work = loop.next_serial(), call.index, work
-        future._needs = future._consumers = ()
-        future.timing = None
+        future._needs = ()
+        future._consumers = future.timing = None
         work.future = future
         call.after = self.cause
         if work.holes:
@@ -80,16 +82,16 @@ class Book:
     def _link(self, work: Work) -> None:
         call, needs = work.call, []
         for needed in dict.fromkeys(work.holes):
+            needed._consumers = needed._consumers or []
             if needed._index >= 0 and not work.local:
                 needs.append(needed._index)
-                needed._consumers = needed._consumers or []
-                needed._consumers.append(call.index)  # type: ignore[union-attr]
+                needed._consumers.append(call.index)
             if needed._work is not None and not needed.done():
                 work.waiting += 1
                 needed._work.dependents = needed._work.dependents or []
                 needed._work.dependents.append(work)
-            elif needed.cancelled() or needed.exception():
-                work.waiting = -len(work.holes)
+            elif needed.cancelled() or self.unhandled.error_of(needed):
+                work.waiting = _MADE_TOO_LATE
         work.future._needs = tuple(needs)
         call.after = tuple(dict.fromkeys((*needs, *call.after)))
 
@@ -103,7 +105,7 @@ class Book:
                 if work.settled or work.started >= 0:
                     continue
                 if work.waiting < 0:
-                    self._fail(work, _inherited_error(work))
+                    self._inherit_failure(work)
                 elif work.waiting == 0 and (work.lane is None or work.lane[0] is work):
                     self._start(work)
         finally:
@@ -177,23 +179,21 @@ class Book:
             self._tell_dependents(work, succeeded=True)
         self._settle(work)
 
-    def _fail(self, work: Work, error: CallFailed) -> None:
-        future = work.future
-        unheard = work.call.kind is Kind.EMIT and not future._callbacks
-        future.set_exception(error)
-        if unheard:
-            self.unheard.append(future)
-        elif self._loop.replaying:
-            future.exception()  # It was logged the first time, if nobody looked at it.
+    def _fail(self, work: Work, error: CallFailed, cause: Future[Any] | None = None) -> None:
+        self.unhandled.fail(work, error, cause, made_late=work.waiting < _MADE_TOO_LATE // 2)
         self.errors.append(error)
         self._tell_dependents(work, succeeded=False)
         self._settle(work)
 
-    def take_unheard(self) -> BaseException | None:
-        """The first failure of an emit that the agent has not looked at since."""
-        errors = [future.exception() for future in self.unheard if future._log_traceback]
-        self.unheard.clear()
-        return errors[0] if errors else None
+    def _inherit_failure(self, work: Work) -> None:
+        for needed in work.holes:
+            if needed.cancelled():
+                message = f"its dependency {needed.id} was cancelled"
+                return self._fail(work, CallFailed(work.call.name, "Cancelled", message), needed)
+            if needed.done() and isinstance(error := self.unhandled.error_of(needed), CallFailed):
+                same = CallFailed(error.call, error.kind, error.message, error.traceback)
+                return self._fail(work, same, needed)
+        raise AssertionError("no dependency failed")
 
     def _tell_dependents(self, work: Work, succeeded: bool) -> None:
         for dependent in work.dependents or ():
@@ -230,15 +230,5 @@ class Book:
         self.errors.clear()
         self._queue.clear()
         self._fresh.clear()
-        self.unheard.clear()
+        self.unhandled.clear()
         del self._loop
-
-
-def _inherited_error(work: Work) -> CallFailed:
-    for needed in work.holes:
-        if needed.cancelled():
-            message = f"its dependency {needed.id} was cancelled"
-            return CallFailed(work.call.name, "Cancelled", message)
-        if needed.done() and isinstance(error := needed.exception(), CallFailed):
-            return CallFailed(error.call, error.kind, error.message, error.traceback)
-    raise AssertionError("no dependency failed")

@@ -5,22 +5,37 @@ from __future__ import annotations
 import asyncio
 from collections.abc import Sequence
 from functools import lru_cache
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import Any, Protocol, TypeVar
 
 from xxhash import xxh3_64_intdigest
 
 from stoker.protocol.outcomes import Entry, Timing
-from stoker.workflow.calls import Call, Kind
+from stoker.workflow.calls import Call, Kind, Start
 from stoker.workflow.encoding.values import Owned
 from stoker.workflow.replay.loop import Numbered
-
-if TYPE_CHECKING:
-    from stoker.workflow.replay.run import Run
 
 T = TypeVar("T")
 
 _KINDS = {kind: number for number, kind in enumerate(Kind)}
 _DETAIL_BITS = 44
+
+
+class _Calls(Protocol):
+    frozen: bool
+
+    def cancel(self, work: Work) -> None: ...
+
+
+class Owner(Protocol):
+    """What a future needs of the run that it belongs to."""
+
+    origin: Start
+    replaying: bool
+
+    @property
+    def book(self) -> _Calls: ...
+
+    def watch_failure(self, future: asyncio.Future[Any]) -> None: ...
 
 
 class Future(Numbered, Owned, asyncio.Future[T]):
@@ -32,13 +47,14 @@ class Future(Numbered, Owned, asyncio.Future[T]):
     """Where the step's time went, once it is done."""
     _index: int
     _needs: tuple[int, ...]
-    _consumers: tuple[int, ...] | list[int]
+    _consumers: list[int] | None
+    """None until it is passed to a call, or to an edit of a chat."""
     _work: Work | None
     _data: bytes
     """The value as JSON, safe from whatever the agent does to the decoded one."""
 
     @property
-    def _run(self) -> Run:
+    def _run(self) -> Owner:
         return self.get_loop()  # type: ignore[return-value]
 
     @property
@@ -58,7 +74,7 @@ class Future(Numbered, Owned, asyncio.Future[T]):
     @property
     def consumers(self) -> list[str]:
         """The ids of the calls that have taken it as an argument so far."""
-        return list(map(self._id, self._consumers))
+        return list(map(self._id, self._consumers or ()))
 
     def _id(self, index: int) -> str:
         return f"{self._run.origin.agent}.{index}"

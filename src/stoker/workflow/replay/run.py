@@ -57,7 +57,7 @@ class Run(AgentLoop):
         self.origin = start
         super().__init__(start.at, xxh3_64_intdigest(self._seed()))
         self.signature = signature
-        self.book = Book(self, start.first_index)
+        self.book = Book(self, start.first_index, start.loop_rules)
         self.calls: list[Call] = []
         self.cancels = self.book.cancels
         self.ended: Ended | None = None
@@ -210,6 +210,15 @@ class Run(AgentLoop):
         self._outcome = Status.FAILED, msgspec.json.encode(failure), ()
         self._stopping = min(self._stopping, 1)
 
+    def _task_ended(self, task: asyncio.Task[Any]) -> None:
+        self.tasks.pop(task, None)
+        if task._log_traceback:
+            self.watch_failure(task)
+
+    def watch_failure(self, future: asyncio.Future[Any]) -> None:
+        if not self.book.frozen:
+            self.book.unhandled.watch(future)
+
     def _stop(self) -> None:
         assert self._main is not None
         self._asked_to_stop = True
@@ -229,7 +238,7 @@ class Run(AgentLoop):
     def _wind_down(self) -> bool:
         """Take one step towards the end, if it has come. False: wait for an entry."""
         assert self._main is not None
-        if self.book.unheard and (error := self.book.take_unheard()) is not None:
+        if self.book.unhandled.pending and (error := self._take_unhandled()) is not None:
             if self._outcome is None or self._outcome[0] in (Status.OK, Status.RESTARTED):
                 self._fail(error)
                 self._main.cancel()
@@ -252,6 +261,11 @@ class Run(AgentLoop):
             self._stopping = 2
             self._cancel_calls()
         return True
+
+    def _take_unhandled(self) -> BaseException | None:
+        book = self.book
+        ending = self._stopping == 2 and not book.open
+        return book.unhandled.take(self, book.open.values(), book.fed, ending)
 
     def _cancel_calls(self) -> None:
         """After a return, calls run to their end. A wait for a person or a timer does not."""

@@ -1,0 +1,315 @@
+"""A failure that nobody handles fails its agent, and one that it may still handle does not."""
+
+import asyncio
+import contextlib
+import gc
+import json
+from pathlib import Path
+
+import msgspec
+import pytest
+
+import stoker
+from stoker.protocol.outcomes import Entry, Status
+from stoker.workflow.calls import Kind
+from tests.workflow import careless
+from tests.workflow.driver import Box, Driver, echo, model
+
+ignored = contextlib.suppress(stoker.CallFailed, TimeoutError)
+
+
+def bad():
+    return echo("bad")
+
+
+def settle(d, pick=min):
+    """Answer every call but those that wait for a message."""
+    while ready := [index for index, call in d.out.items() if call.kind is not Kind.RECEIVE]:
+        d.confirm_cancels()
+        if (index := pick(ready)) not in d.out:
+            continue
+        if b"bad" in d.out[index].args:
+            d.fail(index)
+        else:
+            d.say(index, "ok")
+    d.confirm_cancels()
+    return d
+
+
+async def waits(future):
+    await future
+
+
+async def raises():
+    raise KeyError("Boom")
+
+
+async def after_it_is_known():
+    with ignored:
+        await (failed := bad())
+    echo(failed)
+
+
+async def beside_a_handled_one():
+    first, second = bad(), bad()
+    Box().put(second)
+    with ignored:
+        await first
+    await asyncio.wait([second])
+
+
+async def in_a_cycle():
+    cycle = [bad()]
+    cycle.append(cycle)
+
+
+async def only_waited_for():
+    await asyncio.wait([bad()])
+
+
+def just(make):
+    async def body():
+        make()
+
+    return body
+
+
+LOST = {
+    "tool": just(bad),
+    "dependent": just(lambda: echo(echo(bad()))),
+    "method": just(lambda: Box().put(bad())),
+    "constructor": just(lambda: Box(bad())),
+    "model": just(lambda: model.ask(bad())),
+    "chat edit": just(lambda: model.chat().add(bad())),
+    "emit": just(lambda: stoker.emit(bad())),
+    "task": just(lambda: asyncio.ensure_future(waits(bad()))),
+    "gather": just(lambda: asyncio.gather(bad(), echo())),
+    "shield": just(lambda: asyncio.shield(bad())),
+    "after it is known": after_it_is_known,
+    "beside a handled one": beside_a_handled_one,
+    "in a cycle": in_a_cycle,
+    "only waited for": only_waited_for,
+}
+
+
+async def returns():
+    await echo(echo())
+
+
+async def restarts():
+    await returns()
+    stoker.restart()
+
+
+async def serves():
+    await stoker.receive()
+
+
+async def works():
+    for _ in range(100):
+        await echo()
+    raise AssertionError("it should have failed long before")
+
+
+def run(body, then, pick):
+    async def main():
+        await body()
+        await asyncio.gather(echo(), echo())
+        await then()
+
+    return settle(Driver(main), pick)
+
+
+@pytest.mark.parametrize("then", [returns, restarts, serves, works])
+@pytest.mark.parametrize("name", LOST)
+def test_a_failure_that_nobody_handles_fails_the_agent(name, then):
+    assert run(LOST[name], then, min).failure.kind == "Boom"
+
+
+async def awaited_later():
+    for future in [echo(), bad(), bad(), echo(), bad()]:
+        with ignored:
+            await future
+
+
+async def through_a_dependent():
+    with ignored:
+        await echo([bad(), echo(bad())])
+
+
+async def through_its_cause():
+    with ignored:
+        second = echo(first := bad())
+        chat = model.chat()
+        chat.add(first)
+        stoker.emit(first)
+        await first
+        await second
+
+
+async def passed_on_once_failed():
+    await asyncio.wait([first := bad()])
+    second = echo(first)
+    with ignored:
+        await first
+        await second
+
+
+async def read():
+    await asyncio.wait([future := bad()])
+    assert future.exception()
+
+
+async def gathered():
+    asyncio.gather(bad(), bad(), return_exceptions=True)
+    with ignored:
+        await asyncio.gather(bad(), bad())
+
+
+async def cancelled():
+    await asyncio.wait([failed := bad()])
+    failed.cancel()
+    echo(unwanted := echo())
+    unwanted.cancel()
+    echo(bad()).cancel()
+    asyncio.gather(bad(), echo()).cancel()
+
+
+async def called_back():
+    bad().add_done_callback(lambda future: future.exception())
+
+
+async def grouped():
+    try:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(waits(bad()))
+            group.create_task(bad())
+    except* stoker.CallFailed:
+        pass
+
+
+async def completed():
+    for future in asyncio.as_completed([bad(), bad(), waits(bad())]):
+        await echo()
+        with ignored:
+            await future
+
+
+async def told_to_nobody():
+    asyncio.get_running_loop().create_future().set_exception(KeyError())
+
+
+HANDLED = [
+    awaited_later, through_a_dependent, through_its_cause, passed_on_once_failed, read, gathered,
+    cancelled, called_back, grouped, completed, told_to_nobody,
+]  # fmt: skip
+
+
+@pytest.mark.parametrize("pick", [min, max])
+@pytest.mark.parametrize("body", HANDLED)
+def test_a_handled_failure_leaves_the_agent_alone(body, pick):
+    assert run(body, returns, pick).result is None
+    assert run(body, serves, pick).run.ended is None
+
+
+class Holder(msgspec.Struct, gc=False):
+    future: object
+
+
+def in_a_closure(future):
+    return lambda: future
+
+
+def in_a_queue(future):
+    (queue := asyncio.Queue()).put_nowait(future)
+    return queue.get_nowait
+
+
+@pytest.mark.parametrize(
+    "hold",
+    [
+        in_a_closure,
+        in_a_queue,
+        lambda future: [{"deep": (future,)}["deep"][0]].pop,
+        lambda future: lambda holder=Holder(future): holder.future,  # noqa: B008
+        lambda future: in_a_closure(echo(future)),
+        lambda future: in_a_closure(asyncio.ensure_future(waits(future))),
+        lambda future: (lambda chat: (chat.add(future), chat.ask)[1])(model.chat()),
+    ],
+)
+def test_an_agent_may_hold_a_failure_while_it_waits_for_a_message(hold):
+    async def main():
+        take = hold(bad())
+        await stoker.receive()
+        try:
+            await take()
+        except stoker.CallFailed as error:
+            return error.kind
+
+    d = settle(Driver(main))
+    d.answer(*d.out, "hello")
+    assert settle(d).result == "Boom"
+
+
+def test_a_held_failure_fails_the_agent_when_it_lets_go():
+    async def main():
+        while True:
+            last = echo(await stoker.receive())  # noqa: F841
+
+    d = Driver(main)
+    d.answer(0, "bad")
+    assert settle(d).run.ended is None
+    d.answer(*d.out, "good")
+    assert settle(d).failure.kind == "Boom"
+
+
+def test_the_other_calls_are_cancelled_and_finally_blocks_run():
+    async def main():
+        bad()
+        try:
+            await echo("slow")
+        finally:
+            await echo("tidy")
+
+    d = Driver(main)
+    d.fail(0)
+    assert d.cancels == [1] and d.args(2) == {"value": "tidy"}
+    assert settle(d).failure.kind == "Boom"
+
+
+def test_a_task_s_own_exception_fails_the_agent():
+    assert (
+        run(just(lambda: asyncio.ensure_future(raises())), serves, min).failure.kind == "KeyError"
+    )
+
+
+def test_a_cancelled_agent_is_cancelled_whatever_it_held():
+    async def main():
+        held = bad()
+        await stoker.receive()
+        await held
+
+    (d := settle(Driver(main))).stop()
+    assert settle(d).run.ended.status is Status.CANCELLED
+
+
+@pytest.mark.parametrize("collect", [gc.collect, lambda: None])
+def test_garbage_collection_does_not_move_the_failure(collect):
+    async def main():
+        await in_a_cycle()
+        collect()
+        await echo()
+
+    d = Driver(main)
+    d.fail(0)
+    assert d.cancels == [1]
+
+
+@pytest.mark.parametrize("agent", careless.AGENTS)
+def test_a_journal_of_the_first_rules_replays_as_it_ran(agent):
+    stored = json.loads(Path(__file__).with_name("careless-0.3.0.json").read_text())[agent.__name__]
+    d = Driver(agent, replaying=True, rules=1)
+    for entry in msgspec.convert(stored["journal"], list[Entry]):
+        d.feed(entry, replaying=True)
+    assert careless.summary(d) == stored["summary"]
+    assert careless.record(agent)["summary"] != stored["summary"]
