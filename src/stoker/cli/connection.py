@@ -109,7 +109,12 @@ def _read_hosts(path: Path) -> tuple[str, Path | None]:
 
 
 def _trusting(ca: Path | None) -> ssl.SSLContext | None:
+    from stoker.cluster.configuration.inputs import read_limited
+
+    if ca is None:
+        return None
     try:
-        return ssl.create_default_context(cafile=ca) if ca else None
+        # A bundle's comments need not be ASCII. An empty text would select the system's CAs.
+        return ssl.create_default_context(cadata=read_limited(ca).decode("ascii", "ignore") + "\n")
     except OSError as error:
         raise ConfigError(f"cannot read a certificate from {ca}: {error}") from None

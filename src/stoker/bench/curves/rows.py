@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from stoker.bench.analysis.summary import passed
+from stoker.cluster.configuration.inputs import read_limited
 from stoker.errors import ConfigError
 
 SLOWDOWN_MAX = 1.2
@@ -28,6 +29,9 @@ class Point(Struct, frozen=True, kw_only=True):
     seed: int
     sets: tuple[str, ...] = ()
     """Every `--set` but that of the sessions."""
+
+
+_FILE_MIB_MAX = 64
 
 
 class Row(Struct, kw_only=True):
@@ -77,9 +81,9 @@ def read_rows(paths: Iterable[Path]) -> list[Row]:
     for path in paths:
         try:
             if path.suffix == ".json":
-                rows.append(row_of(msgspec.json.decode(path.read_bytes())))
+                rows.append(row_of(msgspec.json.decode(read_limited(path, _FILE_MIB_MAX))))
             else:
-                rows += msgspec.json.Decoder(Row).decode_lines(path.read_bytes())
+                rows += msgspec.json.Decoder(Row).decode_lines(read_limited(path, _FILE_MIB_MAX))
         except (OSError, KeyError, TypeError, msgspec.DecodeError) as error:
             raise ConfigError(f"{path} does not hold results: {error}") from None
     return rows

@@ -1,6 +1,7 @@
 """Recorded sessions, one JSON object a line, turned into work."""
 
 from collections.abc import Iterable, Iterator
+from functools import partial
 from pathlib import Path
 from random import Random
 from typing import Annotated
@@ -15,6 +16,7 @@ from stoker.errors import ConfigError
 TRACE_KIND = "trace"
 TRACE_TOOL = "tool"
 THINK_MAX_S = 3600.0
+LINE_CHARS_MAX = 64 << 20
 
 
 class _ModelStep(Struct, tag="model", tag_field="kind"):
@@ -48,6 +50,8 @@ class Recorded(Struct):
 def _read_sessions(lines: Iterable[str]) -> Iterator[Recorded]:
     decoder = msgspec.json.Decoder(Recorded, strict=False)
     for number, line in enumerate(lines, 1):
+        if len(line) > LINE_CHARS_MAX:
+            raise ValueError(f"line {number} is over the limit of {LINE_CHARS_MAX:,} characters")
         try:
             yield from decoder.decode_lines(line)
         except msgspec.DecodeError as error:
@@ -58,7 +62,9 @@ class Trace:
     def __init__(self, path: str, token_scale: float) -> None:
         try:
             with Path(path).open(encoding="utf-8-sig") as file:
-                self.sessions = list(_read_sessions(file))
+                self.sessions = list(
+                    _read_sessions(iter(partial(file.readline, LINE_CHARS_MAX + 1), ""))
+                )
         except FileNotFoundError:
             raise ConfigError(
                 f"load.trace: there is no {path}. No trace is bundled: make one as "

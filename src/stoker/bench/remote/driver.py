@@ -23,6 +23,7 @@ from stoker.bench.runs import Course, Reading, Sample, Struck
 from stoker.bench.staging.conductor import Conductor, Say
 from stoker.bench.staging.usage import Scraper
 from stoker.bench.users.generator import Generator, Generators, generating
+from stoker.cluster.configuration.inputs import read_limited
 from stoker.cluster.machine.local import Launch
 from stoker.cluster.nodes.runtime import raise_file_limit
 from stoker.errors import ConfigError, Unavailable
@@ -99,7 +100,9 @@ def report_again(out: Path, faults: Path | None) -> Figures:
     try:
         course = msgspec.json.decode((out / "course.json").read_bytes(), type=Course)
         if faults:
-            course.struck = msgspec.json.decode(faults.read_text("utf-8-sig"), type=list[Struck])
+            course.struck = msgspec.json.decode(
+                read_limited(faults).decode("utf-8-sig"), type=list[Struck]
+            )
     except (OSError, ValueError, msgspec.DecodeError) as error:
         raise ConfigError(f"cannot read the run or its faults: {error}") from None
     for fault in course.struck if faults else ():

@@ -11,11 +11,10 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec import inspect
 
+from stoker.cluster.configuration.inputs import read_limited
 from stoker.errors import ConfigError
 
 T = TypeVar("T")
-
-_FILE_BYTES_MAX = 16 << 20
 
 
 @contextlib.contextmanager
@@ -29,11 +28,7 @@ def naming(path: Path) -> Iterator[None]:
 
 def read_toml(path: Path) -> dict[str, Any]:
     try:
-        with path.open("rb") as file:  # A pipe or a device has no size to ask for.
-            data = file.read(_FILE_BYTES_MAX + 1)
-        if len(data) > _FILE_BYTES_MAX:
-            raise ConfigError(f"the file is over the limit of {_FILE_BYTES_MAX >> 20} MiB")
-        return tomllib.loads(data.decode("utf-8-sig"))
+        return tomllib.loads(read_limited(path).decode("utf-8-sig"))
     except OSError as error:
         raise ConfigError(f"cannot read it: {error.strerror}") from None
     except UnicodeDecodeError:
