@@ -7,6 +7,7 @@ from urllib.parse import urlsplit
 from msgspec import Struct, field
 
 SANDBOX_POOL = "sandbox"
+STANDIN_ENGINE = "standin"
 DEFAULT_PORT = 7420
 UNSTATED_SHARDS = 64
 """What a configuration or a data folder has if it names no count."""
@@ -98,10 +99,22 @@ class ClusterConfig(_Table, kw_only=True):
     """How long a session may wait for a message before it is closed."""
     commit_every_ms: float = 10.0
     """The beat on which busy hosts commit. A longer one saves CPU, and adds to each step."""
+    allow_open: bool = False
+    """Lets a cluster that has had tokens start with none. It is off, so that a lost or older file
+    cannot open a cluster. Turn it on to give tokens up. See journal/data-folders.md."""
     ledgers: list[LedgerConfig] = []
     nodes: list[NodeConfig] = []
     tls: TlsConfig | None = None
     tenants: dict[str, TenantConfig] = field(default_factory=dict)
+
+    @property
+    def token_holders(self) -> dict[str, TenantConfig]:
+        """With none, the cluster is open to every user of its machine."""
+        return {name: each for name, each in self.tenants.items() if each.token_sha256}
+
+    @property
+    def instances(self) -> list[InstanceConfig]:
+        return [instance for node in self.nodes for instance in node.instances]
 
     @property
     def beat_s(self) -> float:

@@ -4,13 +4,24 @@ import pytest
 
 from stoker.cluster.data.backup import back_up, restore
 from stoker.cluster.data.shape import check_shape
+from stoker.cluster.data.usage import USAGE_KEY
+from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
 from stoker.ledger.interface import TXN_BYTES_MAX, Put
 from stoker.ledger.memory import MemoryLedger
+from stoker.ledger.vetting import IDENTITY_KEY
+
+EIGHT = ClusterConfig(app="", shards=8)
 
 
 def fresh():
     return [MemoryLedger(), MemoryLedger()]
+
+
+def data_of(ledgers):
+    """All but the two records that a restore writes by itself."""
+    own = (IDENTITY_KEY, USAGE_KEY)
+    return [{k: v for k, v in ledger.items.items() if k not in own} for ledger in ledgers]
 
 
 @pytest.fixture
@@ -26,12 +37,12 @@ async def saved(tmp_path):
 
 async def test_a_restore_gives_the_same_keys_and_never_overwrites(saved):
     items, path = saved
-    await restore(target := fresh(), 8, path)
-    assert [ledger.items for ledger in target] == items
+    await restore(target := fresh(), EIGHT, path)
+    assert data_of(target) == items
     with pytest.raises(ConfigError, match="never overwrites"):
-        await restore(target, 8, path)
+        await restore(target, EIGHT, path)
     with pytest.raises(ConfigError, match="the backup has 8 shards on 2"):
-        await restore(fresh(), 16, path)
+        await restore(fresh(), ClusterConfig(app="", shards=16), path)
 
 
 async def test_nodes_refuse_half_a_restore_until_it_is_run_again(saved):
@@ -45,11 +56,11 @@ async def test_nodes_refuse_half_a_restore_until_it_is_run_again(saved):
     items, path = saved
     target = [MemoryLedger(), Failing()]
     with pytest.raises(KeyboardInterrupt):
-        await restore(target, 8, path)
+        await restore(target, EIGHT, path)
     with pytest.raises(ConfigError, match="has not finished"):
         await check_shape(target, 8)
-    await restore(target, 8, path)
-    assert [ledger.items for ledger in target] == items
+    await restore(target, EIGHT, path)
+    assert data_of(target) == items
 
 
 @pytest.mark.parametrize(
@@ -65,7 +76,7 @@ async def test_a_damaged_file_is_refused_before_anything_is_written(saved, damag
     _, path = saved
     path.write_bytes(damage(path.read_bytes()))
     with pytest.raises(ConfigError, match=r"damaged|not a Stoker backup"):
-        await restore(target := fresh(), 8, path)
+        await restore(target := fresh(), EIGHT, path)
     assert not any(ledger.items for ledger in target)
 
 

@@ -1,6 +1,5 @@
 """`stoker dev`, `up` and `node` as real processes."""
 
-import re
 import socket
 import ssl
 import sys
@@ -15,73 +14,7 @@ from stoker.cluster.configuration.layout import plan
 from stoker.cluster.data.ledgers import open_ledgers
 from stoker.cluster.data.shape import check_shape
 from stoker.cluster.machine.local import LocalCluster
-from stoker.cluster.machine.processes import Child
 from stoker.config import ClusterConfig, InstanceConfig
-
-APP = """
-import stoker
-
-app = stoker.App("tally")
-coder = app.model("coder")
-
-@app.tool
-def double(n: int) -> int:
-    return 2 * n
-
-@app.agent
-async def tally(ask: bool) -> int:
-    total = 0
-    if ask:
-        assert await coder.chat().ask("Hello")
-    while n := await stoker.receive(int):
-        total += await double(n)
-        stoker.emit(total)
-    return total
-"""
-
-
-@pytest.fixture
-def stoker(tmp_path, monkeypatch):
-    """Starts the command in a folder that holds the app."""
-    (tmp_path / "app.py").write_text(APP)
-    monkeypatch.chdir(tmp_path)
-    children = []
-
-    def start(*args, env=None):
-        log = tmp_path / f"{len(children)}.log"
-        children.append(Child([sys.executable, "-m", "stoker", *args], log, env))
-        return children[-1]
-
-    yield start
-    for child in children:
-        child.kill()
-
-
-@pytest.fixture
-def ended(until):
-    async def wait(child):
-        await until(lambda: child.exit_code is not None)
-        return child.exit_code, child.log_tail()
-
-    return wait
-
-
-@pytest.fixture
-def add(until):
-    """Sends a number to the one session, and returns its new total."""
-
-    async def send(child, number, after):
-        def ready():
-            assert child.exit_code is None, child.log_tail()
-            return re.search(r"Ready at (\S+)\. ", child.log.read_text())
-
-        async with AsyncClient((await until(ready, 120))[1]) as client:
-            session = await client.open("tally", {"ask": True}, id="only")
-            session.cursor = after
-            await session.send(number)
-            return (await session.next_event(int)).value
-
-    return send
 
 
 def gone(processes):

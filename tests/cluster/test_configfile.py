@@ -141,6 +141,33 @@ def test_check_warns_of_a_missing_app_and_of_thin_pools(path, tmp_path, monkeypa
     assert "the app's pool writer has no server" in stoker("check", path).output
 
 
+@pytest.mark.parametrize(
+    ("old", "new", "complaint"),
+    [
+        ("app = ", "policy_options = {zz = 1}\napp = ", "policy_options: `zz = 1"),
+        ("app = ", "policy_options = {door = 2}\napp = ", "give 0 or 1"),
+        ('pool = "coder"', 'pool = "coder"\nengine = "vlm"', "engine 'vlm' is not one of"),
+        ("http://gpu", "http://me:secret@gpu", "no password or query"),
+        ('http = "127.0.0.1:5"', 'http = "localhost:6"', "127.0.0.1:6 is used 2 times"),
+        ("app.py:app", "broken.py", "SyntaxError"),
+        ("app.py:app", "empty.py", "holds no stoker.App"),
+    ],
+)
+def test_check_refuses_what_a_node_would(path, old, new, complaint, monkeypatch):
+    monkeypatch.syspath_prepend(path.parent)
+    path.with_name("broken.py").write_text("def")
+    path.with_name("empty.py").write_text("")
+    path.write_text(GOOD.replace(old, new))
+    done = stoker("check", path)
+    assert done.exit_code == 1 and complaint in done.output
+
+
+def test_check_warns_of_a_key_that_is_not_set_here(path):
+    path.write_text(GOOD + 'api_key_env = "NO_SUCH_KEY"')
+    done = stoker("check", path)
+    assert done.exit_code == 0 and "needs the variable NO_SUCH_KEY" in done.output
+
+
 def test_init_writes_a_whole_file(tmp_path):
     out = tmp_path / "cluster.toml"
     machines = ["192.0.2.1", "b.example", "2001:db8::3", "192.0.2.4"]

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import click
+from click.core import ParameterSource
 
 from stoker.config import DEFAULT_PORT, InstanceConfig
 
@@ -58,6 +59,10 @@ def _model_options(command: _Command) -> _Command:
     ) -> None:
         from stoker.cluster.configuration import starter
 
+        source = click.get_current_context().get_parameter_source
+        for name in () if model else ("engine", "model_name", "api_key_env", "slots"):
+            if source(name) is not ParameterSource.DEFAULT:
+                click.echo(f"--{name.replace('_', '-')} does nothing without --model.", err=True)
         models = [
             InstanceConfig(
                 name=starter.model_name(pool, index),
@@ -79,8 +84,13 @@ def _model_options(command: _Command) -> _Command:
 def _one_machine_options(command: _Command) -> _Command:
     for decorator in (
         _option("--restore", None, "Fill a new data folder from this backup.", type=_FILE),
-        _option("--policy", "aware", "aware, sticky, blind, or MODULE:NAME."),
-        _option("--sandboxes", 2, "How many sandboxes run tools.", type=click.IntRange(1, 64)),
+        _option("--policy", None, "aware (in a new folder), sticky, blind, or MODULE:NAME."),
+        _option(
+            "--sandboxes",
+            None,
+            "How many run tools; 2 in a new folder.",
+            type=click.IntRange(1, 64),
+        ),
         _model_options,
         _option("--port", DEFAULT_PORT, "For clients; 0 picks one.", type=click.IntRange(0, 65535)),
         _option("--data", "stoker-data", "Sessions are kept here.", type=_FOLDER),
@@ -94,22 +104,20 @@ def _one_machine_options(command: _Command) -> _Command:
 @_one_machine_options
 @click.option(
     "--hosts",
-    default=2,
-    show_default=True,
     type=click.IntRange(1, 64),
-    help="Processes that run agents.",
+    help="Processes that run agents; 2 in a new folder.",
 )
-def up(hosts: int, **options: Any) -> None:
+def up(**options: Any) -> None:
     """Run APP on a replicated cluster on this machine.
 
     APP is FILE.py or MODULE, with :NAME if it holds several apps. Each node is its own process.
-    Run again on the same data folder, it carries on every session. With no --model, stand-in
-    model servers make replies up.
+    Run again on the same data folder, it carries on every session, with the settings in the
+    folder's cluster.toml. If neither that nor --model names a server, stand-ins make replies up.
     """
     from stoker.cluster.machine import onebox
     from stoker.cluster.nodes import runtime
 
-    runtime.run(onebox.up(onebox.Wishes(**options), hosts, click.echo))
+    runtime.run(onebox.up(onebox.Wishes(**options), click.echo))
 
 
 @click.command()
@@ -117,8 +125,8 @@ def up(hosts: int, **options: Any) -> None:
 def dev(**options: Any) -> None:
     """Run APP in one process, on one SQLite replica.
 
-    APP is FILE.py or MODULE, with :NAME if it holds several apps. With no --model, stand-in
-    model servers make replies up.
+    APP is FILE.py or MODULE, with :NAME if it holds several apps. If neither --model nor the
+    folder's cluster.toml names a server, stand-ins make replies up.
     """
     from stoker.cluster.machine import onebox
     from stoker.cluster.nodes import runtime
@@ -188,7 +196,8 @@ def certs(config: Path) -> None:
 def token(config: Path, tenant: str, operator: bool) -> None:
     """Add TENANT to CONFIG, and print its bearer token.
 
-    Only the token's hash is kept. Hosts read it when they next start.
+    Only the token's hash is kept. Hosts read it when they next start. A running `up` or `dev`
+    restarts its hosts by itself.
     """
     from stoker.cluster import admin
 

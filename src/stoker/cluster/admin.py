@@ -1,5 +1,6 @@
 """What an operator does to a configuration and its data. Most return the text to show."""
 
+import asyncio
 import os
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
@@ -16,13 +17,15 @@ from stoker.cluster.configuration.configfile import (
     write_config,
 )
 from stoker.cluster.configuration.starter import spread
+from stoker.cluster.configuration.tomlfile import naming
 from stoker.cluster.configuration.validation import listeners, validate
 from stoker.cluster.data import backup
 from stoker.cluster.data.ledgers import open_ledgers
+from stoker.cluster.data.usage import check_stays_closed
+from stoker.cluster.nodes.dryrun import check_engines, check_policy
 from stoker.cluster.nodes.preflight import check_certificate
 from stoker.config import ClusterConfig, InstanceConfig, TenantConfig
 from stoker.errors import ConfigError
-from stoker.policy.registry import load_policy
 from stoker.workflow.loading import load_app
 
 _TLS = credentials.tls_files(Path("tls"))
@@ -35,9 +38,19 @@ async def take_backup(config: ClusterConfig, path: Path) -> str:
 
 async def restore_backup(config: ClusterConfig, path: Path) -> str:
     async with open_ledgers(config) as ledgers:
-        header = await backup.restore(ledgers, config.shards, path)
+        header, usage = await backup.restore(ledgers, config, path)
     taken = datetime.fromtimestamp(header.taken_at, UTC)
-    return f"Restored the ledger as it was at {taken:%Y-%m-%d %H:%M:%S} UTC."
+    said = f"Restored the ledger as it was at {taken:%Y-%m-%d %H:%M:%S} UTC, as a new cluster."
+    if usage.tenants is None and not config.token_holders:
+        said += (
+            "\nWarning: the backup does not say whether its cluster had tenants. This one has "
+            "none, so it is open to every user of the machine. `stoker token` adds one."
+        )
+    try:
+        check_stays_closed(usage.tenants or {}, config)
+    except ConfigError as error:
+        said += f"\nHosts will not start yet: {error}."
+    return said
 
 
 def initialise(
@@ -52,6 +65,7 @@ def initialise(
     config.data, config.tls = "data", _TLS
     config.tenants["operator"] = TenantConfig(token_sha256=digest, operator=True)
     validate(config)
+    asyncio.run(check_engines(config))
     write_config(config, path, editable=True)
     return (
         f"Wrote {path}.\n{certify(path)}\n\n"
@@ -63,7 +77,9 @@ def initialise(
 
 def check(path: Path) -> str:
     config = read_config(path)
-    load_policy(config.policy)
+    with naming(path):
+        check_policy(config)
+        asyncio.run(check_engines(config))
     for host in dict.fromkeys(each.host for each in listeners(config) if each.key != "http"):
         if config.tls:
             check_certificate(config.tls, host)
@@ -74,11 +90,20 @@ def _doubts(config: ClusterConfig) -> Iterator[str]:
     try:
         pools = load_app(config.app).pools
     except ConfigError as error:
-        pools = []
+        file = config.app.partition(":")[0]
+        absent = file.endswith(".py") and not Path(file).exists()
+        if not absent and not isinstance(error.__cause__, ModuleNotFoundError):
+            raise
+        pools = []  # The nodes' machines may have what this one lacks.
         yield f"Warning: on this machine, {error}."
     carriers: dict[str, set[str]] = {pool: set() for pool in pools}
     for node in config.nodes:
         for instance in node.instances:
+            if instance.api_key_env and not os.environ.get(instance.api_key_env, "").strip():
+                yield (
+                    f"Warning: {node.name} needs the variable {instance.api_key_env}, which is not "
+                    "set here."
+                )
             carriers.setdefault(instance.pool, set()).add(node.name)
     for pool, nodes in carriers.items():
         if not nodes:
@@ -124,7 +149,8 @@ def add_tenant(path: Path, name: str, operator: bool) -> str:
 def _append(path: Path, tables: dict[str, object]) -> None:
     """Keeps the file's comments and layout."""
     before = path.read_bytes()
-    path.write_bytes(before + b"\n" + msgspec.toml.encode(tables))
+    with path.open("ab") as file:  # A running `stoker up` never sees half a file.
+        file.write(b"\n" + msgspec.toml.encode(tables))
     try:
         parse_config(path)
     except ConfigError:

@@ -13,9 +13,9 @@ from stoker.protocol.signals import Instance
 
 POLL_S = 0.5
 
-_VERSION = b"directory/version"
-_MEMBERS = b"directory/member/"
-_DRAINING = b"directory/draining/"
+VERSION = b"directory/version"
+MEMBERS = b"directory/member/"
+DRAINING = b"directory/draining/"
 
 
 class Member(Struct, frozen=True):
@@ -56,29 +56,29 @@ class Directory:
             await asyncio.sleep(POLL_S)
 
     async def enrol(self, member: Member) -> None:
-        await self._change([], Put(_MEMBERS + member.name.encode(), stored.encode(member)))
+        await self._change([], Put(MEMBERS + member.name.encode(), stored.encode(member)))
 
     async def set_draining(self, name: str, draining: bool) -> None:
         """Guarded, so that a request that timed out cannot land after its own undoing."""
-        key = _DRAINING + name.encode()
+        key = DRAINING + name.encode()
         write = Put(key, stored.encode(name)) if draining else Range.key(key)
-        while not await self._change([Guard(_VERSION, self._version)], write):
+        while not await self._change([Guard(VERSION, self._version)], write):
             await self.refresh()
         await self.refresh()
 
     async def _change(self, guards: list[Guard], write: Write) -> bool:
         self._changes += 1
         version = stored.encode((self._incarnation, self._changes))
-        return (await self._ledger.txn(guards, [write, Put(_VERSION, version)])).ok
+        return (await self._ledger.txn(guards, [write, Put(VERSION, version)])).ok
 
     async def refresh(self) -> None:
         """Catch up. Raises `LedgerUnavailable`."""
         known = self._version
-        (found,) = await self._ledger.read([Range.key(_VERSION)])
+        (found,) = await self._ledger.read([Range.key(VERSION)])
         version = found[0][1] if found else None
         if version == self._version:
             return
-        members, drains = await self._ledger.read([Range.prefix(_MEMBERS), Range.prefix(_DRAINING)])
+        members, drains = await self._ledger.read([Range.prefix(MEMBERS), Range.prefix(DRAINING)])
         if self._version != known:  # another refresh overtook this one, and may be the older
             await self.refresh()
             return

@@ -12,7 +12,7 @@ import msgspec
 from stoker.net.frames import PIECE_BYTES, BadFrame, FrameDecoder
 from stoker.protocol.messages import Message
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 GREETING_S = 3.0
 """A connection that has not said who it is by then is closed."""
 
@@ -23,16 +23,19 @@ _DECODER: msgspec.msgpack.Decoder[list[Message]] = msgspec.msgpack.Decoder(list[
 
 
 class Hello(NamedTuple):
-    """The first bytes in each direction. Its layout is the same in every protocol version."""
+    """The first bytes in each direction. Up to the cluster, which came with protocol 3, its layout
+    is the same in every version."""
 
     address: str
     rank: int
     """Drawn by the dialler. Where a pair has two connections, both ends prefer the higher."""
     version: int = PROTOCOL_VERSION
+    cluster: str = ""
 
     def encode(self) -> bytes:
-        address = self.address.encode()
-        return _HELLO.pack(_MAGIC, self.version, self.rank, len(address)) + address
+        address, cluster = self.address.encode(), self.cluster.encode()
+        head = _HELLO.pack(_MAGIC, self.version, self.rank, len(address))
+        return head + address + bytes([len(cluster)]) + cluster
 
 
 def read_hello(data: bytes) -> tuple[Hello, bytes] | None:
@@ -45,16 +48,23 @@ def read_hello(data: bytes) -> tuple[Hello, bytes] | None:
     end = _HELLO.size + length
     if len(data) < end:
         return None
-    return Hello(data[_HELLO.size : end].decode(errors="replace"), rank, version), data[end:]
+    address, rest = data[_HELLO.size : end].decode(errors="replace"), data[end:]
+    if version != PROTOCOL_VERSION:
+        return Hello(address, rank, version), rest
+    if not rest or len(rest) < (end := 1 + rest[0]):
+        return None
+    return Hello(address, rank, version, rest[1:end].decode(errors="replace")), rest[end:]
 
 
 class LinkOwner(Protocol):
     address: str
+    cluster: str
 
     def link_ready(self, link: Link) -> None: ...
     def link_writable(self, link: Link) -> None: ...
     def link_closed(self, link: Link) -> None: ...
     def link_refused(self, link: Link, reason: str) -> None: ...
+    def link_foreign(self, address: str) -> None: ...
     def deliver(self, sender: str, messages: list[Message]) -> None: ...
 
 
@@ -84,7 +94,7 @@ class Link(asyncio.Protocol):
             raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, PIECE_BYTES)
         self._deadline = self._loop.call_later(GREETING_S, self.transport.abort)
         if self._dialled:
-            self.write(Hello(self._owner.address, self.rank).encode())
+            self._say_hello()
 
     def data_received(self, data: bytes) -> None:
         self.heard_at = self._loop.time()
@@ -97,6 +107,9 @@ class Link(asyncio.Protocol):
             self._owner.link_refused(self, str(error))
             self.transport.abort()
 
+    def _say_hello(self) -> None:
+        self.write(Hello(self._owner.address, self.rank, cluster=self._owner.cluster).encode())
+
     def _greet(self, data: bytes) -> bytes:
         self._greeting += data
         found = read_hello(self._greeting)
@@ -105,9 +118,13 @@ class Link(asyncio.Protocol):
         hello, rest = found
         if not self._dialled:
             self.peer, self.rank = hello.address, hello.rank
-            self.write(Hello(self._owner.address, self.rank).encode())
+            self._say_hello()
         if hello.version != PROTOCOL_VERSION:
             raise BadFrame(f"protocol {hello.version}, and this node speaks {PROTOCOL_VERSION}")
+        if hello.cluster != self._owner.cluster:
+            self._owner.link_foreign(hello.address)
+            self.transport.close()  # Our greeting still goes out, so that the other end learns why.
+            return b""
         if hello.address != self.peer:
             # A stale name leads to another node, and TCP can join a socket to itself. Either would
             # answer every ping, and so be kept in the peer's place for good.

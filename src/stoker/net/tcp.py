@@ -6,6 +6,7 @@ cut has lasted. The silent one is kept meanwhile: its peer may only be busy.
 """
 
 import asyncio
+import contextlib
 import logging
 import random
 import socket
@@ -40,6 +41,7 @@ FORGET_S = 30.0
 """A peer that is neither heard nor written to is forgotten."""
 WRITES_PER_TURN = 8
 WARN_EVERY_S = 10.0
+FOREIGN_TOPIC = "foreign node"
 
 log = logging.getLogger(__name__)
 
@@ -73,8 +75,12 @@ class _Peer:
 class TcpEndpoint:
     """Messages to one peer keep their order, except that small ones overtake very large ones."""
 
-    def __init__(self, address: str, tls: TlsConfig | None = None) -> None:
+    def __init__(self, address: str, tls: TlsConfig | None = None, cluster: str = "") -> None:
+        """It exchanges messages only with endpoints of the same `cluster`."""
         self.address = address
+        self.cluster = cluster
+        self.warnings: dict[str, str] = {}
+        self._foreign_expiry: asyncio.TimerHandle | None = None
         self.counters: Counter[str] = Counter()
         self._server_tls = server_context(tls) if tls else None
         self._client_tls = client_context(tls) if tls else None
@@ -121,11 +127,19 @@ class TcpEndpoint:
         else:
             peer.outbox.add(encoded)
 
+    async def reaches(self, address: str) -> bool:
+        """Whether a node of this cluster answers there now."""
+        peer = self._peer(address)
+        with contextlib.suppress(OSError):
+            await self._connect(peer)
+        return bool(peer.links)
+
     async def close(self) -> None:
         self._flush()
         self._closed, self._receiver = True, None
-        if self._ticker:
-            self._ticker.cancel()
+        for timer in (self._ticker, self._foreign_expiry):
+            if timer:
+                timer.cancel()
         if self._server:
             self._server.close()
         peers, self._peers = list(self._peers.values()), {}
@@ -173,6 +187,17 @@ class TcpEndpoint:
     def link_refused(self, link: Link, reason: str) -> None:
         source = link.transport.get_extra_info("peername")
         self._warn("net_bad_frames", f"closed the connection with {source}: it sent {reason}")
+
+    def link_foreign(self, address: str) -> None:
+        text = self.warnings[FOREIGN_TOPIC] = (
+            f"The node at {address} belongs to another cluster, so the node at {self.address} "
+            "refused it. One cluster is using an address that the other has, or had."
+        )
+        self._warn("net_foreign_nodes", text)
+        if self._foreign_expiry:
+            self._foreign_expiry.cancel()
+        loop = asyncio.get_running_loop()
+        self._foreign_expiry = loop.call_later(FORGET_S, self.warnings.pop, FOREIGN_TOPIC)
 
     def _peer(self, address: str) -> _Peer:
         peer = self._peers.get(address)

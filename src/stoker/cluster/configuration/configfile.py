@@ -4,11 +4,15 @@ import re
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from stoker.cluster.configuration.tomlfile import convert, naming, read_toml
 from stoker.cluster.configuration.validation import validate
 from stoker.config import ClusterConfig, TlsConfig
+
+_REWRITTEN = (
+    b"# `stoker up` and `dev` write this again at each start. They keep settings, not comments.\n"
+)
 
 
 def read_config(path: Path, embedded: bool = False) -> ClusterConfig:
@@ -36,7 +40,9 @@ def write_config(config: ClusterConfig, path: Path, editable: bool = False) -> N
     """Replace the file in one step, since nodes may be reading it."""
     path.parent.mkdir(parents=True, exist_ok=True)
     draft = path.with_suffix(".draft")
-    note = b"" if editable else b"# Written at every start, so edits are lost.\n"
+    note = b"" if editable else _REWRITTEN
+    if Path(config.data) == path.resolve().parent:  # A copy of the folder must not use this one.
+        config = replace(config, data=".")
     draft.write_bytes(note + msgspec.toml.encode(config))
     draft.replace(path)
 

@@ -38,9 +38,9 @@ def validate(config: ClusterConfig, embedded: bool = False) -> None:
         "there is no [[ledgers]] table. `stoker init` writes a whole file",
     )
     _check_ledgers(config)
-    check_nodes(config.nodes)
+    _check_nodes(config.nodes)
     members = [member.name for ledger in config.ledgers for member in ledger.members]
-    instances = [instance for node in config.nodes for instance in node.instances]
+    instances = config.instances
     names = [*members, *(node.name for node in config.nodes), *(each.name for each in instances)]
     for name in names:
         _require(
@@ -48,7 +48,7 @@ def validate(config: ClusterConfig, embedded: bool = False) -> None:
             f"the name {name!r} must be 1 to 63 letters, digits, dots, dashes or underscores",
         )
     _check_unique(names, "the name")
-    _check_unique((f"{each.host}:{each.port}" for each in listeners(config)), "the address")
+    _check_unique(_sockets(config), "the address")
     _check_security(config)
 
 
@@ -76,7 +76,16 @@ def listeners(config: ClusterConfig) -> Iterator[Listener]:
         yield Listener(owner, key, host, port)
 
 
-def check_nodes(nodes: list[NodeConfig]) -> None:
+def _sockets(config: ClusterConfig) -> Iterator[str]:
+    """One spelling for each port of each machine. A wildcard takes the port on its node's own."""
+    everyone = list(listeners(config))
+    machines = {each.owner: each.host for each in everyone if each.key == "address"}
+    for each in everyone:
+        host = machines[each.owner] if each.host in _WILDCARDS else each.host
+        yield f"{'127.0.0.1' if host == 'localhost' else host}:{each.port}"
+
+
+def _check_nodes(nodes: list[NodeConfig]) -> None:
     _require(any(node.role == "host" for node in nodes), 'no node has role = "host"')
     for node in nodes:
         _check_node(node)
@@ -142,9 +151,7 @@ def _check_node(node: NodeConfig) -> None:
 
 
 def _check_security(config: ClusterConfig) -> None:
-    digests = {
-        name: each.token_sha256 for name, each in config.tenants.items() if each.token_sha256
-    }
+    digests = {name: each.token_sha256 for name, each in config.token_holders.items()}
     for name, digest in digests.items():
         _require(
             re.fullmatch(r"[0-9a-f]{64}", digest),

@@ -9,16 +9,20 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import zstandard
 from msgspec import Struct
 from msgspec.structs import replace
 
+from stoker.cluster.data.identity import RUNNING_NODES, Identity
 from stoker.cluster.data.shape import SHAPE_KEY, Shape
+from stoker.cluster.data.usage import EVIDENCE, USAGE_KEY, Usage
+from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
 from stoker.host.storage.records import chunk_prefix, log_prefix, row_prefix
+from stoker.ledger.directory import DRAINING
 from stoker.ledger.durable import durable_file
 from stoker.ledger.interface import (
     TXN_BYTES_MAX,
@@ -32,9 +36,13 @@ from stoker.ledger.interface import (
 )
 from stoker.ledger.retry import patiently
 from stoker.ledger.snapshot import DATA, snapshot
+from stoker.ledger.vetting import IDENTITY_KEY
 from stoker.protocol import stored
 
 _MAGIC = b"stoker-backup\n"
+_STAMPS = (Range.key(SHAPE_KEY), Range.key(IDENTITY_KEY))
+_NOT_RESTORED = (*_STAMPS, *RUNNING_NODES, Range.prefix(DRAINING), Range.key(USAGE_KEY))
+"""The restored cluster has nodes of its own, and the restore writes the stamps and the usage."""
 
 
 class Header(Struct, tag=True):
@@ -55,6 +63,11 @@ class End(Struct, tag=True):
 _RECORD: Any = Header | Page | End
 
 
+class Summary(NamedTuple):
+    header: Header
+    usage: Usage
+
+
 async def back_up(ledgers: Sequence[Ledger], shards: int, path: Path) -> int:
     """Save each ledger as it was at one moment, while it runs. Returns the number of keys."""
     keys = 0
@@ -66,25 +79,38 @@ async def back_up(ledgers: Sequence[Ledger], shards: int, path: Path) -> int:
                 raise ConfigError("no node has used this ledger, so there is nothing to back up")
             stored.decode(stamp, Shape).require(Shape(shards, len(ledgers), position))
             async for items in snapshot(ledger, cuts):
-                write(page := Page(position, [item for item in items if item[0] != SHAPE_KEY]))
+                write(page := Page(position, [each for each in items if not _in(_STAMPS, each)]))
                 keys += len(page.items)
         write(End())
     return keys
+
+
+def _in(spans: Sequence[Range], item: tuple[bytes, bytes]) -> bool:
+    return any(start <= item[0] < end for start, end in spans)
 
 
 def _chunks_start(shard: int) -> bytes:
     return chunk_prefix(shard, "")[:-1]
 
 
-def read_header(path: Path) -> Header:
+def summarise(path: Path) -> Summary:
     """Reads the whole file, so that a damaged one is refused before anything is done with it."""
-    (header,) = (record for record in _reading(path) if isinstance(record, Header))
-    return header
+    evidence: Items = []
+    for record in _reading(path):
+        if isinstance(record, Header):
+            header = record
+        elif isinstance(record, Page):
+            evidence += [each for each in record.items if _in(EVIDENCE, each)]
+    usage = Usage.read(evidence)
+    if USAGE_KEY not in dict(evidence) and not usage.real_pools:
+        usage = replace(usage, pools_unknown=True)
+    return Summary(header, usage)
 
 
-async def restore(ledgers: Sequence[Ledger], shards: int, path: Path) -> Header:
-    """Fill ledgers that no node has used. Nodes refuse them until it has finished."""
-    header = read_header(path)
+async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) -> Summary:
+    """Fill ledgers that no node has used, as a new cluster. Nodes refuse them until it is done."""
+    header, usage = summary = summarise(path)
+    shards = config.shards
     if (header.shards, header.ledgers) != (shards, len(ledgers)):
         raise ConfigError(
             f"the backup has {header.shards} shards on {header.ledgers} ledger(s), and the "
@@ -107,11 +133,14 @@ async def restore(ledgers: Sequence[Ledger], shards: int, path: Path) -> Header:
     for record in _reading(path):
         if isinstance(record, Page):
             mark = marks[record.position]
-            for batch in _batches(record.items):
+            for batch in _batches([each for each in record.items if not _in(_NOT_RESTORED, each)]):
                 await _write(ledgers[record.position], mark, batch, mark)
+    await _write(ledgers[0], marks[0], [Put(USAGE_KEY, stored.encode(usage))], marks[0])
+    identity = Put(IDENTITY_KEY, stored.encode(Identity.draw(config)))
     for ledger, mark, shape in reversed(list(zip(ledgers, marks, shapes, strict=True))):
-        await _write(ledger, mark, [Put(SHAPE_KEY, stored.encode(shape))], stored.encode(shape))
-    return header
+        stamp = stored.encode(shape)
+        await _write(ledger, mark, [Put(SHAPE_KEY, stamp), identity], stamp)
+    return summary
 
 
 async def _read_stamp(ledger: Ledger) -> bytes | None:

@@ -1,7 +1,9 @@
 """Stamps on each ledger the numbers that decide where a session is stored."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import TypeVar
 
 from msgspec import Struct
 
@@ -12,7 +14,10 @@ from stoker.protocol import stored
 
 log = logging.getLogger(__name__)
 
+T = TypeVar("T")
+
 SHAPE_KEY = b"cluster/shape"
+_COMPLAINT_GAP_S = 5.0
 
 
 class Shape(Struct, frozen=True, omit_defaults=True):
@@ -39,14 +44,21 @@ async def check_shape(ledgers: Sequence[Ledger], shards: int) -> None:
     """Wait for the ledgers, and refuse a configuration that would look for sessions elsewhere."""
     for position, ledger in enumerate(ledgers):
         wanted = Shape(shards, len(ledgers), position)
-        (await _stamp(ledger, wanted)).require(wanted)
+        (await stamp_once(ledger, SHAPE_KEY, wanted)).require(wanted)
 
 
-async def _stamp(ledger: Ledger, shape: Shape) -> Shape:
-    guard, put = Guard(SHAPE_KEY, None), Put(SHAPE_KEY, stored.encode(shape))
+async def stamp_once(ledger: Ledger, key: bytes, value: T) -> T:
+    """Store the value unless the key has one, and return what it then has."""
+    write = partial(
+        ledger.txn, [Guard(key, None)], [Put(key, stored.encode(value))], [Range.key(key)]
+    )
+    return stored.decode((await until_answered(write)).reads[0][0][1], type(value))
+
+
+async def until_answered(call: Callable[[], Awaitable[T]]) -> T:
+    """Repeat a call for as long as the ledger takes to come up, and log why it has not."""
     while True:
         try:
-            done = await patiently(lambda: ledger.txn([guard], [put], [Range.key(SHAPE_KEY)]))
-            return stored.decode(done.reads[0][0][1], Shape)
+            return await patiently(call, _COMPLAINT_GAP_S)
         except LedgerUnavailable as error:
             log.warning("waiting for the ledger", extra={"cause": str(error)})

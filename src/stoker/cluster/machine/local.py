@@ -1,6 +1,7 @@
 """A whole cluster on this machine, each node its own process."""
 
 import asyncio
+import copy
 import os
 import sys
 from collections.abc import Iterable, Mapping, Sequence
@@ -54,6 +55,7 @@ class LocalCluster:
         self.children: dict[str, Child] = {}
         """The last start of each name, but for those stopped or killed through this object."""
         self._env = env or {}
+        self._written: ClusterConfig | None = None
         self.launches = dict(launches or {})
 
     @property
@@ -83,7 +85,9 @@ class LocalCluster:
             find_etcd()
         command = [sys.executable, "-m", "stoker", "node", str(self.config_path)]
         command += [] if self.members else ["--embedded"]
-        write_config(self.config, self.config_path)
+        if self.config != self._written:  # A restart must not undo an operator's edit of the file.
+            write_config(self.config, self.config_path)
+            self._written = copy.deepcopy(self.config)
         for name in names or self.members + self.nodes:
             if name not in self.children or self.children[name].exit_code is not None:
                 launch = self.launches.get(name, Launch())

@@ -1,82 +1,104 @@
-"""`stoker up` and `stoker dev`: a whole cluster for one app, on this machine."""
+"""`stoker up` and `stoker dev`: a whole cluster for one app, on this machine.
+
+The folder's `cluster.toml` is read before it is written again. It keeps its settings unless the
+command line names others, and each difference is announced. See journal/data-folders.md.
+"""
 
 import asyncio
 import contextlib
-import fcntl
 import os
+import shutil
 import socket
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
+from itertools import count, islice
 from pathlib import Path
 
-import msgspec
+from msgspec.structs import replace
 
 from stoker.cluster.admin import restore_backup
-from stoker.cluster.configuration.configfile import absolute_app, write_config
+from stoker.cluster.configuration.configfile import absolute_app, parse_config, write_config
 from stoker.cluster.configuration.layout import LOOPBACK, plan
 from stoker.cluster.configuration.starter import SANDBOX_SLOTS, model_name
-from stoker.cluster.configuration.validation import check_nodes
-from stoker.cluster.data.backup import read_header
+from stoker.cluster.configuration.tomlfile import naming, read_toml
+from stoker.cluster.configuration.validation import validate
+from stoker.cluster.data.backup import summarise
+from stoker.cluster.data.joining import start_afresh
+from stoker.cluster.data.ledgers import open_ledgers
+from stoker.cluster.data.shape import until_answered
+from stoker.cluster.data.usage import Usage, read_evidence
+from stoker.cluster.machine import carrying, folder
 from stoker.cluster.machine.local import LocalCluster
+from stoker.cluster.machine.tenants import TenantWatch
+from stoker.cluster.nodes.dryrun import check_policy
 from stoker.cluster.nodes.node import run_nodes
-from stoker.config import UNSTATED_SHARDS, ClusterConfig, InstanceConfig, LedgerConfig, shards_for
+from stoker.config import (
+    STANDIN_ENGINE,
+    ClusterConfig,
+    InstanceConfig,
+    NodeConfig,
+    shards_for,
+)
 from stoker.engines import open_engine
 from stoker.errors import ConfigError
 from stoker.ledger.binary import find_etcd
-from stoker.ledger.durable import durable_file
-from stoker.policy.registry import load_policy
-from stoker.protocol import stored
 from stoker.standins.server import Fleet, Served, serving
 from stoker.workflow.loading import load_app
 
 Say = Callable[[str], None]
 
 _STANDINS_A_POOL = 2
-_LEDGER_FILES = ("ledger.sqlite", "ledger-0-0", "ledger-0-1", "ledger-0-2")
+_HOSTS = _SANDBOXES = _GLOBALS = 2
+_WATCH_S = 0.5
 
 
 @dataclass(frozen=True, kw_only=True)
 class Wishes:
-    """What the command line asked for."""
+    """What the command line asked for. With None or no models, the folder's file decides."""
 
     app: str
     data: Path
     port: int
-    policy: str
+    policy: str | None
     models: list[InstanceConfig]
-    sandboxes: int
+    sandboxes: int | None
     restore: Path | None
+    hosts: int | None = None
+
+    @property
+    def file(self) -> Path:
+        return self.data / "cluster.toml"
 
 
-async def up(wishes: Wishes, hosts: int, say: Say) -> None:
+async def up(wishes: Wishes, say: Say) -> None:
     """Run each node as its own process, until cancelled."""
     find_etcd()
-    with _locked(wishes.data):
-        async with _instances(wishes, say) as (models, sandboxes):
-            groups = [*([models] if models else []), *([each] for each in sandboxes)]
-            ledgers = _ledgers(wishes.data / "ledger-addresses.json")
-            config = _configure(wishes, groups, ledgers, hosts=hosts, globals=2)
-            cluster = LocalCluster(config)
-            say(f"Starting {len(cluster.members)} ledger replicas and {len(cluster.nodes)} nodes.")
-            if hosts > config.shards:
-                say(f"This data has {config.shards} shards, so only that many hosts will work.")
-            say(f"Logs are in {cluster.data / 'logs'}.")
-            try:
-                if wishes.restore:
-                    cluster.start(*cluster.members)
-                    await cluster.wait_ready()
-                    say(await restore_backup(config, wishes.restore))
-                cluster.start()
-                await cluster.wait_ready()
-                say(f"Ready at {cluster.urls[0]}. Press Ctrl-C to stop.")
-                await _restart_the_dead(cluster, say)
-            finally:
-                await cluster.stop()
+    async with _configured(wishes, say, embedded=False) as config:
+        cluster = LocalCluster(config)
+        say(f"Starting {len(cluster.members)} ledger replicas and {len(cluster.nodes)} nodes.")
+        if len(cluster.urls) > config.shards:
+            say(f"This data has {config.shards} shards, so only that many hosts will work.")
+        say(f"Logs are in {cluster.data / 'logs'}.")
+        try:
+            cluster.start(*cluster.members)
+            await cluster.wait_ready()
+            await _open_data(wishes, config, say)
+            cluster.start()
+            await cluster.wait_ready()
+            say(f"Ready at {cluster.urls[0]}. Press Ctrl-C to stop.")
+            await _supervise(cluster, TenantWatch(wishes.file, config, say), say)
+        finally:
+            await cluster.stop()
 
 
-async def _restart_the_dead(cluster: LocalCluster, say: Say) -> None:
+async def _supervise(cluster: LocalCluster, tenants: TenantWatch, say: Say) -> None:
     while True:
-        await asyncio.sleep(1)
+        await asyncio.sleep(_WATCH_S)
+        if tenants.changed():
+            hosts = [node.name for node in cluster.config.nodes if node.role == "host"]
+            await cluster.stop(*hosts)  # Together, so that none is left open.
+            cluster.start(*hosts)
         for name, child in list(cluster.children.items()):
             if child.exit_code is not None:
                 say(f"{name} exited with code {child.exit_code}; restarting it. See {child.log}.")
@@ -85,74 +107,156 @@ async def _restart_the_dead(cluster: LocalCluster, say: Say) -> None:
 
 async def dev(wishes: Wishes, say: Say) -> None:
     """Run every part in this process until cancelled."""
-    with _locked(wishes.data):
-        async with _instances(wishes, say) as (models, sandboxes):
-            groups = [[*models, *sandboxes]]
-            config = _configure(wishes, groups, [], hosts=1, globals=1)
-            for node in config.nodes[1:]:
-                node.http = ""
-            write_config(config, wishes.data / "cluster.toml")
-            say(f"The ledger has one replica, in {wishes.data}. `stoker up` runs three.")
-            if wishes.restore:
-                say(await restore_backup(config, wishes.restore))
-
-            def announce() -> None:
-                say(f"Ready at http://{config.nodes[0].http}. Press Ctrl-C to stop.")
-
-            await run_nodes(config, config.nodes, announce)
+    async with _configured(wishes, say, embedded=True) as config:
+        write_config(config, wishes.file)
+        say(f"The ledger has one replica, in {wishes.data}. `stoker up` runs three.")
+        await _open_data(wishes, config, say)
+        url = f"{'https' if config.tls else 'http'}://{config.nodes[0].http}"
+        announce = partial(say, f"Ready at {url}. Press Ctrl-C to stop.")
+        tenants = TenantWatch(wishes.file, config, say)
+        while True:
+            async with asyncio.TaskGroup() as tasks:
+                nodes = tasks.create_task(run_nodes(tenants.config, config.nodes, announce))
+                while not tenants.changed():  # noqa: ASYNC110
+                    await asyncio.sleep(_WATCH_S)
+                nodes.cancel()
 
 
-def _configure(
-    wishes: Wishes,
-    groups: list[list[InstanceConfig]],
-    ledgers: list[LedgerConfig],
-    hosts: int,
-    globals: int,
-) -> ClusterConfig:
-    load_policy(wishes.policy)
-    base = ClusterConfig(
-        app=absolute_app(wishes.app, Path.cwd()),
-        data=str(wishes.data.resolve()),
-        policy=wishes.policy,
-        shards=_shards(wishes, hosts),
-        ledgers=ledgers,
-    )
-    config = plan(base, groups, hosts=hosts, globals=globals, ledgers=0)
-    if wishes.port:
-        try:
-            socket.create_server((LOOPBACK, wishes.port)).close()
-        except OSError as error:
-            cause = os.strerror(error.errno or 0)
-            raise ConfigError(f"port {wishes.port}: {cause}. Choose another with --port") from None
-        config.nodes[0].http = f"{LOOPBACK}:{wishes.port}"
-    check_nodes(config.nodes)
-    return config
+async def _open_data(wishes: Wishes, config: ClusterConfig, say: Say) -> None:
+    if wishes.restore:
+        say(await restore_backup(config, wishes.restore))
+    async with open_ledgers(config) as (ledger,):
+        usage = Usage.read(await until_answered(partial(read_evidence, ledger)))
+        _refuse_standins(usage, config)
+        for pool in dict.fromkeys(each.pool for each in carrying.real_models_of(config)):
+            if usage.real_pools.get(pool) is False:
+                say(
+                    f"Warning: until now STAND-INS served {pool}. Sessions that began on them keep "
+                    "their made-up replies, and the real model will read those. To start clean, "
+                    "pass a new --data."
+                )
+        await start_afresh(config, ledger)
+
+
+def _refuse_standins(usage: Usage, config: ClusterConfig) -> None:
+    for each in config.instances:
+        if each.engine == STANDIN_ENGINE and usage.may_be_real(each.pool):
+            used = "used" if each.pool in usage.real_pools else "may have used"
+            raise ConfigError(
+                f"these sessions {used} a real model for {each.pool}, and stand-ins would give "
+                f"them made-up replies. Add --model {each.pool}=URL, or for new sessions on "
+                "stand-ins, pass a new --data"
+            )
 
 
 @contextlib.asynccontextmanager
-async def _instances(
-    wishes: Wishes, say: Say
-) -> AsyncIterator[tuple[list[InstanceConfig], list[InstanceConfig]]]:
-    """The model servers and the sandboxes. Stand-ins serve for the length of the block."""
+async def _configured(wishes: Wishes, say: Say, embedded: bool) -> AsyncIterator[ClusterConfig]:
+    """The folder is locked, and stand-ins serve, for the length of the block."""
+    async with contextlib.AsyncExitStack() as stack:
+        stack.enter_context(folder.locked(wishes.data))
+        has_file = wishes.file.exists()
+        earlier = parse_config(wishes.file) if has_file else ClusterConfig(app="")
+        backup = summarise(wishes.restore) if wishes.restore else None
+        hosts_before = sum(node.role == "host" for node in earlier.nodes) if earlier.ledgers else 0
+        hosts = 1 if embedded else wishes.hosts or hosts_before or _HOSTS
+        stated = earlier.shards if has_file and "shards" in read_toml(wishes.file) else None
+        ledgers = (
+            [] if embedded and not earlier.ledgers else folder.ledgers(wishes.data, earlier.ledgers)
+        )
+        base = replace(
+            earlier,
+            app=absolute_app(wishes.app, Path.cwd()),
+            data=str(wishes.data.resolve()),
+            policy=wishes.policy or earlier.policy,
+            shards=folder.shards(
+                wishes.data, shards_for(hosts), stated, backup.header.shards if backup else None
+            ),
+            ledgers=[] if embedded else ledgers,
+        )
+        if backup and backup.usage.tenants and not (base.tenants or base.allow_open):
+            base.tenants = backup.usage.tenants
+            say(f"The backup's tenants keep their tokens. They are now in {wishes.file}.")
+        if not embedded:
+            stack.enter_context(folder.own_ledger(base))
+        models = await stack.enter_async_context(_models(wishes, earlier, say))
+        config = _lay_out(wishes, base, models, hosts)
+        with naming(wishes.file) if has_file else contextlib.nullcontext():
+            validate(config, embedded)
+            check_policy(config)
+        if backup:
+            _refuse_standins(backup.usage, config)
+        if has_file:
+            _announce_differences(wishes.file, earlier, config, say)
+        yield config
+
+
+def _announce_differences(
+    path: Path, earlier: ClusterConfig, config: ClusterConfig, say: Say
+) -> None:
+    kept = shutil.copyfile(path, path.with_suffix(".previous.toml"))
+    if found := list(carrying.differences(earlier, config)):
+        say("\n  ".join([f"This start changes {path}. The earlier file is {kept}.", *found]))
+
+
+def _lay_out(
+    wishes: Wishes, base: ClusterConfig, models: list[InstanceConfig], hosts: int
+) -> ClusterConfig:
+    sandboxes = carrying.sandboxes_of(base)
+    taken = {each.name for each in sandboxes}
+    names = (name for n in count() if (name := f"sandbox-{n}") not in taken)
+    wanted = wishes.sandboxes or len(sandboxes) or _SANDBOXES
+    sandboxes += [InstanceConfig(name=name, slots=SANDBOX_SLOTS) for name in islice(names, wanted)]
+    del sandboxes[wanted:]
+    if base.ledgers:
+        groups = [*([models] if models else []), *([each] for each in sandboxes)]
+        config = plan(base, groups, hosts=hosts, globals=_GLOBALS, ledgers=0)
+    else:
+        config = plan(base, [[*models, *sandboxes]], hosts=1, globals=1, ledgers=0)
+        for node in config.nodes[1:]:
+            node.http = ""
+    config.nodes = carrying.carry_nodes(base.nodes, config.nodes)
+    if wishes.port:
+        _serve_clients_on(wishes.port, config.nodes[0])
+    return config
+
+
+def _serve_clients_on(port: int, host: NodeConfig) -> None:
+    try:
+        socket.create_server((LOOPBACK, port)).close()
+    except OSError as error:
+        cause = os.strerror(error.errno or 0)
+        raise ConfigError(f"port {port}: {cause}. Choose another with --port") from None
+    host.http = f"{host.http.rpartition(':')[0]}:{port}"
+
+
+@contextlib.asynccontextmanager
+async def _models(
+    wishes: Wishes, earlier: ClusterConfig, say: Say
+) -> AsyncIterator[list[InstanceConfig]]:
+    """The model servers. Stand-ins serve for the length of the block."""
     pools = load_app(wishes.app).pools
-    sandboxes = [
-        InstanceConfig(name=f"sandbox-{n}", slots=SANDBOX_SLOTS) for n in range(wishes.sandboxes)
-    ]
-    if wishes.models or not pools:
-        await _check_models(wishes.models, pools)
-        yield wishes.models, sandboxes
+    models = wishes.models or [m for m in carrying.real_models_of(earlier) if m.pool in pools]
+    if models or not pools:
+        await _check_models(models, pools)
+        if models and not wishes.models:
+            urls = ", ".join(f"{each.pool}={each.url}" for each in models)
+            say(f"No --model was given, so the servers in {wishes.file} are used: {urls}")
+        yield models
         return
     say(
         f"No --model was given, so {', '.join(pools)} will be served by STAND-INS, "
         f"whose replies are made up. For real ones, add --model {pools[0]}=URL."
     )
-    named = {model_name(pool, n): pool for pool in pools for n in range(_STANDINS_A_POOL)}
-    async with serving(Fleet([Served(name) for name in named])) as urls:
-        models = [
-            InstanceConfig(name=name, pool=pool, url=urls[name], engine="standin", slots=64)
-            for name, pool in named.items()
-        ]
-        yield models, sandboxes
+    before = {(each.name, each.pool): each for each in earlier.instances}
+    standins = [
+        before.get((name := model_name(pool, n), pool))
+        or InstanceConfig(name=name, pool=pool, engine=STANDIN_ENGINE, slots=64)
+        for pool in pools
+        for n in range(_STANDINS_A_POOL)
+    ]
+    fleet = Fleet([Served(each.name, carrying.port_if_free(each.url)) for each in standins])
+    async with serving(fleet) as served:
+        yield [replace(each, url=served[each.name]) for each in standins]
 
 
 async def _check_models(models: Sequence[InstanceConfig], pools: list[str]) -> None:
@@ -164,43 +268,3 @@ async def _check_models(models: Sequence[InstanceConfig], pools: list[str]) -> N
     for pool in pools:
         if not any(model.pool == pool for model in models):
             raise ConfigError(f"the app's pool {pool!r} has no server: add --model {pool}=URL")
-
-
-def _ledgers(path: Path) -> list[LedgerConfig]:
-    """etcd's members know each other by address, so these are chosen only once."""
-    if not path.exists():
-        with durable_file(path) as file:
-            file.write(msgspec.json.encode(plan(ClusterConfig(app="")).ledgers))
-    return msgspec.json.decode(path.read_bytes(), type=list[LedgerConfig])
-
-
-def _shards(wishes: Wishes, hosts: int) -> int:
-    """The count is final once the folder holds a ledger. A backup brings its own."""
-    path = wishes.data / "shards"
-    saved = read_header(wishes.restore).shards if wishes.restore else None
-    if not any((wishes.data / name).exists() for name in _LEDGER_FILES):
-        with durable_file(path) as file:
-            file.write(stored.encode(shards_for(hosts) if saved is None else saved))
-    count = stored.decode(path.read_bytes(), int) if path.exists() else UNSTATED_SHARDS
-    if saved not in (None, count):
-        raise ConfigError(
-            f"the backup has {saved} shards and {wishes.data} has {count}: pass a new --data"
-        )
-    return count
-
-
-@contextlib.contextmanager
-def _locked(folder: Path) -> Iterator[None]:
-    try:
-        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        lock = (folder / "lock").open("w")
-    except OSError as error:
-        raise ConfigError(f"cannot use {folder} for data: {error.strerror}") from None
-    with lock:
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise ConfigError(
-                f"another Stoker is running on {folder}: stop it, or pass another --data"
-            ) from None
-        yield

@@ -7,8 +7,8 @@ import secrets
 from collections.abc import Callable
 
 from stoker.api.server import serve
+from stoker.cluster.data.joining import join
 from stoker.cluster.data.ledgers import open_ledgers
-from stoker.cluster.data.shape import check_shape
 from stoker.cluster.nodes.garbage import collect_garbage
 from stoker.config import SANDBOX_POOL, ClusterConfig, NodeConfig
 from stoker.context import NodeContext
@@ -41,15 +41,25 @@ async def run_nodes(
         for ledger in ledgers:
             if isinstance(ledger, EtcdLedger):
                 tasks.create_task(ledger.fail_if_rewound())
-        await check_shape(ledgers, config.shards)
+        warnings: dict[str, str] = {}
+        cluster = await join(config, nodes, ledgers, warnings)
         hosts = []
         for node in nodes:
-            endpoint = TcpEndpoint(node.address, config.tls)
+            endpoint = TcpEndpoint(node.address, config.tls, cluster)
+            if node is nodes[0]:  # It speaks for the ledgers, which the process's nodes share.
+                endpoint.warnings = warnings
             stack.push_async_callback(endpoint.close)
             incarnation = f"{node.name}.{secrets.token_hex(6)}"
             policy = load_policy(config.policy)
             ctx = NodeContext(
-                config, node, incarnation, endpoint, ledgers, policy, counters=endpoint.counters
+                config,
+                node,
+                incarnation,
+                endpoint,
+                ledgers,
+                policy,
+                counters=endpoint.counters,
+                warnings=endpoint.warnings,
             )
             if host := _start(ctx, tasks, stack):
                 hosts.append(host)

@@ -1,0 +1,83 @@
+"""What a cluster's data was served with, so that a later start cannot quietly serve it with less.
+
+The record is in the first ledger, and so in every backup.
+"""
+
+from collections.abc import Collection, Iterable
+
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from stoker.config import SANDBOX_POOL, STANDIN_ENGINE, ClusterConfig, TenantConfig
+from stoker.errors import ConfigError
+from stoker.ledger.directory import MEMBERS, Member
+from stoker.ledger.interface import Guard, Items, Ledger, Put, Range
+from stoker.protocol import stored
+
+USAGE_KEY = b"cluster/usage"
+EVIDENCE = (Range.key(USAGE_KEY), Range.prefix(MEMBERS))
+"""The keys that `Usage.read` needs."""
+
+
+class Usage(Struct, frozen=True):
+    real_pools: dict[str, bool] = field(default_factory=dict)
+    """For each model pool that has been served, whether a real model ever served it."""
+    pools_unknown: bool = False
+    """The data is from a backup that does not show what served its pools."""
+    tenants: dict[str, TenantConfig] | None = None
+    """Those with tokens, when a host last started. None if no host has recorded them."""
+
+    @classmethod
+    def read(cls, items: Items) -> "Usage":
+        """Release 0.3.0 kept no record. Its directory lists the model servers, and of those only
+        the stand-ins take retention hints."""
+        if (record := dict(items).get(USAGE_KEY)) is not None:
+            return stored.decode(record, cls)
+        members = (stored.decode(value, Member) for _, value in items)
+        instances = (each for member in members for each in member.instances)
+        return cls()._with_pools((each.pool, not each.hints) for each in instances)
+
+    def after(self, config: ClusterConfig, serves_clients: bool) -> "Usage":
+        """The record once a node has started with this file. Raises if the file would leave a
+        cluster that had tokens open to all."""
+        usage = self._with_pools((i.pool, i.engine != STANDIN_ENGINE) for i in config.instances)
+        if not serves_clients:
+            return usage
+        check_stays_closed(self.tenants or {}, config)
+        return replace(usage, tenants=config.token_holders)
+
+    def may_be_real(self, pool: str) -> bool:
+        return self.real_pools.get(pool, self.pools_unknown)
+
+    def _with_pools(self, served: Iterable[tuple[str, bool]]) -> "Usage":
+        pools = dict(self.real_pools)
+        for pool, real in served:
+            if pool != SANDBOX_POOL:
+                pools[pool] = real or pools.get(pool, False)
+        return replace(self, real_pools=pools)
+
+
+def check_stays_closed(had: Collection[str], config: ClusterConfig) -> None:
+    """Raise if a cluster that had these tenants would become open without having asked to."""
+    if had and not config.token_holders and not config.allow_open:
+        raise ConfigError(
+            f"this cluster had tenants with tokens ({', '.join([*had][:5])}), and its file now "
+            "has none, so every user of the machine would be an operator. Add one with "
+            "`stoker token`, or put `allow_open = true` at the top of the file"
+        )
+
+
+async def read_evidence(ledger: Ledger) -> Items:
+    return [item for items in await ledger.read(EVIDENCE) for item in items]
+
+
+async def record_usage(ledger: Ledger, config: ClusterConfig, serves_clients: bool) -> None:
+    """Safe to repeat. It writes only if the record changes."""
+    while True:
+        items = await read_evidence(ledger)
+        before = dict(items).get(USAGE_KEY)
+        after = stored.encode(Usage.read(items).after(config, serves_clients))
+        if after == before:
+            return
+        if (await ledger.txn([Guard(USAGE_KEY, before)], [Put(USAGE_KEY, after)])).ok:
+            return
