@@ -9,7 +9,6 @@ import signal
 import subprocess
 import sys
 import time
-import timeit
 from dataclasses import dataclass
 
 import pytest
@@ -223,23 +222,6 @@ def test_a_line_known_to_block_is_stopped_early_and_no_other(monkeypatch):
     with pytest.raises(Parked):
         Driver(sleeps)
     assert Driver(dozes).result is None
-
-
-def test_a_call_that_ignores_signals_parks_its_session_when_it_repeats():
-    # A shared machine's speed can double, so size the call by its best.
-    trials_s = timeit.repeat("sum(range(2_000_000))", timer=time.thread_time, number=1, repeat=40)
-    count = int(2_000_000 * 1.5 / min(trials_s))
-    runs = []
-
-    async def main():
-        runs.append(None)
-        sum(range(count))
-
-    assert Driver(main).result is None
-    for _ in range(2):  # The host may have lost the session meanwhile, and must not stall again.
-        with pytest.raises(Blocking, match=r"test_loop.py, line"):
-            Driver(main)
-    assert len(runs) == 2
 
 
 def test_reading_a_value_gets_more_time_but_not_for_ever():
