@@ -1,6 +1,7 @@
 """The agent behind each `X-Session-ID`: an ordinary workflow that makes a model call a request."""
 
 import asyncio
+from collections import defaultdict
 from typing import Any
 
 import msgspec
@@ -27,6 +28,27 @@ OVERDUE = 4
 app = App("gateway", version=orders.VERSION)
 
 
+class _Text:
+    """A request's lines, split as its parts arrive so that the last part costs no more."""
+
+    def __init__(self) -> None:
+        self.lines: list[bytes] = []
+        self.part_count = 0
+        self._unfinished: list[bytes] = []
+
+    def add(self, text: str) -> int:
+        """Returns its size in bytes."""
+        data = text.encode()
+        *lines, rest = data.split(b"\n")
+        if lines:
+            lines[0] = b"".join([*self._unfinished, lines[0]])
+            self._unfinished.clear()
+        self._unfinished.append(rest)
+        self.lines += lines
+        self.part_count += 1
+        return len(data)
+
+
 class _Desk:
     def __init__(self, memory: Memory) -> None:
         self.memory = memory
@@ -40,7 +62,8 @@ class _Desk:
         began alike there, which its timeline would show."""
         self._old_threads = Threads(seed=0)
         self._options: dict[str, dict[str, Any]] = {}
-        self._parts: dict[str, list[bytes]] = {}
+        self._texts = defaultdict[str, _Text](_Text)
+        """Of the requests whose last part is still to come."""
 
     @property
     def weight(self) -> float:
@@ -48,32 +71,30 @@ class _Desk:
 
     @property
     def may_shed(self) -> bool:
-        return not self.calls.futures and self.weight >= (OVERDUE if self._parts else 1)
+        return not self.calls.futures and self.weight >= (OVERDUE if self._texts else 1)
 
     def take(self, order: Order) -> None:
         self.taken += 1
         match order:
             case Request():
-                self._taken_bytes += len(order.text)
-                self._take_request(order)
+                self._taken_bytes += self._texts[order.id].add(order.text)
+                self._take_request(order, self._texts.pop(order.id))
             case Part():
-                self._parts.setdefault(order.id, []).append(part := order.text.encode())
-                self._taken_bytes += len(part)
+                self._taken_bytes += self._texts[order.id].add(order.text)
             case Abort():
-                self._parts.pop(order.id, None)
+                self._texts.pop(order.id, None)
                 self.calls.leave(order)
             case Ask():
                 self._taken_bytes += len(msgspec.json.encode(order))
                 self._take_old_request(order)
 
-    def _take_request(self, request: Request) -> None:
-        parts = self._parts.pop(request.id, [])
+    def _take_request(self, request: Request, text: _Text) -> None:
         if self.calls.join(request):
             return
-        if len(parts) != request.part_count:
+        if text.part_count != request.part_count + 1:
             self._tell(Missing(request.id, base=False, options=False))
             return
-        lines = b"".join([*parts, request.text.encode()]).split(b"\n")[:-1]
+        lines = text.lines
         if request.option_count is not None:
             pairs = (line.partition(b" ") for line in lines[: request.option_count])
             given = {name.decode(): msgspec.Raw(value) for name, _, value in pairs}

@@ -25,7 +25,7 @@ class EncodedChat(Chat):
         log = self._log
 
         def add(_: object = None) -> None:
-            log.extend(messages)
+            log.state.transcript.extend(messages)
             log.count = len(log.state.transcript)
 
         if self._lane:

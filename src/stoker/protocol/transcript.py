@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterable
 from functools import lru_cache
+from itertools import accumulate
 
 from xxhash import xxh3_64_intdigest
 
@@ -43,6 +44,15 @@ class Transcript:
         self.messages.append(message)
         self.digests.append(xxh3_64_intdigest(message, self.digests[-1]))
         self.sizes.append(self.sizes[-1] + len(message))
+
+    def extend(self, messages: list[bytes]) -> None:
+        """As `append` for each, but quicker for many."""
+        for message in messages[:_OPENING_MESSAGES]:
+            self.append(message)
+        rest, digest = messages[_OPENING_MESSAGES:], self.digests[-1]
+        self.messages += rest
+        self.digests += [digest := xxh3_64_intdigest(message, digest) for message in rest]
+        self.sizes += accumulate(map(len, rest), initial=self.sizes.pop())
 
     def starts_with(self, count: int, digest: int) -> bool:
         return count < len(self.digests) and self.digests[count] == digest
