@@ -8,12 +8,25 @@ import pytest
 from hypothesis import HealthCheck, settings
 
 from stoker.errors import ConfigError
+from stoker.host.core.machine import HostCore
 from stoker.ledger.binary import find_etcd
 
 settings.register_profile(
     "seeded", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow]
 )
 settings.load_profile("seeded")
+
+
+@pytest.fixture(autouse=True)
+def hosts_check_their_invariants(monkeypatch):
+    """After every event, in each host that runs in the test's own process."""
+    handle = HostCore.handle
+
+    def checking(core, event, now, wall):
+        handle(core, event, now, wall)
+        core.check_invariants()
+
+    monkeypatch.setattr(HostCore, "handle", checking)
 
 
 @pytest.fixture(scope="session")

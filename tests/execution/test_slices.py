@@ -4,11 +4,11 @@ import asyncio
 from functools import wraps
 
 import pytest
+from stoker.host.sessions.excerpts import Excerpt
 
 import stoker
 from stoker.errors import BadRequest, NotFound
 from stoker.host.execution.interface import CALLS_A_PIECE_MAX, AgentParked
-from stoker.host.sessions.excerpts import Excerpt
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Status
 from stoker.sim.loop import run
 from tests.execution.rig import running

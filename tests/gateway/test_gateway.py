@@ -12,7 +12,7 @@ from aiohttp import web
 from stoker.errors import Refused, Unavailable
 from stoker.gateway import agent, bodies, relay, replies, threads
 from stoker.gateway.orders import Failed
-from stoker.host.sessions import session as host_session
+from stoker.host.core import proposals as host_session
 from stoker.protocol import requests as rq
 from stoker.standins.server import Fleet, Served, serving
 from stoker.standins.spec import ModelSpec

@@ -8,7 +8,7 @@ import pytest
 import stoker
 from stoker import sim
 from stoker.config import InstanceConfig
-from stoker.host.sessions import excerpts
+from stoker.host.core import excerpts
 from stoker.host.storage.history import weight
 from stoker.host.storage.packing import pack, unpack
 from stoker.protocol.outcomes import OK, Entry
@@ -71,7 +71,8 @@ def test_shared_results_are_replayed_from_memory_and_from_the_ledger(crash):
                 )
                 values = [type(entry.value) for entry in held.history.journals["0"]]
                 assert values.count(excerpts.Excerpt) == 2
-                held.unload()
+                (host,) = (h for h in c.hosts.values() if held.shard.number in h._rt.shards)
+                host._rt._core._sessions.forget(held)
             await session.send(None)
             assert await session.result() == [noise("a", 2000), noise("b", 2000)]
 

@@ -1,4 +1,4 @@
-from stoker.host.patience import REMEMBERED_S, Patience
+from stoker.host.core.patience import REMEMBERED_S, Patience
 
 
 def test_wrong_guesses_lengthen_the_wait_and_are_then_forgotten():

@@ -118,7 +118,7 @@ async def test_a_cancellation_is_not_lost_to_a_restart(c, delay_ms):
 @pytest.mark.parametrize("ending", ["cancel", "close"])
 @simulated()
 async def test_a_wide_fan_out_can_be_ended_while_it_is_still_starting(c, monkeypatch, ending):
-    monkeypatch.setattr("stoker.host.sessions.agents.LAUNCHES_MAX", 2)
+    monkeypatch.setattr("stoker.host.core.agents.LAUNCHES_MAX", 2)
     for delay_ms in (0, 3, 10, 30, 60):
         s = await c.user.open("restless", {"width": 150})
         await asyncio.sleep(delay_ms / 1000)
@@ -180,7 +180,7 @@ async def test_the_inbox_has_a_limit(c):
 
 @simulated()
 async def test_a_session_that_outgrows_its_limit_fails_alone(c, monkeypatch):
-    monkeypatch.setattr("stoker.host.sessions.session.SESSION_BYTES_MAX", 100_000)
+    monkeypatch.setattr("stoker.host.core.proposals.SESSION_BYTES_MAX", 100_000)
     neighbour, s = await c.user.open("mirror", {}), await c.user.open("hoarder", {"size": 30_000})
     with pytest.raises(SessionFailed, match="TooLarge"):
         await s.result()

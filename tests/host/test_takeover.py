@@ -154,7 +154,7 @@ async def test_a_step_whose_holder_dies_meanwhile_is_sent_on_when_its_session_re
     await reach(lambda: resumed)
     c.kill("instances-0")
     await reach(lambda: not shard.recovering)
-    holders = {step.instance for step in heir._rt.dispatch.steps.values()}
+    holders = {step.instance for step in heir._rt.state.steps.values()}
     assert holders == {"box-1"} and max(c.runs.values()) == 2
     assert [await s.result() for s in sessions] == [f"{s.id}@1" for s in sessions]
 

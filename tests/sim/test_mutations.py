@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import pytest
 
-from stoker.host.sessions.session import Session
+from stoker.host.core.sessions import Sessions
 from stoker.host.storage.committer import Committer
 from stoker.host.storage.folding import Folder
 from stoker.ledger.interface import LedgerUnavailable, Put
@@ -59,7 +59,7 @@ def reuse_a_wrong_cache_block(patch):
 
 
 def skip_the_lease_wait(patch):
-    patch.setattr("stoker.host.sessions.binder.LEASE_WAIT_S", 0.0)
+    patch.setattr("stoker.host.core.bindings.LEASE_WAIT_S", 0.0)
 
 
 def keep_a_cancelled_calls_state(patch):
@@ -75,9 +75,13 @@ def keep_a_cancelled_calls_state(patch):
 
 
 def forget_message_ids(patch):
-    post = Session.post
+    post = Sessions.post
     serial = iter(range(1 << 30))
-    patch.setattr(Session, "post", lambda self, _, value: post(self, f"m{next(serial)}", value))
+    patch.setattr(
+        Sessions,
+        "post",
+        lambda self, session, _, *body: post(self, session, f"m{next(serial)}", *body),
+    )
 
 
 def trim_the_log_without_folding(patch):

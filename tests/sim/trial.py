@@ -37,7 +37,7 @@ KNOBS = {
     "stoker.host.shards.holdings.UNLOAD_SESSIONS": 1,
     "stoker.host.shards.holdings.UNLOAD_GAP_S": 0.3,
     "stoker.host.storage.log.PIECE_BYTES": 150,
-    "stoker.host.sessions.session.LONG_SLEEP_S": 0.5,
+    "stoker.host.core.sessions.LONG_SLEEP_S": 0.5,
     "stoker.sandbox.node.SWEEP_S": 2.0,
     "stoker.host.shards.recovery.SLICE_BYTES": 10_000,
     "stoker.host.shards.recovery.SLICE_GAP_S": 0.2,

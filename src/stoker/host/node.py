@@ -6,16 +6,18 @@ from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from functools import partial
 from statistics import quantiles
-from typing import Any
+from typing import cast
 
 from stoker.context import NodeContext
 from stoker.errors import Unavailable
+from stoker.host.core import events
+from stoker.host.execution.executor import WorkerSpec
 from stoker.host.runtime import Runtime
 from stoker.host.serving.door import Door
 from stoker.host.serving.forwarding import Forwarder
 from stoker.host.serving.frontdesk import FrontDesk
 from stoker.host.serving.service import Service
-from stoker.host.serving.views import session_counts, timeline_of
+from stoker.host.serving.views import session_counts, timeline_with
 from stoker.host.shards.holdings import Holdings
 from stoker.host.shards.ownership import BEAT_S, Ownership
 from stoker.ledger.directory import Directory, Member
@@ -30,13 +32,22 @@ from stoker.workflow.calls import Program
 LEDGER_HEALTH_S = 5.0
 RETURNING_S = 60.0
 TICK_MAX_S = 0.1
+_FROM_CONTROLLERS = frozenset(
+    (steps.Done, steps.Need, steps.Returned, steps.Moved, steps.Tokens, steps.Released)
+)
 _SECRET = b"door/secret"
 
 
 class Host:
     """Satisfies `protocol.requests.Sessions`."""
 
-    def __init__(self, ctx: NodeContext, program: Program, builtin: Program | None = None) -> None:
+    def __init__(
+        self,
+        ctx: NodeContext,
+        program: Program,
+        builtin: Program | None = None,
+        workers: WorkerSpec | None = None,
+    ) -> None:
         """`builtin` has agents of Stoker's own, which no deploy of the app touches."""
         self._ctx = ctx
         self._program = program
@@ -53,8 +64,8 @@ class Host:
         self._heard_s: dict[str, float] = {}
         """When each member's incarnation was last known to be alive."""
 
-        self._rt = rt = Runtime(ctx, program, asyncio.get_running_loop())
-        rt.programs |= builtin.versions() if builtin else {}
+        ours = builtin.versions() if builtin else {}
+        self._rt = rt = Runtime(ctx, program.versions() | ours, ours.keys(), workers)
         self._door = Door(rt)
         self._holdings = Holdings(ctx, rt, self._spawn, self._draining, self._poke_hosts)
         self._ownership = Ownership(ctx, self._holdings, self._forwarder.on_moved)
@@ -68,14 +79,6 @@ class Host:
             forwarder=self._forwarder,
             cluster_stats=self._cluster_stats,
         )
-        self._from_controllers: dict[type, Callable[[Any], None]] = {
-            steps.Done: rt.dispatch.on_done,
-            steps.Need: rt.dispatch.on_need,
-            steps.Returned: rt.dispatch.on_returned,
-            steps.Moved: rt.dispatch.on_moved,
-            steps.Tokens: self._on_tokens,
-            steps.Released: self._on_released,
-        }
 
     async def run(self) -> None:
         try:
@@ -83,6 +86,7 @@ class Host:
                 self._running = True
                 await self._ctx.endpoint.listen(self._receive)
                 await self._prepare()
+                self._spawn(self._rt.executor.run())
                 for committer in self._holdings.committers:
                     self._spawn(committer.run())
                 self._spawn(self._holdings.rounds.ask())
@@ -98,6 +102,7 @@ class Host:
         finally:
             self._running = False
             self._holdings.stop_all()
+            self._rt.stop()
 
     async def ask(self, request: rq.Request) -> rq.Reply:
         if not self._running:
@@ -114,22 +119,23 @@ class Host:
     def work(self) -> int:
         """A rough measure of what it holds in memory."""
         resident = sum(len(shard.sessions) for shard in self._rt.shards.values())
-        return resident + len(self._rt.dispatch.steps)
+        return resident + len(self._rt.state.steps)
 
     def stats(self) -> rq.HostStats:
         rt = self._rt
         latencies = [s * 1000 for c in self._holdings.committers for s in c.latencies_s]
         cuts = quantiles(latencies, n=100, method="inclusive") if len(latencies) > 1 else [0.0] * 99
-        agents = sum(len(s.agents.live) - 1 for s in rt.working.values() if s.agents)
+        agents = sum(len(s.tree.live) - 1 for s in rt.state.working.values() if s.tree)
         return rq.HostStats(
             self._ctx.node.name, len(rt.shards), session_counts(rt),
-            len(rt.dispatch.steps) + agents, dict(rt.counters), cuts[49], cuts[98],
+            len(rt.state.steps) + agents, dict(rt.counters), cuts[49], cuts[98],
             self._ownership.confirmed, self._summary,
             [*self._ctx.warnings.values(), *rt.fleet.warnings(rt.now())],
         )  # fmt: skip
 
     def observe_turns(self, observer: Callable[[Callable[[], rq.Timeline]], None]) -> None:
-        self._rt.on_turn_ended = lambda session: observer(partial(timeline_of, self._rt, session))
+        rt = self._rt
+        rt.on_turn_finished = lambda *turn: observer(partial(timeline_with, rt, *turn))
 
     def _cluster_stats(self) -> rq.ClusterStats:
         program, config = self._newest_common_program(), self._ctx.cluster
@@ -149,12 +155,12 @@ class Host:
     def _receive(self, address: str, message: Message) -> None:
         if not self._running:
             return
-        if (handle := self._from_controllers.get(type(message))) is not None:
-            handle(message)
+        if type(message) in _FROM_CONTROLLERS:
+            self._rt.handle(cast(events.Event, message))
             return
         match message:
             case steps.Report():
-                self._rt.fleet.on_report(address, message, self._rt.now())
+                self._rt.handle(events.Reported(address, message))
                 self._heard_s[message.incarnation] = self._rt.now()
             case steps.Holding():
                 self._holdings.rounds.on_holding(address, message)
@@ -175,16 +181,7 @@ class Host:
         last = self._published
         if last is None or (publish.election, publish.counter) > (last.election, last.counter):
             self._published, self._publisher, self._published_s = publish, address, self._rt.now()
-            self._rt.policy.on_directive(publish.directive, self._rt.now())
-
-    def _on_tokens(self, tokens: steps.Tokens) -> None:
-        if (step := self._rt.dispatch.current(tokens.key, tokens.attempt)) is not None:
-            future = tokens.key.partition("/")[2]
-            step.session.on_tokens(rq.Provisional(future, tokens.offset, tokens.text))
-
-    def _on_released(self, released: steps.Released) -> None:
-        if (binder := self._rt.bound.get(released.session)) is not None:
-            binder.on_released(released)
+            self._rt.handle(events.Directed(publish.directive))
 
     def _poke_hosts(self) -> None:
         def poke() -> None:
@@ -218,8 +215,7 @@ class Host:
     def _on_directory(self) -> None:
         if self._running:
             directory, rt = self._directory, self._rt
-            rt.fleet.on_directory(directory.members, directory.draining, rt.now())
-            rt.review_bindings()
+            rt.handle(events.DirectoryChanged(directory.members, directory.draining))
             incarnations = (member.incarnation for member in directory.members.values())
             self._heard_s = {name: self._heard_s.get(name, rt.now()) for name in incarnations}
 
@@ -266,13 +262,12 @@ class Host:
             slept_s = rt.now()
             await asyncio.sleep(period_s)
             now = rt.now()
-            if max(now - slept_s, self._ownership.silent_s) > SILENCE_S / 2:
-                rt.fleet.excuse(now)
+            stalled = max(now - slept_s, self._ownership.silent_s) > SILENCE_S / 2
             self._heard_s.update(dict.fromkeys(self._ownership.hosts, now))
             if not self._ownership.confirmed:
                 for shard in rt.shards.values():
                     shard.interrupt_polls()
-            rt.tick()
+            rt.handle(events.Tick(stalled))
             if now - summarised_s > self._ctx.tick_s - period_s / 2:
                 summarised_s = now
                 self._summarise(now)

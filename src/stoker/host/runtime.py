@@ -1,95 +1,136 @@
-"""What a host's sessions share: the policy, the fleet, the table of steps, and the clock."""
+"""Drives the host's core: gives it events and the time, and performs its effects."""
 
-from __future__ import annotations
-
-import hashlib
-from collections.abc import Callable
-from typing import TYPE_CHECKING
+import asyncio
+from collections.abc import Callable, Collection, Mapping
+from functools import partial
+from typing import Any
 
 from stoker.context import NodeContext
-from stoker.host.sessions.futures import Clock, Step
-from stoker.host.sessions.timelines import Timelines
-from stoker.host.steps.dispatch import Dispatch
-from stoker.host.steps.fleet import Fleet
+from stoker.host.core import effects, events
+from stoker.host.core.fleet import Fleet
+from stoker.host.core.machine import HostCore
+from stoker.host.core.state import HostState, Session, ShardState
+from stoker.host.execution.executor import AgentExecutor, WorkerSpec
+from stoker.host.execution.interface import (
+    AgentParked,
+    AgentRan,
+    Executor,
+    FeedAgent,
+    StartAgent,
+    StopAgent,
+)
+from stoker.host.shards.shard import Shard
+from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Item
-from stoker.protocol.outcomes import Entry
+from stoker.host.timelines import Timelines
+from stoker.protocol.requests import Span
 from stoker.workflow.calls import Program
 
-if TYPE_CHECKING:
-    from stoker.host.sessions.binder import Binder
-    from stoker.host.sessions.session import Session
-    from stoker.host.shards.shard import Shard
+_FLUSH = events.Flush()
 
 
 class Runtime:
-    def __init__(self, ctx: NodeContext, program: Program, clock: Clock) -> None:
+    def __init__(
+        self,
+        ctx: NodeContext,
+        programs: Mapping[str, Program],
+        raw_versions: Collection[str] = (),
+        workers: WorkerSpec | None = None,
+    ) -> None:
+        """`programs` is by version. See `Salts` for `raw_versions`."""
         self.config = ctx.cluster
         self.counters = ctx.counters
         self.rng = ctx.rng
         self.wall = ctx.wall
         self.send = ctx.endpoint.send
-        self.clock = clock
-        self.now = clock.time
-        self.programs = dict(program.versions())
-        self.configured_pools = {i.pool for node in ctx.cluster.nodes for i in node.instances}
+        self.clock = asyncio.get_running_loop()
+        self.now = self.clock.time
         self.policy = ctx.policy.dispatcher(ctx.setting)
         self.fleet = Fleet(self.policy)
-        self.dispatch = Dispatch(self)
-        self.timelines = Timelines()
+        self.state = HostState(
+            ctx.cluster, list(programs), self.policy, self.fleet, ctx.rng, ctx.counters
+        )
+        """For reading. Only the core changes it."""
+        self.executor: Executor = AgentExecutor(programs, self._on_agent, ctx.counters, workers)
         self.shards: dict[int, Shard] = {}
-        self.committed: list[tuple[Shard, list[Item]]] = []
+        self.timelines = Timelines()
+        self.on_turn_finished: Callable[[Session, list[Span]], None] | None = None
+        self._core = HostCore(self.state, raw_versions)
+        self._committed: list[tuple[ShardState, list[Item]]] = []
         """The records of a transaction, until `after_commit`."""
-        self.working: dict[str, Session] = {}
-        """Sessions in a turn, by uid."""
-        self.bound: dict[str, Binder] = {}
-        """Of sessions that have a binding, by uid."""
-        self.unsettled_binders: dict[Binder, None] = {}
-        """Those that wait for something that sends no event."""
-        self.calm_s = 0.0
-        self.on_turn_ended: Callable[[Session], None] | None = None
-        self._salts = {
-            name: hashlib.sha256(f"cache/{name}/{tenant.token_sha256}".encode()).hexdigest()
-            for name, tenant in ctx.cluster.tenants.items()
-            if tenant.private_cache
+        self._flush_due = False
+        self._alarm: asyncio.TimerHandle | None = None
+        self._performers: dict[type, Callable[[Any], None]] = {
+            effects.Send: lambda effect: self.send(effect.address, effect.message),
+            effects.Append: self._append,
+            effects.Notify: lambda effect: self.shards[effect.shard].notify(effect.session),
+            effects.Defer: self._defer,
+            effects.WakeAt: self._wake_at,
+            effects.TurnEnded: self._keep_turn,
+            StartAgent: self.executor.start,
+            FeedAgent: self.executor.feed,
+            StopAgent: self.executor.stop,
         }
 
-    def cache_salt(self, tenant: str) -> str:
-        return self._salts.get(tenant, "")
+    def handle(self, event: events.Event) -> None:
+        outbox, performers = self._core.outbox, self._performers
+        self._core.handle(event, self.now(), self.wall())
+        while outbox:
+            effect = outbox.popleft()
+            performers[type(effect)](effect)
+
+    def wall_of(self, session: Session) -> float:
+        return session.wall(self.now(), self.wall())
+
+    def take_shard(self, log: ShardLog) -> Shard:
+        shard = self.shards[log.shard] = Shard(log)
+        state = shard.state
+        log.on_items = lambda items: self._committed.append((state, items))
+        self.handle(events.ShardTaken(state))
+        return shard
+
+    def abandon_shard(self, shard: Shard) -> None:
+        del self.shards[shard.number]
+        self.handle(events.ShardLost(shard.state))
+        shard.release_waiters()
 
     def after_commit(self) -> None:
-        """Act on a transaction in three passes: end its steps, feed its agents, send their next
-        steps. Taking each record the whole way is more code than the processor's caches hold."""
-        batches, self.committed = self.committed, []
-        records = [
-            (shard.sessions[id], record)
-            for shard, items in batches
-            if shard.owned
-            for id, record in items
-        ]
-        answered: list[Step] = []
-        for session, record in records:
-            if type(record) is Entry and record.timing is not None and session.agents is not None:
-                future = session.agents.live[record.agent].futures.get(record.index)
-                if future is not None and future.step is not None:
-                    answered.append(future.step)
-        self.dispatch.finish_answered(answered)
-        self.dispatch.gather()
-        for session, record in records:
-            session.on_committed(record)
-        self.dispatch.flush()
-        self.dispatch.poll_policy()
+        batches, self._committed = self._committed, []
+        self.handle(events.Committed(batches))
+        self._flush_due = True
+        self.executor.run_slice()  # at once, to spare a turn of the loop
+        self._flush()
 
-    def tick(self) -> None:
-        if lost := self.fleet.take_lost(self.now()):
-            self.counters["instances_lost"] += len(lost)
-            self.review_bindings()
-            self.dispatch.recall_from(lost)
-        binders, self.unsettled_binders = self.unsettled_binders, {}
-        for binder in binders:
-            binder.advance()
-        self.dispatch.place_waiting()
-        self.dispatch.poll_policy()
+    def stop(self) -> None:
+        if self._alarm is not None:
+            self._alarm.cancel()
 
-    def review_bindings(self) -> None:
-        for binder in list(self.bound.values()):
-            binder.advance()
+    def _on_agent(self, event: AgentRan | AgentParked) -> None:
+        self.handle(event)
+        if not self._flush_due:
+            self._flush_due = True
+            self.clock.call_soon(self._flush)
+
+    def _flush(self) -> None:
+        self._flush_due = False
+        self.handle(_FLUSH)
+
+    # Effects
+
+    def _append(self, effect: effects.Append) -> None:
+        self.shards[effect.shard].log.append((effect.session, effect.record))
+
+    def _defer(self, effect: effects.Defer) -> None:
+        session = effect.session
+        resume = partial(self.handle, events.Resume(session))
+        self.executor.defer(session.tenant, session.uid, resume)
+
+    def _wake_at(self, effect: effects.WakeAt) -> None:
+        self.stop()
+        self._alarm = self.clock.call_at(effect.at_s, self.handle, events.TimeUp(effect.at_s))
+
+    def _keep_turn(self, effect: effects.TurnEnded) -> None:
+        if effect.finished and self.on_turn_finished is not None:
+            self.on_turn_finished(effect.session, effect.spans)
+        if effect.spans:
+            self.timelines.keep(effect.session.uid, effect.spans)

@@ -25,8 +25,9 @@ def still_held(runtime: Runtime, name: str) -> int:
     """This host's steps and bindings on an instance, or on any of a node's instances."""
     servers = runtime.fleet.servers.items()
     names = {key: server for key, server in servers if name in (key, server.node.member.name)}
-    steps = sum(step.instance in names for step in runtime.dispatch.steps.values())
-    bindings = sum(binder.instance in names for binder in runtime.bound.values())
+    steps = sum(step.instance in names for step in runtime.state.steps.values())
+    bound = (session.history.binding for session in runtime.state.bound.values())
+    bindings = sum(binding is not None and binding.instance in names for binding in bound)
     unaware = sum(not server.draining for server in names.values())
     return steps + bindings + unaware
 

@@ -11,18 +11,26 @@ from itertools import islice
 import msgspec
 
 from stoker.errors import Conflict, NotFound, StokerError, TooLarge, Unavailable
+from stoker.host.core import events
+from stoker.host.core.state import Session
 from stoker.host.runtime import Runtime
 from stoker.host.serving.door import Door
 from stoker.host.serving.views import Listing, status_of, timeline_of
-from stoker.host.sessions.session import Session
 from stoker.host.shards.shard import BARRIER, ENDINGS, Shard
 from stoker.host.shards.steward import Steward
-from stoker.host.storage.records import Finished, Opened, Row
+from stoker.host.storage.history import message_digest
+from stoker.host.storage.records import Opened, Row
 from stoker.limits import INBOX_MESSAGES_MAX, MIB, SESSION_BYTES_MAX, VALUE_BYTES_MAX
 from stoker.protocol import requests as rq
 from stoker.workflow.calls import LOOP_RULES, Program
 
 COMMIT_WAIT_S = 5.0
+REPLAY_WAIT_S = 20.0
+"""How long a message waits for a replay to show whether the session can take it."""
+STATUS_WAIT_S = 1.0
+"""How long any other request does. After that the session is shown as working."""
+COMPARED_BYTES_MAX = 64_000
+"""Larger arguments are the same only with their keys in the same order."""
 LIST_WAIT_S = 1.0
 LIST_SLICE = 1000
 """How many sessions a listing looks at before the event loop gets a turn."""
@@ -65,12 +73,12 @@ class Service:
         """Of the shards that prove to be ours, which the reply names."""
         shards = [s for s in self._rt.shards.values() if self._confirmed() and not s.recovering]
         proofs = await asyncio.gather(
-            *(self._wait(shard, BARRIER, LIST_WAIT_S, commit=True) for shard in shards)
+            *(shard.wait(BARRIER, LIST_WAIT_S, commit=True) for shard in shards)
         )
-        listing, covered, looked_at = Listing(query), [], 0
+        listing, covered, looked_at = Listing(self._rt, query), [], 0
         for shard, proved in zip(shards, proofs, strict=True):
             if proved and shard.owned:
-                listing.add_shard(shard, self._rt.now())
+                listing.add_shard(shard)
                 covered.append(shard.number)
                 looked_at += len(shard.rows) + len(shard.sessions)
             if looked_at > LIST_SLICE:
@@ -85,62 +93,55 @@ class Service:
             return await self._poll(steward, request)
         if isinstance(request, rq.Describe):
             return await self._describe(steward, request)
-        session = await self._session(steward, request)
+        shard, session = steward.shard, await self._session(steward, request)
         match request:
             case rq.Send():
-                self._send(session, request)
+                await self._send(shard, session, request)
             case rq.Cancel():
-                session.wake()
-                session.cancel()
+                self._rt.handle(events.Wake(session))
+                await self._await_replay(shard, session)  # If it parks, it is ended as it is.
+                self._rt.handle(events.Cancel(session))
             case rq.Close():
-                session.close(Finished("closed", b"", session.wall()))
+                self._rt.handle(events.Close(session))
             case rq.Resume():
-                await self._resume(session)
-        await self._barrier(steward.shard)
+                await self._resume(shard, session)
+            case rq.ReadTimeline():
+                await self._await_replay(shard, session)
+        await self._barrier(shard)
         if isinstance(request, rq.ReadTimeline):
             return timeline_of(self._rt, session)
         return self._status(session)
 
     def _status(self, session: Session) -> rq.SessionStatus:
-        return status_of(session.id, session, self._rt.now())
+        return status_of(self._rt, session.id, session)
 
     # Waiting
 
-    async def _wait(self, shard: Shard, id: str, wait_s: float, commit: bool = False) -> bool:
-        """Wait for news of a session, or with `commit` for a barrier. False if time ran out.
-        The loss of the shard ends the wait too."""
-        loop = asyncio.get_running_loop()
-        outcome: asyncio.Future[bool] = loop.create_future()
-
-        def finish(in_time: bool = True) -> None:
-            if not outcome.done():
-                outcome.set_result(in_time)
-
-        if commit:
-            shard.log.barrier(finish)
-        watchers = shard.watchers.setdefault(id, {})
-        watchers[finish] = None
-        timer = loop.call_later(wait_s, finish, False)
-        try:
-            return await outcome
-        finally:
-            timer.cancel()
-            del watchers[finish]
-            if not watchers and shard.watchers.get(id) is watchers:
-                del shard.watchers[id]
-
     async def _await_news(self, shard: Shard, id: str, wait_s: float) -> None:
-        await self._wait(shard, id, wait_s)
+        await shard.wait(id, wait_s)
         _require_owned(shard)
         if not self._confirmed():
             raise ShardMoved("this host cannot confirm that it owns the shard")
 
     async def _barrier(self, shard: Shard) -> None:
         """Return once all that was proposed is durable, and we were still the owner after now."""
-        in_time = await self._wait(shard, BARRIER, COMMIT_WAIT_S, commit=True)
+        in_time = await shard.wait(BARRIER, COMMIT_WAIT_S, commit=True)
         _require_owned(shard)
         if not in_time:
             raise Unavailable("the ledger has no majority within reach")
+
+    async def _await_replay(
+        self, shard: Shard, session: Session, wait_s: float = STATUS_WAIT_S
+    ) -> None:
+        """Until the session's first agent has replayed, and for a short while the others too."""
+        if session.waking:
+            began_s = self._rt.now()
+            while session.waking:
+                limit_s = STATUS_WAIT_S if session.root_replayed else wait_s
+                if (left_s := began_s + limit_s - self._rt.now()) <= 0:
+                    break
+                await self._await_news(shard, session.id, left_s)
+            _require_resident(shard, session)
 
     # Finding
 
@@ -161,7 +162,9 @@ class Service:
     async def _look_up(
         self, steward: Steward, request: rq.SessionRequest, load: bool
     ) -> Session | Row:
-        found = await self._find(steward, request.session, load)
+        found = await self._find(steward, request.session, load=False)
+        if load and found is not None and request.tenant in (None, found.tenant):
+            found = await self._find(steward, request.session, load=True)
         if found is None or request.tenant not in (None, found.tenant):
             raise NotFound(f"there is no session {request.session!r}")
         return found
@@ -180,7 +183,9 @@ class Service:
         while session is None:
             program = self._program_for(request.agent)
             if not waited_s:
-                program.check_args(request.agent, request.args)
+                await rt.executor.check_args(tenant, program.version, request.agent, request.args)
+                if session := await self._find(steward, request.session, load=True):
+                    break  # A copy of this request got there first.
             if moment_s := self._door.admit(request.session, tenant, request.ticket, waited_s):
                 await asyncio.sleep(moment_s)
                 waited_s += moment_s
@@ -190,7 +195,8 @@ class Service:
             opened = Opened(
                 uid, tenant, request.agent, request.args, program.version, LOOP_RULES, rt.wall()
             )
-            session = steward.shard.open(request.session, opened)
+            rt.handle(events.Open(steward.shard.state, request.session, opened))
+            session = steward.shard.sessions[request.session]
         assert isinstance(session, Session)
         opened = session.history.opened
         if (opened.tenant, opened.agent) != (tenant, request.agent) or not _same(
@@ -198,36 +204,49 @@ class Service:
         ):
             raise Conflict(f"the id {request.session!r} belongs to a session opened differently")
         if request.stream:
-            session.listen()
+            rt.handle(events.Listen(session))
         await self._barrier(steward.shard)
+        await self._await_replay(steward.shard, session)
         return self._status(session)
 
-    def _send(self, session: Session, request: rq.Send) -> None:
-        history, value = session.history, request.value
+    async def _send(self, shard: Shard, session: Session, request: rq.Send) -> None:
+        rt, value = self._rt, request.value
+        _check_size(value)
+        digest = message_digest(value)
         if request.stream:
-            session.listen()
-        if request.message_id in history.message_ids or request.message_id in session.posting:
+            rt.handle(events.Listen(session))
+        if _is_repeat(session, request.message_id, digest):
             return
-        session.wake()
+        self._check_room(session, value)
+        rt.handle(events.Wake(session))
+        await self._await_replay(shard, session, REPLAY_WAIT_S)
+        if not session.root_replayed:
+            raise Unavailable(f"session {session.id!r} is still being replayed: send again")
+        if session.tree is not None and session.tree.receivers:
+            receiver = session.tree.receivers[0]
+            await rt.executor.check_message(receiver.owner, receiver.call.index, value)
+            _require_resident(shard, session)
+        if not _is_repeat(session, request.message_id, digest):
+            self._check_room(session, value)
+            rt.handle(events.Post(session, request.message_id, value, digest))
+
+    def _check_room(self, session: Session, value: bytes) -> None:
         if session.finishing:
             raise Conflict(f"session {session.id!r} has ended")
-        _check_size(value)
         if session.unclaimed_messages >= INBOX_MESSAGES_MAX:
             raise TooLarge(f"a session may have {INBOX_MESSAGES_MAX} unread messages")
-        if history.size + len(value) > SESSION_BYTES_MAX:
+        if session.history.size + len(value) > SESSION_BYTES_MAX:
             raise TooLarge(f"a session may hold {SESSION_BYTES_MAX} bytes")
-        if session.agents is not None and session.agents.receivers:
-            receiver = session.agents.receivers[0]
-            assert receiver.owner.run is not None
-            program = self._rt.programs[history.opened.version]
-            program.check_message(receiver.owner.run, receiver.call.index, value)
-        session.post(request.message_id, value)
+        if reason := self._rt.state.paused.get(session.tenant):
+            raise Unavailable(reason)
 
-    async def _resume(self, session: Session) -> None:
+    async def _resume(self, shard: Shard, session: Session) -> None:
         while session.parked and session.unsettled:
-            await self._barrier(session.shard)
+            await self._barrier(shard)
+        _require_resident(shard, session)
         if session.parked:
-            session.resume()
+            self._rt.handle(events.Unpark(session))
+        await self._await_replay(shard, session)
 
     # Reading
 
@@ -248,9 +267,12 @@ class Service:
             found = await self._look_up(steward, request, load=False)
             if isinstance(found, Row) and (found.events > request.after or found.state in _OVER):
                 found = await self._session(steward, request)
-            page = rq.Events([], status_of(id, found, now()), [], request.tokens_after or 0)
+            if isinstance(found, Session) and found.waking and deadline_s < now() + STATUS_WAIT_S:
+                await self._await_replay(shard, found)
+            page = rq.Events([], status_of(self._rt, id, found), [], request.tokens_after or 0)
             if isinstance(found, Session):
                 _fill(page, found, request)
+                self._add_tokens(page, found, request)
             left_s, parked = deadline_s - now(), found.state == "parked"
             if found.state in ENDINGS or (page.provisional and not parked):
                 return page
@@ -262,13 +284,41 @@ class Service:
             else:
                 await self._barrier(shard)
 
+    def _add_tokens(self, page: rq.Events, session: Session, request: rq.ReadEvents) -> None:
+        if request.tokens_after is None:
+            return
+        self._rt.handle(events.Listen(session))
+        assert session.provisional is not None
+        unseen = max(session.provisional_cursor - request.tokens_after, 0)
+        pieces = list(islice(reversed(session.provisional), unseen))[::-1]
+        if not request.tokens_after:  # A new stream is not shown the steps that are over.
+            steps = self._rt.state.steps
+            pieces = [piece for piece in pieces if f"{session.uid}/{piece.future}" in steps]
+        page.provisional, page.tokens_cursor = pieces, session.provisional_cursor
+
 
 def _require_owned(shard: Shard) -> None:
     if not shard.owned:
         raise ShardMoved(f"shard {shard.number} has moved")
 
 
+def _require_resident(shard: Shard, session: Session) -> None:
+    if shard.sessions.get(session.id) is not session:
+        raise ShardMoved(f"session {session.id!r} has left this host's memory")
+
+
+def _is_repeat(session: Session, message_id: str, digest: int) -> bool:
+    for known in (session.history.message_ids, session.posting):
+        if message_id in known:
+            if known[message_id] not in (digest, None):
+                raise Conflict(f"the message id {message_id!r} was already used for another body")
+            return True
+    return False
+
+
 def _same(one: bytes, other: bytes) -> bool:
+    if max(len(one), len(other)) > COMPARED_BYTES_MAX:
+        return one == other or message_digest(one) == message_digest(other)
     try:
         return one == other or bool(msgspec.json.decode(one) == msgspec.json.decode(other))
     except (msgspec.DecodeError, RecursionError):
@@ -288,9 +338,3 @@ def _fill(page: rq.Events, session: Session, request: rq.ReadEvents) -> None:
         page.events.append(rq.Event(seq, at, value))
         if (size := size + len(value)) > PAGE_BYTES:
             break
-    if request.tokens_after is not None:
-        session.listen()
-        assert session.provisional is not None
-        unseen = max(session.provisional_cursor - request.tokens_after, 0)
-        page.provisional = list(islice(reversed(session.provisional), unseen))[::-1]
-        page.tokens_cursor = session.provisional_cursor

@@ -8,46 +8,53 @@ from operator import attrgetter
 
 import msgspec
 
+from stoker.host.core.state import GATED, Session
 from stoker.host.runtime import Runtime
-from stoker.host.sessions.futures import Phase
-from stoker.host.sessions.session import Session
 from stoker.host.shards.shard import Shard
 from stoker.host.storage.records import Row
 from stoker.protocol.outcomes import Failure, Timing
-from stoker.protocol.requests import ListSessions, SessionStatus, Timeline
+from stoker.protocol.requests import ListSessions, SessionStatus, Span, Timeline
 
 
-def status_of(id: str, found: Session | Row, now: float, brief: bool = False) -> SessionStatus:
+def status_of(
+    runtime: Runtime, id: str, found: Session | Row, brief: bool = False
+) -> SessionStatus:
     """A row, or a brief status, has no result."""
     if isinstance(found, Row):
         return SessionStatus(
             id, found.tenant, found.agent, found.version, found.state, found.created_at,
             found.updated_at, found.turns, found.events, found.turn_s,
         )  # fmt: skip
-    history, agents = found.history, found.agents
+    history, tree = found.history, found.tree
     opened, finished = history.opened, history.finished
     status = SessionStatus(
         id, opened.tenant, opened.agent, opened.version, found.state, opened.at,
-        history.updated_at, history.turns, len(history.events), _turn_s(found, now),
-        pending=agents.steps if agents else 0, error=found.parked,
+        history.updated_at, history.turns, len(history.events), _turn_s(found, runtime.now()),
+        pending=tree.steps + sum(map(len, tree.held.values())) if tree else 0, error=found.parked,
     )  # fmt: skip
     if finished is not None and finished.state == "failed":
         status.error = msgspec.json.decode(finished.value, type=Failure)
     elif finished is not None and finished.state == "done" and not brief:
         status.result = finished.value
+    elif status.state == "working" and (reason := runtime.state.paused.get(opened.tenant)):
+        status.error = Failure("Paused", reason)
     return status
 
 
 def timeline_of(runtime: Runtime, session: Session) -> Timeline:
-    for agent in session.agents.live.values() if session.agents else ():
+    for agent in session.tree.live.values() if session.tree else ():
         for future in agent.futures.values():
-            if (step := future.step) is not None and step.phase is not Phase.GATED:
+            if (step := future.step) is not None and step.phase is not GATED:
                 future.span.timing = Timing(
                     step.instance or "", gated_s=step.gated_s, attempts=max(step.sends, 1)
                 )
     under_way = session.turn is not None or any(span.finished_at for span in session.spans)
     spans = session.spans[:] if under_way else runtime.timelines.get(session.uid)
-    return Timeline(status_of(session.id, session, runtime.now()), session.wall(), spans)
+    return timeline_with(runtime, session, spans)
+
+
+def timeline_with(runtime: Runtime, session: Session, spans: list[Span]) -> Timeline:
+    return Timeline(status_of(runtime, session.id, session), runtime.wall_of(session), spans)
 
 
 def _turn_s(found: Session | Row, now: float) -> float:
@@ -67,12 +74,14 @@ def session_counts(runtime: Runtime) -> dict[str, int]:
 class Listing:
     """One page of sessions, gathered a shard at a time."""
 
-    def __init__(self, query: ListSessions) -> None:
+    def __init__(self, runtime: Runtime, query: ListSessions) -> None:
         self.page: list[SessionStatus] = []
+        self._rt = runtime
         self._query = query
 
-    def add_shard(self, shard: Shard, now: float) -> None:
-        query, rows, sessions = self._query, shard.rows, shard.sessions
+    def add_shard(self, shard: Shard) -> None:
+        rt, query, rows, sessions = self._rt, self._query, shard.rows, shard.sessions
+        now = rt.now()
         ids: Iterable[str] = sessions if query.state == "working" else chain(rows, sessions)
         if query.order == "id":
             after = query.after
@@ -87,7 +96,7 @@ class Listing:
         )
         if query.order == "slowest":
             entries = heapq.nlargest(query.limit, entries, key=lambda entry: _turn_s(entry[1], now))
-        self.page += (status_of(*entry, now, brief=True) for entry in islice(entries, query.limit))
+        self.page += (status_of(rt, *entry, brief=True) for entry in islice(entries, query.limit))
         sort_statuses(self.page, query)
         del self.page[query.limit :]
 

@@ -3,12 +3,14 @@
 import asyncio
 from collections.abc import Callable, Coroutine
 from functools import partial
+from math import inf
 
 from stoker.context import NodeContext
+from stoker.host.core.events import Unload
 from stoker.host.runtime import Runtime
+from stoker.host.shards.rounds import Rounds
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.steward import Steward
-from stoker.host.steps.rounds import Rounds
 from stoker.host.storage.committer import Committer
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Head
@@ -52,7 +54,7 @@ class Holdings:
     def _pause_s(self) -> float:
         """A few sessions commit at once. Many wait for the next beat of the wall clock: a commit
         costs about the same whatever it holds, and hosts that commit together share an fsync."""
-        paced = len(self._rt.working) >= PACED_SESSIONS_MIN
+        paced = len(self._rt.state.working) >= PACED_SESSIONS_MIN
         return self._beat.left_s(self._rt.wall()) if paced else 0.0
 
     def held(self) -> dict[int, int]:
@@ -73,7 +75,7 @@ class Holdings:
     def acquire(self, shard: int, head: Head) -> None:
         log = self._logs[shard] = ShardLog(shard, head, ledger_of(self.committers, shard).wake)
         log.on_lost = partial(self._stop, shard)
-        owned = self._rt.shards[shard] = Shard(self._rt, log)
+        owned = self._rt.take_shard(log)
         ledger = ledger_of(self._ctx.ledgers, shard)
         steward = Steward(
             self._rt, owned, ledger, self._spawn, self.rounds.await_claims, self._turns
@@ -95,7 +97,7 @@ class Holdings:
         for shard in list(self.stewards):
             self._abandon(shard)
         for abandoned in self._unloading.values():
-            abandoned.unload()
+            self._rt.handle(Unload(abandoned.state, inf))
 
     def _stop(self, shard: int) -> None:
         if shard in self.stewards:
@@ -106,11 +108,11 @@ class Holdings:
         steward = self.stewards.pop(shard)
         self._tasks.pop(shard).cancel()
         self._unloading[shard] = steward.shard
-        steward.shard.abandon()
+        self._rt.abandon_shard(steward.shard)
 
     async def _unload(self, shard: Shard) -> None:
         """In one go, a large shard would stop the host for long enough to lose it the others."""
-        while shard.abandoned:
+        while shard.state.abandoned:
             await asyncio.sleep(UNLOAD_GAP_S)
-            shard.unload(UNLOAD_SESSIONS)
+            self._rt.handle(Unload(shard.state, UNLOAD_SESSIONS))
         del self._unloading[shard.number]

@@ -15,7 +15,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from stoker.context import NodeContext
-from stoker.host.patience import Patience
+from stoker.host.core.patience import Patience
 from stoker.host.shards import placement
 from stoker.host.storage.records import HEADS, Head, head_key
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range, ledger_of

@@ -5,9 +5,10 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from itertools import accumulate
 
+from stoker.host.core.backlog import Stored
+from stoker.host.core.events import Recovered, ShardRead
+from stoker.host.core.state import Session
 from stoker.host.runtime import Runtime
-from stoker.host.sessions.session import Session
-from stoker.host.shards.backlog import Stored
 from stoker.host.shards.shard import ENDINGS, Shard
 from stoker.host.storage import chunks
 from stoker.host.storage.folding import Folder
@@ -29,6 +30,9 @@ SLICE_BYTES = 400_000
 """How much is replayed before the event loop gets a turn: about 10 ms of work. A step of one of
 the host's other sessions waits for three or four slices."""
 SLICE_GAP_S = 0.0
+REPLAY_WAIT_S = 0.25
+"""The next slice waits for the last one's agents to replay, or all would end together and late.
+After so long it goes ahead, and slow agents replay beside it."""
 RECORD_BYTES, SESSION_BYTES = 200, 10_000
 """What decoding a record of the log counts for, of a slice, and starting a session."""
 
@@ -40,6 +44,7 @@ class Recovery:
         self._shard = shard
         self._ledger = ledger
         self._turns = turns
+        self._waking: list[Session] = []
 
     async def read(self, folder: Folder) -> None:
         """Fill the backlog. From then on, the sessions that are not in it are served."""
@@ -52,10 +57,10 @@ class Recovery:
         folder.inherit(log)
         active = {id: Stored(row) for id, row in rows.items() if row.wake_at == 0}
         await self._in_slices(_sort_log(log, rows, active))
-        shard.rows = {id: row for id, row in rows.items() if id not in active}
-        shard.live = sum(row.state not in ENDINGS for row in shard.rows.values())
-        shard.live += sum(map(_is_live, active.values()))
-        shard.backlog.fill(active)
+        idle = {id: row for id, row in rows.items() if id not in active}
+        live = sum(row.state not in ENDINGS for row in idle.values())
+        live += sum(map(_is_live, active.values()))
+        self._rt.handle(ShardRead(shard.state, idle, active, live))
         shard.interrupt_polls()
 
     async def replay(self) -> None:
@@ -63,9 +68,7 @@ class Recovery:
         backlog = self._shard.backlog
         backlog.rank()
         while backlog.sessions:
-            if (wait_s := self._rt.calm_s - self._rt.now()) > 0:
-                await asyncio.sleep(wait_s)
-            elif backlog.sessions[backlog.next()].unread:
+            if backlog.sessions[backlog.next()].unread:
                 await self._read_chunks(backlog.unread(READ_SESSIONS))
             else:
                 await self._in_slices(self._resume_ready())
@@ -92,33 +95,34 @@ class Recovery:
         while True:
             async with self._turns:
                 await asyncio.sleep(SLICE_GAP_S)
-                if not any(size >= SLICE_BYTES for size in accumulate(work)):
-                    return
+                more = any(size >= SLICE_BYTES for size in accumulate(work))
+                await self._await_replays()
+            if not more:
+                return
+
+    async def _await_replays(self) -> None:
+        waking, self._waking = self._waking, []
+        deadline_s = self._rt.now() + REPLAY_WAIT_S
+        for session in waking:
+            while session.waking and (left_s := deadline_s - self._rt.now()) > 0:
+                await self._shard.wait(session.id, left_s)
 
     def _resume_ready(self) -> Iterator[int]:
-        backlog, rt = self._shard.backlog, self._rt
-        while backlog.sessions and rt.now() >= rt.calm_s:
+        backlog = self._shard.backlog
+        while backlog.sessions:
             if backlog.sessions[id := backlog.next()].unread:
                 return
             yield SESSION_BYTES + self._resume(id).history.size
 
     def _resume(self, id: str) -> Session:
-        """None of its steps is sent, and no request sees it, until all its agents have replayed."""
         shard = self._shard
-        found, heard = shard.backlog.take(id)
+        found = shard.backlog.sessions[id]
         row = found.row
         folded = chunks.unpack(shard.number, id, row, found.chunks or []) if row else None
-        session = shard.admit(id, chunks.history_of(found.tail, folded), row)
-        session.unfolded = found.tail
-        orphans = session.orphans = []
-        session.binder.on_committed()
-        session.wake(in_turn=True)
-        if session.agents is None:
-            session.binder.release()
-        session.orphans = None
-        self._rt.dispatch.adopt(orphans, heard.holders, heard.results.values())
-        shard.notify(id)
-        return session
+        history = chunks.history_of(found.tail, folded)
+        self._rt.handle(Recovered(shard.state, id, history, row, found.tail))
+        self._waking.append(shard.sessions[id])
+        return shard.sessions[id]
 
 
 def _sort_log(log: Items, rows: dict[str, Row], active: dict[str, Stored]) -> Iterator[int]:

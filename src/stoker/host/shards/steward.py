@@ -6,14 +6,15 @@ from collections.abc import Callable, Coroutine
 from functools import partial
 
 from stoker.errors import Unavailable
+from stoker.host.core.events import Close, Deleted, Evict, Loaded, ReleaseSandbox, Wake
+from stoker.host.core.state import SKEW_S, Session
 from stoker.host.runtime import Runtime
-from stoker.host.sessions.session import SKEW_S, Session
 from stoker.host.shards.recovery import RETRY_S, Recovery
 from stoker.host.shards.shard import ENDINGS, Shard
 from stoker.host.storage import chunks
 from stoker.host.storage.folding import Folder, commit_chores
 from stoker.host.storage.log import Chore
-from stoker.host.storage.records import Finished, Row, row_key
+from stoker.host.storage.records import Row, row_key
 from stoker.ledger.interface import Ledger, Range
 
 logger = logging.getLogger(__name__)
@@ -66,10 +67,8 @@ class Steward:
         while (row := shard.rows.get(id)) is not None:
             (found,) = await self._ledger.read([chunks.chunks_of(shard.number, id)])
             if shard.rows.get(id) is row:
-                self._rt.counters["sessions_loaded"] += 1
-                loaded = shard.admit(id, chunks.unpack(shard.number, id, row, found), row)
-                if row.state == "parked":
-                    loaded.wake(in_turn=True)  # to learn why, or that it can go on
+                history = chunks.unpack(shard.number, id, row, found)
+                self._rt.handle(Loaded(shard.state, id, history))
         if (session := shard.sessions.get(id)) is not None:
             session.touched_s = self._rt.now()
         return session
@@ -102,15 +101,16 @@ class Steward:
     async def _evict(self) -> None:
         shard, now = self.shard, self._rt.now()
         for session in list(shard.sessions.values()):
-            if session.state == "working" or session.unsettled or session.keeps_time:
+            if session.state == "working" or session.unsettled:
+                continue
+            if session.keeps_time(self._rt.now(), self._rt.wall()):
                 continue
             if not session.finishing and now - session.touched_s < EVICT_AFTER_S:
                 continue
-            if not session.binder.idle:
-                session.binder.release()
+            if not session.unbound:
+                self._rt.handle(ReleaseSandbox(session))
             elif self._folder.is_folded(session):
-                self._rt.counters["sessions_evicted"] += 1
-                shard.evict(session)
+                self._rt.handle(Evict(session))
                 self._set_alarm(session.id, shard.rows[session.id])
                 await self._breathe(EVICTION_BYTES)
 
@@ -124,7 +124,7 @@ class Steward:
 
     def _ring(self, id: str) -> None:
         del self.shard.alarms[id]
-        self._spawn(self._with_session(id, Session.wake))
+        self._spawn(self._with_session(id, lambda session: self._rt.handle(Wake(session))))
 
     async def _with_session(self, id: str, action: Callable[[Session], None]) -> None:
         while self.shard.owned:
@@ -140,8 +140,9 @@ class Steward:
         shard, config, wall = self.shard, self._rt.config, self._rt.wall()
 
         def close_if_idle(session: Session) -> None:
-            if session.state in ("waiting", "parked") and session.history.updated_at < idle_before:
-                session.close(Finished("closed", b"", session.wall()))
+            still = session.waking or session.state in ("waiting", "parked")
+            if still and session.history.updated_at < idle_before:
+                self._rt.handle(Close(session))
 
         deletes: list[Chore] = []
         idle_before, ended_before = wall - config.idle_expiry_s, wall - config.retention_s
@@ -149,15 +150,10 @@ class Steward:
         for id, row in [item for item in shard.rows.items() if item[1].updated_at < horizon]:
             if row.state in ENDINGS and row.updated_at < ended_before and row.through <= trimmed:
                 keys = [chunks.chunks_of(shard.number, id), Range.key(row_key(shard.number, id))]
-                deletes.append(Chore([*keys], 0, partial(self._forget, id)))
+                deletes.append(
+                    Chore([*keys], 0, partial(self._rt.handle, Deleted(shard.state, id)))
+                )
             elif row.state not in ENDINGS and not row.wake_at and row.updated_at < idle_before:
                 self._spawn(self._with_session(id, close_if_idle))
         if deletes:
             await commit_chores(shard.log, deletes)
-
-    def _forget(self, id: str) -> None:
-        """Its deletion has committed. A reader may have loaded it while that was on its way."""
-        if (session := self.shard.sessions.get(id)) is not None:
-            self.shard.evict(session)
-        self.shard.rows.pop(id, None)
-        self._rt.counters["sessions_expired"] += 1

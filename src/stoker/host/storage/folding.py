@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from itertools import pairwise
 
-from stoker.host.sessions.session import Session
+from stoker.host.core.state import Session
 from stoker.host.shards.shard import Shard
 from stoker.host.storage import chunks
 from stoker.host.storage.history import History, may_end_agent, weight

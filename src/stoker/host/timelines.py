@@ -7,7 +7,6 @@ from stoker.limits import MIB
 from stoker.protocol.requests import Span
 
 KEPT_BYTES_MAX = 32 * MIB
-TURN_SPANS_MAX = 20_000
 _ENTRY_BYTES = 200
 
 

@@ -36,8 +36,14 @@ class Heard:
 
     holders: dict[str, str] = field(default_factory=dict)
     """The instance, by the step's key."""
-    results: dict[tuple[str, str], Done] = field(default_factory=dict)
-    """By key and instance."""
+    results: dict[str, dict[str, Done]] = field(default_factory=dict)
+    """By key, then instance."""
+
+    def __contains__(self, key: str) -> bool:
+        return key in self.holders or key in self.results
+
+    def add_result(self, done: Done) -> None:
+        self.results.setdefault(done.key, {})[done.instance] = done
 
 
 class Backlog:
@@ -82,11 +88,11 @@ class Backlog:
         ids = [*(id for id in self._asked if id in wanted), *(id for _, _, id in soonest)]
         return list(dict.fromkeys(ids))[:count]
 
-    def take(self, id: str) -> tuple[Stored, Heard]:
-        del self._sizes[id]
+    def take(self, id: str) -> Heard:
+        del self._sizes[id], self.sessions[id]
         if not self._sizes:
             self._queue.clear()
-        return self.sessions.pop(id), self._heard.pop(id, None) or Heard()
+        return self._heard.pop(id, Heard())
 
     @contextmanager
     def asked_for(self, id: str) -> Iterator[None]:
@@ -101,21 +107,21 @@ class Backlog:
     # A step that is not in the table is unwanted, unless one of these keeps the news of it.
 
     def keeps_claim(self, instance: str, key: str) -> bool:
-        if (id := _session_of(key)) not in self:
+        if (id := session_of(key)) not in self:
             return False
         self._heard.setdefault(id, Heard()).holders[key] = instance
         return True
 
     def keeps_result(self, done: Done) -> bool:
-        if (id := _session_of(done.key)) not in self:
+        if (id := session_of(done.key)) not in self:
             return False
-        results = self._heard.setdefault(id, Heard()).results
-        if not results and id in self._sizes:
+        heard = self._heard.setdefault(id, Heard())
+        if not heard.results and id in self._sizes:
             heapq.heappush(self._queue, (False, self._sizes[id], id))
-        results[done.key, done.instance] = done
+        heard.add_result(done)
         return True
 
 
-def _session_of(key: str) -> str:
+def session_of(key: str) -> str:
     """A step's key begins with its session's uid, and that with the id, which has no tilde."""
     return key.partition("~")[0]

@@ -1,13 +1,28 @@
 """A step's way from ready to settled: the gate, placement, results, retries and reconciliation."""
 
-from __future__ import annotations
-
 from collections import defaultdict
 from collections.abc import Iterable
-from typing import TYPE_CHECKING, cast
+from typing import cast
 
-from stoker.host.sessions.futures import GATED, ORPHAN, OVER, SENT, SETTLED, WAITING, Step
-from stoker.host.steps.fleet import Node
+from stoker.host.core.backlog import Heard, session_of
+from stoker.host.core.effects import Outbox, Send
+from stoker.host.core.fleet import Node
+from stoker.host.core.lifecycle import move
+from stoker.host.core.proposals import Proposals
+from stoker.host.core.salts import Salts
+from stoker.host.core.state import (
+    BACKOFF,
+    GATED,
+    NEW,
+    OVER,
+    SENT,
+    SETTLED,
+    UNBOUND,
+    UNPLACED,
+    HostState,
+    Session,
+    Step,
+)
 from stoker.protocol.outcomes import OK, Result, Retry, failed
 from stoker.protocol.steps import (
     Advise,
@@ -22,10 +37,6 @@ from stoker.protocol.steps import (
     Run,
     Target,
 )
-from stoker.workflow.calls import ChatState
-
-if TYPE_CHECKING:
-    from stoker.host.runtime import Runtime
 
 BACKOFF_S = 0.1
 BACKOFF_MAX_S = 10.0
@@ -33,102 +44,65 @@ BOUNCE_MAX_S = 1.0
 SHORT_STEP_S = 2.0
 SHORT_STEP_FLOOR_S = 0.05
 """For the count of late short steps: a step is never late before it is this old."""
+LISTENING_S = 60.0
 
 
 class Dispatch:
-    def __init__(self, runtime: Runtime) -> None:
-        self.steps: dict[str, Step] = {}
-        self.chats: dict[str, tuple[ChatState, str]] = {}
-        """Each live chat and its tenant."""
-        self.round = 0
-        self._rt = runtime
-        self._policy = runtime.policy
-        self._servers = runtime.fleet.servers
-        self._unplaced: list[Step] = []
+    def __init__(
+        self, state: HostState, outbox: Outbox, proposals: Proposals, salts: Salts
+    ) -> None:
+        self._state = state
+        self._outbox = outbox
+        self._proposals = proposals
+        self._salts = salts
+        self._policy = state.policy
+        self._servers = state.fleet.servers
+        self._counters = state.counters
+        self._configured_pools = {i.pool for node in state.config.nodes for i in node.instances}
         self._attempts = 0
-        self._ready: list[Step] | None = None
-        """While a commit is being applied: its new steps, which go out together after it."""
+        self._fresh: list[Step] = []
 
-    # Events from sessions
+    # From agents
 
-    def submit(self, step: Step) -> None:
-        self.steps[step.key] = step
-        if step.chat is not None and step.chat not in self.chats:
+    def submit(self, step: Step, heard: Heard | None) -> None:
+        """It goes out at the next `flush`, unless controllers have said that they hold it."""
+        state = self._state
+        state.steps[step.key] = step
+        if step.chat is not None and step.chat not in state.chats:
             assert step.future.call.chat is not None
-            self.chats[step.chat] = step.future.call.chat, step.session.tenant
-        if (orphans := step.session.orphans) is not None:
-            orphans.append(step)
-        elif self._ready is not None:
-            self._ready.append(step)
-        else:
-            self.announce([step])
+            state.chats[step.chat] = step.future.call.chat, step.session
+        self._fresh.append(step)
+        if heard is not None:
+            self._adopt(step, heard)
 
-    def gather(self) -> None:
-        """Keep new steps until `flush`."""
-        self._ready = []
-
-    def flush(self, go_on: bool = False) -> None:
-        if (ready := self._ready) is not None:
-            self._ready = [] if go_on else None
-            self.announce(ready)
-
-    def announce(self, steps: list[Step]) -> None:
-        """Show orphans or new steps to the policy, and send each unless it is held or running."""
-        step_ready, now = self._policy.step_ready, self._rt.now()
-        for step in steps:
-            if step.phase is not ORPHAN:
-                continue
-            step.announced = True
-            if step.chat is not None:
-                step.home = self._home(step)
-            go = step_ready(step, now)
-            if step.instance is not None:
-                self._rt.counters["steps_adopted"] += 1
-                self._mark_sent(step)
-            elif go:
-                self.route(step)
-            else:
-                step.phase = GATED
-
-    def adopt(self, orphans: list[Step], holders: dict[str, str], results: Iterable[Done]) -> None:
-        """A takeover has replayed a session. This is what controllers have said of it meanwhile."""
-        for step in orphans:
-            server = self._servers.get(holders.get(step.key, ""))
-            if server is not None and not server.lost:
-                self._claimed_elsewhere(step, server.instance.name, self.round)
-        for done in results:
-            self.on_done(done)
-        self.announce(sorted(orphans, key=lambda step: step.instance is None))
-
-    def settle(self, step: Step) -> None:
-        """Its outcome is decided, so no further attempt matters."""
-        step.phase = SETTLED
-        if step.stateful:
-            step.session.binder.leave(step)
+    def flush(self) -> None:
+        """Running agents and sending steps are done in separate passes: taking each call the whole
+        way is more code than the processor's caches hold."""
+        fresh, self._fresh = self._fresh, []
+        for step in fresh:
+            if step.phase is NEW and step.session.shard.owned:
+                self._announce(step)
 
     def finish(self, step: Step, drop: bool) -> None:
         """Its cancellation has committed, or its session is leaving this host."""
-        self.settle(step)
-        step.phase = OVER
-        del self.steps[step.key]
+        move(self._state, step, OVER)
         if drop and step.instance is not None:
             self._drop(step.instance, step.key, step.session.shard.number)
         if step.announced:
-            self._policy.step_ended(step, step.result, self._rt.now())
+            self._policy.step_ended(step, step.result, self._state.now)
 
     def finish_answered(self, steps: list[Step]) -> None:
         """Their results have committed."""
-        rt, table, servers = self._rt, self.steps, self._servers
-        now, short_s, short, late = rt.now(), SHORT_STEP_S / rt.config.speed, 0, 0
+        state, servers = self._state, self._servers
+        now, short_s, short, late = state.now, SHORT_STEP_S / state.config.speed, 0, 0
         drops: defaultdict[Node, list[Drop]] = defaultdict(list)
         for step in steps:
-            step.phase = OVER
-            del table[step.key]
+            move(state, step, OVER)
             if (instance := step.instance) is not None and (server := servers.get(instance)):
                 shard = step.session.shard
                 drops[server.node].append(Drop(instance, step.key, shard.number, shard.epoch))
         for node, its_drops in drops.items():
-            rt.send(node.member.address, Drops(its_drops))
+            self._outbox.append(Send(node.member.address, Drops(its_drops)))
         for step in steps:
             result = step.result
             assert result is not None
@@ -138,30 +112,52 @@ class Dispatch:
                 short += 1
                 took_s = now - step.ready_s
                 late += took_s > 3 * service_s and took_s > SHORT_STEP_FLOOR_S
-        rt.counters["steps"] += len(steps)
-        rt.counters["short_steps"] += short
-        rt.counters["short_steps_late"] += late
+        self._counters["steps"] += len(steps)
+        self._counters["short_steps"] += short
+        self._counters["short_steps_late"] += late
+
+    def _adopt(self, step: Step, heard: Heard) -> None:
+        server = self._servers.get(heard.holders.pop(step.key, ""))
+        if server is not None and not server.lost:
+            self._claimed_elsewhere(step, server.instance.name, self._state.round)
+        for done in heard.results.pop(step.key, {}).values():
+            self.on_done(done)
+        if step.phase is NEW and step.instance is not None:
+            self._announce(step)
+
+    def _announce(self, step: Step) -> None:
+        """Show it to the policy, and send it unless it is held back or already runs."""
+        step.announced = True
+        if step.chat is not None:
+            step.home = self._home(step)
+        go = self._policy.step_ready(step, self._state.now)
+        if step.instance is not None:
+            self._counters["steps_adopted"] += 1
+            move(self._state, step, SENT)
+        elif go:
+            self.route(step)
+        else:
+            move(self._state, step, GATED)
 
     # Sending
 
     def route(self, step: Step) -> None:
-        step.phase = WAITING
         if step.stateful:
-            step.session.binder.enter(step)
+            move(self._state, step, UNBOUND)
             return
         if step.sends:
             step.home = self._home(step)
-        instance = self._policy.place(step, self._rt.now())
+        instance = self._policy.place(step, self._state.now)
         if instance in self._servers:
             self.send(step, instance)
-        elif not self.refuse_unknown_pool(step):
-            self._unplaced.append(step)
+        elif not self.refuse_unknown_pool(step) and step.phase is not UNPLACED:
+            move(self._state, step, UNPLACED)
 
     def refuse_unknown_pool(self, step: Step) -> bool:
-        if step.pool in self._rt.fleet.pools or step.pool in self._rt.configured_pools:
+        if step.pool in self._state.fleet.pools or step.pool in self._configured_pools:
             return False
         message = f"this cluster has no instance in the pool {step.pool!r}"
-        step.session.resolve(step, failed("NoSuchPool", message))
+        self._proposals.resolve(step, failed("NoSuchPool", message))
         return True
 
     def send(self, step: Step, instance: str, whole: bool = False) -> None:
@@ -172,22 +168,18 @@ class Dispatch:
         step.attempt = shard.epoch << 40 | self._attempts
         step.sends += not whole
         step.move = 0
-        self._mark_sent(step)
+        move(self._state, step, SENT)
         work = self._invoke(step, whole) if call.chat is None else self._prompt(step, whole)
-        hint = self._policy.hint(step, self._rt.now())
-        self._rt.send(
-            self._servers[instance].node.member.address,
-            Run(
-                instance, step.key, shard.number, shard.epoch, step.attempt, session.uid,
-                work, call.timeout_s, hint, step.sends or 1, call.fingerprint,
-            ),
+        hint = self._policy.hint(step, self._state.now)
+        run = Run(
+            instance, step.key, shard.number, shard.epoch, step.attempt, session.uid,
+            work, call.timeout_s, hint, step.sends or 1, call.fingerprint,
         )  # fmt: skip
+        self._outbox.append(Send(self._servers[instance].node.member.address, run))
 
-    def _mark_sent(self, step: Step) -> None:
-        step.phase = SENT
-        step.claimed_round = self.round
-        if step.stateful:
-            step.session.binder.running[step] = None
+    def recall(self, step: Step) -> None:
+        self._counters["resent"] += 1
+        self._again(step, 0)
 
     def _home(self, step: Step) -> str | None:
         chat = step.future.call.chat
@@ -195,13 +187,17 @@ class Dispatch:
         return server.instance.name if server is not None and server.up else None
 
     def _prompt(self, step: Step, whole: bool) -> Prompt:
-        call, transcript = step.future.call, step.transcript
+        session, call, transcript = step.session, step.future.call, step.transcript
         assert call.chat is not None and transcript is not None and step.chat is not None
         known = call.chat.home == step.instance and not whole
         base = min(call.chat.home_count, len(transcript.messages)) if known else 0
+        salt, optional = self._salts.of(session.tenant, session.history.opened.version)
+        stream = (
+            session.provisional is not None and self._state.now < session.listened_s + LISTENING_S
+        )
         return Prompt(
             step.chat, base, transcript.digests[base], transcript.messages[base:], call.args,
-            self._rt.cache_salt(step.session.tenant), step.session.streaming, step.suspicion,
+            salt, stream, step.suspicion, optional,
         )  # fmt: skip
 
     def _invoke(self, step: Step, whole: bool) -> Invoke:
@@ -215,25 +211,18 @@ class Dispatch:
         return Invoke(call.name, call.args, history.opened.version, target)
 
     def _drop(self, instance: str, key: str, shard_number: int) -> None:
-        server, shard = self._servers.get(instance), self._rt.shards.get(shard_number)
+        server, shard = self._servers.get(instance), self._state.shards.get(shard_number)
         if server is not None and shard is not None:
-            self._rt.send(
-                server.node.member.address, Drop(instance, key, shard_number, shard.epoch)
-            )
+            drop = Drop(instance, key, shard_number, shard.epoch)
+            self._outbox.append(Send(server.node.member.address, drop))
 
     def _again(self, step: Step, delay_s: float) -> None:
         """Give up on the attempt in flight. Its success still counts, if that comes first."""
-        step.phase = WAITING
         step.attempt = -1
-        if step.stateful:
-            step.session.binder.leave(step)
         if delay_s:
-            self._rt.clock.call_later(delay_s, self._resume, step)
+            move(self._state, step, BACKOFF)
+            step.timer = self._state.timers.set(self._state.now + delay_s, step)
         else:
-            self.route(step)
-
-    def _resume(self, step: Step) -> None:
-        if step.phase is WAITING:
             self.route(step)
 
     def _bounce(self, step: Step) -> None:
@@ -241,30 +230,31 @@ class Dispatch:
         step.bounces += 1
         self._again(step, delay_s)
 
-    # Messages from controllers
+    # From controllers
 
     def current(self, key: str, attempt: int) -> Step | None:
-        step = self.steps.get(key)
+        step = self._state.steps.get(key)
         current = step is not None and step.phase is SENT and step.attempt in (0, attempt)
         return step if current else None
 
     def on_done(self, done: Done) -> None:
-        step, result = self.steps.get(done.key), done.result
+        step, result = self._state.steps.get(done.key), done.result
         if step is None:
-            shard = self._rt.shards.get(done.shard)
-            if shard is not None and not shard.backlog.keeps_result(done):
-                self._drop(done.instance, done.key, done.shard)
+            self._on_unknown_result(done)
             return
         if step.phase is SETTLED:
             return
         if done.fingerprint != step.future.call.fingerprint:
             self._on_stray(step, done)
             return
-        if step.phase is ORPHAN:
-            step.instance = done.instance
-            self.announce([step])
+        if step.phase is NEW:
+            self._claimed_elsewhere(step, done.instance, self._state.round)
+            self._announce(step)
+            if step.phase is SETTLED:
+                return
         if result.status is OK:
-            self._accept(step, done, result)
+            if step.session.tenant not in self._state.paused:  # Or the controller repeats it later.
+                self._accept(step, done, result)
         elif self.current(done.key, done.attempt):
             self._on_failure(step, done, result)
         elif step.instance != done.instance or step.phase is not SENT:
@@ -272,26 +262,26 @@ class Dispatch:
 
     def _on_stray(self, step: Step, done: Done) -> None:
         """The result is of another call, which the agent made under this key before a replay."""
-        self._rt.counters["strays_dropped"] += 1
+        self._counters["strays_dropped"] += 1
         self._drop(done.instance, done.key, done.shard)
         if step.instance == done.instance:
             if step.phase is SENT:
                 self._bounce(step)
-            elif step.phase is ORPHAN:
+            elif step.phase is NEW:
                 step.instance = None
 
     def _on_failure(self, step: Step, done: Done, result: Result) -> None:
         if result.retry is Retry.FREE:
             self._drop(done.instance, done.key, done.shard)
-            self._rt.counters["retries_free"] += 1
+            self._counters["retries_free"] += 1
             step.suspicion = result.suspicion or step.suspicion
             self._bounce(step)
         elif result.retry is Retry.COUNTED and step.failures < step.future.call.retries:
             self._drop(done.instance, done.key, done.shard)
-            self._rt.counters["retries"] += 1
+            self._counters["retries"] += 1
             delay_s = min(BACKOFF_S * 2 ** min(step.failures, 10), BACKOFF_MAX_S)
             step.failures += 1
-            self._again(step, delay_s * self._rt.rng.uniform(0.5, 1))
+            self._again(step, delay_s * self._state.rng.uniform(0.5, 1))
         else:
             self._accept(step, done, result)
 
@@ -307,30 +297,31 @@ class Dispatch:
             item = step.future.call.object
             assert item is not None
             item.fence = done.fence
-        step.session.resolve(step, result)
+        self._proposals.resolve(step, result)
 
     def on_need(self, need: Need) -> None:
         step = self.current(need.key, need.attempt)
         if step is not None and need.instance == step.instance and need.instance in self._servers:
-            self._rt.counters["sent_whole"] += 1
+            self._counters["sent_whole"] += 1
             self.send(step, need.instance, whole=True)
 
     def on_returned(self, returned: Returned) -> None:
         step = self.current(returned.key, returned.attempt)
         if step is not None and returned.instance == step.instance:
-            self._rt.counters["steps_returned"] += 1
-            if step.stateful:  # its binding is dead there, though an earlier owner was told so
-                step.session.binder.release()
+            self._counters["steps_returned"] += 1
+            if step.stateful:  # Its binding is dead there, though an earlier owner was told so.
+                step.session.lease.releasing = True
+                self._state.leases_due[step.session] = None
             self._bounce(step)
 
     def on_moved(self, moved: Moved) -> None:
         step = self.current(moved.key, moved.attempt)
         if step is not None and moved.move > step.move and not step.stateful:
             step.instance, step.move = moved.instance, moved.move
-            step.claimed_round = self.round
+            step.claimed_round = self._state.round
 
-    def on_held(self, instance: str, shards: dict[int, list[str]], this_round: int) -> None:
-        steps = self.steps
+    def on_claimed(self, instance: str, shards: dict[int, list[str]], this_round: int) -> None:
+        steps = self._state.steps
         for shard, keys in shards.items():
             for key in keys:
                 step = steps.get(key)
@@ -341,48 +332,60 @@ class Dispatch:
                 elif step.claimed_round < this_round:
                     step.claimed_round = this_round
 
-    def _on_unknown_claim(self, instance: str, key: str, shard_number: int) -> None:
-        shard = self._rt.shards.get(shard_number)
-        if shard is not None and not shard.backlog.keeps_claim(instance, key):
-            self._drop(instance, key, shard_number)
-
     def _claimed_elsewhere(self, step: Step, instance: str, this_round: int) -> None:
-        if step.phase is ORPHAN:
-            if not step.stateful or step.session.binder.serves(instance):
+        if step.phase is NEW:
+            if not step.stateful or _serves(step.session, instance):
                 step.instance = instance
         elif step.phase is SENT and not step.stateful and step.claimed_round < this_round - 1:
-            self._rt.counters["moves_found_by_sync"] += 1
+            self._counters["moves_found_by_sync"] += 1
             step.instance, step.claimed_round = instance, this_round
+
+    # A step that is not in the table is unwanted, unless its session has yet to be replayed.
+
+    def _on_unknown_claim(self, instance: str, key: str, shard_number: int) -> None:
+        shard = self._state.shards.get(shard_number)
+        if (heard := self._heard_by(shard_number, key)) is not None:
+            heard.holders[key] = instance
+        elif shard is not None and not shard.backlog.keeps_claim(instance, key):
+            self._drop(instance, key, shard_number)
+
+    def _on_unknown_result(self, done: Done) -> None:
+        shard = self._state.shards.get(done.shard)
+        if (heard := self._heard_by(done.shard, done.key)) is not None:
+            heard.add_result(done)
+        elif shard is not None and not shard.backlog.keeps_result(done):
+            self._drop(done.instance, done.key, done.shard)
+
+    def _heard_by(self, shard_number: int, key: str) -> Heard | None:
+        shard = self._state.shards.get(shard_number)
+        session = shard.sessions.get(session_of(key)) if shard else None
+        return session.tree.heard if session and session.tree else None
 
     # Time
 
     def begin_round(self) -> None:
         """Send again each step that its holder has twice failed to claim."""
-        stale = self.round - 1
-        for step in [s for s in self.steps.values() if s.claimed_round < stale]:
+        state = self._state
+        stale = state.round - 1
+        for step in [s for s in state.steps.values() if s.claimed_round < stale]:
             # A session may linger after its shard has gone, and no node is asked about that.
             if step.phase is SENT and step.instance is not None and step.session.shard.owned:
                 server = self._servers.get(step.instance)
                 if not server or server.lost or server.node.answered_round > step.claimed_round + 1:
                     self.recall(step)
-        self.round += 1
+        state.round += 1
 
     def recall_from(self, lost: set[str]) -> None:
-        for step in [s for s in self.steps.values() if s.instance in lost]:
+        for step in [s for s in self._state.steps.values() if s.instance in lost]:
             if step.phase is SENT:
                 self.recall(step)
 
-    def recall(self, step: Step) -> None:
-        self._rt.counters["resent"] += 1
-        self._again(step, 0)
-
     def place_waiting(self) -> None:
-        waiting, self._unplaced = self._unplaced, []
-        for step in waiting:
-            self._resume(step)
+        for step in list(self._state.unplaced):
+            self.route(step)
 
     def poll_policy(self) -> None:
-        now = self._rt.now()
+        state, now = self._state, self._state.now
         for step in cast(Iterable[Step], self._policy.released(now)):
             if step.phase is GATED:
                 step.gated_s = now - step.ready_s
@@ -392,12 +395,18 @@ class Dispatch:
             if (server := self._servers.get(instance)) is None:
                 continue
             prompt = None
-            if transcript is not None and key in self.chats:
-                chat, tenant = self.chats[key]
+            if transcript is not None and key in state.chats:
+                chat, session = state.chats[key]
                 chat.home, chat.home_count = instance, len(transcript)
-                salt = self._rt.cache_salt(tenant)
-                prompt = Prompt(key, 0, 0, transcript.messages[:], cache_salt=salt)
-            self._rt.send(server.node.member.address, Advise(instance, key, advice, prompt))
-        for turn in self._policy.rebinds(now):
-            if (session := self._rt.working.get(turn.session)) is not None:
-                session.binder.release()
+                salt, optional = self._salts.of(session.tenant, session.history.opened.version)
+                messages = transcript.messages[:]
+                prompt = Prompt(key, 0, 0, messages, cache_salt=salt, salt_optional=optional)
+            self._outbox.append(
+                Send(server.node.member.address, Advise(instance, key, advice, prompt))
+            )
+
+
+def _serves(session: Session, instance: str) -> bool:
+    history = session.history
+    bound = history.binding is not None and history.binding.instance == instance
+    return bound and not history.revoked and not session.lease.changing

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from math import inf
 
-from stoker.host.patience import Patience
+from stoker.host.core.patience import Patience
 from stoker.ledger.directory import Member
 from stoker.limits import SILENCE_S
 from stoker.policy.interface import Dispatcher
@@ -54,6 +54,8 @@ class Fleet:
         self.nodes: dict[str, Node] = {}
         """By address."""
         self.pools: set[str] = set()
+        self.slots: Counter[str] = Counter()
+        """Of all the instances in the directory, by pool."""
         self._policy = policy
         self._patience = Patience(SILENCE_S)
         self._newly_lost: set[str] = set()
@@ -74,6 +76,9 @@ class Fleet:
                 server = self._server(node, instance, now)
                 server.draining = instance.name in draining or member.name in draining
                 self._tell(server, now)
+        self.slots.clear()
+        for server in self.servers.values():
+            self.slots[server.instance.pool] += server.instance.slots
 
     def on_report(self, address: str, report: Report, now: float) -> None:
         node = self.nodes.get(address)

@@ -2,9 +2,10 @@
 
 import asyncio
 
+from stoker.host.core.events import Claimed, RoundBegan
+from stoker.host.core.fleet import Node
 from stoker.host.runtime import Runtime
 from stoker.host.shards.shard import Shard
-from stoker.host.steps.fleet import Node
 from stoker.protocol.steps import Holding, Sync
 
 SYNC_S = 1.0
@@ -28,12 +29,12 @@ class Rounds:
         self._arrived = asyncio.Event()
 
     async def ask(self) -> None:
-        rt, dispatch = self._rt, self._rt.dispatch
+        rt, state = self._rt, self._rt.state
         while True:
-            dispatch.begin_round()
-            self._sync(dispatch.round, {n: s.epoch for n, s in rt.shards.items()})
+            rt.handle(RoundBegan())
+            self._sync(state.round, {n: s.epoch for n, s in rt.shards.items()})
             await asyncio.sleep(SYNC_S)
-            for _ in range(min(len(dispatch.steps) // STEPS_A_SYNC, SYNCS_A_ROUND_MAX - 1)):
+            for _ in range(min(len(state.steps) // STEPS_A_SYNC, SYNCS_A_ROUND_MAX - 1)):
                 self._sync(NO_ROUND, {})  # Each side must still know that the other hears it.
                 await asyncio.sleep(SYNC_S)
 
@@ -47,7 +48,7 @@ class Rounds:
         node.answered_s = self._rt.now()
         if holding.takeover is not None:
             for instance, shards in holding.keys.items():
-                self._rt.dispatch.on_held(instance, shards, holding.round)
+                self._rt.handle(Claimed(instance, shards, holding.round))
             if (shard := self._rt.shards.get(holding.takeover)) is not None:
                 shard.unheard.discard(address)
         elif holding.round != NO_ROUND:
@@ -62,7 +63,7 @@ class Rounds:
             while self._unread:
                 holding = self._unread.pop(node := next(iter(self._unread)))
                 for instance, shards in holding.keys.items():
-                    self._rt.dispatch.on_held(instance, shards, holding.round)
+                    self._rt.handle(Claimed(instance, shards, holding.round))
                     if (count := count + sum(map(len, shards.values()))) >= SLICE_KEYS:
                         count = 0
                         await asyncio.sleep(SLICE_GAP_S)

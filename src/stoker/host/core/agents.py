@@ -1,0 +1,267 @@
+"""A session's tree of agents: launching them, passing on their entries, and retiring them."""
+
+from operator import attrgetter
+
+from stoker.host.core import excerpts
+from stoker.host.core.bindings import Bindings
+from stoker.host.core.calls import Calls
+from stoker.host.core.effects import Notify, Outbox
+from stoker.host.core.proposals import Proposals
+from stoker.host.core.state import Agent, Future, HostState, Session, Tree
+from stoker.host.core.turns import Turns
+from stoker.host.execution.interface import AgentRan, FeedAgent, StartAgent, StopAgent
+from stoker.host.storage.records import Ending, Finished, Restarted
+from stoker.limits import PENDING_CALLS_MAX
+from stoker.protocol.outcomes import CANCEL_INDEX, OK, Entry, Status
+from stoker.protocol.requests import Span
+from stoker.workflow.calls import Call, Ended, Kind, Start
+
+LAUNCHES_MAX = 16
+"""How many agents of one session start at once. Each may make `PENDING_CALLS_MAX` calls."""
+TURN_SPANS_MAX = 20_000
+_SLEEP, _AGENT = Kind.SLEEP, Kind.AGENT
+_ENDINGS: dict[Status, Ending] = {
+    Status.OK: "done",
+    Status.FAILED: "failed",
+    Status.CANCELLED: "cancelled",
+}
+
+
+class Agents:
+    def __init__(
+        self,
+        state: HostState,
+        outbox: Outbox,
+        proposals: Proposals,
+        bindings: Bindings,
+        turns: Turns,
+        calls: Calls,
+    ) -> None:
+        self._state = state
+        self._outbox = outbox
+        self._proposals = proposals
+        self._bindings = bindings
+        self._turns = turns
+        self._calls = calls
+
+    # Starting
+
+    def add(self, session: Session, tree: Tree, start: Start, caller: Future | None) -> Agent:
+        """Siblings are added together, so the policy knows of them all before their first step."""
+        history = session.history
+        if again := history.restarts.get(start.agent):
+            start = start._replace(args=again.args, at=again.at, first_index=again.first_index)
+        agent = Agent(start, history.opened.version, session, f"{start.uid}/{start.agent}", caller)
+        for entry in history.journals.get(start.agent, ()):
+            if entry.timing is not None:
+                agent.steps_done += 1
+            elif entry.index == CANCEL_INDEX:
+                agent.cancelled = True
+        tree.live[start.agent] = agent
+        tree.unlaunched.append(agent)
+        if session.turn is not None:
+            self._turns.join(agent)
+        return agent
+
+    def call(self, tree: Tree, future: Future) -> None:
+        """Start the agent that a call names, or pass the call's cancellation on to it."""
+        parent, call = future.owner, future.call
+        path = f"{parent.start.agent}.{call.index}"
+        if (child := tree.live.get(path)) is None:
+            start = parent.start._replace(
+                agent=path, name=call.name, args=call.args, at=call.at, first_index=0
+            )
+            child = self.add(parent.session, tree, start, future)
+        if future.unwanted:
+            self.cancel(child)
+
+    def launch(self, session: Session, tree: Tree) -> None:
+        """While many of the session's calls wait, so do the agents that would make more."""
+        crowded = sum(map(len, tree.held.values())) >= PENDING_CALLS_MAX
+        while tree.unlaunched and tree.starting < LAUNCHES_MAX:
+            if crowded and not tree.unlaunched[0].cancelled:
+                return
+            agent = tree.unlaunched.popleft()
+            journal = list(session.history.journals.get(agent.start.agent, ()))
+            agent.launched, agent.unfed = True, len(journal) + 1
+            tree.starting += 1
+            tree.unfed += agent.unfed
+            replaying = bool(journal) or tree.heard is not None
+            self._outbox.append(StartAgent(agent, journal, replaying))
+
+    def restart(self, tree: Tree, record: Restarted) -> None:
+        agent = tree.live[record.agent]
+        self._retire(tree, agent, finished=True)
+        self.add(agent.session, tree, agent.start, agent.caller).cancelled = agent.cancelled
+
+    def cancel(self, agent: Agent) -> None:
+        ending = agent.ended is not None and agent.ended.status is not Status.RESTARTED
+        if not agent.cancelled and not ending:
+            agent.cancelled = True
+            at = self._proposals.wall(agent.session)
+            entry = Entry(agent.start.agent, CANCEL_INDEX, 0, Status.CANCELLED, b"", at)
+            self._proposals.propose(agent.session, entry)
+
+    # Entries go to an agent, and calls come back
+
+    def deliver(self, session: Session, tree: Tree, entry: Entry) -> None:
+        """The entry has committed."""
+        agent = tree.live[entry.agent]
+        if (future := agent.futures.get(entry.index)) is not None:
+            future.span.committed_at = self._proposals.wall(session)
+            agent.steps_done += entry.timing is not None
+            if future.call.kind is _AGENT:
+                if (child := tree.live.get(f"{entry.agent}.{entry.index}")) is not None:
+                    self._retire(tree, child, finished=True)
+            else:
+                self._calls.release(tree, future, drop=True)
+        if agent.launched and not session.finishing:  # or it finds the entry in its journal
+            agent.unfed += 1
+            tree.unfed += 1
+            self._outbox.append(FeedAgent(agent, entry))
+
+    def on_ran(self, agent: Agent, tree: Tree, ran: AgentRan) -> None:
+        replaying = agent.replayed_spans is not None
+        if (entry := ran.entry) is not None and entry.index != CANCEL_INDEX:
+            self._close_future(tree, agent, entry)
+        for call in ran.calls:
+            future = self._open_future(agent, call)
+            if not replaying:
+                if len(spans := agent.session.spans) < TURN_SPANS_MAX:
+                    spans.append(future.span)
+                tree.todo.append(future)
+        for index in ran.cancels:
+            if (unwanted := agent.futures.get(index)) is not None:
+                unwanted.unwanted = True
+                if not replaying:
+                    tree.todo.append(unwanted)
+        if ran.more:
+            return
+        agent.unfed -= 1
+        tree.unfed -= 1
+        if replaying and not agent.unfed:
+            self._caught_up(tree, agent)
+        agent.ended = agent.ended or ran.ended
+        if agent.ended is not None and agent.replayed_spans is None and not agent.ending:
+            self._end(agent, agent.ended)
+
+    def _open_future(self, agent: Agent, call: Call) -> Future:
+        ready_at = agent.session.history.updated_at if call.kind is _SLEEP else call.at
+        span = Span(agent.start.agent, call.index, call.kind, call.name, call.after, ready_at)
+        future = agent.futures[call.index] = Future(agent, call, span, self._state.now)
+        if (chat := call.chat) is not None:
+            agent.chats[chat.number] = chat
+            transcript = chat.transcript
+            future.prompt = len(transcript.messages), transcript.digests[-1]
+            if agent.results:
+                excerpts.share(agent.results, transcript.messages[-len(agent.results) - 1 :][::-1])
+                agent.results.clear()
+        elif call.object is not None:
+            agent.states.setdefault(call.object.number, None)
+        return future
+
+    def _close_future(self, tree: Tree, agent: Agent, entry: Entry) -> None:
+        """The agent has had the entry."""
+        if (future := agent.futures.pop(entry.index, None)) is None:
+            return
+        call, span = future.call, future.span
+        span.finished_at, span.status, span.timing = entry.at, entry.status, entry.timing
+        if (spans := agent.replayed_spans) is not None:
+            span.committed_at = entry.at
+            if entry.at >= tree.spans_from and len(spans) < TURN_SPANS_MAX:
+                spans.append(span)
+        if entry.timing is None:
+            return
+        if call.chat is not None:
+            if entry.status is OK:
+                _note_home(future, entry.timing.instance)
+        elif len(entry.value) >= excerpts.VALUE_BYTES_MIN:
+            entry.value = bytes(entry.value)  # After a replay it points into the earlier chat.
+            agent.results.append(entry)
+            del agent.results[: -excerpts.ENTRIES_MAX]
+        item = call.object
+        if item is not None and entry.state_version and item.state_version == entry.state_version:
+            if (earlier := agent.states[item.number]) is not None:
+                agent.session.history.drop_state(earlier)
+            agent.states[item.number] = entry
+
+    def _caught_up(self, tree: Tree, agent: Agent) -> None:
+        """Only now is it known which of its calls the journal leaves open."""
+        session, spans, futures = agent.session, agent.replayed_spans, agent.futures.values()
+        assert spans is not None
+        agent.replayed_spans = None
+        tree.starting -= 1
+        spans += map(attrgetter("span"), futures)
+        spans.sort(key=attrgetter("index"))
+        session.spans += spans[: max(TURN_SPANS_MAX - len(session.spans), 0)]
+        for future in futures:
+            future.ready_s = self._state.now
+        tree.todo.extend(futures)
+        if agent.caller is None and tree.waking:
+            self._outbox.append(Notify(session.shard.number, session.id))
+
+    def _end(self, agent: Agent, ended: Ended) -> None:
+        agent.ending = True
+        session, proposals = agent.session, self._proposals
+        at = proposals.wall(session)
+        if ended.status is Status.RESTARTED:
+            record = Restarted(agent.start.agent, ended.value, ended.next_index, at)
+            proposals.propose(session, record)
+        elif agent.caller is None:
+            proposals.propose(session, Finished(_ENDINGS[ended.status], ended.value, at))
+            session.finishing = True
+        else:
+            proposals.settle(agent.caller, ended.status, ended.value)
+
+    # Letting go
+
+    def freeze(self, tree: Tree) -> None:
+        """Run no more of its code and take no more results, but do nothing that other nodes could
+        see. The session's end is only proposed, and may never commit."""
+        for agent in tree.live.values():
+            self._stop(tree, agent)
+            for future in agent.futures.values():
+                self._calls.freeze(future)
+        for queue in (tree.unlaunched, tree.todo, tree.held, tree.receivers):
+            queue.clear()
+
+    def abandon(self, tree: Tree, for_good: bool) -> None:
+        """Forget every agent. Unless `for_good`, their steps run on for whoever replays them."""
+        for agent in reversed(list(tree.live.values())):
+            for future in agent.futures.values():
+                if future.step is not None or future.timer is not None:
+                    self._calls.release(tree, future, drop=for_good)
+            self._retire(tree, agent, finished=False, for_good=for_good)
+
+    def _stop(self, tree: Tree, agent: Agent) -> None:
+        if agent.launched:
+            tree.starting -= agent.replayed_spans is not None
+            tree.unfed -= agent.unfed
+            agent.launched, agent.unfed = False, 0
+            self._outbox.append(StopAgent(agent))
+
+    def _retire(self, tree: Tree, agent: Agent, finished: bool, for_good: bool = True) -> None:
+        state = self._state
+        del tree.live[agent.start.agent]
+        self._stop(tree, agent)
+        agent.futures.clear()
+        for chat in agent.chats.values():
+            key = agent.key("#", chat.number)
+            state.chats.pop(key, None)
+            if for_good and chat.home is not None:
+                state.policy.chat_ended(key, chat.home, state.now)
+        if for_good and agent.states:
+            objects = [agent.key("@", number) for number in agent.states]
+            self._bindings.discard(agent.session, objects)
+        self._turns.leave(agent, finished)
+
+
+def _note_home(future: Future, instance: str) -> None:
+    """The instance holds the call's prompt and its reply. The agent may have cut the chat since."""
+    chat, (count, digest) = future.call.chat, future.prompt
+    assert chat is not None
+    if chat.transcript.starts_with(count, digest):
+        chat.home_count = min(count + 1, len(chat.transcript.messages))
+    elif chat.home != instance:
+        chat.home_count = 0
+    chat.home = instance

@@ -1,0 +1,141 @@
+"""Sessions' bindings to sandboxes: made on first use, ended by a release or a revocation.
+
+A new binding is proposed only after the last one is over in the ledger. A binding is over only if
+its holder said so, or its revocation has stood for longer than any lease.
+"""
+
+from typing import Literal
+
+from stoker.config import SANDBOX_POOL
+from stoker.host.core.dispatch import Dispatch
+from stoker.host.core.effects import Outbox, Send
+from stoker.host.core.proposals import Proposals
+from stoker.host.core.state import HostState, Session
+from stoker.host.storage.records import Rebound
+from stoker.limits import LEASE_WAIT_S
+from stoker.protocol.bindings import Binding
+from stoker.protocol.steps import Discard, Release, Released
+
+RELEASE_AGAIN_S = 0.5
+
+
+class Bindings:
+    def __init__(
+        self, state: HostState, outbox: Outbox, proposals: Proposals, dispatch: Dispatch
+    ) -> None:
+        self._state = state
+        self._outbox = outbox
+        self._proposals = proposals
+        self._dispatch = dispatch
+
+    def release(self, session: Session) -> None:
+        """Give the binding up, once the calls that are running have settled."""
+        if session.history.binding is not None:
+            session.lease.releasing = True
+            self._state.leases_due[session] = None
+
+    def discard(self, session: Session, objects: list[str]) -> None:
+        """Their agent's end must have committed, since this cannot be undone."""
+        binding = session.history.binding
+        if binding is not None and (server := self._state.fleet.servers.get(binding.instance)):
+            message = Discard(binding.instance, binding.session, objects)
+            self._outbox.append(Send(server.node.member.address, message))
+
+    def review_all(self) -> None:
+        self._state.leases_due.update(dict.fromkeys(self._state.bound.values()))
+
+    def on_released(self, released: Released) -> None:
+        if (session := self._state.bound.get(released.session)) is None:
+            return
+        named = Binding(released.session, released.instance, released.incarnation, released.fence)
+        if session.history.binding == named and not session.lease.changing:
+            self._state.counters["releases"] += 1
+            self._propose(session, named, "over")
+
+    def on_committed(self, session: Session) -> None:
+        """The binding has changed in the ledger, or this host has just loaded it."""
+        state, lease, binding = self._state, session.lease, session.history.binding
+        lease.changing = lease.releasing = False
+        self.forget(session)
+        if binding is not None:
+            state.bound[session.uid] = session
+        if session.turn is not None:
+            session.turn.sandbox = binding.instance if binding else None
+        if session.history.revoked:
+            # The wait starts after the commit, and starts again on each new owner's own clock.
+            lease.timer = state.timers.set(state.now + LEASE_WAIT_S, session)
+        state.leases_due[session] = None
+
+    def on_waited_out(self, session: Session) -> None:
+        session.lease.timer = None
+        binding = session.history.binding
+        if binding is not None and not session.lease.changing:
+            self._state.counters["leases_waited_out"] += 1
+            self._propose(session, binding, "over")
+
+    def forget(self, session: Session) -> None:
+        state, lease = self._state, session.lease
+        state.bound.pop(session.uid, None)
+        state.leases_stuck.pop(session, None)
+        if lease.timer is not None:
+            state.timers.cancel(lease.timer)
+            lease.timer = None
+
+    def advance(self, session: Session) -> None:
+        lease, history = session.lease, session.history
+        binding = history.binding
+        if lease.changing or history.revoked or not session.shard.owned:
+            return
+        if binding is None:
+            self._bind(session)
+            return
+        server = self._state.fleet.servers.get(binding.instance)
+        if not server or server.lost or server.node.member.incarnation != binding.incarnation:
+            self._revoke(session, binding)
+        elif lease.releasing or server.draining:
+            self._ask_release(session, binding, server.node.member.address)
+        else:
+            for step in list(lease.waiting):
+                self._dispatch.send(step, binding.instance)
+
+    def _bind(self, session: Session) -> None:
+        state = self._state
+        for step in list(session.lease.waiting):
+            server = state.fleet.servers.get(state.policy.place(step, state.now) or "")
+            if server is not None:
+                name, incarnation = server.instance.name, server.node.member.incarnation
+                fence = session.history.fence + 1
+                self._propose(session, Binding(session.uid, name, incarnation, fence), "bound")
+                return
+            if not self._dispatch.refuse_unknown_pool(step):
+                state.leases_stuck[session] = None
+                return
+
+    def _revoke(self, session: Session, binding: Binding) -> None:
+        if not self._state.fleet.serves(SANDBOX_POOL):
+            # With nowhere else to go, the fault may be ours. A revocation would only kill work.
+            self._state.leases_stuck[session] = None
+            return
+        self._state.counters["revocations"] += 1
+        self._propose(session, binding, "revoked")
+
+    def _ask_release(self, session: Session, binding: Binding, address: str) -> None:
+        lease, shard, now = session.lease, session.shard, self._state.now
+        lease.releasing = True
+        self._state.leases_stuck[session] = None
+        # After a takeover the sandbox may be running calls that the replay has yet to reach.
+        unknown = session.tree is not None and session.tree.heard is not None
+        if not lease.running and not unknown and now >= lease.asked_s + RELEASE_AGAIN_S:
+            lease.asked_s = now
+            release = Release(
+                binding.instance, binding.session, shard.number, shard.epoch, binding.fence
+            )
+            self._outbox.append(Send(address, release))
+
+    def _propose(
+        self, session: Session, binding: Binding, change: Literal["bound", "revoked", "over"]
+    ) -> None:
+        session.lease.changing = True
+        self._proposals.append(session, Rebound(binding, change))
+        for step in list(session.lease.running):
+            self._dispatch.recall(step)

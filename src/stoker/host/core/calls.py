@@ -1,0 +1,146 @@
+"""Acting on agents' calls, other than those of agents: steps, events, sleeps and receives.
+
+A session has at most a pool's worth of steps in flight. More could only queue, in front of other
+sessions' steps on every node that they pass. The rest are held here, where they cost nothing.
+"""
+
+from collections import OrderedDict
+
+from stoker.config import SANDBOX_POOL
+from stoker.host.core.dispatch import Dispatch
+from stoker.host.core.lifecycle import move
+from stoker.host.core.proposals import Proposals
+from stoker.host.core.state import OVER, SETTLED, Future, HostState, Session, Step, Tree
+from stoker.host.core.turns import Turns
+from stoker.host.storage.records import Delivered, Emitted
+from stoker.protocol.outcomes import Status
+from stoker.workflow.calls import Kind
+
+STEPS_BEYOND_SLOTS = 128
+"""So many more than its pool has slots, so that no slot idles while results are committed."""
+PAUSED = ""
+"""In `Tree.held`, the calls of a tenant that is paused."""
+
+_STEP_KINDS = (Kind.MODEL, Kind.TOOL, Kind.METHOD)
+
+
+class Calls:
+    def __init__(
+        self, state: HostState, proposals: Proposals, dispatch: Dispatch, turns: Turns
+    ) -> None:
+        self._state = state
+        self._proposals = proposals
+        self._dispatch = dispatch
+        self._turns = turns
+
+    def act(self, tree: Tree, future: Future) -> None:
+        kind = future.call.kind
+        if kind is Kind.EMIT:
+            self._emit(future)
+        elif future.unwanted:
+            self._withdraw(tree, future)
+        elif kind in _STEP_KINDS:
+            self._offer(tree, future)
+        elif kind is Kind.SLEEP:
+            state = self._state
+            delay_s = max(future.call.at - self._proposals.wall(future.owner.session), 0)
+            future.timer = state.timers.set(state.now + delay_s, future)
+            tree.sleeps[future] = None
+        else:
+            tree.receivers.append(future)
+            self.hand_out_messages(future.owner.session, tree)
+
+    def hand_out_messages(self, session: Session, tree: Tree) -> None:
+        while tree.receivers and session.unclaimed_messages:
+            future = tree.receivers.popleft()
+            future.settled = True
+            session.unclaimed_messages -= 1
+            call, at = future.call, self._proposals.wall(session)
+            record = Delivered(future.owner.start.agent, call.index, call.fingerprint, at)
+            self._proposals.propose(session, record)
+
+    def ring(self, future: Future) -> None:
+        if not future.settled:
+            self._proposals.settle(future, Status.OK, b"null", not_before=future.call.at)
+
+    def _emit(self, future: Future) -> None:
+        call, agent = future.call, future.owner
+        if not self._proposals.refuse_if_full(future, len(call.args)):
+            future.settled = True
+            at = self._proposals.wall(agent.session)
+            record = Emitted(agent.start.agent, call.index, call.fingerprint, at, call.args)
+            self._proposals.propose(agent.session, record)
+
+    def _withdraw(self, tree: Tree, future: Future) -> None:
+        if future.step is not None:
+            move(self._state, future.step, SETTLED)
+        elif future.call.kind is Kind.RECEIVE and future in tree.receivers:
+            tree.receivers.remove(future)
+        self._proposals.settle(future, Status.CANCELLED, b"")
+
+    # Holding calls back
+
+    def hold(self, tree: Tree, future: Future, queue: str) -> None:
+        tree.held.setdefault(queue, OrderedDict())[future] = None
+
+    def unhold(self, tree: Tree, future: Future) -> None:
+        for name, queue in list(tree.held.items()):
+            queue.pop(future, None)
+            if not queue:
+                del tree.held[name]
+
+    def may_release(self, session: Session, tree: Tree) -> bool:
+        paused = session.tenant in self._state.paused
+        return not paused and any(self._room(tree, pool) > 0 for pool in tree.held)
+
+    def release_held(self, tree: Tree, count: int) -> None:
+        """Start up to `count` held steps of each pool."""
+        for pool, queue in list(tree.held.items()):
+            for _ in range(min(count, len(queue), self._room(tree, pool))):
+                self._start(tree, queue.popitem(last=False)[0], pool)
+            if not queue:
+                del tree.held[pool]
+
+    def _room(self, tree: Tree, pool: str) -> int:
+        return self._state.fleet.slots[pool] + STEPS_BEYOND_SLOTS - tree.in_flight[pool]
+
+    def _offer(self, tree: Tree, future: Future) -> None:
+        call = future.call
+        pool = SANDBOX_POOL if call.chat is None else call.name
+        if tree.steps >= STEPS_BEYOND_SLOTS or tree.held:
+            running = tree.heard is not None and future.owner.key(".", call.index) in tree.heard
+            if not running and (pool in tree.held or self._room(tree, pool) <= 0):
+                self._state.counters["steps_held"] += 1
+                self.hold(tree, future, pool)
+                return
+        self._start(tree, future, pool)
+
+    def _start(self, tree: Tree, future: Future, pool: str) -> None:
+        agent = future.owner
+        key = f"{agent.name}.{future.call.index}"
+        future.step = step = Step(agent.info or self._turns.join(agent), future, key)
+        tree.steps += 1
+        tree.in_flight[pool] += 1
+        self._dispatch.submit(step, tree.heard)
+
+    # Letting go
+
+    def freeze(self, future: Future) -> None:
+        """Let nothing settle it, while its step stays where it is."""
+        if not future.settled:
+            future.settled = True
+            if future.step is not None:
+                move(self._state, future.step, SETTLED)
+
+    def release(self, tree: Tree, future: Future, drop: bool) -> None:
+        """Its entry has committed, or its session is leaving this host."""
+        if (step := future.step) is not None:
+            future.step = None
+            tree.steps -= 1
+            tree.in_flight[step.pool] -= 1
+            if step.phase is not OVER:
+                self._dispatch.finish(step, drop)
+        elif future.timer is not None:
+            self._state.timers.cancel(future.timer)
+            future.timer = None
+            del tree.sleeps[future]

@@ -1,0 +1,54 @@
+"""What the core asks its shell to do, in this order."""
+
+from collections import deque
+
+from msgspec import Struct
+
+from stoker.host.core.state import Session
+from stoker.host.execution.interface import FeedAgent, StartAgent, StopAgent
+from stoker.host.storage.records import Record
+from stoker.protocol.messages import Message
+from stoker.protocol.requests import Span
+
+
+class Send(Struct, gc=False):
+    address: str
+    message: Message
+
+
+class Append(Struct, gc=False):
+    """Add a record to a shard's log. `Committed` follows, unless the shard is lost."""
+
+    shard: int
+    session: str
+    record: Record
+
+
+class Notify(Struct, gc=False):
+    """Wake the requests that wait for news of this session."""
+
+    shard: int
+    session: str
+
+
+class Defer(Struct, gc=False):
+    """Give the session a `Resume` when its tenant's turn comes."""
+
+    session: Session
+
+
+class WakeAt(Struct, gc=False):
+    """Give the core a `TimeUp` then. This replaces the last one."""
+
+    at_s: float
+
+
+class TurnEnded(Struct, gc=False):
+    session: Session
+    spans: list[Span]
+    finished: bool
+    """False if it was cut short, or left this host."""
+
+
+Effect = Send | Append | Notify | Defer | WakeAt | TurnEnded | StartAgent | FeedAgent | StopAgent
+Outbox = deque[Effect]

@@ -1,0 +1,74 @@
+"""A step's life, in one table. Only `move` changes a phase, and it keeps the indexes by phase."""
+
+from stoker.host.core.state import (
+    BACKOFF,
+    GATED,
+    NEW,
+    OVER,
+    SENT,
+    SETTLED,
+    UNBOUND,
+    UNPLACED,
+    HostState,
+    Phase,
+    Step,
+)
+
+_ROUTED = (SENT, UNPLACED, UNBOUND)
+_ENDS = (SETTLED, OVER)
+"""At any time an earlier attempt may succeed, the call be cancelled, or its session leave."""
+
+MOVES: dict[Phase, tuple[Phase, ...]] = {
+    NEW: (*_ROUTED, GATED, *_ENDS),
+    GATED: (*_ROUTED, *_ENDS),
+    UNPLACED: (SENT, *_ENDS),
+    UNBOUND: (SENT, *_ENDS),
+    BACKOFF: (*_ROUTED, *_ENDS),
+    SENT: (*_ENDS, *_ROUTED, BACKOFF),
+    SETTLED: (OVER,),
+    OVER: (),
+}
+_STORY_MASK = (1 << 60) - 1
+
+
+class InvalidMove(AssertionError):
+    pass
+
+
+def story(step: Step) -> list[Phase]:
+    """Its latest phases, ending with the present one."""
+    return [*(Phase(int(digit, 16)) for digit in f"{step.story:x}".lstrip("0")), step.phase]
+
+
+def move(state: HostState, step: Step, phase: Phase) -> None:
+    old = step.phase
+    if phase not in MOVES[old]:
+        past = " > ".join(earlier.name for earlier in story(step))
+        raise InvalidMove(f"step {step.key} cannot become {phase.name} after {past}")
+    step.phase, step.story = phase, (step.story << 4 | old) & _STORY_MASK
+    if step.stateful:
+        _index_by_lease(state, step, old, phase)
+    if old is UNPLACED:
+        del state.unplaced[step]
+    elif step.timer is not None:
+        state.timers.cancel(step.timer)
+        step.timer = None
+    if phase is SENT:
+        step.claimed_round = state.round
+    elif phase is OVER:
+        del state.steps[step.key]
+    elif phase is UNPLACED:
+        state.unplaced[step] = None
+
+
+def _index_by_lease(state: HostState, step: Step, old: Phase, phase: Phase) -> None:
+    lease = step.session.lease
+    if old is SENT:
+        del lease.running[step]
+    elif old is UNBOUND:
+        del lease.waiting[step]
+    if phase is SENT:
+        lease.running[step] = None
+    elif phase is UNBOUND:
+        lease.waiting[step] = None
+        state.leases_due[step.session] = None

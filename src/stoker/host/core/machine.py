@@ -1,0 +1,233 @@
+"""The host's core: one event at a time goes in, and effects gather in the outbox."""
+
+from collections import deque
+from collections.abc import Callable, Collection
+from math import inf
+from typing import Any, cast
+
+from stoker.host.core import events as ev
+from stoker.host.core import invariants
+from stoker.host.core.agents import Agents
+from stoker.host.core.bindings import Bindings
+from stoker.host.core.calls import Calls
+from stoker.host.core.dispatch import Dispatch
+from stoker.host.core.effects import Outbox, WakeAt
+from stoker.host.core.proposals import Proposals
+from stoker.host.core.salts import Salts
+from stoker.host.core.sessions import Sessions
+from stoker.host.core.state import Agent, Future, HostState, Step
+from stoker.host.core.turns import Turns
+from stoker.host.execution.interface import AgentParked, AgentRan
+from stoker.protocol.outcomes import Entry
+from stoker.protocol.requests import Provisional
+from stoker.protocol.steps import Done, Moved, Need, Released, Returned, Tokens
+
+TIMERS_AT_ONCE = 256
+IDLE_SESSION_SHARE = 1 / 8
+"""Unloading a working session takes a millisecond or two, and an idle one this share of that."""
+
+
+class HostCore:
+    """The shell may read `state`. It performs and removes the effects in `outbox`."""
+
+    def __init__(self, state: HostState, raw_versions: Collection[str] = ()) -> None:
+        """See `Salts` for `raw_versions`."""
+        self.state = state
+        self.outbox: Outbox = deque()
+        self._handling = False
+        self._wake_s = inf
+
+        outbox, salts = self.outbox, Salts(state.config, raw_versions)
+        proposals, turns = Proposals(state, outbox), Turns(state, outbox)
+        self._dispatch = dispatch = Dispatch(state, outbox, proposals, salts)
+        self._bindings = bindings = Bindings(state, outbox, proposals, dispatch)
+        self._calls = calls = Calls(state, proposals, dispatch, turns)
+        self._agents = agents = Agents(state, outbox, proposals, bindings, turns, calls)
+        self._sessions = sessions = Sessions(
+            state, outbox, proposals, bindings, turns, calls, agents
+        )
+        self._handlers: dict[type, Callable[[Any], None]] = {
+            ev.ShardTaken: self._on_shard_taken,
+            ev.ShardRead: self._on_shard_read,
+            ev.ShardLost: self._on_shard_lost,
+            ev.Unload: self._on_unload,
+            ev.Committed: self._on_committed,
+            ev.Open: lambda e: sessions.open(e.shard, e.id, e.opened),
+            ev.Loaded: lambda e: sessions.load(e.shard, e.id, e.history),
+            ev.Recovered: lambda e: sessions.recover(e.shard, e.id, e.history, e.row, e.tail),
+            ev.Evict: lambda e: sessions.evict(e.session),
+            ev.Deleted: lambda e: sessions.delete(e.shard, e.id),
+            ev.Wake: lambda e: sessions.wake(e.session),
+            ev.Post: lambda e: sessions.post(e.session, e.message_id, e.value, e.digest),
+            ev.Cancel: lambda e: sessions.cancel(e.session),
+            ev.Close: lambda e: sessions.close(e.session, e.state),
+            ev.Unpark: lambda e: sessions.unpark(e.session),
+            ev.Listen: lambda e: sessions.listen(e.session),
+            ev.ReleaseSandbox: lambda e: bindings.release(e.session),
+            ev.Resume: self._on_resume,
+            AgentRan: self._on_ran,
+            AgentParked: self._on_parked,
+            Done: dispatch.on_done,
+            Need: dispatch.on_need,
+            Returned: dispatch.on_returned,
+            Moved: dispatch.on_moved,
+            Tokens: self._on_tokens,
+            Released: bindings.on_released,
+            ev.Reported: lambda e: state.fleet.on_report(e.address, e.report, state.now),
+            ev.Claimed: lambda e: dispatch.on_claimed(e.instance, e.keys, e.round),
+            ev.RoundBegan: lambda _: dispatch.begin_round(),
+            ev.DirectoryChanged: self._on_directory,
+            ev.Directed: lambda e: state.policy.on_directive(e.directive, state.now),
+            ev.TenantsPaused: self._on_paused,
+            ev.Tick: self._on_tick,
+            ev.TimeUp: self._on_time_up,
+            ev.Flush: self._on_flush,
+        }
+
+    def handle(self, event: ev.Event, now: float, wall: float) -> None:
+        assert not self._handling, "the core is never entered twice"
+        self._handling = True
+        state = self.state
+        state.now, state.wall = now, wall
+        self._handlers[type(event)](event)
+        while state.stirred or state.leases_due:
+            self._follow_up()
+        if state.timers.live and (next_s := state.timers.next_s) < self._wake_s:
+            self._wake_s = next_s
+            self.outbox.append(WakeAt(next_s))
+        self._handling = False
+
+    def check_invariants(self) -> None:
+        invariants.check(self.state)
+
+    def _follow_up(self) -> None:
+        state = self.state
+        stirred, state.stirred = state.stirred, {}
+        for session in stirred:
+            self._sessions.advance(session)
+        if state.leases_due:
+            due, state.leases_due = state.leases_due, {}
+            for session in due:
+                self._bindings.advance(session)
+
+    # Shards
+
+    def _on_shard_taken(self, event: ev.ShardTaken) -> None:
+        self.state.shards[event.shard.number] = event.shard
+
+    def _on_shard_read(self, event: ev.ShardRead) -> None:
+        event.shard.rows.update(event.rows)
+        event.shard.backlog.fill(event.backlog)
+        event.shard.live = event.live
+
+    def _on_shard_lost(self, event: ev.ShardLost) -> None:
+        shard = self.state.shards.pop(event.shard.number)
+        shard.owned, shard.abandoned = False, list(shard.sessions.values())
+        shard.sessions.clear()
+        shard.rows.clear()
+        shard.backlog.fill({})
+
+    def _on_unload(self, event: ev.Unload) -> None:
+        abandoned, count = event.shard.abandoned, event.count
+        while abandoned and count > 0:
+            session = abandoned.pop()
+            count -= 1 if session.turn else IDLE_SESSION_SHARE
+            self._sessions.forget(session)
+
+    def _on_committed(self, event: ev.Committed) -> None:
+        records = [
+            (shard.sessions[id], record)
+            for shard, items in event.batches
+            if shard.owned
+            for id, record in items
+        ]
+        answered: list[Step] = []
+        for session, record in records:
+            if type(record) is Entry and record.timing is not None and session.tree is not None:
+                future = session.tree.live[record.agent].futures.get(record.index)
+                if future is not None and future.step is not None:
+                    answered.append(future.step)
+        self._dispatch.finish_answered(answered)
+        on_committed = self._sessions.on_committed
+        for session, record in records:
+            on_committed(session, record)
+
+    # Agents
+
+    def _on_ran(self, ran: AgentRan) -> None:
+        agent = cast(Agent, ran.task)
+        session = agent.session
+        tree = session.tree
+        assert tree is not None and agent.launched
+        if not session.finishing:
+            self._agents.on_ran(agent, tree, ran)
+            if agent.replayed_spans is None:
+                self._sessions.advance(session)
+
+    def _on_parked(self, parked: AgentParked) -> None:
+        session = cast(Agent, parked.task).session
+        if not session.finishing:
+            self._sessions.park(session, parked.reason)
+
+    def _on_resume(self, event: ev.Resume) -> None:
+        self._sessions.advance(event.session, its_turn=True)
+        self._dispatch.flush()
+
+    def _on_flush(self, _: ev.Flush) -> None:
+        self._dispatch.flush()
+        self._poll_policy()
+
+    def _on_paused(self, event: ev.TenantsPaused) -> None:
+        state = self.state
+        freed, state.paused = state.paused.keys() - event.reasons.keys(), event.reasons
+        for shard in state.shards.values() if freed else ():
+            for session in shard.sessions.values():
+                if session.tenant in freed:
+                    self._sessions.unpause(session)
+
+    # The fleet
+
+    def _on_tokens(self, tokens: Tokens) -> None:
+        if (step := self._dispatch.current(tokens.key, tokens.attempt)) is not None:
+            piece = Provisional(tokens.key.partition("/")[2], tokens.offset, tokens.text)
+            self._sessions.on_tokens(step.session, piece)
+
+    def _on_directory(self, event: ev.DirectoryChanged) -> None:
+        self.state.fleet.on_directory(event.members, event.draining, self.state.now)
+        self._bindings.review_all()
+
+    def _poll_policy(self) -> None:
+        state = self.state
+        self._dispatch.poll_policy()
+        for turn in state.policy.rebinds(state.now):
+            if (session := state.working.get(turn.session)) is not None:
+                self._bindings.release(session)
+
+    # Time
+
+    def _on_tick(self, tick: ev.Tick) -> None:
+        state = self.state
+        if tick.stalled:
+            state.fleet.excuse(state.now)
+        if lost := state.fleet.take_lost(state.now):
+            state.counters["instances_lost"] += len(lost)
+            self._bindings.review_all()
+            self._dispatch.recall_from(lost)
+        state.leases_due.update(state.leases_stuck)
+        state.leases_stuck.clear()
+        self._dispatch.flush()
+        self._dispatch.place_waiting()
+        self._poll_policy()
+
+    def _on_time_up(self, event: ev.TimeUp) -> None:
+        state, self._wake_s = self.state, inf
+        for _count in range(TIMERS_AT_ONCE):
+            match state.timers.take_due(max(state.now, event.at_s)):
+                case None:
+                    return
+                case Step() as step:
+                    self._dispatch.route(step)
+                case Future() as future:
+                    self._calls.ring(future)
+                case session:
+                    self._bindings.on_waited_out(session)

@@ -1,0 +1,308 @@
+"""A session in a host's memory: waking it, moving it on, and acting on its committed records."""
+
+import logging
+from collections import deque
+
+from stoker.host.core.agents import Agents
+from stoker.host.core.backlog import Heard
+from stoker.host.core.bindings import Bindings
+from stoker.host.core.calls import PAUSED, Calls
+from stoker.host.core.effects import Defer, Notify, Outbox
+from stoker.host.core.proposals import Proposals
+from stoker.host.core.state import ROOT, Future, HostState, Session, ShardState, Tree
+from stoker.host.core.turns import Turns
+from stoker.host.storage.history import History
+from stoker.host.storage.records import (
+    Delivered,
+    Emitted,
+    Ending,
+    Finished,
+    Halted,
+    Opened,
+    Posted,
+    Rebound,
+    Record,
+    Restarted,
+    Row,
+)
+from stoker.protocol.outcomes import Entry, Failure
+from stoker.protocol.requests import Provisional
+from stoker.workflow.calls import KNOWN_LOOP_RULES, Blocking, Kind, Parked, Start
+
+logger = logging.getLogger(__name__)
+
+LONG_SLEEP_S = 30.0
+"""A session that only sleeps, for longer than this, has ended its turn."""
+CALLS_AT_ONCE = 32
+"""How many of a session's calls one event acts on. The rest wait for its tenant's next turn."""
+PROVISIONAL_MAX = 4096
+_AGENT = Kind.AGENT
+
+
+class Sessions:
+    def __init__(
+        self,
+        state: HostState,
+        outbox: Outbox,
+        proposals: Proposals,
+        bindings: Bindings,
+        turns: Turns,
+        calls: Calls,
+        agents: Agents,
+    ) -> None:
+        self._state = state
+        self._outbox = outbox
+        self._proposals = proposals
+        self._bindings = bindings
+        self._turns = turns
+        self._calls = calls
+        self._agents = agents
+
+    # Coming into memory, and leaving it
+
+    def open(self, shard: ShardState, id: str, opened: Opened) -> None:
+        session = self._admit(shard, id, History.begin(opened), None)
+        session.opened = False
+        shard.live += 1
+        self._proposals.propose(session, opened)
+
+    def load(self, shard: ShardState, id: str, history: History) -> None:
+        row = shard.rows[id]
+        self._state.counters["sessions_loaded"] += 1
+        session = self._admit(shard, id, history, row)
+        if row.state == "parked":
+            self.wake(session, in_turn=True)  # to learn why, or that it can go on
+
+    def recover(
+        self, shard: ShardState, id: str, history: History, row: Row | None, tail: list[Record]
+    ) -> None:
+        session = self._admit(shard, id, history, row)
+        session.unfolded = tail
+        self._bindings.on_committed(session)
+        self.wake(session, in_turn=True, heard=shard.backlog.take(id))
+        if session.tree is None:
+            self._bindings.release(session)
+        self._notify(session)
+
+    def evict(self, session: Session) -> None:
+        assert session.row is not None and not session.unfolded and not session.unsettled
+        self._state.counters["sessions_evicted"] += 1
+        self.forget(session)
+        session.shard.rows[session.id] = session.row
+        del session.shard.sessions[session.id]
+
+    def delete(self, shard: ShardState, id: str) -> None:
+        """A reader may have loaded it while its deletion was on the way."""
+        if (session := shard.sessions.pop(id, None)) is not None:
+            self.forget(session)
+        shard.rows.pop(id, None)
+        self._state.counters["sessions_expired"] += 1
+
+    def forget(self, session: Session) -> None:
+        self._unload(session)
+        self._bindings.forget(session)
+
+    def _admit(self, shard: ShardState, id: str, history: History, row: Row | None) -> Session:
+        opened = history.opened
+        shard.rows.pop(id, None)
+        session = shard.sessions[id] = Session(
+            id, opened.uid, opened.tenant, shard, history, row, self._state.now,
+            unclaimed_messages=len(history.inbox),
+            finishing=history.finished is not None,
+            parked=Failure("Parked", history.halted) if history.halted else None,
+            turn_s=row.turn_s if row else 0.0,
+            quiet_since=history.updated_at,
+        )  # fmt: skip
+        return session
+
+    def _unload(self, session: Session, for_good: bool = False) -> None:
+        """Stop running here. Whatever has committed can be replayed."""
+        if session.tree is not None:
+            self._agents.abandon(session.tree, for_good)
+        self._turns.end(session, finished=False)
+        session.tree = None
+
+    # Running
+
+    def wake(self, session: Session, in_turn: bool = False, heard: Heard | None = None) -> None:
+        """Begin to replay its agents, unless they are in memory."""
+        if session.tree is not None or session.finishing or session.parked:
+            return
+        assert not session.unsettled, "an entry on its way would settle a call a second time"
+        history, opened = session.history, session.history.opened
+        if opened.version not in self._state.versions or opened.loop_rules not in KNOWN_LOOP_RULES:
+            reason = (
+                f"the session began on version {opened.version!r} of the app with loop rules "
+                f"{opened.loop_rules}; this host has versions {self._state.versions} and rules "
+                f"{list(KNOWN_LOOP_RULES)}. Keep the old app in `App(previous=[...])`"
+            )
+            self.park(session, Parked(reason))
+            return
+        tree = session.tree = Tree(heard=heard)
+        if in_turn:
+            self._turns.begin(session, since=history.turn_at)
+            tree.spans_from = history.turn_at
+        start = Start(
+            session.id, opened.uid, opened.tenant, ROOT, opened.agent, opened.args, opened.at,
+            loop_rules=opened.loop_rules,
+        )  # fmt: skip
+        self._agents.add(session, tree, start, None)
+        self._state.stirred[session] = None
+
+    def advance(self, session: Session, its_turn: bool = False) -> None:
+        """Do what has become possible. A long queue is worked off only in `its_turn`."""
+        if session.doom is not None:
+            self.close(session, "failed", session.doom)
+        tree = session.tree
+        if tree is None or session.finishing or not session.shard.owned:
+            return
+        if its_turn:
+            tree.deferred = False
+            if tree.held and self._calls.may_release(session, tree):
+                self._calls.release_held(tree, CALLS_AT_ONCE)
+        if (todo := tree.todo) and not tree.deferred:
+            for _ in range(min(len(todo), CALLS_AT_ONCE)):
+                self._act(session, tree, todo.popleft())
+        if tree.unlaunched:
+            self._agents.launch(session, tree)
+        if todo or (tree.held and self._calls.may_release(session, tree)):
+            if not tree.deferred:
+                tree.deferred = True
+                self._outbox.append(Defer(session))
+        elif tree.waking and not (tree.starting or tree.unlaunched):
+            tree.waking, tree.heard = False, None
+            self._notify(session)
+            self._review(session, tree, finished=False)
+        elif not tree.steps:
+            self._review(session, tree, finished=True)
+
+    def _act(self, session: Session, tree: Tree, future: Future) -> None:
+        if future.settled:
+            return
+        if future.unwanted:
+            if tree.held:
+                self._calls.unhold(tree, future)
+        elif session.tenant in self._state.paused:
+            self._calls.hold(tree, future, PAUSED)
+            return
+        if future.call.kind is _AGENT:
+            self._agents.call(tree, future)
+        else:
+            self._calls.act(tree, future)
+
+    def _review(self, session: Session, tree: Tree, finished: bool) -> None:
+        """End the turn if all that the agents wait for is a person, or a distant time."""
+        if session.turn is None or session.unsettled or tree.busy:
+            return
+        soon = self._proposals.wall(session) + LONG_SLEEP_S
+        if tree.receivers or all(future.call.at > soon for future in tree.sleeps):
+            self._turns.end(session, finished)
+            if not any(any(agent.states.values()) for agent in tree.live.values()):
+                self._bindings.release(session)
+
+    def unpause(self, session: Session) -> None:
+        if (tree := session.tree) is not None and tree.held:
+            tree.todo.extendleft(reversed(tree.held.pop(PAUSED, ())))
+            self._state.stirred[session] = None
+
+    def park(self, session: Session, reason: Parked) -> None:
+        logger.warning("session %s is parked: %s", session.id, reason)
+        self._state.counters["parked"] += 1
+        session.parked = Failure("Parked", str(reason))
+        self._unload(session)
+        if isinstance(reason, Blocking):
+            self._proposals.propose(session, Halted(str(reason)))
+        self._bindings.release(session)
+        self._notify(session)
+
+    # Clients' requests
+
+    def unpark(self, session: Session) -> None:
+        session.parked = None
+        self.wake(session, in_turn=True)
+        if session.history.halted and session.tree is not None:
+            self._proposals.propose(session, Halted(""))
+
+    def post(self, session: Session, message_id: str, value: bytes, digest: int) -> None:
+        self.wake(session)
+        session.posting[message_id] = digest
+        self._proposals.propose(session, Posted(message_id, value, digest))
+        session.unclaimed_messages += 1
+        if session.tree is not None:
+            self._calls.hand_out_messages(session, session.tree)  # in the same commit
+
+    def cancel(self, session: Session) -> None:
+        self.wake(session)
+        if session.tree is not None and not session.finishing:
+            self._agents.cancel(session.tree.live[ROOT])
+        else:
+            self.close(session, "cancelled")
+
+    def close(self, session: Session, state: Ending, value: bytes = b"") -> None:
+        """End it without running any more of its code, so with no replay either."""
+        session.doom = None
+        if not session.finishing:
+            if session.tree is not None:
+                self._agents.freeze(session.tree)
+            self._proposals.propose(session, Finished(state, value, self._proposals.wall(session)))
+            session.finishing = True
+
+    def listen(self, session: Session) -> None:
+        session.listened_s = self._state.now
+        if session.provisional is None:
+            session.provisional = deque(maxlen=PROVISIONAL_MAX)
+            # Cursors rise across owners and evictions, so an old one never hides new text.
+            session.provisional_cursor = int(self._state.wall * 1e6)
+
+    def on_tokens(self, session: Session, piece: Provisional) -> None:
+        if session.provisional is not None:
+            session.provisional.append(piece)
+            session.provisional_cursor += 1
+            self._notify(session)
+
+    # After the commit
+
+    def on_committed(self, session: Session, record: Record) -> None:
+        entry = session.history.apply(record)
+        session.unfolded.append(record)
+        if type(record) is Rebound:
+            self._bindings.on_committed(session)
+            if session.finishing or session.parked:
+                self._bindings.release(session)
+            return
+        session.unsettled -= 1
+        if type(record) is not Entry:
+            self._on_other(session, record)
+        if (tree := session.tree) is not None:
+            if entry is not None:
+                self._agents.deliver(session, tree, entry)
+            if entry is None or tree.held or tree.unlaunched:  # Else its agent will stir it.
+                self._state.stirred[session] = None
+
+    def _on_other(self, session: Session, record: Record) -> None:
+        session.touched_s = self._state.now
+        match record:
+            case Opened():
+                session.opened = True
+                self.wake(session, in_turn=True)
+            case Posted(message_id):
+                del session.posting[message_id]
+            case Delivered() if session.tree is not None:
+                self._turns.begin(session)
+            case Emitted():
+                self._notify(session)
+            case Restarted() if session.tree is not None and not session.finishing:
+                self._agents.restart(session.tree, record)
+            case Finished():
+                tree = session.tree
+                self._turns.end(session, finished=tree is not None and tree.live[ROOT].ending)
+                self._unload(session, for_good=True)
+                session.parked = None
+                session.unfolded = [record]  # the next fold stores the whole history
+                session.shard.live -= 1
+                self._bindings.release(session)
+                self._notify(session)
+
+    def _notify(self, session: Session) -> None:
+        if session.shard.owned:
+            self._outbox.append(Notify(session.shard.number, session.id))

@@ -1,0 +1,307 @@
+"""What a host knows of its shards, sessions, agents, futures and steps. Nothing here decides."""
+
+from __future__ import annotations
+
+from collections import Counter, OrderedDict, defaultdict, deque
+from dataclasses import dataclass, field
+from enum import IntEnum
+from math import inf
+from random import Random
+from typing import TypeAlias
+
+from msgspec import Struct
+
+from stoker.config import SANDBOX_POOL, ClusterConfig
+from stoker.host.core.backlog import Backlog, Heard
+from stoker.host.core.fleet import Fleet
+from stoker.host.core.timers import Timer, Timers
+from stoker.host.execution.interface import AgentTask
+from stoker.host.storage.history import History
+from stoker.host.storage.records import Record, Row
+from stoker.policy.interface import AgentInfo, Dispatcher, StepInfo, TurnInfo
+from stoker.protocol.outcomes import Entry, Failure, Result, Suspicion
+from stoker.protocol.requests import Provisional, Span, State
+from stoker.workflow.calls import Call, ChatState, Ended
+
+ROOT = "0"
+SKEW_S = 1.0
+"""A record from further in the future than this was made on a clock that is ahead of ours."""
+
+Timed: TypeAlias = "Step | Future | Session"
+"""What a timer can be for: a step's backoff, a sleep, or a session's revoked lease."""
+
+
+class Phase(IntEnum):
+    """Where a step is in its life. `lifecycle` has the moves between them."""
+
+    NEW = 1
+    """Not yet shown to the policy. After a takeover, a controller may already hold it."""
+    GATED = 2
+    """The policy holds it back."""
+    UNPLACED = 3
+    """Its pool has no instance to take it."""
+    UNBOUND = 4
+    """It is stateful, and waits for its session's binding."""
+    BACKOFF = 5
+    SENT = 6
+    SETTLED = 7
+    """Its outcome is on the way to the ledger, so no attempt matters any more."""
+    OVER = 8
+
+
+NEW, GATED, UNPLACED, UNBOUND, BACKOFF, SENT, SETTLED, OVER = Phase
+"""Reading a member from its class takes four times as long, and each step does it many times."""
+
+
+@dataclass(slots=True, eq=False)
+class ShardState:
+    number: int
+    epoch: int
+    owned: bool = True
+    sessions: dict[str, Session] = field(default_factory=dict)
+    rows: dict[str, Row] = field(default_factory=dict)
+    """Of the sessions that are neither in memory nor in the backlog."""
+    backlog: Backlog = field(default_factory=Backlog)
+    live: int = 0
+    """How many of its sessions have not ended."""
+    abandoned: list[Session] = field(default_factory=list)
+    """Once it is not owned: the sessions that have yet to be unloaded."""
+
+
+@dataclass(slots=True, eq=False)
+class Tree:
+    """A session's agents while they are in memory, and the calls that they have made."""
+
+    live: dict[str, Agent] = field(default_factory=dict)
+    """By path."""
+    unlaunched: deque[Agent] = field(default_factory=deque)
+    starting: int = 0
+    """Agents that were launched, and have yet to reach the end of their journals."""
+    unfed: int = 0
+    """The sum of the agents' own."""
+    todo: deque[Future] = field(default_factory=deque)
+    """Calls that were made or cancelled, and have yet to be acted on."""
+    held: dict[str, OrderedDict[Future, None]] = field(default_factory=dict)
+    """Calls that must wait, by their pool. No queue here is empty."""
+    in_flight: defaultdict[str, int] = field(default_factory=lambda: defaultdict(int))
+    """Its steps in the table, by pool."""
+    steps: int = 0
+    receivers: deque[Future] = field(default_factory=deque)
+    sleeps: dict[Future, None] = field(default_factory=dict)
+    waking: bool = True
+    """The agents are still being replayed, so the rest of this is incomplete."""
+    spans_from: float = inf
+    """A replayed call belongs to the timeline if it ended at this wall time or later."""
+    heard: Heard | None = None
+    """While it wakes after a takeover: what controllers have said of its steps."""
+    deferred: bool = False
+    """A `Resume` is on its way."""
+
+    @property
+    def busy(self) -> bool:
+        """Something is under way besides timers and receives."""
+        return bool(self.steps or self.unfed or self.todo or self.held or self.unlaunched)
+
+
+@dataclass(slots=True, eq=False)
+class Lease:
+    """The work in hand on a session's binding to a sandbox. The binding is in its history."""
+
+    waiting: dict[Step, None] = field(default_factory=dict)
+    running: dict[Step, None] = field(default_factory=dict)
+    changing: bool = False
+    """A change is on the way to the ledger."""
+    releasing: bool = False
+    asked_s: float = -inf
+    timer: Timer[Timed] | None = None
+
+
+@dataclass(slots=True, eq=False)
+class Session:
+    id: str
+    uid: str
+    tenant: str
+    shard: ShardState
+    history: History
+    row: Row | None
+    """As last stored."""
+    touched_s: float
+    opened: bool = True
+    """False until `Opened` has committed."""
+    unfolded: list[Record] = field(default_factory=list)
+    unsettled: int = 0
+    """Records proposed, bindings aside, that have not committed."""
+    unclaimed_messages: int = 0
+    posting: dict[str, int] = field(default_factory=dict)
+    """The digests of the messages that are on the way to the ledger, by id."""
+    finishing: bool = False
+    """Its end has been proposed, so nothing more may be."""
+    parked: Failure | None = None
+    doom: bytes | None = None
+    """A failure that it must end with, whatever its agents do."""
+    tree: Tree | None = None
+    lease: Lease = field(default_factory=Lease)
+    turn: TurnInfo | None = None
+    turn_s: float = 0.0
+    quiet_since: float = 0.0
+    spans: list[Span] = field(default_factory=list)
+    provisional: deque[Provisional] | None = None
+    provisional_cursor: int = 0
+    listened_s: float = 0.0
+    clock_origin: float = -inf
+    """What its own clock would have shown when the host's monotonic one showed 0."""
+
+    @property
+    def state(self) -> State:
+        if self.history.finished is not None:
+            return self.history.finished.state
+        if self.parked is not None:
+            return "parked"
+        working = self.turn is not None or self.unsettled or (self.tree and self.tree.busy)
+        return "working" if working else "waiting"
+
+    @property
+    def unbound(self) -> bool:
+        return self.history.binding is None and not self.lease.changing
+
+    @property
+    def waking(self) -> bool:
+        return self.tree is not None and self.tree.waking and not self.finishing
+
+    @property
+    def root_replayed(self) -> bool:
+        """False while the replay has yet to show whether it waits for a message."""
+        return self.finishing or not self.tree or self.tree.live[ROOT].replayed_spans is None
+
+    def wall(self, now: float, wall: float) -> float:
+        """The host's time, unless the session has seen a later one. Then it counts on from there:
+        its agents' clocks never go back, and if they stood still no timer would be on time."""
+        latest = self.history.updated_at
+        if (own := self.clock_origin + now) > wall:
+            wall = own
+        if latest > wall + SKEW_S:
+            self.clock_origin, wall = latest - now, latest
+        return wall
+
+    def keeps_time(self, now: float, wall: float) -> bool:
+        """It has a timer that the host's clock cannot ring."""
+        return self.wall(now, wall) > wall + SKEW_S and bool(self.wake_at())
+
+    def wake_at(self) -> float | None:
+        """When it needs a host's attention without being asked. 0: at once."""
+        if not self.unbound or self.state in ("working", "parked"):
+            return 0.0
+        if self.tree is not None:
+            return min((future.call.at for future in self.tree.sleeps), default=None)
+        return self.row.wake_at if self.row and not self.finishing else None
+
+
+@dataclass(slots=True, eq=False)
+class Agent(AgentTask):
+    session: Session
+    name: str
+    """Unique in the cluster."""
+    caller: Future | None
+    """The parent's future that this agent's result resolves."""
+    futures: dict[int, Future] = field(default_factory=dict)
+    info: AgentInfo | None = None
+    steps_done: int = 0
+    launched: bool = False
+    unfed: int = 0
+    """How many of its start and its entries it has been given, and has yet to report on."""
+    replayed_spans: list[Span] | None = field(default_factory=list)
+    """None once it has reached the end of its journal. None of its calls is acted on before."""
+    cancelled: bool = False
+    """A cancellation is in its journal, or on the way there."""
+    ended: Ended | None = None
+    ending: bool = False
+    """Its result or restart is on the way to the ledger."""
+    results: list[Entry] = field(default_factory=list)
+    """Its tools' large results since its last model call."""
+    chats: dict[int, ChatState] = field(default_factory=dict)
+    states: dict[int, Entry | None] = field(default_factory=dict)
+    """For each stateful object that it has called, the entry with its newest snapshot."""
+
+    def key(self, separator: str, number: int) -> str:
+        """A name, unique in the cluster, for one of its calls, chats or objects."""
+        return f"{self.name}{separator}{number}"
+
+
+class Future(Struct, eq=False):
+    owner: Agent
+    call: Call
+    span: Span
+    ready_s: float
+    settled: bool = False
+    """An outcome is on the way to the ledger, or has committed. The first one wins."""
+    unwanted: bool = False
+    step: Step | None = None
+    timer: Timer[Timed] | None = None
+    prompt: tuple[int, int] = (0, 0)
+    """A model call's count of messages, and their digest."""
+
+
+class Step(StepInfo):
+    __slots__ = (
+        "announced", "attempt", "bounces", "claimed_round", "failures", "future", "gated_s", "key",
+        "move", "phase", "result", "sends", "session", "story", "suspicion", "timer",
+    )  # fmt: skip
+
+    def __init__(self, info: AgentInfo, future: Future, key: str) -> None:
+        owner, call = future.owner, future.call
+        self.agent, self.name, self.ready_s = info, call.name, future.ready_s
+        self.stateful = call.object is not None
+        self.home = self.instance = self.notes = None
+        if (chat := call.chat) is None:
+            self.pool, self.chat, self.transcript = SANDBOX_POOL, None, None
+        else:
+            self.pool, self.transcript = call.name, chat.transcript
+            self.chat = owner.key("#", chat.number)
+        self.key = key
+        self.future = future
+        self.session = owner.session
+        self.phase = NEW
+        self.story = 0
+        """Its latest phases before this one, as a hexadecimal digit each."""
+        self.announced = False
+        """The policy knows of it."""
+        self.attempt = 0
+        """The attempt whose failure counts. 0: one that an earlier owner sent."""
+        self.sends = self.failures = self.bounces = self.move = self.claimed_round = 0
+        self.gated_s = 0.0
+        self.suspicion: Suspicion | None = None
+        self.result: Result | None = None
+        self.timer: Timer[Timed] | None = None
+
+
+@dataclass(slots=True, eq=False)
+class HostState:
+    config: ClusterConfig
+    versions: list[str]
+    """Of the app, and of Stoker's own agents."""
+    policy: Dispatcher
+    fleet: Fleet
+    rng: Random
+    counters: Counter[str]
+    now: float = 0.0
+    wall: float = 0.0
+    """Both are those of the event in hand."""
+    shards: dict[int, ShardState] = field(default_factory=dict)
+    working: dict[str, Session] = field(default_factory=dict)
+    """Sessions in a turn, by uid."""
+    bound: dict[str, Session] = field(default_factory=dict)
+    """Sessions that have a binding, by uid."""
+    steps: dict[str, Step] = field(default_factory=dict)
+    """By key."""
+    unplaced: dict[Step, None] = field(default_factory=dict)
+    chats: dict[str, tuple[ChatState, Session]] = field(default_factory=dict)
+    timers: Timers[Timed] = field(default_factory=Timers)
+    paused: dict[str, str] = field(default_factory=dict)
+    """The tenants that may store nothing more, and why."""
+    round: int = 0
+    stirred: dict[Session, None] = field(default_factory=dict)
+    """Sessions to look at before the event in hand ends."""
+    leases_due: dict[Session, None] = field(default_factory=dict)
+    """The same, for their bindings."""
+    leases_stuck: dict[Session, None] = field(default_factory=dict)
+    """Sessions whose bindings wait for something that sends no event. Each tick tries again."""

@@ -1,0 +1,56 @@
+"""A session's turns and their agents, as the policy is told of them."""
+
+from stoker.host.core.effects import Outbox, TurnEnded
+from stoker.host.core.state import Agent, HostState, Session
+from stoker.policy.interface import AgentInfo, TurnInfo
+
+
+class Turns:
+    def __init__(self, state: HostState, outbox: Outbox) -> None:
+        self._state = state
+        self._outbox = outbox
+
+    def begin(self, session: Session, since: float | None = None) -> TurnInfo:
+        """`since` is the wall time at which it began, if that was before now."""
+        if session.turn is None:
+            state, history = self._state, session.history
+            now, wall = state.now, session.wall(state.now, state.wall)
+            began_s = now if since is None else now - max(wall - since, 0)
+            first = history.turns == 1
+            session.turn = TurnInfo(
+                session.uid, session.tenant, history.opened.agent, began_s, first,
+                idle_s=0.0 if first else max(wall - session.quiet_since, 0),
+                sandbox=history.binding.instance if history.binding else None,
+            )  # fmt: skip
+            state.working[session.uid] = session
+            state.policy.turn_began(session.turn, now)
+        return session.turn
+
+    def end(self, session: Session, finished: bool) -> None:
+        if (turn := session.turn) is None:
+            return
+        state = self._state
+        for agent in reversed(session.tree.live.values()) if session.tree else ():
+            self.leave(agent, finished)
+        state.policy.turn_ended(turn, finished, state.now)
+        state.counters["turns"] += finished
+        del state.working[session.uid]
+        session.turn, session.quiet_since = None, session.history.updated_at
+        quiet_s = session.wall(state.now, state.wall) - session.quiet_since
+        session.turn_s = max(state.now - turn.began_s - quiet_s, 0)
+        self._outbox.append(TurnEnded(session, session.spans, finished))
+        session.spans = []
+
+    def join(self, agent: Agent) -> AgentInfo:
+        """Make the agent part of the turn, and begin one if there is none."""
+        if agent.info is None:
+            parent = self.join(agent.caller.owner) if agent.caller is not None else None
+            turn = self.begin(agent.session)
+            agent.info = AgentInfo(turn, parent, agent.start.name, agent.steps_done)
+            self._state.policy.agent_began(agent.info, self._state.now)
+        return agent.info
+
+    def leave(self, agent: Agent, finished: bool) -> None:
+        if agent.info is not None:
+            self._state.policy.agent_ended(agent.info, finished, self._state.now)
+            agent.info = None

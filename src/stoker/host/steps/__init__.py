@@ -1,1 +1,0 @@
-"""Steps on their way to instances and back, and what the host knows of those instances."""
