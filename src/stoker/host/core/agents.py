@@ -222,7 +222,7 @@ class Agents:
             self._stop(tree, agent)
             for future in agent.futures.values():
                 self._calls.freeze(future)
-        for queue in (tree.unlaunched, tree.todo, tree.held, tree.receivers):
+        for queue in (tree.unlaunched, tree.todo, tree.held, tree.withheld, tree.receivers):
             queue.clear()
 
     def abandon(self, tree: Tree, for_good: bool) -> None:

@@ -69,7 +69,7 @@ class Calls:
             future.settled = True
             at = self._proposals.wall(agent.session)
             record = Emitted(agent.start.agent, call.index, call.fingerprint, at, call.args)
-            self._proposals.propose(agent.session, record)
+            self._proposals.offer(agent.session, record)
 
     def _withdraw(self, tree: Tree, future: Future) -> None:
         if future.step is not None:

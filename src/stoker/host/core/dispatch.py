@@ -399,8 +399,8 @@ class Dispatch:
                 chat, session = state.chats[key]
                 chat.home, chat.home_count = instance, len(transcript)
                 salt, optional = self._salts.of(session.tenant, session.history.opened.version)
-                messages = transcript.messages[:]
-                prompt = Prompt(key, 0, 0, messages, cache_salt=salt, salt_optional=optional)
+                seed, messages = transcript.digests[0], transcript.messages[:]
+                prompt = Prompt(key, 0, seed, messages, cache_salt=salt, salt_optional=optional)
             self._outbox.append(
                 Send(server.node.member.address, Advise(instance, key, advice, prompt))
             )

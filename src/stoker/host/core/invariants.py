@@ -40,6 +40,7 @@ def _check_session(state: HostState, session: Session) -> int:
     assert session.unsettled >= len(session.posting) and session.unclaimed_messages >= 0
     assert (session.turn is not None) == (state.working.get(session.uid) is session)
     assert (history.binding is not None) == (state.bound.get(session.uid) is session)
+    assert bool(session.unsettled) == bool(session.unsettled_bytes)
     assert session.finishing or history.finished is None
     assert not history.revoked or lease.changing or lease.timer is not None
     if lease.running:
@@ -70,6 +71,7 @@ def _check_tree(state: HostState, session: Session, tree: Tree) -> None:
     assert not (tree.receivers and session.unclaimed_messages)
     if session.finishing:
         return
+    assert not tree.withheld or session.unsettled or session.tenant in state.paused
     assert tree.deferred or not tree.todo, "nothing would act on these calls"
     assert tree.busy or not tree.waking, "it would look idle before its timers are known"
     assert set(tree.unlaunched) == {agent for agent in agents if not agent.launched}

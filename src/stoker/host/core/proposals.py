@@ -4,10 +4,15 @@ from msgspec.structs import replace
 
 from stoker.host.core.effects import Append, Outbox
 from stoker.host.core.lifecycle import move
-from stoker.host.core.state import SETTLED, Future, HostState, Session, Step
-from stoker.host.storage.records import Record
-from stoker.limits import SESSION_BYTES_MAX
+from stoker.host.core.state import SETTLED, Future, HostState, Session, Step, Tree
+from stoker.host.storage.history import weight
+from stoker.host.storage.records import Emitted, Record
+from stoker.limits import MIB, SESSION_BYTES_MAX
 from stoker.protocol.outcomes import Entry, Result, Status, failed
+
+UNSETTLED_BYTES_MAX = MIB
+"""What is in a shard's log cannot be taken back, so a pause or a close would come too late for a
+session that had put hundreds of megabytes there."""
 
 
 class Proposals:
@@ -21,7 +26,25 @@ class Proposals:
     def propose(self, session: Session, record: Record) -> None:
         assert not session.finishing, "no record may follow a session's end"
         session.unsettled += 1
+        session.unsettled_bytes += weight(record)
         self.append(session, record)
+
+    def offer(self, session: Session, record: Entry | Emitted) -> None:
+        """Propose a result or an event, in order, once there is room for it."""
+        tree = session.tree
+        assert tree is not None
+        if tree.withheld or session.unsettled_bytes >= UNSETTLED_BYTES_MAX:
+            self._state.counters["records_withheld"] += 1
+            tree.withheld.append(record)
+        else:
+            self.propose(session, record)
+
+    def release_withheld(self, session: Session, tree: Tree) -> None:
+        if session.tenant not in self._state.paused:
+            while tree.withheld and session.unsettled_bytes < UNSETTLED_BYTES_MAX:
+                record = tree.withheld.popleft()
+                record.at = self.wall(session)
+                self.propose(session, record)
 
     def append(self, session: Session, record: Record) -> None:
         if session.shard.owned:
@@ -41,7 +64,7 @@ class Proposals:
         call, timing = future.call, result.timing
         if result.cache_shared:  # These would tell one tenant what another has asked.
             timing = replace(timing, cached_tokens=-1, recompute_s=0.0)
-        self.propose(
+        self.offer(
             session,
             Entry(
                 future.owner.start.agent, call.index, call.fingerprint, result.status,

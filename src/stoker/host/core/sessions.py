@@ -11,7 +11,7 @@ from stoker.host.core.effects import Defer, Notify, Outbox
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.state import ROOT, Future, HostState, Session, ShardState, Tree
 from stoker.host.core.turns import Turns
-from stoker.host.storage.history import History
+from stoker.host.storage.history import History, weight
 from stoker.host.storage.records import (
     Delivered,
     Emitted,
@@ -156,6 +156,8 @@ class Sessions:
         tree = session.tree
         if tree is None or session.finishing or not session.shard.owned:
             return
+        if tree.withheld:
+            self._proposals.release_withheld(session, tree)
         if its_turn:
             tree.deferred = False
             if tree.held and self._calls.may_release(session, tree):
@@ -201,7 +203,7 @@ class Sessions:
                 self._bindings.release(session)
 
     def unpause(self, session: Session) -> None:
-        if (tree := session.tree) is not None and tree.held:
+        if (tree := session.tree) is not None:
             tree.todo.extendleft(reversed(tree.held.pop(PAUSED, ())))
             self._state.stirred[session] = None
 
@@ -263,6 +265,7 @@ class Sessions:
     # After the commit
 
     def on_committed(self, session: Session, record: Record) -> None:
+        size = weight(record)
         entry = session.history.apply(record)
         session.unfolded.append(record)
         if type(record) is Rebound:
@@ -271,12 +274,14 @@ class Sessions:
                 self._bindings.release(session)
             return
         session.unsettled -= 1
+        session.unsettled_bytes -= size
         if type(record) is not Entry:
             self._on_other(session, record)
         if (tree := session.tree) is not None:
             if entry is not None:
                 self._agents.deliver(session, tree, entry)
-            if entry is None or tree.held or tree.unlaunched:  # Else its agent will stir it.
+            if entry is None or tree.held or tree.withheld or tree.unlaunched:
+                # Otherwise its agent stirs it, once that has had the entry.
                 self._state.stirred[session] = None
 
     def _on_other(self, session: Session, record: Record) -> None:

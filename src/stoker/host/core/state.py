@@ -17,7 +17,7 @@ from stoker.host.core.fleet import Fleet
 from stoker.host.core.timers import Timer, Timers
 from stoker.host.execution.interface import AgentTask
 from stoker.host.storage.history import History
-from stoker.host.storage.records import Record, Row
+from stoker.host.storage.records import Emitted, Record, Row
 from stoker.policy.interface import AgentInfo, Dispatcher, StepInfo, TurnInfo
 from stoker.protocol.outcomes import Entry, Failure, Result, Suspicion
 from stoker.protocol.requests import Provisional, Span, State
@@ -83,6 +83,8 @@ class Tree:
     """Calls that were made or cancelled, and have yet to be acted on."""
     held: dict[str, OrderedDict[Future, None]] = field(default_factory=dict)
     """Calls that must wait, by their pool. No queue here is empty."""
+    withheld: deque[Entry | Emitted] = field(default_factory=deque)
+    """Results and events that wait for the session's earlier records to commit."""
     in_flight: defaultdict[str, int] = field(default_factory=lambda: defaultdict(int))
     """Its steps in the table, by pool."""
     steps: int = 0
@@ -100,7 +102,9 @@ class Tree:
     @property
     def busy(self) -> bool:
         """Something is under way besides timers and receives."""
-        return bool(self.steps or self.unfed or self.todo or self.held or self.unlaunched)
+        return bool(
+            self.steps or self.unfed or self.todo or self.held or self.withheld or self.unlaunched
+        )
 
 
 @dataclass(slots=True, eq=False)
@@ -131,6 +135,7 @@ class Session:
     unfolded: list[Record] = field(default_factory=list)
     unsettled: int = 0
     """Records proposed, bindings aside, that have not committed."""
+    unsettled_bytes: int = 0
     unclaimed_messages: int = 0
     posting: dict[str, int] = field(default_factory=dict)
     """The digests of the messages that are on the way to the ledger, by id."""
