@@ -77,6 +77,8 @@ async def test_a_file_that_points_at_another_clusters_ledger(file):
     ours, theirs, their_ledgers = file("a"), file("b"), fresh()
     await start(theirs, their_ledgers)
     await assert_refused(ours, their_ledgers, "none of its nodes")
+    overlapping = [*ours.nodes[:-1], replace(ours.nodes[-1], address=theirs.nodes[0].address)]
+    await assert_refused(replace(ours, nodes=overlapping), their_ledgers, "none of its nodes")
     await start(ours, fresh())
     same_addresses = replace(ours, nodes=theirs.nodes)
     await assert_refused(same_addresses, their_ledgers, "another cluster than the one that this")
@@ -109,6 +111,8 @@ async def test_a_copied_folder_cannot_join_beside_its_original(file, tmp_path):
     shutil.copytree(tmp_path / "a", tmp_path / "b")
     try:
         await assert_refused(file("b"), ledgers, "already has a host-0, running at")
+        await assert_refused(replace(file("c"), nodes=config.nodes), ledgers, "cannot listen")
+        assert not (tmp_path / "c").exists()
     finally:
         await original.close()
 

@@ -32,14 +32,15 @@ RUNNING_NODES = (
 
 class Identity(Struct, frozen=True):
     id: str
-    addresses: tuple[str, ...]
-    """Of the nodes in the file that it was drawn for."""
+    nodes: dict[str, str]
+    """The addresses, by name, in the file that it was drawn for."""
     predecessor: str | None
     """The cluster that those nodes may have belonged to before. None: any."""
 
     @classmethod
     def draw(cls, config: ClusterConfig, predecessor: str | None = None) -> "Identity":
-        return cls(secrets.token_hex(8), tuple(node.address for node in config.nodes), predecessor)
+        nodes = {node.name: node.address for node in config.nodes}
+        return cls(secrets.token_hex(8), nodes, predecessor)
 
     def admit(self, config: ClusterConfig, mark: "Mark", enrolled: Iterable[Member]) -> None:
         """Raise unless a node with this file and this past belongs to the cluster."""
@@ -50,11 +51,12 @@ class Identity(Struct, frozen=True):
                 "the ledger in this file holds another cluster than the one that this node belongs "
                 f"to. Correct [[ledgers]], or to move the node to that cluster, delete {mark.path}"
             )
-        known = [member.address for member in enrolled] + [*self.addresses]
-        if known and set(known).isdisjoint(node.address for node in config.nodes):
+        known = [(member.name, member.address) for member in enrolled] + [*self.nodes.items()]
+        if known and set(known).isdisjoint((node.name, node.address) for node in config.nodes):
+            name, address = known[0]
             raise ConfigError(
                 "the ledger in this file holds another cluster: none of its nodes, "
-                f"such as the one at {known[0]}, is in the file. Correct [[ledgers]], or to join "
+                f"such as {name} at {address}, is in the file. Correct [[ledgers]], or to join "
                 "that cluster, add this node to that cluster's file"
             )
 

@@ -13,6 +13,7 @@ from stoker.ledger.directory import Directory, Member
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Guard, Ledger, Put, Range
 from stoker.ledger.vetting import IDENTITY_KEY
+from stoker.net.ports import check_free
 from stoker.net.tcp import TcpEndpoint
 from stoker.protocol import stored
 
@@ -27,6 +28,8 @@ async def join(
 ) -> str:
     """Wait for the ledgers, and return the cluster's id. Raises `ConfigError` if the nodes or one
     of the ledgers belong to another cluster. Later trouble of that kind goes in `warnings`."""
+    for node in nodes:  # One whose address is taken may be a stray, and must leave no trace.
+        check_free(node.name, node.address)
     marks = [Mark(config, node.name) for node in nodes]
     directory = Directory(ledgers[0], "")
     await until_answered(directory.refresh)
@@ -85,7 +88,7 @@ async def _identify(
         for mark in marks:
             identity.admit(config, mark, enrolled)
     elif enrolled:  # Data of release 0.3.0 has only its directory to go by.
-        Identity(identity.id, (), "").admit(config, marks[0], enrolled)
+        Identity(identity.id, {}, "").admit(config, marks[0], enrolled)
     if enrolled and not all(used):
         raise _mixed(used.index(False), "is empty, and this cluster kept sessions there")
     await check_shape(ledgers, config.shards)
@@ -107,7 +110,7 @@ async def _refuse_a_twin(
     a copy of its file and folder."""
     last = enrolled.get(node.name)
     others = [each.address for each in enrolled.values() if each is not last]
-    if last is None or last.address in (*others, *(each.address for each in config.nodes)):
+    if last is None or last.address in (*others, node.address):
         return
     endpoint = TcpEndpoint(node.address, config.tls, identity.id)
     try:

@@ -1,6 +1,5 @@
 """Carries what a folder's file says of its nodes into the layout of the next start."""
 
-import socket
 from collections.abc import Iterator
 
 from msgspec.structs import asdict, replace
@@ -13,6 +12,8 @@ from stoker.config import (
     NodeConfig,
     split_address,
 )
+from stoker.errors import ConfigError
+from stoker.net.ports import check_free
 
 
 def sandboxes_of(config: ClusterConfig) -> list[InstanceConfig]:
@@ -44,9 +45,8 @@ def port_if_free(url: str) -> int:
 
 def _is_free(address: str) -> bool:
     try:
-        family, _, _, _, where = socket.getaddrinfo(*split_address(address))[0]
-        socket.create_server(where, family=family).close()
-    except (OSError, ValueError):
+        check_free("", address)
+    except (ConfigError, ValueError):
         return False
     return True
 
