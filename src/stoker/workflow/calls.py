@@ -36,6 +36,8 @@ class ChatState:
     home: str | None = None
     """The host's to write: the instance that last held the first `home_count` messages."""
     home_count: int = 0
+    mirrored: bool = False
+    """Its agent has moved to another process, and this now follows the chat there."""
 
 
 @dataclass(slots=True, eq=False)
@@ -100,7 +102,7 @@ class Parked(Exception):
 
 
 class Blocking(Parked):
-    """The agent held its host's thread, and would again on each replay."""
+    """The agent held its thread for too long, and would again on each replay."""
 
 
 class AgentRun(Protocol):

@@ -95,7 +95,6 @@ class Run(AgentLoop):
 
     def start(self, replaying: bool) -> None:
         WATCHDOG.start()
-        self.blocked_at = WATCHDOG.verdicts.pop(self.origin.uid, None)
         self._main = self.spawn(self._live(), "main", Context())
         self._step(None, replaying)
 
@@ -128,7 +127,6 @@ class Run(AgentLoop):
             # An agent can reach into its loop and break it. That must not take its host down.
             raise Parked(f"the loop of the agent {self.origin.name} broke: {error!r}") from error
         if self.blocked_at is not None:
-            WATCHDOG.convict(self.origin.uid, self.blocked_at)
             raise Blocking(
                 f"the agent {self.origin.name} blocked its host at {self.blocked_at}. An agent may "
                 f"run for {BLOCKING_S_MAX} s between awaits: move this work into an @app.tool"
