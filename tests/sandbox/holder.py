@@ -1,10 +1,13 @@
 """A node, in a process of its own, that holds a session and keeps having effects on a file."""
 
 import asyncio
+import os
 import sys
+from pathlib import Path
 
 import uvloop
 
+from stoker.sandbox.killing import fuse
 from tests.sandbox.rig import on, sandboxes
 
 
@@ -19,4 +22,5 @@ async def main(method, path):
 
 
 if __name__ == "__main__":
+    fuse._PACKAGE = Path(os.environ.get("FUSE_PACKAGE", fuse._PACKAGE))
     uvloop.run(main(*sys.argv[1:]))

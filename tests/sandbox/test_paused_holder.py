@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -12,6 +13,7 @@ import psutil
 import pytest
 
 from stoker.limits import LEASE_WAIT_S
+from stoker.sandbox import killing
 from tests.sandbox.freezer import Freezer
 from tests.sandbox.rig import alive, doomed, pids_in, until
 from tests.sandbox.tools_app import TREE_SIZE, WRITERS
@@ -120,6 +122,16 @@ async def test_a_subprocess_does_not_start_until_the_kernel_can_kill_it(start_ho
     assert not effects.exists()
 
 
+@pytest.fixture
+def alarms_stand_still(tmp_path, monkeypatch):
+    """The holder's fuse runs from a copy of its package, in which an alarm kills nothing."""
+    package = shutil.copytree(Path(killing.__file__).parent, tmp_path / "killing")
+    with (package / "alarm.py").open("a") as source:
+        source.write("\nkill_on_event = lambda descriptor, group: None\n")
+    monkeypatch.setenv("FUSE_PACKAGE", str(package))
+
+
+@pytest.mark.usefixtures("alarms_stand_still")
 async def test_a_worker_that_wakes_before_the_fuse_can_kill_it_does_nothing(start_holder, effects):
     """As on a suspended machine. Holding the fuse's pipes open keeps its tethers whole."""
     holder = await start_holder()
@@ -131,6 +143,8 @@ async def test_a_worker_that_wakes_before_the_fuse_can_kill_it_does_nothing(star
                 held.callback(os.close, os.open(end, os.O_RDWR))
         await stop([holder, *holder.family])
         await until(lambda: not alive(holder.fuse.pid))
+        await almost_as_long_as_a_host_waits()
+        assert not doomed(worker.pid), "only the worker itself is left to enforce the lease"
         written = effects.read_text()
         worker.resume()
         await until(lambda: not alive(worker.pid))

@@ -10,6 +10,7 @@ from stoker.limits import LEASE_WAIT_S
 from stoker.protocol.outcomes import Retry
 from stoker.protocol.steps import Discard, Release
 from stoker.sandbox.node import inline_sandboxes, open_sandboxes
+from stoker.sandbox.pool import runner
 from tests.sandbox.rig import (
     BOX,
     alive,
@@ -31,8 +32,12 @@ def inline(ctx):
 
 everywhere = pytest.mark.parametrize(
     ("make", "add"),
-    [(open_sandboxes, "Counter.add"), (open_sandboxes, "SyncCounter.add"), (inline, "Counter.add")],
+    [
+        *((open_sandboxes, f"{kind}Counter.add") for kind in ("", "Shared", "Sync")),
+        (inline, "Counter.add"),
+    ],
 )
+both_ways = pytest.mark.parametrize("counter", ["Counter", "SharedCounter"])
 
 
 @everywhere
@@ -75,25 +80,29 @@ async def test_a_released_fence_stays_dead_while_the_ledger_still_shows_it(make,
         assert value(await rig.call(add, target=on(2, first, fence=2, send_state=True))) == 2
 
 
-async def test_a_cancelled_call_leaves_no_trace_and_never_overlaps_the_next(tmp_path):
+@pytest.mark.parametrize(("counter", "ended"), [("Counter", 2), ("SharedCounter", 1)])
+async def test_a_cancelled_call_leaves_no_trace_and_never_overlaps_the_next(
+    counter, ended, tmp_path
+):
     path = str(tmp_path / "effects")
     async with sandboxes() as rig:
         rig.bind()
-        first = await rig.call("Counter.add", target=on(1))
-        run = step("Counter.scribble", {"path": path}, target=on(2, first))
+        first = await rig.call(f"{counter}.add", target=on(1))
+        run = step(f"{counter}.scribble", {"path": path}, target=on(2, first))
         rig.start(run)
         pids = await pids_in(path + ".pids", 2)
         rig.abort(run)
-        assert value(await rig.call("Counter.add", target=on(3, first, send_state=True))) == 2
-        assert sum(map(doomed, pids)) == 1, "only the worker itself is left"
+        assert value(await rig.call(f"{counter}.add", target=on(3, first, send_state=True))) == 2
+        assert sum(map(doomed, pids)) == ended, "only a shared worker is left"
 
 
-async def test_the_holder_that_reaches_the_ledger_but_not_its_host_stops_in_time(tmp_path):
+@both_ways
+async def test_the_holder_that_reaches_the_ledger_but_not_its_host_stops_in_time(counter, tmp_path):
     path = str(tmp_path / "effects")
     async with sandboxes() as rig:
         binding, other = rig.bind(), rig.bind(session="other")
-        kept = await rig.call("Counter.add", target=on(1, object_id="p"), session=other.session)
-        answer = rig.call("Counter.scribble", {"path": path}, target=on(1))
+        kept = await rig.call(f"{counter}.add", target=on(1, object_id="p"), session=other.session)
+        answer = rig.call(f"{counter}.scribble", {"path": path}, target=on(1))
         await pids_in(path + ".pids", 2)
         rig.revoke(binding)
         async with asyncio.timeout(LEASE_WAIT_S):
@@ -101,7 +110,7 @@ async def test_the_holder_that_reaches_the_ledger_but_not_its_host_stops_in_time
         await until(lambda: rig.freed == [("s", 1)])
         size = (tmp_path / "effects").stat().st_size
         target = on(2, kept, object_id="p")
-        assert value(await rig.call("Counter.add", target=target, session="other")) == 2
+        assert value(await rig.call(f"{counter}.add", target=target, session="other")) == 2
         assert (tmp_path / "effects").stat().st_size == size
 
 
@@ -153,11 +162,11 @@ async def test_a_program_that_is_missing_does_not_make_its_call_hard_to_stop(tmp
     started = str(tmp_path / "started")
     async with sandboxes() as rig:
         rig.bind()
-        run = step("Counter.miss_a_program", {"started": started}, target=on(1))
+        run = step("SharedCounter.miss_a_program", {"started": started}, target=on(1))
         rig.start(run)
         (worker,) = await pids_in(started)
         rig.abort(run)
-        assert value(await rig.call("Counter.add", target=on(2))) == 1
+        assert value(await rig.call("SharedCounter.add", target=on(2))) == 1
         assert alive(worker)
 
 
@@ -177,23 +186,37 @@ async def test_a_call_goes_on_when_every_process_below_the_node_is_stopped(tmp_p
         assert value(await answer) == 0
 
 
-async def test_a_server_lives_as_long_as_its_object(tmp_path):
+@both_ways
+async def test_a_server_lives_as_long_as_its_object(counter, tmp_path):
     started = str(tmp_path / "server")
     async with sandboxes() as rig:
         rig.bind()
-        first = await rig.call("Counter.serve", {"started": started}, target=on(1))
+        first = await rig.call(f"{counter}.serve", {"started": started}, target=on(1))
         (server,) = await pids_in(started)
-        value(await rig.call("Counter.add", target=on(2, first)))
+        value(await rig.call(f"{counter}.add", target=on(2, first)))
         assert alive(server)
         rig.boxes.discard(Discard(BOX, "s", ["o"]))
         await until(lambda: not alive(server))
-        assert failure(await rig.call("Counter.add", target=on(3))).kind == "Superseded"
+        assert failure(await rig.call(f"{counter}.add", target=on(1))).kind == "Superseded"
 
 
-async def test_idle_objects_give_up_their_workers_when_there_are_too_many():
+@everywhere
+async def test_an_object_that_a_deposed_host_discarded_can_be_restored(make, add):
+    async with sandboxes(make) as rig:
+        rig.bind()
+        first = await rig.call(add, target=on(1))
+        rig.boxes.discard(Discard(BOX, "s", ["o", "not yet made"]))
+        assert await rig.call(add, target=on(2, first)) == "needs state"
+        assert value(await rig.call(add, target=on(2, first, send_state=True))) == 2
+        assert value(await rig.call(add, target=on(1, object_id="not yet made"))) == 1
+
+
+async def test_idle_objects_give_up_their_workers_when_there_are_too_many(monkeypatch):
+    monkeypatch.setattr(runner, "IDLE_OBJECTS_LEAST", 3)
     async with sandboxes(slots=1) as rig:
         rig.bind()
         firsts = [await rig.call("SyncCounter.add", target=on(1, object_id=n)) for n in "abcdef"]
+        await until(lambda: len(rig.boxes._runner._homes) == 3)
         oldest = on(2, firsts[0], object_id="a")
         assert await rig.call("SyncCounter.add", target=oldest) == "needs state"
         oldest = on(2, firsts[0], object_id="a", send_state=True)

@@ -31,10 +31,12 @@ async def until_settled(rig, run):
     return result
 
 
-async def test_async_tools_share_a_worker_and_sync_ones_do_not():
+async def test_tools_that_opt_in_share_a_worker_and_sync_ones_do_not():
     async with sandboxes() as rig:
         assert rig.boxes.versions == ("1",)
-        shared = {value(r) for r in await asyncio.gather(*(rig.call("pid") for _ in range(500)))}
+        shared = {
+            value(r) for r in await asyncio.gather(*(rig.call("shared_pid") for _ in range(500)))
+        }
         value(await rig.call("sync_pid"))
         await rig.until_no_worker_is_starting()
         own = value(await rig.call("sync_pid"))
@@ -67,21 +69,21 @@ async def test_a_tool_that_holds_a_core_stalls_nothing_else(started):
         await until(lambda: not alive(pid))
 
 
-@pytest.mark.parametrize("tool", ["async_tree", "sync_tree"])
+@pytest.mark.parametrize("tool", ["async_tree", "shared_async_tree", "sync_tree"])
 async def test_cancelling_kills_the_whole_process_tree(tool, started):
     async with sandboxes() as rig:
-        worker = value(await rig.call("pid"))
+        worker = value(await rig.call("shared_pid"))
         run = step(tool, {"started": started})
         rig.start(run)
         pids = await pids_in(started, TREE_SIZE)
         rig.abort(run)
         await until(lambda: not any(map(alive, pids)))
-        assert value(await rig.call("pid")) == worker
+        assert value(await rig.call("shared_pid")) == worker
 
 
 async def test_cancelling_spares_the_processes_of_a_neighbour(started):
     async with sandboxes() as rig:
-        cancelled, spared = (step("async_tree", {"started": started + n}) for n in "ab")
+        cancelled, spared = (step("shared_async_tree", {"started": started + n}) for n in "ab")
         rig.start(cancelled), rig.start(spared)
         dead, living = [await pids_in(started + n, TREE_SIZE) for n in "ab"]
         rig.abort(cancelled)
@@ -90,7 +92,10 @@ async def test_cancelling_spares_the_processes_of_a_neighbour(started):
     await until(lambda: not any(map(alive, living)))
 
 
-@pytest.mark.parametrize("tool", ["spin", "block", "stubborn", "threaded", "forks"])
+ASYNC = ["block", "stubborn", "threaded", "forks"]
+
+
+@pytest.mark.parametrize("tool", ["spin", *ASYNC, *(f"shared_{name}" for name in ASYNC)])
 async def test_a_timeout_is_reported_only_once_the_tool_is_dead(tool, started):
     async with sandboxes() as rig:
         result, pid = await rig.time_out_once_started(tool, started)
@@ -121,9 +126,9 @@ async def test_a_timeout_is_never_early_and_is_free_only_if_the_node_stalled(sta
 async def test_a_crash_fails_the_culprit_and_frees_its_neighbours(how, started):
     async with sandboxes() as rig:
         waits = {"path": started + ".never", "started": started}
-        neighbours = [rig.call("wait_for", waits) for _ in range(3)]
+        neighbours = [rig.call("shared_wait_for", waits) for _ in range(3)]
         await pids_in(started, 3)
-        result = await rig.call("crash", {"how": how})
+        result = await rig.call("shared_crash", {"how": how})
         assert (failure(result).kind, result.retry) == ("Crashed", Retry.COUNTED)
         assert [(await each).retry for each in neighbours] == [Retry.FREE] * 3
         assert value(await rig.call("echo", {"text": "next"})) == "next"
@@ -132,9 +137,9 @@ async def test_a_crash_fails_the_culprit_and_frees_its_neighbours(how, started):
 async def test_a_crash_with_no_known_cause_is_traced_by_running_suspects_alone(tmp_path, started):
     async with sandboxes() as rig:
         waits = {"path": str(tmp_path / "go"), "started": started}
-        innocent = asyncio.create_task(until_settled(rig, step("wait_for", waits)))
+        innocent = asyncio.create_task(until_settled(rig, step("shared_wait_for", waits)))
         await pids_in(started)
-        culprit = await until_settled(rig, step("crash", {"how": "thread"}))
+        culprit = await until_settled(rig, step("shared_crash", {"how": "thread"}))
         (tmp_path / "go").touch()
         assert (failure(culprit).kind, culprit.retry) == ("Crashed", Retry.COUNTED)
         assert (await innocent).status is Status.OK
@@ -142,9 +147,11 @@ async def test_a_crash_with_no_known_cause_is_traced_by_running_suspects_alone(t
 
 async def test_a_crash_in_a_thread_is_not_blamed_on_the_call_that_has_the_loop(started):
     async with sandboxes() as rig:
-        culprit = rig.call("crash_in_a_thread_once", {"exists": started + "b", "started": started})
+        culprit = rig.call(
+            "shared_crash_in_a_thread_once", {"exists": started + "b", "started": started}
+        )
         await pids_in(started)
-        innocent = rig.call("doze", {"started": started + "b"})
+        innocent = rig.call("shared_doze", {"started": started + "b"})
         assert (await culprit).retry is Retry.FREE
         Path(started + "b.go").touch()  # noqa: ASYNC240
         assert (await innocent).status is Status.OK
@@ -172,9 +179,10 @@ async def test_the_exit_status_of_a_child_on_a_terminal_is_left_for_the_tool():
 
 async def test_sys_exit_is_an_ordinary_failure():
     async with sandboxes() as rig:
-        worker = value(await rig.call("pid"))
-        assert failure(await rig.call("crash", {"how": "sys.exit"})).kind == "SystemExit"
-        assert value(await rig.call("pid")) == worker
+        worker = value(await rig.call("shared_pid"))
+        for tool in ("crash", "shared_crash"):
+            assert failure(await rig.call(tool, {"how": "sys.exit"})).kind == "SystemExit"
+        assert value(await rig.call("shared_pid")) == worker
 
 
 async def test_an_app_that_cannot_load_stops_the_node_and_says_why(tmp_path):
@@ -204,10 +212,10 @@ app = stoker.App("late")
 
 async def test_new_calls_avoid_a_shared_worker_that_is_blocked(started, caplog):
     async with sandboxes() as rig:
-        rig.call("block", {"started": started})
+        rig.call("shared_block", {"started": started})
         (blocked,) = await pids_in(started)
         await until(lambda: "block blocks a shared worker" in caplog.text)
-        assert value(await rig.call("pid")) != blocked
+        assert value(await rig.call("shared_pid")) != blocked
 
 
 @pytest.mark.parametrize(
@@ -220,8 +228,7 @@ async def test_a_node_whose_workers_no_longer_start_stops_serving(change, why, t
     async with sandboxes(app=str(path)) as rig:
         worker = value(await rig.call("pid"))
         path.write_text(source + change)
-        for child in psutil.Process(worker).parent().children():
-            child.kill()
+        psutil.Process(worker).parent().kill()
         await until(lambda: why in caplog.text and not rig.boxes.serving)
         path.write_text(source)
         assert value(await until_settled(rig, step("echo", {"text": "back"}))) == "back"
@@ -266,29 +273,39 @@ async def test_a_sync_tool_runs_as_in_a_script():
         assert value(await rig.call("like_a_script", key="second")) == "second"
 
 
-async def test_stopping_a_call_spares_a_client_that_it_started_for_all(started):
+async def test_stopping_a_call_spares_a_client_that_another_started_for_all(started):
     async with sandboxes() as rig:
-        result, worker = await rig.time_out_once_started("shared_client", started)
+        assert value(await rig.call("shared_lazy_client")) is True
+        result, worker = await rig.time_out_once_started("shared_lazy_client", started)
         assert failure(result).kind == "Timeout"
         assert alive(worker)
-        assert value(await rig.call("shared_client")) is True
+        assert value(await rig.call("shared_lazy_client")) is True
+
+
+async def test_stopping_the_call_that_started_a_client_leaves_none_broken(started):
+    async with sandboxes() as rig:
+        result, _ = await rig.time_out_once_started("shared_lazy_client", started)
+        assert failure(result).kind == "Timeout"
+        assert value(await rig.call("shared_lazy_client")) is True
 
 
 async def test_a_tool_that_will_not_stop_costs_its_neighbours_only_once(started):
     async with sandboxes() as rig:
-        await rig.time_out_once_started("threaded", started)
-        shared = value(await rig.call("pid"))
-        result, _ = await rig.time_out_once_started("threaded", started, 2)
+        await rig.time_out_once_started("shared_threaded", started)
+        shared = value(await rig.call("shared_pid"))
+        result, _ = await rig.time_out_once_started("shared_threaded", started, 2)
         assert failure(result).kind == "Timeout"
-        assert value(await rig.call("pid")) == shared
+        assert value(await rig.call("shared_pid")) == shared
 
 
 async def test_calls_that_wedge_a_worker_run_again_here_and_alone(started, monkeypatch):
     """If they went back to the host, they would wedge a worker on every node in turn."""
     monkeypatch.setattr(crew, "WEDGED_ROUNDS", 4)
     async with sandboxes() as rig:
-        bystander = rig.call("wait_for", {"path": started + ".never", "started": started + "a"})
-        blockers = [rig.call("doze", {"started": started}, timeout_s=3600) for _ in range(2)]
+        bystander = rig.call(
+            "shared_wait_for", {"path": started + ".never", "started": started + "a"}
+        )
+        blockers = [rig.call("shared_doze", {"started": started}, timeout_s=3600) for _ in range(2)]
         assert (await bystander).retry is Retry.FREE
         assert not any(each.done() for each in blockers)
         assert len(set(await pids_in(started, 3))) == 3
@@ -297,7 +314,7 @@ async def test_calls_that_wedge_a_worker_run_again_here_and_alone(started, monke
         assert not rig.boxes._due
 
 
-@pytest.mark.parametrize("tool", ["wait_for", "sync_wait_for"])
+@pytest.mark.parametrize("tool", ["wait_for", "shared_wait_for", "sync_wait_for"])
 async def test_a_worker_that_a_signal_has_stopped_is_resumed(tool, tmp_path, started):
     async with sandboxes() as rig:
         answer = rig.call(tool, {"path": str(tmp_path / "go"), "started": started})
@@ -311,11 +328,11 @@ async def test_a_worker_that_a_signal_has_stopped_is_resumed(tool, tmp_path, sta
 async def test_bystanders_get_out_of_a_worker_that_is_wedged(cause, started, monkeypatch):
     monkeypatch.setattr(crew, "WEDGED_ROUNDS", 4)
     async with sandboxes() as rig:
-        bystander = rig.call("wait_with_a_handler_that_blocks", {"started": started})
+        bystander = rig.call("shared_wait_with_a_handler_that_blocks", {"started": started})
         (worker,) = await pids_in(started)
         if cause == "a tool":
-            rig.call("block", {"started": started})
+            rig.call("shared_block", {"started": started})
         else:
             os.kill(worker, signal.SIGUSR1)
         assert (await bystander).retry is Retry.FREE
-        assert value(await rig.call("pid")) != worker
+        assert value(await rig.call("shared_pid")) != worker

@@ -38,22 +38,28 @@ WRITER = 'echo $$ >> "$0.pids"; while :; do echo child >> "$0"; done'
 WRITERS = 7
 
 
+def both(function):
+    """As it is by default, and as `shared_NAME` with the opt-in."""
+    app.tool(name=f"shared_{function.__name__}", shared=True)(function)
+    return app.tool(function)
+
+
 def note(path):
     with open(path, "a") as file:
         file.write(f"{os.getpid()}\n")
 
 
-@app.tool
+@both
 async def echo(text: str) -> str:
     return text
 
 
-@app.tool
+@both
 async def pid() -> int:
     return os.getpid()
 
 
-@app.tool
+@both
 async def key() -> str:
     return stoker.step().key
 
@@ -64,7 +70,7 @@ async def wait_for_file(path, started):
         await asyncio.sleep(0.01)
 
 
-@app.tool
+@both
 async def wait_for(path: str, started: str) -> int:
     await wait_for_file(path, started)
     return os.getpid()
@@ -96,8 +102,8 @@ def sync_raise() -> None:
 _client = []
 
 
-@app.tool
-async def shared_client(started: str = "") -> bool:
+@both
+async def lazy_client(started: str = "") -> bool:
     """The first call starts a task that all later ones rely on, as a connection pool would."""
     if not _client:
         _client.append(asyncio.create_task(asyncio.sleep(600)))
@@ -118,13 +124,13 @@ def spin(started: str) -> None:
     sum(range(10**15))
 
 
-@app.tool
+@both
 async def block(started: str) -> None:
     note(started)
     sum(range(10**15))
 
 
-@app.tool
+@both
 async def stubborn(started: str) -> None:
     note(started)
     while True:
@@ -134,7 +140,7 @@ async def stubborn(started: str) -> None:
             continue
 
 
-@app.tool
+@both
 async def threaded(started: str) -> None:
     await asyncio.to_thread(_note_and_sleep, started)
 
@@ -144,13 +150,13 @@ def _note_and_sleep(started):
     time.sleep(600)
 
 
-@app.tool
+@both
 async def forks(started: str) -> None:
     multiprocessing.get_context("fork").Process(target=_note_and_sleep, args=(started,)).start()
     await asyncio.sleep(600)
 
 
-@app.tool
+@both
 async def async_tree(started: str) -> None:
     process = await asyncio.create_subprocess_exec("sh", "-c", TREE, started)
     await process.wait()
@@ -182,7 +188,7 @@ def status_on_a_terminal() -> int:
     return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
 
 
-@app.tool
+@both
 async def crash(how: str) -> None:
     await asyncio.sleep(0)
     if how == "segfault":
@@ -194,24 +200,24 @@ async def crash(how: str) -> None:
     os._exit(3)
 
 
-@app.tool
+@both
 async def crash_in_a_thread_once(exists: str, started: str) -> None:
     await asyncio.to_thread(lambda: (sync_wait_for_file(exists, started), os._exit(3)))
 
 
-@app.tool
+@both
 async def wait_with_a_handler_that_blocks(started: str) -> None:
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, time.sleep, 600)
     await wait_for_file(started + ".never", started)
 
 
-@app.tool
+@both
 async def doze(started: str) -> None:
     """Blocks the loop, but lets threads run."""
     sync_wait_for_file(started + ".go", started)
 
 
-@app.tool
+@both
 async def oversized() -> str:
     return "x" * VALUE_BYTES_MAX
 
@@ -256,8 +262,7 @@ class _Counting:
         self.count = 0
 
 
-@app.stateful
-class Counter(_Counting):
+class _Async(_Counting):
     async def add(self) -> int:
         self.count += 1
         return self.count
@@ -289,6 +294,16 @@ class Counter(_Counting):
     async def serve(self, started: str) -> None:
         process = await asyncio.create_subprocess_exec("sleep", "600")
         Path(started).write_text(f"{process.pid}\n")  # noqa: ASYNC240
+
+
+@app.stateful
+class Counter(_Async):
+    pass
+
+
+@app.stateful(shared=True)
+class SharedCounter(_Async):
+    pass
 
 
 @app.stateful

@@ -5,8 +5,9 @@ import os
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from functools import cache
+from functools import cache, partial
 from random import SystemRandom
+from weakref import ref
 
 from msgspec import Struct
 
@@ -26,6 +27,8 @@ class Setup(Struct):
     restore_s: float
     slow_sandboxes: dict[str, float]
     records: str
+    shared: bool = True
+    """Whether the tools and the workspace have `shared=True`."""
 
 
 @contextmanager
@@ -67,8 +70,12 @@ class Kit:
         self.wall = wall
         self.life = life
         self.recorder = Recorder(setup.records)
-        self._stamp = SystemRandom().getrandbits(30) << 32
+        self._restamp()
+        os.register_at_fork(after_in_child=partial(_restamp_if_alive, ref(self)))
         text(0, 1)  # Builds the corpus now, so that no step waits for it.
+
+    def _restamp(self) -> None:
+        self._stamp = SystemRandom().getrandbits(30) << 32
 
     def stamp(self) -> int:
         """A number that no other call gives, in this process or another."""
@@ -102,3 +109,9 @@ class Kit:
             record.started_at,
             record.at,
         )
+
+
+def _restamp_if_alive(kit: ref[Kit]) -> None:
+    """Tools' workers are forks of one process, which has imported the workload."""
+    if alive := kit():
+        alive._restamp()

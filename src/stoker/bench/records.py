@@ -22,7 +22,8 @@ WHOLE = (1 << AGENT_SHIFT) - 1
 BIRTH = WHOLE - 1
 """Likewise: the start of an incarnation of the agent."""
 
-_CHUNK_ROWS = 1 << 16
+_CHUNK_ROWS_LEAST, _CHUNK_ROWS_MAX = 1 << 6, 1 << 16
+"""A table's files grow, since a process that serves one object writes only a few rows."""
 
 
 def step_id(session: int, turn: int, agent: int = 0, position: int = 0) -> int:
@@ -112,8 +113,7 @@ class Table:
         row = layout.row
         self._folder, self._suffix = folder, layout.suffix
         self._pack, self._row_bytes = row.pack_into, row.size
-        self._chunk_bytes = row.size * _CHUNK_ROWS
-        self._offset = self._chunk_bytes
+        self._offset = self._chunk_bytes = 0
         self._chunk: mmap.mmap
 
     def add(self, *row: float) -> None:
@@ -123,6 +123,8 @@ class Table:
         self._offset += self._row_bytes
 
     def _open_chunk(self) -> None:
+        rows = min(32 * self._chunk_bytes // self._row_bytes, _CHUNK_ROWS_MAX)
+        self._chunk_bytes = self._row_bytes * max(rows, _CHUNK_ROWS_LEAST)
         self._folder.mkdir(parents=True, exist_ok=True)
         with tempfile.NamedTemporaryFile(suffix=self._suffix, dir=self._folder, delete=False) as f:
             f.truncate(self._chunk_bytes)

@@ -8,7 +8,7 @@ from typing import Any
 
 from stoker.protocol.outcomes import Result, failed
 from stoker.sandbox.execution import execute
-from stoker.sandbox.jobs import Job, RunnerEvents
+from stoker.sandbox.jobs import Job, Prepare, RunnerEvents
 from stoker.sandbox.relay import Relay
 from stoker.workflow.app import App
 
@@ -34,11 +34,19 @@ class InlineRunner:
                 task.cancel()
 
     def begin(self, job: Job) -> None:
-        work = execute(self._app, self._objects, job.run, job.prepare)
+        events = self._events
+        work = execute(
+            self._app, self._objects, job.run, job.prepare, lambda _: events.started(job)
+        )
         task = asyncio.create_task(_Fused(work, self._blown) if job.invoke.target else work)
         self._tasks[job.number] = task
         task.add_done_callback(partial(self._done, job))
-        self._events.started(job)
+        if job.prepare is Prepare.REUSE:
+            events.started(job)
+        else:
+            code = self._app.versions().get(job.invoke.version)
+            routine = code and code.routines.get(job.invoke.name)
+            events.preparing(job, routine and routine.restore_timeout_s)
 
     def _done(self, job: Job, task: asyncio.Task[Result]) -> None:
         del self._tasks[job.number]

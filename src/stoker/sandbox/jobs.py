@@ -32,6 +32,8 @@ class Job(Struct, eq=False, gc=False):
     running: bool = False
     due: int = 0
     """The tick at which it times out, if it can."""
+    restore_limit_s: float | None = None
+    """Set while its object is being constructed or restored."""
     verdict: Result | Refusal | None = None
     """What the controller will hear. Once set, it stands, whatever the tool goes on to return."""
 
@@ -46,13 +48,16 @@ class Runner(Protocol):
         """Make a job that has begun end soon, by force if need be."""
 
     def forget(self, object_id: str) -> None:
-        """Drop an idle object and end its processes. Answered by `Keeper.gone`."""
+        """Drop an idle object and end all that it has started. Answered by `Keeper.gone`."""
 
     def lapse(self) -> None:
         """The lease is over. Every stateful job has been told to stop."""
 
 
 class RunnerEvents(Protocol):
+    def preparing(self, job: Job, restore_timeout_s: float | None) -> None:
+        """Its object is about to be constructed or restored, which has a limit of its own."""
+
     def started(self, job: Job) -> None:
         """The tool's code is about to run, or to run again, so its timeout starts."""
 

@@ -22,7 +22,7 @@ from stoker.sandbox.jobs import Job, Prepare, Refusal, Runner
 @dataclass(slots=True, eq=False)
 class _Object:
     order: float = -1
-    """Of the latest call. Infinite once discarded, so that no late call brings it back."""
+    """Of the latest call."""
     version: str = ""
     """Of the copy in memory. Empty from the start of a call until it succeeds."""
     job: Job | None = None
@@ -147,12 +147,12 @@ class Keeper:
             self._advance(session, object_id, held)
 
     def discard(self, message: Discard) -> None:
+        """Only frees the objects. The sender may have been deposed, so a call can restore one."""
         if session := self._sessions.get(message.session):
             session.touched = True
             for object_id in message.objects:
-                held = self._object(session, object_id)
-                held.order = inf
-                self._doom(session, object_id, held, _superseded())
+                if held := session.objects.get(object_id):
+                    self._doom(session, object_id, held, _superseded())
 
     def release(self, message: Release) -> None:
         session = self._session(message.session, message.shard)
@@ -326,8 +326,7 @@ class Keeper:
             return
         if held.doomed:
             if held.present:
-                held.forgetting = True
-                return self._runner.forget(object_id)
+                return self._forget(object_id, held)
             held.doomed = False
             self._announce_if_quiet(session)
         job, held.next = held.next, None
@@ -340,8 +339,16 @@ class Keeper:
             if target.state is None:
                 return self.settle(job, Refusal.NEEDS_STATE)
             job.prepare = Prepare.RESTORE
+        if held.present and job.prepare is not Prepare.REUSE:
+            # The copy that is here is of a call that did not count. All that it started ends first.
+            held.next, held.version = job, ""
+            return self._forget(object_id, held)
         held.job, held.version, held.present, job.running = job, "", True, True
         self._runner.begin(job)
+
+    def _forget(self, object_id: str, held: _Object) -> None:
+        held.forgetting = True
+        self._runner.forget(object_id)
 
     def _announce_if_quiet(self, session: _Session) -> None:
         if (session.owed or session.id in self._dying_by) and not _dying(session):

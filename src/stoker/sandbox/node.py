@@ -15,10 +15,11 @@ from stoker.protocol.bindings import Binding, binding_key, revocations_prefix
 from stoker.protocol.outcomes import Result, Retry, failed
 from stoker.protocol.steps import Discard, Release, Run
 from stoker.sandbox.inline import InlineRunner
-from stoker.sandbox.jobs import Job, LeasedRunner, Refusal
+from stoker.sandbox.jobs import Job, LeasedRunner, Prepare, Refusal
 from stoker.sandbox.keeper import BindingRead, Freed, Keeper
 from stoker.sandbox.pool.runner import WorkerPool
 from stoker.workflow.app import App
+from stoker.workflow.tooling import restore_limit_s
 
 RENEW_S = 0.4
 RETRY_S = 0.02
@@ -102,15 +103,22 @@ class SandboxNode:
 
     # What the runner reports.
 
+    def preparing(self, job: Job, restore_timeout_s: float | None) -> None:
+        job.restore_limit_s = restore_limit_s(restore_timeout_s, job.run.timeout_s)
+        self._time(job, job.restore_limit_s)
+
     def started(self, job: Job) -> None:
+        job.restore_limit_s = None
+        self._stop_timing(job)
         if job.run.timeout_s is not None:
-            self._stop_timing(job)
-            allowed_s = job.run.timeout_s + self._ctx.cluster.beat_s  # A result may wait.
-            job.due = ceil((self._now() + allowed_s) / TIMEOUT_TICK_S)
-            if job.due not in self._due:
-                timer = self._loop.call_at(job.due * TIMEOUT_TICK_S, self._time_out, job.due)
-                self._due[job.due] = (timer, {})
-            self._due[job.due][1][job.number] = job
+            self._time(job, job.run.timeout_s + self._ctx.cluster.beat_s)  # A result may wait.
+
+    def _time(self, job: Job, allowed_s: float) -> None:
+        job.due = ceil((self._now() + allowed_s) / TIMEOUT_TICK_S)
+        if job.due not in self._due:
+            timer = self._loop.call_at(job.due * TIMEOUT_TICK_S, self._time_out, job.due)
+            self._due[job.due] = (timer, {})
+        self._due[job.due][1][job.number] = job
 
     def ended(self, job: Job, result: Result) -> None:
         self._stop_timing(job)
@@ -136,10 +144,9 @@ class SandboxNode:
     def _time_out(self, due: int) -> None:
         paused = self._now() - due * TIMEOUT_TICK_S > PAUSED_S
         for job in self._due.pop(due)[1].values():
-            message = f"{job.invoke.name} ran for more than {job.run.timeout_s:g} s"
             retry = Retry.FREE if paused else Retry.COUNTED
             self._ctx.counters["sandbox_timeouts"] += 1
-            self.keeper.settle(job, failed("Timeout", message, retry))
+            self.keeper.settle(job, failed("Timeout", _too_long(job), retry))
 
     def _flush_soon(self) -> None:
         if not self._flushing:
@@ -246,6 +253,14 @@ class SandboxNode:
                 self.keeper.sweep(sessions[at : at + SWEEP_SESSIONS])
                 self._flush_soon()
                 await asyncio.sleep(SWEEP_GAP_S)
+
+
+def _too_long(job: Job) -> str:
+    if job.restore_limit_s is None:
+        return f"{job.invoke.name} ran for more than {job.run.timeout_s:g} s"
+    doing = "restoring" if job.prepare is Prepare.RESTORE else "constructing"
+    limit = f"its restore_timeout of {job.restore_limit_s:g} s"
+    return f"{doing} the object of {job.invoke.name} took more than {limit}"
 
 
 async def _all_of(calls: Sequence[Awaitable[T]]) -> list[T] | None:

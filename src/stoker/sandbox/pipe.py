@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Any, Generic, TypeVar, cast
 
 import msgspec
+from msgspec import Struct
 
 from stoker.net.frames import PIECE_BYTES, FrameDecoder, Outbox
 from stoker.protocol.outcomes import Result
@@ -13,9 +14,20 @@ from stoker.protocol.steps import Run, Wire
 from stoker.sandbox.jobs import Prepare
 
 SLOT_BYTES = 24
-"""Memory that both share: the number of the call that is running, a count that rises every
-`PULSE_S` while the worker's loop turns, and how much work the loop has handed to threads."""
+"""Memory that a shared worker's node can read: the number of the call that is running, a count that
+rises every `PULSE_S` while the loop turns, and how much work the loop has handed to threads."""
 PULSE_S = 0.4
+FORK_SHARED, FORK_SOLO = b"s", b"o"
+"""What a node asks its forker for."""
+
+
+class Traits(Struct, array_like=True, frozen=True):
+    """What the node must know of a routine. These are fields of `Routine`."""
+
+    stateful: bool = False
+    shared: bool = False
+    isolated: bool = False
+    restore_timeout_s: float | None = None
 
 
 class Begin(Wire, tag=0):
@@ -25,17 +37,22 @@ class Begin(Wire, tag=0):
 
 
 class Stop(Wire, tag=1):
+    """Answered by `Stopped`, even if the call has ended meanwhile."""
+
     number: int
+    object: str | None
 
 
 class Forget(Wire, tag=2):
+    """Answered by `Gone`."""
+
     object: str
 
 
 class Catalog(Wire, tag=3):
-    """A worker's first words. `routines` maps a version and a name to (stateful, isolated)."""
+    """A worker's first words. `routines` are by version and name."""
 
-    routines: dict[str, dict[str, tuple[bool, bool]]]
+    routines: dict[str, dict[str, Traits]]
 
 
 class Broken(Wire, tag=4):
@@ -47,20 +64,36 @@ class Broken(Wire, tag=4):
 class Ended(Wire, tag=5):
     number: int
     result: Result
+    quiet: bool = True
+    """False if a worker that is not shared has anything left that can run by itself."""
 
 
 class Gone(Wire, tag=6):
+    """A shared worker says it only once nothing of the object can run. Any other is killed now."""
+
     object: str
 
 
+class Prepared(Wire, tag=7):
+    """The call's object has been constructed or restored."""
+
+    number: int
+
+
+class Stopped(Wire, tag=8):
+    """As `Gone`, for a call."""
+
+    number: int
+
+
 ToWorker = Begin | Stop | Forget
-FromWorker = Catalog | Broken | Ended | Gone
+FromWorker = Catalog | Broken | Prepared | Ended | Stopped | Gone
 
 T = TypeVar("T")
 
 
 class Pipe(asyncio.Protocol, Generic[T]):
-    """It holds at most one message for each running job, so the slots bound its buffer."""
+    """It holds a few messages for each running job, so the slots bound its buffer."""
 
     def __init__(
         self, sock: socket.socket, kind: Any, receive: Callable[[T], None], lost: Callable[[], None]

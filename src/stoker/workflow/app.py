@@ -30,6 +30,16 @@ class _ToolDecorator(Protocol):
 def _no_arguments(self: object) -> None: ...
 
 
+def _killed_at_once(
+    name: str, functions: Iterable[Callable[..., Any]], shared: bool, isolated: bool
+) -> bool:
+    blocks = not all(map(inspect.iscoroutinefunction, functions))
+    if shared and (isolated or blocks):
+        why = "it is `isolated`" if isolated else "a plain `def` would block the others"
+        raise ConfigError(f"{name} cannot share a worker: {why}")
+    return isolated or blocks
+
+
 class App:
     """New sessions run this `version`. Live ones finish on theirs, if it is in `previous`."""
 
@@ -89,6 +99,7 @@ class App:
         name: str | None = None,
         retries: int = 0,
         timeout: float | None = None,
+        shared: bool = False,
         isolated: bool = False,
     ) -> _ToolDecorator: ...
     def tool(
@@ -99,17 +110,24 @@ class App:
         name: str | None = None,
         retries: int = 0,
         timeout: float | None = None,
+        shared: bool = False,
         isolated: bool = False,
     ) -> Any:
         """Register a function that runs on any sandbox.
 
-        Async tools share a worker process. A plain `def`, or `isolated=True`, gets its own.
+        Each call has a worker process to itself. `shared=True` lets an async tool's calls share
+        one, which saves a few MB and a wake-up for each. It is off because a call that blocks or
+        crashes then delays other sessions' calls, or makes them run again. Turn it on for tools
+        that only wait, thousands at a time (journal/own-processes.md).
+
+        An async tool that is stopped is cancelled first, so that it can clean up. With
+        `isolated=True` it is killed at once, as a plain `def` is.
         """
 
         def add(function: Callable[..., Any]) -> Tool[Any]:
             signature = Signature(name or function.__name__, function)
-            blocks = isolated or not inspect.iscoroutinefunction(function)
-            self._add_routine(Routine(function, signature, blocks))
+            killed = _killed_at_once(signature.name, [function], shared, isolated)
+            self._add_routine(Routine(function, signature, killed, shared))
             return Tool(function, signature, Limits.checked(retries, timeout))
 
         return add if function is None else add(function)
@@ -118,7 +136,14 @@ class App:
     def stateful(self, cls: C, /) -> C: ...
     @overload
     def stateful(
-        self, /, *, retries: int = 0, timeout: float | None = None, isolated: bool = False
+        self,
+        /,
+        *,
+        retries: int = 0,
+        timeout: float | None = None,
+        restore_timeout: float | None = None,
+        shared: bool = False,
+        isolated: bool = False,
     ) -> Callable[[C], C]: ...
     def stateful(
         self,
@@ -127,9 +152,16 @@ class App:
         *,
         retries: int = 0,
         timeout: float | None = None,
+        restore_timeout: float | None = None,
+        shared: bool = False,
         isolated: bool = False,
     ) -> Any:
-        """Register a class whose objects live on the session's sandbox, and survive its loss."""
+        """Register a class whose objects live on the session's sandbox, and survive its loss.
+
+        Each object has a worker process to itself. `shared` and `isolated` are as for `tool`.
+        `timeout` bounds a method, and `restore_timeout` constructing or restoring its object.
+        """
+        restore_s = Limits.checked(0, restore_timeout).timeout_s
 
         def add(cls: Any) -> Any:
             if hasattr(cls, "snapshot") != hasattr(cls, "restore"):
@@ -140,13 +172,14 @@ class App:
                 if not name.startswith("_") and name not in _HOOKS
                 if inspect.isfunction(function := inspect.getattr_static(cls, name))
             }
-            blocks = isolated or not all(map(inspect.iscoroutinefunction, methods.values()))
+            killed = _killed_at_once(cls.__name__, methods.values(), shared, isolated)
             init = cls.__init__ if inspect.isfunction(cls.__init__) else _no_arguments
             constructor = Signature(cls.__name__, init, method=True)
             tools: dict[str, Tool[Any]] = {}
             for name, function in methods.items():
                 signature = Signature(f"{cls.__name__}.{name}", function, method=True)
-                self._add_routine(Routine(function, signature, blocks, cls, constructor))
+                routine = Routine(function, signature, killed, shared, cls, constructor, restore_s)
+                self._add_routine(routine)
                 tools[name] = Tool(function, signature, Limits.checked(retries, timeout))
             make_stateful(cls, constructor, tools)
             return cls

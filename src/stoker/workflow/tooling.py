@@ -7,18 +7,18 @@
         state = await routine.snapshot(instance)                   # methods only
 
 Any of these may raise; `result_of` turns the exception into the attempt's result. Synchronous
-code is called directly, so an `isolated` routine needs a worker of its own.
+code is called directly, so only async routines may be `shared`.
 """
 
 from __future__ import annotations
 
 import inspect
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass
 from types import CoroutineType
-from typing import TYPE_CHECKING, Any
+from typing import Any, Protocol
 
 from msgspec import Struct
 
@@ -29,8 +29,7 @@ from stoker.workflow.encoding.signatures import Signature
 from stoker.workflow.encoding.values import check_size
 from stoker.workflow.failures import describe
 
-if TYPE_CHECKING:
-    from stoker.workflow.app import App
+RESTORE_LEAST_S, RESTORE_UNTIMED_S = 120.0, 600.0
 
 
 class Step(Struct, frozen=True, gc=False):
@@ -82,9 +81,12 @@ class Routine:
     function: Callable[..., Any]
     signature: Signature
     isolated: bool
-    """It may block, so it needs its own killable worker. All of a class's methods agree."""
+    """It is stopped by killing its worker at once, and is not cancelled first."""
+    shared: bool
+    """It runs in one worker with other sessions' calls. All of a class's methods agree on both."""
     cls: type | None = None
     constructor: Signature | None = None
+    restore_timeout_s: float | None = None
 
     async def call(self, args: bytes, instance: object = None) -> bytes:
         """Decode the arguments, run the body, and encode its result."""
@@ -115,9 +117,26 @@ class Routine:
         return check_size(state, what)
 
 
-def find_routine(app: App, name: str, version: str) -> Routine:
+def restore_limit_s(restore_timeout_s: float | None, call_timeout_s: float | None) -> float:
+    """How long constructing or restoring an object for a call may take."""
+    if restore_timeout_s is not None:
+        return restore_timeout_s
+    return RESTORE_UNTIMED_S if call_timeout_s is None else max(call_timeout_s, RESTORE_LEAST_S)
+
+
+class _Code(Protocol):
+    """What this module needs of an `App`."""
+
+    name: str
+    version: str
+    routines: dict[str, Routine]
+
+    def versions(self) -> Mapping[str, _Code]: ...
+
+
+def find_routine(app: _Code, name: str, version: str) -> Routine:
     """Raises `NotFound`, as it may during a deploy: another sandbox could have that version."""
-    code: App | None = app if version == app.version else app.versions().get(version)
+    code = app if version == app.version else app.versions().get(version)
     if code is None:
         raise NotFound(f"this sandbox does not have version {version!r} of {app.name}")
     if name not in code.routines:

@@ -137,8 +137,8 @@ def model_specs(plan: Plan, speed: float) -> list[ModelSpec]:
 def setup_for(plan: Plan, speed: float, records: str) -> Setup:
     scenario = plan.scenario
     slow = {sandbox_name(n): f for n, f in enumerate(plan.sandbox_factors()) if f != 1}
-    bytes_per_token, restore_s = scenario.models.bytes_per_token, scenario.sandboxes.restore_s
-    return Setup(plan.tools(), bytes_per_token, speed, restore_s, slow, records)
+    bytes_per_token, boxes = scenario.models.bytes_per_token, scenario.sandboxes
+    return Setup(plan.tools(), bytes_per_token, speed, boxes.restore_s, slow, records, boxes.shared)
 
 
 def _sample(plan: Plan) -> list[Turn]:

@@ -75,6 +75,8 @@ class Sandboxes(_Table, kw_only=True):
     instances: Crowded
     slots: Count
     restore_s: Amount = 1.0
+    shared: bool = True
+    """The stand-in tools only sleep, so they share workers, and a whole fleet fits one machine."""
     slow: Slow | None = None
 
 

@@ -5,6 +5,7 @@ import contextlib
 import time
 from collections import Counter
 from collections.abc import Callable, Mapping
+from pathlib import Path
 from typing import Any
 
 import aiohttp
@@ -28,6 +29,7 @@ class Meter:
         self.samples: list[Sample] = []
         self._roots = roots
         self._live: dict[psutil.Process, str] = {}
+        self._forks: dict[psutil.Process, _Forks] = {}
         self._cpu_s: dict[tuple[psutil.Process, str], float] = {}
 
     async def run(self) -> None:
@@ -38,27 +40,66 @@ class Meter:
             await asyncio.sleep(_SAMPLE_S)
 
     def _scan(self, roots: Mapping[int, str]) -> None:
-        roles = dict(roots)
+        roles, commands = dict(roots), dict[int, list[str]]()
+        found: dict[int, _Forks] = {}
         for process in psutil.Process().children(recursive=True):  # Parents come first.
-            with contextlib.suppress(psutil.Error):
-                if role := roles.get(process.pid) or roles.get(process.ppid()):
-                    roles[process.pid] = self._live[process] = role
+            with contextlib.suppress(psutil.Error, OSError):
+                parent = process.ppid()
+                if role := roles.get(process.pid) or roles.get(parent):
+                    roles[process.pid], commands[process.pid] = role, process.cmdline()
+                    if commands[process.pid] == commands.get(parent):
+                        found.setdefault(parent, _Forks()).add(process)
+                    elif commands[process.pid]:  # A zombie has none.
+                        self._live[process] = role
+        self._forks |= {each: found[each.pid] for each in self._live if each.pid in found}
 
     def _sample(self) -> Sample:
         memory_mb: dict[str, float] = dict.fromkeys(self._live.values(), 0.0)
         anon_mb = dict(memory_mb)
         for process, role in list(self._live.items()):
             try:
-                self._cpu_s[process, role] = sum(process.cpu_times()[:2])
-                memory = process.memory_info()
-                memory_mb[role] += memory.rss / 1e6
-                anon_mb[role] += (memory.rss - getattr(memory, "shared", 0)) / 1e6
+                times, memory = process.cpu_times(), process.memory_info()
             except psutil.Error:
                 del self._live[process]
+                continue
+            used_s = sum(times[:2])
+            memory_mb[role] += memory.rss / 1e6
+            anon_mb[role] += (memory.rss - getattr(memory, "shared", 0)) / 1e6
+            if forks := self._forks.get(process):
+                used_s += times.children_user + times.children_system + forks.cpu_s()
+                memory_mb[role] += forks.memory_mb
+                anon_mb[role] += forks.anon_mb
+            self._cpu_s[process, role] = max(used_s, self._cpu_s.get((process, role), 0.0))
         cpu_s: dict[str, float] = {}
         for (_, role), seconds in self._cpu_s.items():
             cpu_s[role] = cpu_s.get(role, 0.0) + seconds
         return Sample(time.time(), cpu_s, memory_mb, anon_mb)
+
+
+class _Forks:
+    """The copies of one process, such as tools' workers, at one scan.
+
+    They share most of their pages, so each counts for its proportional set size. Many end between
+    two scans, and the kernel then adds their CPU time to that of their parent's children.
+    """
+
+    def __init__(self) -> None:
+        self._processes: list[psutil.Process] = []
+        self.memory_mb = self.anon_mb = 0.0
+
+    def add(self, process: psutil.Process) -> None:
+        self._processes.append(process)
+        lines = Path(f"/proc/{process.pid}/smaps_rollup").read_text().splitlines()[1:]
+        mb = {name: int(kib) * 1024 / 1e6 for name, kib, _ in map(str.split, lines)}
+        self.memory_mb += mb.get("Pss:", 0.0)
+        self.anon_mb += mb.get("Pss_Anon:", 0.0)
+
+    def cpu_s(self) -> float:
+        total_s = 0.0
+        for process in self._processes:
+            with contextlib.suppress(psutil.Error):
+                total_s += sum(process.cpu_times()[:2])
+        return total_s
 
 
 class Scraper:

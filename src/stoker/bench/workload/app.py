@@ -25,12 +25,14 @@ class Workload:
         self.kit = kit
         self.app = app = stoker.App("bench")
         self.model = app.model(MODEL_POOL)
-        tools = kit.setup.tools
+        tools, shared = kit.setup.tools, kit.setup.shared
         self.tools = {
-            name: app.tool(name=name)(_tool(kit)) for name, stateful in tools if not stateful
+            name: app.tool(name=name, shared=shared)(_tool(kit))
+            for name, stateful in tools
+            if not stateful
         }
         methods = {_method_name(name): _method(kit) for name, stateful in tools if stateful}
-        self.workspace = app.stateful(type("Workspace", (_Workspace,), methods))
+        self.workspace = app.stateful(shared=shared)(type("Workspace", (_Workspace,), methods))
 
         @app.agent
         async def developer(task: Task, sibling: str | None) -> str:

@@ -17,9 +17,11 @@ class Suspects:
     def __init__(self) -> None:
         self._strikes: dict[str, int] = {}
         self.unstoppable: set[str] = set()
-        """Routines that a shared worker was once killed for. It should not happen again."""
+        """Tools and classes that a shared worker was once killed for. They share none again."""
 
     def must_run_alone(self, job: Job) -> bool:
+        if self.unstoppable and code_of(job) in self.unstoppable:
+            return True
         return self._strikes.get(job.run.key, 0) >= STRIKES_TO_ISOLATE
 
     def strike(self, job: Job, strikes: int = 1) -> None:
@@ -39,6 +41,12 @@ class Suspects:
             for job in jobs:
                 self.strike(job, STRIKES_TO_ISOLATE if job is on_loop else 1)
         return found
+
+
+def code_of(job: Job) -> str:
+    """The name of its tool, or of its object's class."""
+    name = job.invoke.name
+    return name.rpartition(".")[0] if job.invoke.target else name
 
 
 def crashed(job: Job, exit_code: int) -> Result:

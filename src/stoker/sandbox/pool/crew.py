@@ -1,19 +1,23 @@
-"""A set of like workers: a few that are shared, and a warm pool of those that serve one call."""
+"""Sets of like workers: which of them a job gets, and how many there should be."""
 
-import asyncio
 import logging
 import os
+from abc import ABC, abstractmethod
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Iterator
+from itertools import islice
 
 from stoker.sandbox.jobs import Job
 from stoker.sandbox.pool.process import Worker
 
-SPARES = 2
+SPARES = 4
 """Kept warm if the app has routines that need a worker of their own."""
 CORES = os.cpu_count() or 1
-STARTING_MAX = max(2, CORES // 2)
+STARTING_MAX = max(2, min(CORES // 2, 16))
 SPARE_IDLE_S = 60.0
+KEPT_IDLE_S = 600.0
+"""How long a worker is kept for the session whose stateless call left something running in it."""
+COSTLY_MAX = 10_000
 BLOCKED_ROUNDS = 2
 WEDGED_ROUNDS = 20
 SHARED_MAX = 16
@@ -22,73 +26,44 @@ SHARED_MAX = 16
 log = logging.getLogger(__name__)
 
 
-class Crew:
-    """Stateful work has a crew of its own, because a lapsed lease kills all of it."""
+class Crew(ABC):
+    """Stateful work has crews of its own, because a lapsed lease kills all of it."""
 
-    def __init__(self, spawn: Callable[[], Worker | None], solo_max: int) -> None:
-        self._spawn = spawn
-        self._solo_max = solo_max
-        self._shared: deque[Worker] = deque()
-        self._spare: list[Worker] = []
+    shared: bool
+
+    def __init__(self, stateful: bool) -> None:
+        self.stateful = stateful
+        self.wanted = 0
+        """How many workers should be ready for the next job."""
         self.starting = 0
         self.workers: dict[Worker, None] = {}
-        self.shared_wanted = 0
-        self.spares_wanted = 0
-        self.waiting_shared: dict[int, Job] = {}
-        self.waiting_solo: dict[int, Job] = {}
+        self.waiting: dict[int, Job] = {}
+
+    @abstractmethod
+    def take(self, job: Job) -> Worker | None:
+        """A worker that is ready for it. If there is none, the job is put in `waiting`."""
+
+    @abstractmethod
+    def joined(self, worker: Worker, now: float) -> Iterator[tuple[Job, Worker]]:
+        """Take in a new worker, and give the waiting jobs that can now begin."""
+
+    @abstractmethod
+    def retire(self, worker: Worker) -> None:
+        """Give it no more work."""
 
     @property
-    def ready(self) -> bool:
-        return bool(self._shared) or not self.shared_wanted
+    @abstractmethod
+    def lacking(self) -> int:
+        """How many more workers are needed, counting those that are starting."""
 
     @property
-    def waiting(self) -> bool:
-        return bool(self.waiting_shared or self.waiting_solo)
-
-    def take_shared(self) -> Worker | None:
-        """One worker gets all of a loop turn's jobs, which makes them one write."""
-        shared = self._shared
-        if shared and shared[0].pipe.outbox.size and shared[0].blocked_rounds < BLOCKED_ROUNDS:
-            return shared[0]
-        for _ in range(len(shared)):
-            shared.rotate()
-            if shared[0].blocked_rounds < BLOCKED_ROUNDS:
-                return shared[0]
-        return None
-
-    @property
-    def can_share(self) -> bool:
-        return any(worker.blocked_rounds < BLOCKED_ROUNDS for worker in self._shared)
-
-    def take_solo(self) -> Worker | None:
-        if not self._spare:
-            return None
-        worker = self._spare.pop()
-        worker.solo = True
-        return worker
-
-    def joined(self, worker: Worker) -> None:
-        self.starting -= 1
-        worker.ready = True
-        self.put_back(worker)
-
-    def put_back(self, worker: Worker) -> None:
-        worker.solo, worker.blocked_rounds = False, 0
-        if worker.killed:
-            return
-        if len(self._shared) < self.shared_wanted:
-            self._shared.append(worker)
-        else:
-            worker.idle_since = asyncio.get_running_loop().time()
-            self._spare.append(worker)
+    def stranded(self) -> bool:
+        """Its jobs need a new worker, or would."""
+        return bool(self.waiting or (self.wanted and self.starting == len(self.workers)))
 
     def dismiss(self, worker: Worker) -> None:
-        """Kill it, and give it no more work."""
+        self.retire(worker)
         worker.kill()
-        if worker in self._shared:
-            self._shared.remove(worker)
-        if worker in self._spare:
-            self._spare.remove(worker)
 
     def left(self, worker: Worker) -> None:
         self.dismiss(worker)
@@ -96,39 +71,141 @@ class Crew:
         del self.workers[worker]
         self.starting -= not worker.ready
 
-    def replenish(self) -> None:
-        while self._spare and len(self._shared) < self.shared_wanted:
-            self._shared.append(self._spare.pop())
-        lacking = self.shared_wanted - len(self._shared)
-        lacking += self.spares_wanted + len(self.waiting_solo) - len(self._spare)
-        while self.starting < min(lacking, STARTING_MAX):
-            if len(self.workers) >= self.shared_wanted + self._solo_max + SPARES:
-                return self._evict()
-            worker = self._spawn()
-            if worker is None:
-                return
-            self.workers[worker] = None
-            self.starting += 1
 
-    def _evict(self) -> None:
-        """Make room by dropping the objects that have been idle longest. They can be restored."""
-        leaving = self.starting + sum(worker.killed for worker in self.workers)
-        idle = [w for w in self.workers if w.solo and not w.jobs and not w.killed]
-        idle.sort(key=lambda worker: worker.idle_since)
-        for worker in idle[: max(0, len(self.waiting_solo) - leaving)]:
-            self.dismiss(worker)
+class SharedCrew(Crew):
+    """A few workers, each of which runs many calls."""
 
-    def wedged(self) -> list[Worker]:
-        """Shared workers that have long kept calls waiting for a loop that does not turn."""
-        stuck = (worker for worker in self._shared if worker.blocked_rounds >= WEDGED_ROUNDS)
+    shared = True
+
+    def __init__(self, stateful: bool) -> None:
+        super().__init__(stateful)
+        self._ready: deque[Worker] = deque()
+
+    def take(self, job: Job) -> Worker | None:
+        """One worker gets all of a loop turn's jobs, which makes them one write."""
+        ready = self._ready
+        if ready and ready[0].pipe.outbox.size and ready[0].blocked_rounds < BLOCKED_ROUNDS:
+            return ready[0]
+        for _ in range(len(ready)):
+            ready.rotate()
+            if ready[0].blocked_rounds < BLOCKED_ROUNDS:
+                return ready[0]
+        self.waiting[job.number] = job
+        return None
+
+    def joined(self, worker: Worker, now: float) -> Iterator[tuple[Job, Worker]]:
+        self._ready.append(worker)
+        return self.resume()
+
+    def resume(self) -> Iterator[tuple[Job, Worker]]:
+        waiting, self.waiting = self.waiting, {}
+        return ((job, worker) for job in waiting.values() if (worker := self.take(job)))
+
+    def retire(self, worker: Worker) -> None:
+        if worker in self._ready:
+            self._ready.remove(worker)
+
+    @property
+    def lacking(self) -> int:
+        return self.wanted - len(self._ready)
+
+    def tend(self) -> list[Worker]:
+        """Gives the workers that have long kept calls waiting for a loop that does not turn."""
+        for worker in self._ready:
+            worker.check()
+            if worker.blocked_rounds == BLOCKED_ROUNDS and (job := worker.on_loop):
+                log.warning("%s blocks a shared worker: remove its shared=True", job.invoke.name)
+        blocked = all(worker.blocked_rounds >= BLOCKED_ROUNDS for worker in self._ready)
+        if blocked and 0 < len(self._ready) == self.wanted < SHARED_MAX:
+            self.wanted += 1
+        stuck = (worker for worker in self._ready if worker.blocked_rounds >= WEDGED_ROUNDS)
         return [worker for worker in stuck if len(worker.jobs) > (worker.on_loop is not None)]
 
-    def tend(self, now: float) -> None:
-        for worker in self._shared:
-            if worker.blocked_rounds == BLOCKED_ROUNDS and (job := worker.on_loop):
-                log.warning("%s blocks a shared worker: give it isolated=True", job.invoke.name)
-        if not self.can_share and 0 < len(self._shared) == self.shared_wanted < SHARED_MAX:
-            self.shared_wanted += 1
-        for worker in self._spare[: max(0, len(self._spare) - self.spares_wanted)]:
-            if now - worker.idle_since > SPARE_IDLE_S:
-                self.dismiss(worker)
+
+class SoloCrew(Crew):
+    """Workers that run one call at a time.
+
+    A spare can serve anyone. A worker that holds an object, or in which a stateless call left
+    something running, is kept for that object or session alone.
+    """
+
+    shared = False
+
+    def __init__(self, stateful: bool, kept_max: int) -> None:
+        super().__init__(stateful)
+        self._kept_max = kept_max
+        self._spare: dict[Worker, None] = {}
+        self._kept: dict[Worker, None] = {}
+        """Both are in the order in which they fell idle."""
+        self._by_session: dict[str, dict[Worker, None]] = {}
+        self._costly: dict[str, None] = {}
+        """Sessions whose last call cost a worker. They wait for a new one, and take no spare."""
+
+    def take(self, job: Job) -> Worker | None:
+        session = job.run.session
+        if own := self._by_session.get(session):
+            self.retire(worker := next(iter(own)))
+            return worker
+        if self._spare and session not in self._costly:
+            return self._spare.popitem()[0]
+        self.waiting[job.number] = job
+        return None
+
+    def joined(self, worker: Worker, now: float) -> Iterator[tuple[Job, Worker]]:
+        job = self._next_job() or next(iter(self.waiting.values()), None)
+        return self._offer(worker, job, now)
+
+    def finished(self, worker: Worker, job: Job, now: float) -> Iterator[tuple[Job, Worker]]:
+        """Its call has ended, and it lives on."""
+        self._costly.pop(job.run.session, None)
+        if worker.quiet and not self.stateful:
+            return self._offer(worker, self._next_job(), now)
+        worker.idle_since, self._kept[worker] = now, None
+        if not self.stateful:
+            worker.session = job.run.session
+            self._by_session.setdefault(worker.session, {})[worker] = None
+        return iter(())
+
+    def cost_a_worker(self, job: Job) -> None:
+        self._costly[job.run.session] = None
+        if len(self._costly) > COSTLY_MAX:
+            del self._costly[next(iter(self._costly))]
+
+    def pardon(self) -> Iterator[tuple[Job, Worker]]:
+        """No worker can be added, so whoever waits may have a spare after all."""
+        while self._spare and self.waiting:
+            yield self.waiting.pop(next(iter(self.waiting))), self._spare.popitem()[0]
+
+    def retire(self, worker: Worker) -> None:
+        self._spare.pop(worker, None)
+        self._kept.pop(worker, None)
+        if own := self._by_session.get(worker.session):
+            own.pop(worker, None)
+            if not own:
+                del self._by_session[worker.session]
+
+    @property
+    def lacking(self) -> int:
+        return len(self.waiting) + max(0, self.wanted - len(self._spare))
+
+    def surplus(self, now: float, tight: bool) -> list[Worker]:
+        """Idle workers that should end. Objects that run nothing go first: a restore undoes it."""
+        extra = islice(self._spare, max(0, len(self._spare) - self.wanted))
+        spares = [each for each in extra if tight or now - each.idle_since > SPARE_IDLE_S]
+        over = len(self._kept) - self._kept_max
+        if tight:
+            over = max(over, len(self.waiting), 1 + len(self._kept) // 10)
+        if not self.stateful:
+            over = max(over, sum(now - each.idle_since > KEPT_IDLE_S for each in self._kept))
+        if over <= 0:
+            return spares
+        return spares + sorted(self._kept, key=lambda worker: not worker.quiet)[:over]
+
+    def _next_job(self) -> Job | None:
+        return next((j for j in self.waiting.values() if j.run.session not in self._costly), None)
+
+    def _offer(self, worker: Worker, job: Job | None, now: float) -> Iterator[tuple[Job, Worker]]:
+        if job is None:
+            worker.idle_since, self._spare[worker] = now, None
+            return iter(())
+        return iter([(self.waiting.pop(job.number), worker)])

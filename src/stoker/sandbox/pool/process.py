@@ -11,6 +11,7 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
 
+from stoker.protocol.outcomes import Result
 from stoker.sandbox.jobs import Job
 from stoker.sandbox.killing.fuse import Fuse
 from stoker.sandbox.killing.tether import Tether
@@ -31,20 +32,27 @@ class Worker:
         self,
         forker: Forker,
         stateful: bool,
+        shared: bool,
         fuse: Fuse | None,
         receive: Callable[["Worker", FromWorker], None],
     ) -> None:
-        self.stateful = stateful
-        self.solo = False
+        self.stateful, self.shared = stateful, shared
         self.ready = False
         self.killed = False
         """By the node, on purpose."""
-        self.idle_since = 0.0
+        self.idle_since = asyncio.get_running_loop().time()
+        self.quiet = True
+        """Its calls have left nothing that can run by itself. Unknown if it is shared."""
+        self.session = ""
+        """Whose stateless call left something, if one has."""
+        self.last_result: Result | None = None
+        """Of a call that is reported only once the worker is dead."""
         self.blocked_rounds = 0
         """For how many checks in a row its loop has not turned."""
         self._pulse = b""
         self.jobs: dict[int, Job] = {}
-        self.objects: dict[str, None] = {}
+        self.objects: dict[str, str] = {}
+        """Each with the name of its class."""
         self.forgetting: set[str] = set()
         self._ending = asyncio.Event()
         with ExitStack() as theirs:
@@ -52,12 +60,14 @@ class Worker:
             self._fate, their_fate = socket.socketpair()
             theirs.enter_context(their_pipe)
             theirs.enter_context(their_fate)
-            slot = _shared_file()
-            theirs.callback(os.close, slot)
-            os.ftruncate(slot, SLOT_BYTES)
-            self._slot = mmap.mmap(slot, SLOT_BYTES)
-            lease = fuse.for_workers if fuse else ()
-            forker.fork([their_fate.fileno(), their_pipe.fileno(), slot, *lease])
+            given = [their_fate.fileno(), their_pipe.fileno()]
+            self._slot: mmap.mmap | bytes = bytes(SLOT_BYTES)
+            if shared:
+                given.append(slot := _shared_file())
+                theirs.callback(os.close, slot)
+                os.ftruncate(slot, SLOT_BYTES)
+                self._slot = mmap.mmap(slot, SLOT_BYTES)
+            forker.fork(shared, [*given, *(fuse.for_workers if fuse else ())])
         self.pipe: Pipe[FromWorker] = Pipe(
             pipe, FromWorker, partial(receive, self), self._ending.set
         )
@@ -73,7 +83,8 @@ class Worker:
 
     def close(self) -> None:
         """The slot holds a descriptor, which must not wait for the garbage collector."""
-        self._slot.close()
+        if isinstance(self._slot, mmap.mmap):
+            self._slot.close()
 
     def kill(self) -> None:
         self.killed = True

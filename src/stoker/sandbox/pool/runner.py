@@ -3,33 +3,51 @@
 import asyncio
 import logging
 import signal
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import closing
 from functools import partial
 
 from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
 from stoker.errors import ConfigError
+from stoker.protocol.outcomes import Status
 from stoker.sandbox.jobs import Job, Prepare, RunnerEvents
 from stoker.sandbox.killing.fuse import Fuse
 from stoker.sandbox.killing.tether import KERNEL_TETHERS
 from stoker.sandbox.killing.timer import fuse_clock
-from stoker.sandbox.pipe import Begin, Broken, Catalog, Ended, Forget, FromWorker, Gone, Stop
-from stoker.sandbox.pool.blame import STRIKES_TO_ISOLATE, Suspects, crashed, worker_lost
-from stoker.sandbox.pool.crew import CORES, SPARES, Crew
+from stoker.sandbox.pipe import (
+    Begin,
+    Broken,
+    Catalog,
+    Ended,
+    Forget,
+    FromWorker,
+    Gone,
+    Prepared,
+    Stop,
+    Stopped,
+    Traits,
+)
+from stoker.sandbox.pool.blame import Suspects, code_of, crashed, worker_lost
+from stoker.sandbox.pool.crew import CORES, SPARES, STARTING_MAX, Crew, SharedCrew, SoloCrew
 from stoker.sandbox.pool.forker import Forker
 from stoker.sandbox.pool.process import Worker
+from stoker.sandbox.pool.room import Room
 
 GRACE_S = 2.0
-"""A shared worker has this long to end a stopped call before it is killed."""
+"""A worker has this long to end a stopped call, or to drop an object, before it is killed."""
 GRACE_STEPS = 4
 """The grace is counted in steps, so that a pause of the whole node uses up only one."""
 TEND_S = 0.5
-UNASKED_SOLO_MAX = 256
-"""Past this many workers, a routine that was found to need its own shares one after all."""
 SLOTS_PER_WORKER = 2048
+IDLE_OBJECTS_LEAST, KEPT_LEAST = 1024, 64
+"""A node keeps this many idle objects' workers, and sessions', or as many as it has slots."""
 LOAD_KILLS_MAX = 5
 """SIGKILL comes from outside, so it shows an app to be unloadable only this often in a row."""
+START_S = 600.0
+"""Once the app has loaded, a worker that takes longer than this to start is given up."""
+
+_UNKNOWN = Traits()
 
 log = logging.getLogger(__name__)
 
@@ -39,14 +57,23 @@ class WorkerPool:
         self._ctx = ctx
         slots = sum(each.slots for each in ctx.node.instances if each.pool == SANDBOX_POOL)
         self._shared_count = ctx.node.workers or min(CORES, 4, 1 + slots // SLOTS_PER_WORKER)
-        self._crews = tuple(Crew(partial(self._spawn, kind), slots) for kind in (False, True))
-        self._crews[False].shared_wanted = 1
-        self._routines: dict[str, dict[str, tuple[bool, bool]]] = {}
+        # Both pairs are indexed by whether the work is stateful.
+        self._shared = (SharedCrew(False), SharedCrew(True))
+        self._solo = (
+            SoloCrew(False, max(slots, KEPT_LEAST)),
+            SoloCrew(True, max(slots, IDLE_OBJECTS_LEAST)),
+        )
+        self._crews: tuple[Crew, ...] = (*self._shared, *self._solo)
+        self._solo[False].wanted = 1
+        self._routines: dict[str, dict[str, Traits]] = {}
+        self._early: dict[int, Job] = {}
+        """Jobs that came before the first worker had said what the app's routines are."""
         self._placed: dict[int, Worker] = {}
         self._homes: dict[str, Worker] = {}
         self._lives: dict[Worker, asyncio.Task[int]] = {}
         self._forker = Forker(ctx.cluster.app, ctx.cluster.beat_s)
         self._suspects = Suspects()
+        self._room = Room()
         self._fuse: Fuse | None = None
         self._allowed_until = 0.0
         self._running = False
@@ -62,35 +89,28 @@ class WorkerPool:
     @property
     def ready(self) -> bool:
         """Jobs wait for a worker that is being started, but not for one that cannot be."""
-        stranded = self._broken and any(crew.waiting or not crew.ready for crew in self._crews)
+        stranded = self._broken and any(crew.stranded for crew in self._crews)
         return bool(self._routines) and not stranded
 
     async def run(self, events: RunnerEvents) -> None:
         self._events, self._running = events, True
+        self._now = asyncio.get_running_loop().time
         if not KERNEL_TETHERS:
             log.warning("off Linux, the tools of a paused sandbox can outlive its lease")
         try:
             while True:
                 if self._broken and not self._routines:
                     raise ConfigError(self._broken)
-                self._forker.resume()
-                if self._fuse:
-                    self._fuse.resume()
-                for worker in self._lives:
-                    worker.check()
-                for crew in self._crews:
-                    self._may_retry = not crew.starting
-                    for worker in crew.wedged():
-                        self._kill_shared(worker, None)
-                    crew.tend(asyncio.get_running_loop().time())
-                    self._dispatch(crew)
+                self._tend()
                 await asyncio.sleep(TEND_S)
         finally:
             self._running = False
             self.lapse()
             for worker in self._lives:
                 worker.kill()
+            self._forker.resume()
             with closing(self._forker):
+                self._interrupt_import()
                 await asyncio.gather(*self._lives.values())
 
     def clock(self) -> float:
@@ -105,128 +125,194 @@ class WorkerPool:
         self._tend_fuse()
 
     def _tend_fuse(self) -> None:
-        crew = self._crews[True]
-        wanted = crew.shared_wanted or crew.spares_wanted or crew.waiting_solo
+        wanted = any(crew.stateful and crew.lacking > 0 for crew in self._crews)
         if wanted and self._allowed_until and self._running and self._fuse is None:
             self._fuse = Fuse(self._allowed_until, self._fuse_changed)
 
+    def _fuse_changed(self) -> None:
+        if self._fuse and self._fuse.blown:
+            self._events.fuse_blew()
+            self.lapse()
+        self._replenish_all()
+
     def lapse(self) -> None:
-        crew = self._crews[True]
-        for worker in crew.workers:
-            crew.dismiss(worker)
+        for crew in (self._shared[True], self._solo[True]):
+            for worker in crew.workers:
+                crew.dismiss(worker)
         if self._fuse:
             self._fuse.close()
             self._fuse = None
 
+    # What the keeper asks for.
+
     def begin(self, job: Job) -> None:
+        if not self._routines:
+            self._early[job.number] = job
+            return
         target = job.invoke.target
-        crew = self._crews[target is not None]
-        alone = self._runs_alone(job, crew)
-        if target and (home := self._homes.get(target.object)):
-            if home.killed:
+        if target and job.prepare is Prepare.REUSE:
+            home = self._homes.get(target.object)
+            if home is None or home.killed or target.object in home.forgetting:
                 return self._soon(self._events.ended, job, worker_lost())
-            if home.solo or not alone or job.prepare is Prepare.REUSE:
-                return self._hand(job, home)
-            del home.objects[target.object], self._homes[target.object]
-            home.pipe.send(Forget(target.object))
-        if not alone and (worker := crew.take_shared()):
-            return self._hand(job, worker)
-        alone = alone or (bool(self._routines) and not crew.shared_wanted)
-        (crew.waiting_solo if alone else crew.waiting_shared)[job.number] = job
-        self._dispatch(crew)
+            if not home.shared:
+                self._solo[True].retire(home)
+            return self._hand(job, home)
+        shares = self._traits(job).shared and not self._suspects.must_run_alone(job)
+        crew = (self._shared if shares else self._solo)[target is not None]
+        if worker := crew.take(job):
+            self._hand(job, worker)
+        if not (worker and shares):
+            self._replenish(crew)
 
     def stop(self, job: Job) -> None:
-        crew = self._crews[job.invoke.target is not None]
-        worker = self._placed.get(job.number)
+        worker, target = self._placed.get(job.number), job.invoke.target
         if worker is None:
-            if crew.waiting_shared.pop(job.number, None) or crew.waiting_solo.pop(job.number, None):
+            queues = (self._early, *(crew.waiting for crew in self._crews))
+            if any(queue.pop(job.number, None) for queue in queues):
                 self._soon(self._events.ended, job, worker_lost())
-        elif worker.solo:
-            crew.dismiss(worker)
+        elif self._traits(job).isolated:
+            self._dismiss(worker)
         else:
-            worker.pipe.send(Stop(job.number))
-            self._insist(worker, lambda: job.number in worker.jobs, job)
+            worker.pipe.send(Stop(job.number, target.object if target else None))
+            self._insist(worker, lambda: job.number in worker.jobs, code_of(job))
 
     def forget(self, object_id: str) -> None:
         worker = self._homes.get(object_id)
         if worker is None:
             self._soon(self._events.gone, object_id)
-        else:
+        elif object_id not in worker.forgetting:
+            if not worker.shared:
+                self._solo[True].retire(worker)
             worker.forgetting.add(object_id)
             worker.pipe.send(Forget(object_id))
-            self._insist(worker, lambda: object_id in worker.forgetting, None)
+            self._insist(worker, lambda: object_id in worker.forgetting, worker.objects[object_id])
+
+    def _traits(self, job: Job) -> Traits:
+        routines = self._routines.get(job.invoke.version)
+        return routines.get(job.invoke.name, _UNKNOWN) if routines else _UNKNOWN
 
     def _soon(self, event: Callable[..., None], *args: object) -> None:
         asyncio.get_running_loop().call_soon(event, *args)
 
+    def _hand(self, job: Job, worker: Worker) -> None:
+        worker.jobs[job.number], self._placed[job.number] = job, worker
+        worker.pipe.send(Begin(job.number, job.prepare, job.run))
+        if job.prepare is Prepare.REUSE:
+            return self._events.started(job)
+        assert job.invoke.target is not None
+        object_id = job.invoke.target.object
+        worker.objects[object_id], self._homes[object_id] = code_of(job), worker
+        self._events.preparing(job, self._traits(job).restore_timeout_s)
+
+    def _hand_all(self, pairs: Iterable[tuple[Job, Worker]]) -> None:
+        for job, worker in pairs:
+            self._hand(job, worker)
+
+    # Ending workers.
+
+    def _crew_of(self, worker: Worker) -> Crew:
+        return (self._shared if worker.shared else self._solo)[worker.stateful]
+
+    def _dismiss(self, worker: Worker) -> None:
+        self._crew_of(worker).dismiss(worker)
+
     def _insist(
-        self, worker: Worker, pending: Callable[[], bool], job: Job | None, steps: int = GRACE_STEPS
+        self, worker: Worker, pending: Callable[[], bool], code: str, steps: int = GRACE_STEPS
     ) -> None:
         if worker.killed or not pending():
             return
         if steps:
             loop = asyncio.get_running_loop()
-            loop.call_later(GRACE_S / GRACE_STEPS, self._insist, worker, pending, job, steps - 1)
+            loop.call_later(GRACE_S / GRACE_STEPS, self._insist, worker, pending, code, steps - 1)
+        elif worker.shared:
+            self._kill_shared(worker, code)
         else:
-            self._kill_shared(worker, job)
+            self._dismiss(worker)
 
-    def _kill_shared(self, worker: Worker, job: Job | None) -> None:
-        """`job` is blamed, unless another is seen to block the loop."""
-        if culprit := (worker.blocked_rounds and worker.on_loop) or job:
-            self._suspects.strike(culprit, STRIKES_TO_ISOLATE)
-            self._suspects.unstoppable.add(culprit.invoke.name)
-        why = f"{culprit.invoke.name} needs isolated=True" if culprit else "no tool is to blame"
-        log.warning("killing a shared worker that is stuck: %s", why)
+    def _kill_shared(self, worker: Worker, code: str | None) -> None:
+        """That tool or class is blamed, unless another is seen to block the loop."""
+        if worker.blocked_rounds and (blocker := worker.on_loop):
+            code = code_of(blocker)
+        if code:
+            self._suspects.unstoppable.add(code)
+            self._ctx.warnings[f"shared {code}"] = (
+                f"A shared worker had to be killed to stop {code}, which now gets workers of its "
+                "own. Remove its shared=True."
+            )
+        log.warning("killing a shared worker that is stuck in %s", code or "no known tool")
         self._ctx.counters["sandbox_workers_killed"] += 1
-        self._crews[worker.stateful].dismiss(worker)
+        self._dismiss(worker)
 
-    def _runs_alone(self, job: Job, crew: Crew) -> bool:
-        if self._suspects.must_run_alone(job):
-            return True
-        unstoppable = job.invoke.name in self._suspects.unstoppable
-        if unstoppable and len(crew.workers) + len(crew.waiting_solo) < UNASKED_SOLO_MAX:
-            return True
-        routines = self._routines.get(job.invoke.version)
-        return routines is not None and routines.get(job.invoke.name, (False, False))[1]
+    def _tend(self) -> None:
+        self._forker.resume()
+        if self._fuse:
+            self._fuse.resume()
+        for shared in self._shared:
+            for worker in shared.tend():
+                self._kill_shared(worker, None)
+            self._hand_all(shared.resume())
+        now, tight = self._now(), self._room.tight(len(self._lives))
+        for solo in self._solo:
+            for worker in solo.surplus(now, tight):
+                if worker.objects:
+                    self._ctx.counters["sandbox_objects_evicted"] += 1
+                    self.forget(next(iter(worker.objects)))
+                else:
+                    solo.dismiss(worker)
+        self._give_up_slow_starts(now)
+        self._ctx.warnings.pop("workers", None)
+        self._may_retry = not any(crew.starting for crew in self._crews)
+        self._replenish_all()
 
-    def _is_suspect_to_keep(self, job: Job, dead: Worker) -> bool:
-        """Sent back, it could go to a node that does not suspect it, and stall a worker there.
+    def _give_up_slow_starts(self, now: float) -> None:
+        for crew in self._crews:
+            for worker in crew.workers if crew.starting and self._routines else ():
+                if not worker.ready and now > worker.idle_since + START_S:
+                    self._cannot_start(f"it was still loading the app after {START_S:g} s")
+                    crew.dismiss(worker)
+                    self._interrupt_import()
 
-        A stateful call comes back to this node anyway, with its object's state.
-        """
-        if dead.solo or dead.stateful or job.verdict is not None:
-            return False
-        return self._runs_alone(job, self._crews[False])
+    def _interrupt_import(self) -> None:
+        """With no worker ready, the forker may be importing the app, for any length of time."""
+        if not any(worker.ready for worker in self._lives):
+            self._forker.close()
 
-    def _hand(self, job: Job, worker: Worker) -> None:
-        worker.jobs[job.number], self._placed[job.number] = job, worker
-        if target := job.invoke.target:
-            worker.objects[target.object], self._homes[target.object] = None, worker
-        worker.pipe.send(Begin(job.number, job.prepare, job.run))
-        self._events.started(job)
+    # Starting workers.
 
-    def _dispatch(self, crew: Crew) -> None:
-        if crew.waiting_shared and self._routines and (crew.can_share or not crew.shared_wanted):
-            waiting, crew.waiting_shared = crew.waiting_shared, {}
-            for job in waiting.values():
-                self.begin(job)
-        while crew.waiting_solo and (worker := crew.take_solo()):
-            self._hand(crew.waiting_solo.pop(next(iter(crew.waiting_solo))), worker)
-        crew.replenish()
+    def _replenish_all(self) -> None:
+        for crew in self._crews:
+            self._replenish(crew)
 
-    def _spawn(self, stateful: bool) -> Worker | None:
-        unfused = stateful and KERNEL_TETHERS and not (self._fuse and self._fuse.armed)
+    def _replenish(self, crew: Crew) -> None:
+        while crew.starting < min(crew.lacking, STARTING_MAX):
+            if isinstance(crew, SoloCrew) and (lack := self._room.lacks(len(self._lives))):
+                self._hand_all(crew.pardon())
+                if crew.waiting:
+                    self._ctx.warnings["workers"] = (
+                        f"Tool calls wait for a worker process, for lack of {lack}. Give the "
+                        "sandbox fewer slots, or give tools that only wait shared=True."
+                    )
+                if crew.workers:  # A crew may always have one, so that calls go on.
+                    return
+            if not self._spawn(crew):
+                return
+
+    def _spawn(self, crew: Crew) -> bool:
+        fuse = self._fuse if crew.stateful else None
+        unfused = crew.stateful and KERNEL_TETHERS and not (fuse and fuse.armed)
         if unfused or (self._broken and not self._may_retry) or not self._running:
-            return None
+            return False
         self._may_retry = False
         try:
-            worker = Worker(self._forker, stateful, self._fuse if stateful else None, self._receive)
+            worker = Worker(self._forker, crew.stateful, crew.shared, fuse, self._receive)
         except OSError as error:
             self._cannot_start(str(error))
-            return None
+            return False
+        crew.workers[worker] = None
+        crew.starting += 1
         self._lives[worker] = asyncio.create_task(worker.live())
         self._lives[worker].add_done_callback(partial(self._died, worker))
-        return worker
+        return True
 
     def _cannot_start(self, reason: str) -> None:
         reason = f"a tool worker cannot start: {reason}"
@@ -234,66 +320,74 @@ class WorkerPool:
             log.error("%s", reason)
         self._broken = reason
 
+    # What workers report.
+
     def _receive(self, worker: Worker, message: FromWorker) -> None:
-        crew = self._crews[worker.stateful]
         if worker.killed:
             return
         if isinstance(message, Ended):
-            job = worker.jobs.pop(message.number)
-            del self._placed[message.number]
-            if worker.solo:
-                worker.idle_since = asyncio.get_running_loop().time()
-                if not worker.stateful:
-                    crew.put_back(worker)
-                self._dispatch(crew)
-            self._events.ended(job, message.result)
-        elif isinstance(message, Gone):
-            if worker.solo:
-                crew.dismiss(worker)  # Its finalizers have run. Any thread that it left goes too.
-            elif message.object in worker.forgetting:
-                worker.forgetting.remove(message.object)
-                del worker.objects[message.object], self._homes[message.object]
-                self._events.gone(message.object)
+            self._ended(worker, message)
+        elif isinstance(message, Prepared):
+            self._events.started(worker.jobs[message.number])
+        elif isinstance(message, Catalog):
+            self._joined(worker, message)
         elif isinstance(message, Broken):
             self._cannot_start(message.reason)
-            crew.dismiss(worker)
-        elif lacking := [version for version in self._routines if version not in message.routines]:
+            self._dismiss(worker)
+        elif not worker.shared:
+            self._dismiss(worker)  # It has cleaned up. Whatever it has left goes with it.
+        elif isinstance(message, Stopped):
+            del self._placed[message.number]
+            self._events.ended(worker.jobs.pop(message.number), worker_lost())
+        elif isinstance(message, Gone):
+            worker.forgetting.remove(message.object)
+            del worker.objects[message.object], self._homes[message.object]
+            self._events.gone(message.object)
+
+    def _ended(self, worker: Worker, ended: Ended) -> None:
+        job = worker.jobs.get(ended.number)
+        if job is None or job.verdict is not None:
+            return  # It has been told to stop, and is over only when the worker says so.
+        if not (ended.quiet or worker.stateful or ended.result.status is Status.OK):
+            worker.last_result = ended.result  # No retry may run beside what it has left.
+            return self._dismiss(worker)
+        del worker.jobs[job.number], self._placed[job.number]
+        if not worker.shared:
+            worker.quiet = ended.quiet
+            self._hand_all(self._solo[worker.stateful].finished(worker, job, self._now()))
+        self._events.ended(job, ended.result)
+
+    def _joined(self, worker: Worker, catalog: Catalog) -> None:
+        if lacking := [version for version in self._routines if version not in catalog.routines]:
             self._cannot_start(f"the app on disk has lost version {lacking[0]}: restart this node")
-            crew.dismiss(worker)
-        else:
-            self._broken, self._load_kills = "", 0
-            self._learn(message)
-            crew.joined(worker)
-            for each in self._crews:
-                self._dispatch(each)
+            return self._dismiss(worker)
+        crew = self._crew_of(worker)
+        self._broken, self._load_kills, worker.ready = "", 0, True
+        crew.starting -= 1
+        self._hand_all(crew.joined(worker, self._now()))
+        if not self._routines:
+            self._learn(catalog)
+        self._replenish_all()
 
     def _learn(self, catalog: Catalog) -> None:
-        if self._routines:
-            return
         self._routines = catalog.routines
-        kinds = {kind for version in catalog.routines.values() for kind in version.values()}
-        for stateful, crew in zip((False, True), self._crews, strict=True):
-            crew.shared_wanted = self._shared_count * ((stateful, False) in kinds)
-            crew.spares_wanted = SPARES * ((stateful, True) in kinds)
+        kinds = {(t.stateful, t.shared) for code in self._routines.values() for t in code.values()}
+        for crew in self._crews:
+            count = self._shared_count if crew.shared else SPARES
+            crew.wanted = count * ((crew.stateful, crew.shared) in kinds)
         self._tend_fuse()
-
-    def _fuse_changed(self) -> None:
-        if self._fuse and self._fuse.blown:
-            self._events.fuse_blew()
-            self.lapse()
-        self._dispatch(self._crews[True])
+        while self._early:
+            self.begin(self._early.pop(next(iter(self._early))))
 
     def _died(self, worker: Worker, life: asyncio.Task[int]) -> None:
         del self._lives[worker]
         if not self._running or life.cancelled():
             return worker.close()
-        exit_code, crew, culprit = life.result(), self._crews[worker.stateful], None
+        exit_code, crew, culprit = life.result(), self._crew_of(worker), None
         if worker.stateful and self._fuse and self._fuse.blown:
             self._fuse_changed()
-        if not worker.killed and not worker.ready:
-            self._load_kills += 1
-            if exit_code != -signal.SIGKILL or self._load_kills >= LOAD_KILLS_MAX:
-                self._cannot_start(f"it ended with code {exit_code} while loading the app")
+        if not worker.ready:
+            self._died_loading(worker, exit_code)
         elif not worker.killed:
             self._ctx.counters["sandbox_worker_crashes"] += 1
             culprit = self._suspects.culprit(worker, exit_code)
@@ -306,10 +400,33 @@ class WorkerPool:
             self._events.gone(object_id)
         for number, job in worker.jobs.items():
             del self._placed[number]
+            if isinstance(crew, SoloCrew):
+                crew.cost_a_worker(job)
             if job is culprit:
                 self._events.ended(job, crashed(job, exit_code))
             elif self._is_suspect_to_keep(job, worker):
                 self.begin(job)
             else:
-                self._events.ended(job, worker_lost())
-        self._dispatch(crew)
+                self._events.ended(job, worker.last_result or worker_lost())
+        self._replenish_all()
+
+    def _died_loading(self, worker: Worker, exit_code: int) -> None:
+        if worker.killed and not self._broken:
+            return
+        # The next forker will import the app afresh, which may have been mended.
+        forkers_code = None if self._lives else self._forker.close()
+        if not worker.killed:
+            if exit_code == -signal.SIGKILL:  # As it seems also when it was the forker that died.
+                exit_code = forkers_code or exit_code
+            self._load_kills += 1
+            if exit_code != -signal.SIGKILL or self._load_kills >= LOAD_KILLS_MAX:
+                self._cannot_start(f"it ended with code {exit_code} while loading the app")
+
+    def _is_suspect_to_keep(self, job: Job, dead: Worker) -> bool:
+        """Sent back, it could go to a node that does not suspect it, and stall a worker there.
+
+        A stateful call comes back to this node anyway, with its object's state.
+        """
+        if not dead.shared or dead.stateful or job.verdict is not None:
+            return False
+        return self._suspects.must_run_alone(job)

@@ -1,14 +1,16 @@
-"""A worker's process: loads the app, then runs the calls that its node sends."""
+"""A worker's process: runs the calls that its node sends."""
 
 import asyncio
 import faulthandler
-import importlib
+import gc
 import mmap
 import os
 import signal
 import socket
+from collections.abc import Coroutine
+from contextlib import suppress
 from contextvars import copy_context
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 from stoker.errors import ConfigError
 from stoker.net.beat import Beat
@@ -26,87 +28,162 @@ from stoker.sandbox.pipe import (
     Ended,
     Gone,
     Pipe,
+    Prepared,
     Stop,
+    Stopped,
     ToWorker,
+    Traits,
 )
-from stoker.sandbox.worker import children, scopes
-from stoker.sandbox.worker.children import Child
+from stoker.sandbox.worker import children, quiet, scopes
 from stoker.sandbox.worker.cycles import Collector
 from stoker.sandbox.worker.offloop import OffLoop
 from stoker.sandbox.worker.pace import PacedLoop
-from stoker.sandbox.worker.scopes import Scope, Watched
+from stoker.sandbox.worker.scopes import UNOWNED, Scope, Watched
 from stoker.workflow.app import App
-from stoker.workflow.loading import load_app
+
+TIDY_S = 0.1
+"""How long a worker that is about to be killed lets an object's tasks clean up."""
+SETTLE_TURNS = 3
+"""Turns of the loop for what a finished call has set going to end, such as closing a socket."""
+LINGER_PULSES = 10
+"""For at least this long a finished call's scope is kept, in case its `Stop` is on the way."""
+
+
+class Link(NamedTuple):
+    """A worker's connections to its node. Only a shared worker has a slot."""
+
+    node: socket.socket
+    slot: memoryview | None
 
 
 class _Worker:
-    def __init__(self, app: App, loop: PacedLoop, node: socket.socket, slot: memoryview) -> None:
-        self._app, self._loop, self._slot = app, loop, slot
+    def __init__(self, app: App, loop: PacedLoop, link: Link) -> None:
+        self._app, self._loop, self._pid = app, loop, os.getpid()
+        self._slot = link.slot or memoryview(bytearray(SLOT_BYTES)).cast("Q")
+        self._only = None if link.slot else Scope(1)
+        self._baseline = quiet.Baseline()
         self._objects: dict[str, Any] = {}
-        self._scopes: dict[int, Scope] = {}
-        self._leftovers: dict[str, list[Scope]] = {}
-        """By object: finished calls that left a task or a process running, such as a server."""
-        self._unowned: list[Child] = []
+        self._of_objects: dict[str, Scope] = {}
+        self._of_calls: dict[int, Scope] = {}
+        self._lingering: tuple[dict[int, Scope], dict[int, Scope]] = ({}, {})
         self._chores: set[asyncio.Task[None]] = set()
-        self.pipe: Pipe[ToWorker] = Pipe(node, ToWorker, self._receive, _die)
-        scopes.install(slot, self._unowned)
+        self.pipe: Pipe[ToWorker] = Pipe(link.node, ToWorker, self._receive, _die)
+        scopes.install(self._slot)
+
+    async def pulse(self) -> NoReturn:
+        collector = Collector()
+        while True:
+            self._slot[1] += 1
+            if self._slot[1] % LINGER_PULSES == 0:
+                self._lingering = ({}, self._lingering[0])
+            collector.tend(self._loop.calls)
+            await asyncio.sleep(PULSE_S)
 
     def _receive(self, message: ToWorker) -> None:
         if isinstance(message, Begin):
-            scope = self._scopes[message.number] = Scope(message.number, keeps_children=True)
-            self._loop.calls += 1
-            context = copy_context()
-            context.run(scopes.CURRENT.set, scope)
-            call: Watched[None] = Watched(self._call(message, scope), self._slot, message.number)
-            scope.task = asyncio.Task(call, loop=self._loop, name="call", context=context)
+            self._begin(message)
         elif isinstance(message, Stop):
-            if stopped := self._scopes.get(message.number):
-                stopped.stopping = True
-                if stopped.task and stopped.cancellable:
-                    stopped.task.cancel()
+            self._stop(message)
         else:
-            chore = asyncio.create_task(self._forget(message.object))
-            self._chores.add(chore)
-            chore.add_done_callback(self._chores.discard)
+            scope = self._of_objects.get(message.object)
+            self._start_chore(self._end(scope, message.object, Gone(message.object)))
+
+    def _begin(self, begin: Begin) -> None:
+        work, number = begin.run.work, begin.number
+        assert isinstance(work, Invoke)
+        if work.target is None:
+            scope = self._of_calls[number] = self._only or Scope(number)
+        elif (kept := self._of_objects.get(work.target.object)) is None:
+            scope = self._of_objects[work.target.object] = self._only or Scope(number)
+        else:
+            scope = kept
+        scope.number = number
+        self._loop.calls += 1
+        context = copy_context()
+        context.run(scopes.CURRENT.set, scope)
+        call: Watched[None] = Watched(self._call(begin, scope), self._slot, number)
+        scope.task = asyncio.Task(call, loop=self._loop, name="call", context=context)
 
     async def _call(self, begin: Begin, scope: Scope) -> None:
-        work, began_at = begin.run.work, self._loop.time()
-        assert isinstance(work, Invoke)
-        owner = work.target.object if work.target else None
-        scope.owns_tasks = owner is not None
-        if owner and begin.prepare:
-            await self._end_leftovers(owner)
-        if scope.stopping:
-            result = failed("Cancelled", "the call was stopped before it began")
-        else:
+        began_at, calm = self._loop.time(), True
+        if not scope.stopping:
             scope.cancellable = True
-            result = await execute(self._app, self._objects, begin.run, begin.prepare)
+            try:
+                result = await execute(
+                    self._app, self._objects, begin.run, begin.prepare, self._prepared
+                )
+            except BaseException as error:
+                # A `GeneratorExit` from an awaited task closes `execute`, and is raised here.
+                result = failed(type(error).__name__, "")
             scope.cancellable = False
+            if self._only:
+                calm = await self._settles(scope)
+        self._finish(begin.number, scope)
         if scope.stopping:
-            await scopes.end([scope])
-        elif owner is None:
-            scope.keeps_children = False
-            if scope.children:
-                self._unowned += scope.children
-                children.prune(self._unowned)
-        elif scope.work or scope.spawned:
-            children.prune(scope.children)
-            self._leftovers.setdefault(owner, []).append(scope)
-        scope.task = None
-        del self._scopes[begin.number]
-        self._loop.calls -= 1
+            return
+        ended = Ended(begin.number, result, calm)
         if hold_s := self._loop.hold_s(began_at):
-            self._loop.call_later(hold_s, self.pipe.send, Ended(begin.number, result))
+            self._loop.call_later(hold_s, self.pipe.send, ended)
         else:
-            self.pipe.send(Ended(begin.number, result))
+            self.pipe.send(ended)
 
-    async def _end_leftovers(self, object_id: str) -> None:
-        await scopes.end(self._leftovers.pop(object_id, []))
+    def _prepared(self, object_id: str) -> None:
+        self.pipe.send(Prepared(self._of_objects[object_id].number))
+        self.pipe.flush()  # The method may block the loop, and its timeout starts with this.
 
-    async def _forget(self, object_id: str) -> None:
-        await self._end_leftovers(object_id)
-        self._objects.pop(object_id, None)
-        self.pipe.send(Gone(object_id))
+    async def _settles(self, scope: Scope) -> bool:
+        if os.getpid() != self._pid:
+            os._exit(0)  # The tool forked, and this copy has returned as well.
+        for _ in range(SETTLE_TURNS):
+            if self._baseline.holds(scope):
+                return True
+            with suppress(asyncio.CancelledError):  # The tool may have cancelled its own task.
+                await asyncio.sleep(0)
+        return False
+
+    def _finish(self, number: int, scope: Scope) -> None:
+        scope.task = None
+        self._loop.calls -= 1
+        stateless_and_shared = self._of_calls.pop(number, None) and not self._only
+        if stateless_and_shared and not scope.stopping:
+            scope.keeps_children = False
+            if scope.work or scope.spawned or scope.timed or scope.forked:
+                self._lingering[0][number] = scope
+                UNOWNED.children += scope.children
+                scope.children = []
+                children.prune(UNOWNED.children)
+
+    def _stop(self, stop: Stop) -> None:
+        number, (newer, older) = stop.number, self._lingering
+        if stop.object is not None:
+            scope = self._of_objects[stop.object]
+        else:
+            found = self._of_calls.get(number) or newer.get(number) or older.get(number)
+            scope = found or Scope(number)
+        scope.stopping = True
+        if scope.task and scope.cancellable:
+            scope.task.cancel()
+        self._start_chore(self._end(scope, stop.object, Stopped(number)))
+
+    def _start_chore(self, chore: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.Task(chore, loop=self._loop)
+        self._chores.add(task)
+        task.add_done_callback(self._chores.discard)
+
+    async def _end(self, scope: Scope | None, object_id: str | None, done: Stopped | Gone) -> None:
+        if scope:
+            if scope.task:
+                await asyncio.wait([scope.task])
+            if not self._only:
+                await quiet.end(scope, stateful=object_id is not None)
+            elif scope.work or scope.children:
+                await asyncio.wait([asyncio.Task(quiet.cancel(scope))], timeout=TIDY_S)
+        if object_id is not None:
+            self._of_objects.pop(object_id, None)
+            self._objects.pop(object_id, None)
+            if self._only:
+                gc.collect()  # Its finalizers may have files to delete.
+        self.pipe.send(done)
 
 
 def _die() -> NoReturn:
@@ -118,44 +195,45 @@ def _die() -> NoReturn:
 def _catalog(app: App) -> Catalog:
     return Catalog(
         {
-            version: {name: (r.cls is not None, r.isolated) for name, r in code.routines.items()}
+            version: {
+                name: Traits(r.cls is not None, r.shared, r.isolated, r.restore_timeout_s)
+                for name, r in code.routines.items()
+            }
             for version, code in app.versions().items()
         }
     )
 
 
-async def _serve(
-    app: App | ConfigError, loop: PacedLoop, node: socket.socket, slot: memoryview
-) -> None:
-    worker = _Worker(App("unloadable") if isinstance(app, ConfigError) else app, loop, node, slot)
-    collector = Collector()
+async def _serve(app: App | ConfigError, loop: PacedLoop, link: Link) -> None:
+    worker = _Worker(App("unloadable") if isinstance(app, ConfigError) else app, loop, link)
     await worker.pipe.open()
     worker.pipe.send(Broken(str(app)) if isinstance(app, ConfigError) else _catalog(app))
+    if link.slot:
+        await worker.pulse()
     while True:
-        slot[1] += 1
-        collector.tend(loop.calls)
-        await asyncio.sleep(PULSE_S)
+        with suppress(asyncio.CancelledError):  # A tool may cancel every task of "its" loop.
+            await loop.create_future()
 
 
-def serve(spec: str, beat_s: float, node_fd: int, slot_fd: int, *fuse_fds: int) -> None:
-    """Be a worker for the rest of this process's life. Only a stateful one has a fuse."""
+def become_worker(shared: bool, descriptors: list[int]) -> Link:
+    """The descriptors are the pipe, the slot if `shared`, and the fuse's two if it is stateful."""
     # The node decides when its workers stop. A handler, unlike SIG_IGN, is not inherited.
     signal.signal(signal.SIGTERM, lambda *_: None)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     faulthandler.enable()
     adopt_orphans()
-    node = socket.socket(fileno=node_fd)
+    node, slot = socket.socket(fileno=descriptors.pop(0)), None
     node.set_inheritable(False)
-    slot = memoryview(mmap.mmap(slot_fd, SLOT_BYTES)).cast("Q")
-    os.close(slot_fd)
-    children.watch(Lease(*fuse_fds) if fuse_fds else None)
-    importlib.invalidate_caches()
-    app: App | ConfigError
-    try:
-        app = load_app(spec)
-    except ConfigError as error:
-        app = error
+    if shared:
+        slot = memoryview(mmap.mmap(descriptors[0], SLOT_BYTES)).cast("Q")
+        os.close(descriptors.pop(0))
+    children.enter_worker(Lease(*descriptors) if descriptors else None)
+    return Link(node, slot)
+
+
+def serve(app: App | ConfigError, beat_s: float, link: Link) -> None:
+    """Be a worker for the rest of this process's life."""
     runner = OffLoop(loop := PacedLoop(Beat(beat_s)))
     if isinstance(app, App):
         runner.adopt(app)
-    runner.run(_serve(app, loop, node, slot))
+    runner.run(_serve(app, loop, link))

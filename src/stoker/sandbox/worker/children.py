@@ -32,6 +32,7 @@ PATROL_S = 0.5
 
 _spawn = subprocess.Popen.__init__
 _POSITIONAL = list(inspect.signature(subprocess.Popen).parameters)
+_in_worker = False
 _lease: Lease | None = None
 _starting: "list[subprocess.Popen[Any]]" = []
 _started_otherwise: set[int] = set()
@@ -70,32 +71,31 @@ def prune(children: list[Child]) -> None:
                 child.tether.cut()
 
 
-async def kill_all(by_call: dict[int, list[Child]]) -> None:
-    await asyncio.get_running_loop().run_in_executor(_searcher, _kill_all, by_call)
+async def kill_all(call: int, children: list[Child]) -> None:
+    await asyncio.get_running_loop().run_in_executor(_searcher, _kill_all, call, children)
 
 
-def _kill_all(by_call: dict[int, list[Child]]) -> None:
+def _kill_all(call: int, children: list[Child]) -> None:
     tethers = []
-    for children in by_call.values():
-        while children:
-            process, tether = children.pop()
-            tethers.append(tether)
-            if process.returncode is None:
-                kill_tree(process.pid)
+    while children:
+        process, tether = children.pop()
+        tethers.append(tether)
+        if process.returncode is None:
+            kill_tree(process.pid)
     # Before the groups die: a dying parent has no mark, and its children are not yet adopted.
-    _kill_marked({str(call) for call in by_call})
+    _kill_marked(str(call))
     for tether in tethers:
         tether.cut()
 
 
-def _kill_marked(marks: set[str]) -> None:
+def _kill_marked(mark: str) -> None:
     """Looks again while new orphans come, or one shows no environment, as during its `exec`."""
     judged: set[int] = set()
     for _ in range(_LOOKS_MAX):
         unjudged = set(children_of(os.getpid())) - judged
         for pid in unjudged:
             environment = _environment(pid)
-            if environment and environment.get(_MARK) in marks:
+            if environment and environment.get(_MARK) == mark:
                 kill_tree(pid)
             if environment != {}:
                 judged.add(pid)
@@ -114,11 +114,32 @@ def _environment(pid: int) -> dict[str, str] | None:
     return None
 
 
-def watch(lease: Lease | None) -> None:
-    """Learn also of the processes that are started without `subprocess`."""
-    global _lease
+def living() -> dict[int, str | None]:
+    """This worker's children, its own and adopted, each with its mark."""
+    try:
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+    except ChildProcessError:
+        return {}
+    found = {}
+    for pid in children_of(os.getpid()):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if psutil.Process(pid).status() != psutil.STATUS_ZOMBIE:
+                found[pid] = (_environment(pid) or {}).get(_MARK)
+    return found
+
+
+def enter_worker(lease: Lease | None) -> None:
+    global _in_worker, _lease
+    _in_worker = True
     if _lease := lease:
         gate.install(_lease)
+
+
+def watch() -> None:
+    """Learn also of the processes that are started without `subprocess`.
+
+    Call it before the app is imported, since that may take these functions by name.
+    """
     for name in ("fork", "forkpty", "posix_spawn", "posix_spawnp"):
         setattr(os, name, _noted(getattr(os, name)))
     system = os.system
@@ -148,11 +169,15 @@ def _noted(start: Callable[..., Any]) -> Callable[..., Any]:
     return noted
 
 
-@cache
 def _start_patrol() -> None:
+    if KERNEL_TETHERS and _in_worker:
+        _start_patrol_once()
+
+
+@cache
+def _start_patrol_once() -> None:
     """In a thread, since a synchronous tool holds the loop for as long as it runs."""
-    if KERNEL_TETHERS:
-        threading.Thread(target=_patrol, name="stoker-patrol", daemon=True).start()
+    threading.Thread(target=_patrol, name="stoker-patrol", daemon=True).start()
 
 
 def _patrol() -> None:

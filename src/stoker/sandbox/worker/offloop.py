@@ -7,6 +7,7 @@ import asyncio
 import inspect
 from collections import deque
 from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from contextvars import copy_context
 from dataclasses import replace
 from functools import partial
@@ -31,7 +32,9 @@ class OffLoop:
         task = self._loop.create_task(main)
         task.add_done_callback(lambda _: self._loop.stop())
         while not task.done():
-            self._loop.run_forever()
+            # A tool's task that raises one of these has it as its result, for whoever awaits it.
+            with suppress(SystemExit, KeyboardInterrupt):
+                self._loop.run_forever()
             while self._waiting:
                 call, outcome = self._waiting.popleft()
                 try:

@@ -11,12 +11,14 @@ from math import inf
 from typing import Any, TypeVarTuple
 
 from stoker.net.beat import Beat
+from stoker.sandbox.worker.scopes import CURRENT
 
 CROWD = 128
 """With fewer calls than this, too few end in one beat for waiting to pay."""
 STARTS_S = 0.05
 """How long one turn of the loop may spend on starting processes."""
 _RESOLUTION_S = 0.001
+_END_SLEEP = vars(asyncio.futures)["_set_result_unless_cancelled"]
 
 Args = TypeVarTuple("Args")
 
@@ -37,6 +39,8 @@ class PacedLoop(asyncio.SelectorEventLoop):
         *args: *Args,
         context: Context | None = None,
     ) -> asyncio.TimerHandle:
+        if callback is not _END_SLEEP and (scope := CURRENT.get()):
+            scope.timed = True
         if self.calls >= CROWD and (ahead_s := when - self.time()) >= self._beat.long_s:
             # A little short of the batch, so that its timers keep their order.
             when += 0.99 * self._beat.wait_s(time.time() + ahead_s)

@@ -1,4 +1,4 @@
-"""Inside a worker: the tasks, threads and processes of each call, so that all can be ended."""
+"""Inside a worker: which call or object each task, thread and process belongs to."""
 
 import asyncio
 import os
@@ -8,36 +8,40 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import Context, ContextVar
 from functools import partial
-from typing import Any, ParamSpec, TypeVar
+from typing import Any, TypeVar
 
 from msgspec import Struct
 
 from stoker.sandbox.relay import Relay
-from stoker.sandbox.worker.children import Child, kill_all, prune, spawn
+from stoker.sandbox.worker.children import Child, prune, spawn
 
 THREADS_MAX = 256
-_POLL_S = 0.005
-P = ParamSpec("P")
 T = TypeVar("T")
 
 
 class Scope(Struct, eq=False):
-    """All that one call has started."""
+    """All that has been started by one object's calls, or by one stateless call.
 
-    number: int
+    A worker that is not shared has a single scope for its whole life.
+    """
+
+    mark: int
+    """Of its processes: the number of its first call."""
+    number: int = 0
+    """Of its latest call."""
     task: asyncio.Task[None] | None = None
+    """Of the call that is running."""
     work: dict[asyncio.Future[Any] | Future[Any], None] = {}
     children: list[Child] = []
     spawned: bool = False
     forked: bool = False
     """It made a process that only the worker's death will end."""
+    timed: bool = False
+    """It has set a timer, other than by sleeping."""
     stopping: bool = False
     cancellable: bool = False
-    """True while the tool's own code runs, and not the worker's clean-up around it."""
-    ended: bool = False
-    owns_tasks: bool = False
-    """A stateless call's tasks may be a shared client's, so asyncio's own rules apply to them."""
-    keeps_children: bool = False
+    """True while the tool's own code runs."""
+    keeps_children: bool = True
     """False once nothing will end this scope, so that late children belong to the worker."""
 
     def track(self, work: asyncio.Future[Any] | Future[Any]) -> None:
@@ -45,23 +49,9 @@ class Scope(Struct, eq=False):
         work.add_done_callback(self.work.pop)
 
 
-async def end(scopes: list[Scope]) -> None:
-    """Returns only when nothing is left. If that takes long, the node kills the worker."""
-    while left := [scope for scope in scopes if scope.work or scope.spawned or scope.forked]:
-        spawners = {}
-        for scope in left:
-            for work in list(scope.work):
-                work.cancel()
-            if scope.spawned:
-                scope.spawned, spawners[scope.number] = False, scope.children
-        if spawners:
-            await kill_all(spawners)
-        await asyncio.sleep(_POLL_S)
-    for scope in scopes:
-        scope.ended = True
-
-
 CURRENT: ContextVar[Scope | None] = ContextVar("stoker.scope", default=None)
+UNOWNED = Scope(0)
+"""What was started by no known call, and the processes that finished stateless calls left."""
 
 
 class Watched(Relay[T]):
@@ -87,57 +77,63 @@ class Watched(Relay[T]):
             self._slot[0] = 0
 
 
-class _ScopedThreads(ThreadPoolExecutor):
-    """Shows the node that they are busy, since a crash may then not be the loop's."""
+def install(slot: memoryview) -> None:
+    """Have the running loop, thread pools, `subprocess` and `os.fork` report to their scope."""
+    _watch_tasks(slot)
+    _watch_thread_pools(slot)
+    _watch_processes()
 
-    def __init__(self, slot: memoryview) -> None:
-        super().__init__(THREADS_MAX)
-        self._slot, self._counting = slot, threading.Lock()
 
-    def submit(self, fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
-        future = super().submit(self._counted, partial(fn, *args, **kwargs))
-        if scope := CURRENT.get():
-            scope.track(future)
-        return future
+def _watch_tasks(slot: memoryview) -> None:
+    def create_task(loop: asyncio.AbstractEventLoop, inner: Any, **options: Any) -> Any:
+        context: Context | None = options.get("context")
+        scope = (CURRENT.get() if context is None else context.get(CURRENT)) or UNOWNED
+        if asyncio.iscoroutine(inner):
+            inner = Watched(inner, slot, scope.number)
+        task: asyncio.Task[Any] = asyncio.Task(inner, loop=loop, **options)
+        scope.track(task)
+        return task
 
-    def _counted(self, work: Callable[[], T]) -> T:
-        with self._counting:
-            self._slot[2] += 1
+    asyncio.get_running_loop().set_task_factory(create_task)
+
+
+def _watch_thread_pools(slot: memoryview) -> None:
+    """The node is shown that they are busy, since a crash may then not be the loop's."""
+    counting, submit = threading.Lock(), ThreadPoolExecutor.submit
+
+    def run(scope: Scope | None, work: Callable[[], T]) -> T:
+        token = CURRENT.set(scope)
+        with counting:
+            slot[2] += 1
         try:
             return work()
         finally:
-            with self._counting:
-                self._slot[2] -= 1
+            CURRENT.reset(token)
+            with counting:
+                slot[2] -= 1
+
+    def tracked(pool: ThreadPoolExecutor, function: Any, /, *args: Any, **kwargs: Any) -> Any:
+        scope = CURRENT.get()
+        future = submit(pool, run, scope, partial(function, *args, **kwargs))
+        (scope or UNOWNED).track(future)
+        return future
+
+    ThreadPoolExecutor.submit = tracked  # type: ignore[method-assign, assignment]
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREADS_MAX))
 
 
-def install(slot: memoryview, unowned: list[Child]) -> None:
-    """Have the running loop, `subprocess` and `os.fork` report to the current scope."""
-
-    def create_task(loop: asyncio.AbstractEventLoop, inner: Any, **options: Any) -> Any:
-        context: Context | None = options.get("context")
-        scope = CURRENT.get() if context is None else context.get(CURRENT)
-        if scope is None or not asyncio.iscoroutine(inner):
-            return asyncio.Task(inner, loop=loop, **options)
-        task: asyncio.Task[Any] = asyncio.Task(
-            Watched(inner, slot, scope.number), loop=loop, **options
-        )
-        if scope.owns_tasks:
-            scope.track(task)
-        return task
-
+def _watch_processes() -> None:
     def spawn_tethered(process: "subprocess.Popen[Any]", *args: Any, **options: Any) -> None:
-        scope = CURRENT.get() or Scope(0)
-        if scope.ended:
-            raise asyncio.CancelledError("the call that started this task has been stopped")
+        scope = CURRENT.get() or UNOWNED
         unscoped = CURRENT.set(None)  # If `Popen` forks, that is not the tool's fork.
         try:
-            child = spawn(process, scope.number, args, options)
+            child = spawn(process, scope.mark, args, options)
         finally:
             CURRENT.reset(unscoped)
         scope.spawned = True
         scope.forked |= child is None
         if child:
-            children = scope.children if scope.keeps_children else unowned
+            children = (scope if scope.keeps_children else UNOWNED).children
             prune(children)
             children.append(child)
 
@@ -145,8 +141,5 @@ def install(slot: memoryview, unowned: list[Child]) -> None:
         if scope := CURRENT.get():
             scope.forked = True
 
-    loop = asyncio.get_running_loop()
-    loop.set_task_factory(create_task)
-    loop.set_default_executor(_ScopedThreads(slot))
     subprocess.Popen.__init__ = spawn_tethered  # type: ignore[method-assign, assignment]
     os.register_at_fork(before=note_fork)

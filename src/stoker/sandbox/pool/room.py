@@ -1,0 +1,80 @@
+"""Whether the machine has the memory, and the node the descriptors, for more workers."""
+
+import resource
+import time
+from contextlib import suppress
+from math import inf
+from pathlib import Path
+
+import psutil
+
+from stoker.limits import MIB
+
+DESCRIPTORS_EACH = 5
+"""A worker takes four of its node's. The fifth is left for the node's connections."""
+TIGHT_SHARE, TIGHT_BYTES_MAX = 0.1, 2048 * MIB
+"""With less memory free than the smaller of these, idle workers must go."""
+FULL_SHARE = 0.25
+"""Of that amount. With less, no worker is added."""
+_FRESH_S = 0.05
+
+_CGROUPS = {
+    "": ("/sys/fs/cgroup", "memory.max", "memory.current", "inactive_file"),
+    "memory": (
+        "/sys/fs/cgroup/memory",
+        "memory.limit_in_bytes",
+        "memory.usage_in_bytes",
+        "total_inactive_file",
+    ),
+}
+
+
+class Room:
+    def __init__(self) -> None:
+        files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        self._workers_max = inf if files_max < 0 else files_max // DESCRIPTORS_EACH
+        self._read_at = -inf
+        self._free = inf
+        """Memory, as a multiple of the amount that is tight."""
+
+    def tight(self, workers: int) -> bool:
+        return self._free_now() < 1 or workers > (1 - TIGHT_SHARE) * self._workers_max
+
+    def lacks(self, workers: int) -> str:
+        """What one more worker would lack, if anything."""
+        if workers >= self._workers_max:
+            return "file descriptors (raise `ulimit -n`)"
+        return "memory" if self._free_now() < FULL_SHARE else ""
+
+    def _free_now(self) -> float:
+        if time.monotonic() > self._read_at + _FRESH_S:
+            self._read_at = time.monotonic()
+            self._free = min(
+                free / min(TIGHT_SHARE * limit, TIGHT_BYTES_MAX) for limit, free in memory()
+            )
+        return self._free
+
+
+def memory() -> list[tuple[int, int]]:
+    """The limit and the free bytes of the machine, and of each cgroup that this process is in."""
+    machine = psutil.virtual_memory()
+    found = [(machine.total, machine.available)]
+    with suppress(OSError):
+        for line in Path("/proc/self/cgroup").read_text().splitlines():
+            _, controller, inner = line.split(":", 2)
+            if controller in _CGROUPS:
+                root, *names = _CGROUPS[controller]
+                # A container sees its own cgroup at the root, whatever that file calls it.
+                for folder in (own := Path(inner.lstrip("/")), *own.parents):
+                    with suppress(OSError, ValueError):  # It is not there, or its limit is "max".
+                        found += _of_cgroup(root / folder, machine.total, *names)
+    return found
+
+
+def _of_cgroup(
+    folder: Path, machine_bytes: int, limit: str, used: str, reclaimable: str
+) -> list[tuple[int, int]]:
+    if (most := int((folder / limit).read_text())) >= machine_bytes:
+        return []
+    counts = dict(line.split() for line in (folder / "memory.stat").read_text().splitlines())
+    return [(most, most - int((folder / used).read_text()) + int(counts.get(reclaimable, 0)))]

@@ -1,0 +1,83 @@
+"""Whether copies of this process would be sound, and independent of each other."""
+
+import fcntl
+import gc
+import os
+import posix
+import stat
+import threading
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+
+from stoker.sandbox.killing.trees import children_of
+
+_FORK_SAFE_THREADS = ("jemalloc_bg_thd",)
+
+
+class Hazards:
+    """What the process holds when this is made is the runtime's own. Linux only."""
+
+    def __init__(self) -> None:
+        self._descriptors = set(descriptors())
+        self._lasting_threads: set[str] = set()
+
+    def find(self) -> str | None:
+        """Names one thing that a fork would lose or share."""
+        return next(self._all(), None)
+
+    def find_after_collecting(self) -> str | None:
+        """A file may be open only because it is garbage."""
+        gc.collect()
+        return self.find()
+
+    def _all(self) -> Iterator[str]:
+        for thread in threading.enumerate():
+            if thread is not threading.main_thread():
+                yield f"the thread {thread.name}"
+        for descriptor in descriptors():
+            if descriptor not in self._descriptors and not _can_be_shared(descriptor):
+                yield f"an open {os.readlink(f'/proc/self/fd/{descriptor}')}"
+        for pid in children_of(os.getpid()):
+            with suppress(psutil.Error):
+                if (child := psutil.Process(pid)).status() != psutil.STATUS_ZOMBIE:
+                    yield f"the process {child.name()}"
+        if b" rw-s " in Path("/proc/self/maps").read_bytes():
+            yield "shared memory, such as a lock of multiprocessing"
+        if (threads := _native_threads()) and not threads & self._lasting_threads:
+            # OpenBLAS, which numpy loads, ends its threads before a fork and starts them on use.
+            if (pid := posix.fork()) == 0:
+                os._exit(0)
+            os.waitpid(pid, 0)
+            threads = self._lasting_threads = _native_threads()
+        if threads:
+            yield "a library's own thread"
+
+
+def descriptors() -> list[int]:
+    """Those that are open, less the one that lists them."""
+    listed = os.listdir("/proc/self/fd")
+    return [int(name) for name in listed if os.path.lexists(f"/proc/self/fd/{name}")]
+
+
+def _can_be_shared(descriptor: int) -> bool:
+    """A log has no position that matters, and nor has a standard stream or /dev/urandom."""
+    status = os.fstat(descriptor)
+    if stat.S_ISCHR(status.st_mode):
+        return os.readlink(f"/proc/self/fd/{descriptor}") in ("/dev/null", "/dev/urandom")
+    if any(os.path.sameopenfile(descriptor, stream) for stream in (1, 2)):
+        return True
+    flags = fcntl.fcntl(descriptor, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND)
+    return stat.S_ISREG(status.st_mode) and flags == os.O_WRONLY | os.O_APPEND
+
+
+def _native_threads() -> set[str]:
+    found = set()
+    for thread in Path("/proc/self/task").iterdir():
+        with suppress(OSError):
+            name = (thread / "comm").read_text().strip()
+            if thread.name != str(os.getpid()) and name not in _FORK_SAFE_THREADS:
+                found.add(thread.name)
+    return found

@@ -1,0 +1,92 @@
+"""Imports as much of the app as can be shared before workers are forked.
+
+That is all of it, unless its import leaves a hazard, such as a thread or a connection. Then the
+forker starts again, and this time forks in the middle: at the last import statement after which it
+found none. Each worker goes on from there, and so makes its own threads and connections.
+"""
+
+import builtins
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from typing import Any, NoReturn
+
+from stoker.errors import ConfigError
+from stoker.sandbox.worker.hazards import Hazards
+from stoker.workflow.app import App
+from stoker.workflow.loading import load_app
+
+START, END = "start", "end"
+"""Places to fork. Any other names an import statement."""
+_LOOK_GAP_S = 0.02
+
+
+class Preloader:
+    """`fork` returns only in a new worker. `again` restarts the forker, given a place and why."""
+
+    def __init__(
+        self, place: str, fork: Callable[[], None], again: Callable[[str, str], NoReturn]
+    ) -> None:
+        self._place, self._fork, self._again = place, fork, again
+        self._forked = False
+        self._last_safe = START
+        self._look_at = 0.0
+
+    def load(self, spec: str) -> App | ConfigError:
+        """Returns in each worker."""
+        if self._place == START:
+            self._fork()
+            return _load(spec)
+        self._hazards = Hazards()
+        self._look_at = time.monotonic() + _LOOK_GAP_S
+        with _after_each_import(self._imported):
+            app = _load(spec)
+        if not self._forked:
+            if isinstance(app, App):
+                self._insist_on_safety()
+            self._fork()
+        return app
+
+    def _imported(self, statement: str) -> None:
+        if self._forked:
+            return
+        if statement == self._place:
+            self._insist_on_safety()
+            self._forked = True
+            self._fork()
+        elif self._place == END and time.monotonic() >= self._look_at:
+            if self._hazards.find() is None:
+                self._last_safe = statement
+            self._look_at = time.monotonic() + _LOOK_GAP_S
+
+    def _insist_on_safety(self) -> None:
+        if self._hazards.find() and (hazard := self._hazards.find_after_collecting()):
+            self._again(self._last_safe, hazard)
+
+
+def _load(spec: str) -> App | ConfigError:
+    try:
+        return load_app(spec)
+    except ConfigError as error:
+        return error
+
+
+@contextmanager
+def _after_each_import(then: Callable[[str], None]) -> Iterator[None]:
+    """`then` is told which module has imported what. A library may keep the hook for good."""
+    plain, watching = builtins.__import__, threading.current_thread()
+
+    def hooked(name: str, globals: Any = None, *args: Any, **options: Any) -> Any:
+        module = plain(name, globals, *args, **options)
+        if threading.current_thread() is watching:
+            then(f"{(globals or {}).get('__name__')} imports {name}")
+        return module
+
+    builtins.__import__ = hooked
+    try:
+        yield
+    finally:
+        watching = None  # type: ignore[assignment]
+        if builtins.__import__ is hooked:
+            builtins.__import__ = plain

@@ -1,0 +1,120 @@
+"""Inside a worker: showing that nothing is left that can run by itself.
+
+Python has no public way to list a loop's callbacks or a pool's threads, so this reads private ones.
+"""
+
+import _thread
+import asyncio
+import concurrent.futures.thread
+import signal
+import threading
+from collections.abc import Iterator
+from typing import Any
+
+import psutil
+
+from stoker.sandbox.worker import children
+from stoker.sandbox.worker.scopes import CURRENT, UNOWNED, Scope
+
+_POLL_S, _POLL_MAX_S = 0.005, 0.1
+_OUR_THREADS = ("MainThread", "stoker-", "waitpid-", "asyncio-waitpid-")
+
+
+async def end(scope: Scope, stateful: bool) -> None:
+    """Returns only when nothing of the scope is left. If that takes long, the node kills us.
+
+    A stateless call's tasks and timers may be those of a client that other calls rely on. So they
+    are not cancelled, and can only be waited for.
+    """
+    gap_s = _POLL_S
+    while True:
+        for work in list(scope.work):
+            if stateful or not isinstance(work, asyncio.Future):
+                work.cancel()
+        if stateful:
+            for timer in _timers(scope):
+                timer.cancel()
+        if scope.spawned:
+            scope.spawned = False
+            await children.kill_all(scope.mark, scope.children)
+        if not (scope.forked or _has_work(scope, stateful) or _has_strays(scope)):
+            return
+        await asyncio.sleep(gap_s)
+        gap_s = min(2 * gap_s, _POLL_MAX_S)
+
+
+async def cancel(scope: Scope) -> None:
+    """Kill its subprocesses and let its tasks unwind. The worker's death will end the rest."""
+    tasks = [work for work in list(scope.work) if isinstance(work, asyncio.Future)]
+    for task in tasks:
+        task.cancel()
+    if scope.children:
+        await children.kill_all(scope.mark, scope.children)
+    await asyncio.gather(*tasks, return_exceptions=True)
+
+
+class Baseline:
+    """What a worker ran before its first call, such as threads that the app's import started."""
+
+    def __init__(self) -> None:
+        self._threads = set(threading.enumerate())
+        self._children = set(children.living())
+
+    def holds(self, scope: Scope) -> bool:
+        """Whether the calls of the worker's only scope have left nothing more."""
+        return not (
+            _has_work(scope, stateful=False)
+            or _has_more_threads(self._threads)
+            or children.living().keys() - self._children
+            or signal.getitimer(signal.ITIMER_REAL)[0]
+        )
+
+
+def _has_work(scope: Scope, stateful: bool) -> bool:
+    if scope.work or UNOWNED.work or any(_timers(scope)):
+        return True
+    return any(_is_of(scope, handle) for handle in _callbacks(connections=stateful))
+
+
+def _has_strays(scope: Scope) -> bool:
+    """Threads and processes that cannot be shown to be another's, or to be idle."""
+    accounted = sum(map(_is_accounted_for, threading.enumerate()))
+    if psutil.Process().num_threads() > accounted:
+        return True
+    return any(mark in (None, "0", str(scope.mark)) for mark in children.living().values())
+
+
+def _has_more_threads(known: set[threading.Thread]) -> bool:
+    """A library's native threads are left out: they run no Python, and most only idle."""
+    if not (started := _thread._count()):
+        return False
+    threads = threading.enumerate()
+    return started >= len(threads) or not all(t in known or _is_accounted_for(t) for t in threads)
+
+
+def _is_accounted_for(thread: threading.Thread) -> bool:
+    """The runtime's own, or a pool's, whose work is tracked."""
+    pooled = concurrent.futures.thread._threads_queues
+    return thread.name.startswith(_OUR_THREADS) or thread in pooled
+
+
+def _timers(scope: Scope) -> list[asyncio.Handle]:
+    loop: Any = asyncio.get_running_loop()
+    return [timer for timer in loop._scheduled if _is_of(scope, timer)] if scope.timed else []
+
+
+def _callbacks(connections: bool) -> Iterator[asyncio.Handle]:
+    """Without `connections`, an open one that only waits for its peer is taken to be idle."""
+    loop: Any = asyncio.get_running_loop()
+    yield from list(loop._ready)
+    yield from loop._signal_handlers.values()
+    for key in loop._selector.get_map().values():
+        reader, writer = key.data
+        if reader and (connections or key.fd not in loop._transports):
+            yield reader
+        if writer:
+            yield writer
+
+
+def _is_of(scope: Scope, handle: Any) -> bool:
+    return not handle.cancelled() and handle._context.get(CURRENT) is scope
