@@ -7,6 +7,7 @@ import asyncio
 import secrets
 import sys
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 from stoker import sim
 from stoker.bench.kit import MODEL_POOL
@@ -41,7 +42,9 @@ class Direct(Driver):
         relay = self.relays[caller.session % len(self.relays)]
         while True:
             try:
-                outcome = await relay.call(who, secrets.token_hex(12), chat, None, chat.shed)
+                outcome = await relay.call(
+                    who, secrets.token_hex(12), chat, AsyncMock(on_began=chat.shed)
+                )
             except Refused as refusal:
                 await asyncio.sleep(refusal.retry_after_s)
             else:

@@ -3,6 +3,7 @@
 import asyncio
 import json
 from itertools import count
+from unittest.mock import AsyncMock
 
 from stoker import sim
 from stoker.config import InstanceConfig
@@ -29,7 +30,9 @@ def asker(running):
         who = Identity("default", session, "", key)
         try:
             async with asyncio.timeout(patience_s):
-                return (await relay.call(who, f"new-{next(_IDS)}", chat, None, chat.shed)).notice
+                return (
+                    await relay.call(who, f"new-{next(_IDS)}", chat, AsyncMock(on_began=chat.shed))
+                ).notice
         except TimeoutError:
             await asyncio.sleep(0.5)
             return None

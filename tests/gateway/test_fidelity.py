@@ -28,8 +28,10 @@ ECHOES = [
 ]
 
 
-def post(client, body, ascii=False, key=""):
-    content = json.dumps({"model": "coder"} | body, ensure_ascii=ascii).encode()
+def post(client, body, ascii=False, key="", here=""):
+    content = (
+        json.dumps({"model": "coder"} | body, ensure_ascii=ascii).replace('"HERE"', here).encode()
+    )
     headers = {"Content-Type": "application/json"} | ({"Idempotency-Key": key} if key else {})
     return client.post(
         "/chat/completions", cast_to=object, content=content, options={"headers": headers}
@@ -72,6 +74,20 @@ async def test_each_field_is_passed_on_or_refused_by_name(gateway):
         await create(client, extra_body=passed | harmless | {"timeout": 60})
     (sent,) = mock.chats
     assert {n: v for n, v in sent.items() if n in passed | harmless | {"timeout": 0}} == passed
+
+
+@pytest.mark.parametrize("session", ["s", ""])
+async def test_json_that_parsers_would_change_is_refused_wherever_it_is(gateway, session):
+    async with mocked() as mock, gateway(mock.url) as cluster:
+        for bad, cause in ('1, "x": 2', "twice"), ("1e999", "out of range"):
+            chat = [user("a"), said()["choices"][0]["message"], user("b")]
+            bodies = []
+            for at in range(3):
+                bodies.append({"messages": [*chat[:at], chat[at] | {"x": "HERE"}, *chat[at + 1 :]]})
+            for body in (*bodies, {"messages": chat, "tools": [{"x": "HERE"}]}):
+                with pytest.raises(openai.BadRequestError, match=cause):
+                    await post(cluster.client(session), body, here=bad)
+    assert not mock.chats
 
 
 async def test_a_key_is_refused_with_any_other_request(gateway):
@@ -119,7 +135,7 @@ async def test_long_requests_are_stored_in_parts_and_arrive_whole(
 
 
 async def test_a_body_of_many_small_values_is_read_by_another_process(gateway, monkeypatch):
-    monkeypatch.setattr("stoker.gateway.bodies.check_value", None)
+    monkeypatch.setattr("stoker.gateway.bodies.compacted", None)
     rows = [{"id": n, "tags": [[], [n]]} for n in range(50_000)]
     chat = [user(rows), *[user("x")] * 20_000]
     async with mocked() as mock, gateway(mock.url) as cluster:

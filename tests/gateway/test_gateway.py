@@ -54,7 +54,7 @@ async def standin():
 
 
 async def test_each_message_is_sent_on_once_whichever_host_is_asked(gateway, standin):
-    async with gateway(standin) as cluster:
+    async with gateway(standin, engine="standin") as cluster:
         assert [model.id async for model in cluster.client().models.list()] == ["coder"]
         chat = []
         for turn in range(6):

@@ -6,9 +6,12 @@ import stoker
 from stoker.gateway.ids import Identity, session_id, spare_ids
 from stoker.gateway.orders import AGENT
 from stoker.protocol import requests as rq
+from stoker.standins.server import Fleet, Served, serving
+from stoker.standins.spec import ModelSpec
+from stoker.standins.text import text
 from tests.engines.mock import mocked, said
 from tests.gateway.conftest import tenants_named
-from tests.gateway.test_gateway import create
+from tests.gateway.test_gateway import create, user
 
 CALLERS = [
     Identity("ann", "ticket", "", ""),
@@ -76,3 +79,35 @@ async def test_a_tenant_cannot_write_to_the_gateways_agent_itself(gateway):
         with pytest.raises(stoker.Forbidden):
             await ann.open(AGENT, {"quiet_s": 1}, id="mine")
         assert (await ann.session("chat:ann:s").status()).events == 1
+
+
+@pytest.mark.parametrize("session", ["s", ""])
+@pytest.mark.parametrize(
+    ("engine", "names", "hits"),
+    [
+        ("standin", ["ann", "bob"], [False, True, False, True]),
+        ("openai", ["ann", "bob"], [None] * 4),
+        ("openai", ["ann"], [False, True]),
+    ],
+)
+async def test_cached_tokens_tell_nothing_of_another_tenant(gateway, session, engine, names, hits):
+    fleet, seen = Fleet([Served("m", spec=ModelSpec(block_tokens=16, time_factor=0.01))]), []
+    async with (
+        serving(fleet) as urls,
+        gateway(urls["m"], tenants=tenants_named(*names), engine=engine) as cluster,
+    ):
+        for tenant in names:
+            client, secret = cluster.client(session, tenant=tenant), user(text("secret", 200))
+            whole = await create(client, secret, extra_body={"cache_salt": "the same"})
+            stream = await create(
+                client, secret, stream=True, stream_options={"include_usage": True}
+            )
+            for reply in (whole, [chunk async for chunk in stream][-1]):
+                details = reply.usage.prompt_tokens_details
+                seen.append(details and details.cached_tokens > 0)
+            if session:
+                async with cluster.api(tenant) as api:
+                    turn = (await api.session(f"chat:{tenant}:s").timeline()).turn
+                counts = [each.cached_tokens for each in turn.futures if each.kind == "model"]
+                assert [count is None for count in counts] == [hits[0] is None]
+    assert seen == hits

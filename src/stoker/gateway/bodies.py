@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Meta, Raw, Struct
 from xxhash import xxh3_64_hexdigest, xxh3_128
 
-from stoker.api.checks import check_value, decode_body
+from stoker.api.checks import check_unambiguous, compacted, decode_body
 from stoker.errors import BadRequest, NotFound, TooLarge
 from stoker.gateway import echoes
 from stoker.gateway.fields import PASSED_ON_BY_0_3, options_of
@@ -19,6 +19,7 @@ MESSAGES_MAX = 50_000
 TIMEOUT_MAX_S = 86_400
 
 _ROLES = ("system", "developer", "user", "assistant", "tool", "function")
+_WHAT = "the request's body"
 _NO_TOOLS = (b"null", b"[]")
 """Some clients send these, and some servers refuse them."""
 _CONTAINERS_MAX = 500_000
@@ -86,7 +87,8 @@ def check_model(name: str, pools: Collection[str]) -> str:
 
 
 def read_request(body: bytes, pools: list[str], keyed: bool = False) -> ChatRequest:
-    body = check_value("the request's body", body)
+    """The result's `earlier` must pass `check_earlier` before it is sent on."""
+    body = compacted(_WHAT, body)
     known = decode_body(body, _Known)
     check_model(known.model, pools)
     options = options_of(decode_body(body, dict[str, Raw]))
@@ -94,6 +96,8 @@ def read_request(body: bytes, pools: list[str], keyed: bool = False) -> ChatRequ
     if len(messages) > MESSAGES_MAX:
         raise TooLarge(f"the request is over the limit of {MESSAGES_MAX:,} messages")
     earlier_count = _find_last_reply(messages)
+    skipped = b",".join(messages[:earlier_count])
+    check_unambiguous(_WHAT, body.replace(skipped, b"", 1))
     latest_from = earlier_count and earlier_count + 1
     earlier, reply, latest = (
         b"\n".join([*some, b""])
@@ -132,6 +136,11 @@ def read_request(body: bytes, pools: list[str], keyed: bool = False) -> ChatRequ
         digests=dict(sorted(digests.items())),
         fingerprint=_fingerprint(body, known, options) if keyed else "",
     )
+
+
+def check_earlier(earlier: bytes) -> None:
+    """Left until the agent lacks them, since it would double the cost of reading most requests."""
+    check_unambiguous(_WHAT, earlier)
 
 
 _decode_message = msgspec.json.Decoder(_Message).decode

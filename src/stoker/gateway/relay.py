@@ -4,10 +4,10 @@ import asyncio
 import codecs
 import sys
 from collections import OrderedDict
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from itertools import chain
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import msgspec
 
@@ -40,8 +40,17 @@ LONG_BYTES = 128 << 10
 TICKETS_MAX = 100_000
 
 
-OnText = Callable[[str | None], Awaitable[None]]
-"""Given all that the present attempt has said, or None each time that a heartbeat is due."""
+class Exchange(Protocol):
+    """The HTTP side of one request."""
+
+    async def on_text(self, text: str | None) -> None:
+        """All that the present attempt has said, or None each time that a heartbeat is due."""
+
+    def on_began(self) -> None:
+        """The agent has the whole request."""
+
+    async def check_earlier(self) -> None:
+        """The request's earlier messages are about to be sent."""
 
 
 class Outcome(NamedTuple):
@@ -66,20 +75,13 @@ class Relay:
             chore.cancel()
         await asyncio.gather(*self._chores, return_exceptions=True)
 
-    async def call(
-        self,
-        who: Identity,
-        id: str,
-        chat: ChatRequest,
-        on_text: OnText,
-        on_began: Callable[[], None],
-    ) -> Outcome:
+    async def call(self, who: Identity, id: str, chat: ChatRequest, exchange: Exchange) -> Outcome:
         """Cancelling this aborts the model call, or with a key leaves it to wait for a retry."""
         async with self._following(who) as follower:
             session, ended = follower.session, False
             try:
-                with follower.waiting(id, chat.stream, on_began) as waiter:
-                    notice, at = await self._deliver(follower, waiter, who, id, chat, on_text)
+                with follower.waiting(id, chat.stream, exchange.on_began) as waiter:
+                    notice, at = await self._deliver(follower, waiter, who, id, chat, exchange)
                 ended = True
             finally:
                 if not who.key and not who.session:
@@ -100,15 +102,17 @@ class Relay:
         who: Identity,
         id: str,
         chat: ChatRequest,
-        on_text: OnText,
+        exchange: Exchange,
     ) -> tuple[Notice, float]:
         """Leave out what the agent is likely to have, and send more each time that it lacks it."""
         whole = not who.session or not chat.earlier_count
         lacks = Missing(id, base=whole, options=whole or not chat.options, reply=whole)
         attempt = 0
         while True:
+            if lacks.base and chat.earlier:
+                await exchange.check_earlier()
             await self._submit(follower, who.tenant, attempt, *_compose(who, chat, lacks))
-            notice, at = await _next(follower, waiter, on_text)
+            notice, at = await _next(follower, waiter, exchange)
             if not isinstance(notice, Missing):
                 return notice, at
             lacks.base |= notice.base
@@ -221,7 +225,7 @@ def _send(session: str, tenant: str, id: str, order: Order) -> rq.Send:
     return rq.Send(session, tenant, id, msgspec.json.encode(order), stream)
 
 
-async def _next(follower: Follower, waiter: Waiter, on_text: OnText) -> tuple[Notice, float]:
+async def _next(follower: Follower, waiter: Waiter, exchange: Exchange) -> tuple[Notice, float]:
     now = asyncio.get_running_loop().time
     beat_s = now() + HEARTBEAT_S if waiter.streams else None
     while True:
@@ -231,10 +235,10 @@ async def _next(follower: Follower, waiter: Waiter, on_text: OnText) -> tuple[No
         if waiter.error:
             raise waiter.error
         if waiter.streams and (text := follower.texts.get(waiter.future or "")):
-            await on_text(text)
+            await exchange.on_text(text)
         with suppress(TimeoutError):
             async with asyncio.timeout_at(beat_s):
                 await waiter.news.wait()
         if beat_s is not None and now() >= beat_s and not waiter.notices:
-            await on_text(None)
+            await exchange.on_text(None)
             beat_s = now() + HEARTBEAT_S

@@ -12,7 +12,7 @@ from stoker.api.streams import HEARTBEAT, STREAM_HEADERS
 from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
 from stoker.errors import StokerError
-from stoker.gateway.bodies import check_model, read_request
+from stoker.gateway.bodies import ChatRequest, check_earlier, check_model, read_request
 from stoker.gateway.ids import GuardedSessions, Identity
 from stoker.gateway.orders import Failed
 from stoker.gateway.relay import Relay
@@ -22,6 +22,28 @@ from stoker.protocol.requests import Sessions
 
 def _model(pool: str) -> dict[str, object]:
     return {"id": pool, "object": "model", "created": 0, "owned_by": "stoker"}
+
+
+class _Exchange:
+    def __init__(self, request: web.Request, id: str, chat: ChatRequest) -> None:
+        self.chunks = Chunks(id, chat)
+        self.stream = web.StreamResponse(headers=STREAM_HEADERS)
+        self._request = request
+        self._chat = chat
+
+    async def send(self, frames: bytes) -> None:
+        await self.stream.prepare(self._request)
+        await write(self._request, self.stream, frames)
+
+    async def on_text(self, text: str | None) -> None:
+        await self.send(HEARTBEAT if text is None else self.chunks.so_far(text))
+
+    def on_began(self) -> None:
+        self._chat.shed()
+        release_body(self._request)
+
+    async def check_earlier(self) -> None:
+        await parse(self._request, check_earlier, self._chat.earlier)
 
 
 class _Gateway:
@@ -48,22 +70,10 @@ class _Gateway:
             request, read_request, await read_body(request), self._pools, bool(who.key)
         )
         id = secrets.token_hex(12)
-        chunks = Chunks(id, chat)
-        stream = web.StreamResponse(headers=STREAM_HEADERS)
-
-        async def send(frames: bytes) -> None:
-            await stream.prepare(request)
-            await write(request, stream, frames)
-
-        async def on_text(text: str | None) -> None:
-            await send(HEARTBEAT if text is None else chunks.so_far(text))
-
-        def on_began() -> None:
-            chat.shed()
-            release_body(request)
-
+        exchange = _Exchange(request, id, chat)
+        stream = exchange.stream
         try:
-            notice, at = await self._relay.call(who, id, chat, on_text, on_began)
+            notice, at = await self._relay.call(who, id, chat, exchange)
         except StokerError as error:
             if not stream.prepared:
                 raise
@@ -73,7 +83,7 @@ class _Gateway:
                 return error_response(notice)
         elif not chat.stream:
             return await reply(request, completion(notice, chat.pool, at))
-        await send(chunks.end(notice))
+        await exchange.send(exchange.chunks.end(notice))
         return stream
 
 
