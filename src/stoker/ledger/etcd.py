@@ -25,7 +25,7 @@ from stoker.ledger.vetting import Vetting
 from stoker.ledger.wire import etcd_pb2 as pb
 
 _PAGE_BYTES = 4 << 20
-_PAGE_KEYS_FIRST = 512
+_PAGE_KEYS_FIRST = 100
 _PAGE_KEYS_MAX = 4096
 _READ_ATTEMPTS = 3
 _CALLS_AT_ONCE = 48
@@ -128,7 +128,7 @@ class EtcdLedger:
                 if items:
                     yield index, items
             fitting = _PAGE_BYTES * (keys + 1) // (size + 1)
-            page_keys = max(1, min(fitting, 2 * page_keys, _PAGE_KEYS_MAX))
+            page_keys = max(1, min(fitting, 4 * page_keys, _PAGE_KEYS_MAX))
 
     async def _page(self, spans: list[Range], limit: int, revision: int) -> list[pb.RangeResponse]:
         request = pb.TxnRequest()

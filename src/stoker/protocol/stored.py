@@ -6,7 +6,8 @@ import msgspec
 
 from stoker.errors import ConfigError
 
-FORMAT = 1
+FORMAT = 2
+"""What is written. The types also read every earlier format, whose values lack later fields."""
 _STAMP = bytes([FORMAT])
 
 T = TypeVar("T")
@@ -17,8 +18,9 @@ def encode(value: object) -> bytes:
 
 
 def decode(data: bytes, kind: type[T]) -> T:
-    if data[0] != FORMAT:
+    if not 1 <= data[0] <= FORMAT:
         raise ConfigError(
-            f"the ledger holds format {data[0]} and this release reads {FORMAT}: upgrade Stoker"
+            f"the ledger holds format {data[0]} and this release reads 1 to {FORMAT}: "
+            "upgrade Stoker"
         )
     return msgspec.msgpack.decode(memoryview(data)[1:], type=kind)

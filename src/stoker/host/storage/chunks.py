@@ -1,11 +1,12 @@
 """A session's chunks: how they are made from its records, and read back with the shard's log."""
 
 from collections.abc import Iterator
+from itertools import count
 
 from stoker.errors import Unavailable
-from stoker.host.storage import packing
+from stoker.host.storage import log, packing, slicing
 from stoker.host.storage.history import History
-from stoker.host.storage.log import PIECE_BYTES, Chore
+from stoker.host.storage.log import Chore
 from stoker.host.storage.records import (
     Item,
     Opened,
@@ -16,47 +17,67 @@ from stoker.host.storage.records import (
     chunk_prefix,
     log_seq,
 )
+from stoker.host.storage.slicing import Sliced
 from stoker.ledger.interface import Items, Put, Range
 from stoker.protocol import stored
 
-
-def pack(shard: int, session: str, seq: int, value: History | list[Record]) -> list[Chore]:
-    """One chore for each part of a chunk. Parts count only once a row names them."""
-    data = packing.pack(value)
-    parts = (data[start : start + PIECE_BYTES] for start in range(0, len(data), PIECE_BYTES))
-    return [
-        Chore([Put(chunk_key(shard, session, seq, number), stored.encode(part))], len(part))
-        for number, part in enumerate(parts)
-    ]
+APPLY_BYTES = 300
+"""Applying a record takes about as long as packing this many bytes."""
 
 
-def history_of(records: list[Record], history: History | None = None) -> History:
+def pack(
+    shard: int, session: str, seq: int, value: History | list[Record]
+) -> Iterator[tuple[int, list[Chore]]]:
+    """The size of each slice of the work, and a chore for each part of the chunk that it ends.
+    Parts count only once a row names them. A history is stored as it is at this call."""
+    numbers = count()
+
+    def put(part: bytes) -> Chore:
+        key = chunk_key(shard, session, seq, next(numbers))
+        return Chore([Put(key, stored.encode(part))], len(part))
+
+    work = packing.compressing(slicing.encode(value), log.PIECE_BYTES)
+    return ((size, [*map(put, parts)]) for size, parts in work)
+
+
+def applying(records: list[Record], history: History | None = None) -> Sliced[History]:
     """Apply records to a history. Without one, they must be the session's first."""
     if history is None:
         assert isinstance(records[0], Opened)
         history = History.begin(records[0])
-    for record in records:
-        history.apply(record)
+    for run, size in slicing.slices(records, lambda _: APPLY_BYTES):
+        for record in run:
+            history.apply(record)
+        yield size
     return history
+
+
+def history_of(records: list[Record], history: History | None = None) -> History:
+    return slicing.finish(applying(records, history))
 
 
 def chunks_of(shard: int, session: str) -> Range:
     return Range.prefix(chunk_prefix(shard, session))
 
 
-def unpack(shard: int, session: str, row: Row, found: Items) -> History:
+def unpacking(shard: int, session: str, row: Row, found: Items) -> Sliced[History]:
     values = dict(found)
 
-    def read(seq: int, parts: int) -> bytes:
+    def expanding(seq: int, parts: int) -> Sliced[bytearray]:
         keys = [chunk_key(shard, session, seq, number) for number in range(parts)]
         if not all(key in values for key in keys):
             raise Unavailable(f"session {session} has been folded by a newer owner")
-        return b"".join(stored.decode(values[key], bytes) for key in keys)
+        return packing.expanding(stored.decode(values[key], bytes) for key in keys)
 
-    history = packing.unpack(read(*row.chunks[0]), History)
+    history = yield from slicing.decoding_history((yield from expanding(*row.chunks[0])))
     for chunk in row.chunks[1:]:
-        history_of(packing.unpack(read(*chunk), list[Record]), history)
+        records = yield from slicing.decoding_records((yield from expanding(*chunk)))
+        yield from applying(records, history)
     return history
+
+
+def unpack(shard: int, session: str, row: Row, found: Items) -> History:
+    return slicing.finish(unpacking(shard, session, row, found))
 
 
 def read_log(found: Items) -> Iterator[tuple[int, list[Item]]]:
@@ -65,11 +86,12 @@ def read_log(found: Items) -> Iterator[tuple[int, list[Item]]]:
     parts: list[bytes] = []
     for key, value in found:
         piece = stored.decode(value, Piece)
-        if piece.first:
-            parts = []
-        elif not parts:
-            continue
-        parts.append(piece.data)
-        if piece.last:
-            yield log_seq(key), packing.unpack(b"".join(parts), list[Item])
-            parts = []
+        if piece.first and piece.last:
+            yield log_seq(key), packing.unpack(piece.data, list[Item])
+        elif piece.first:
+            parts = [piece.data]
+        elif parts:
+            parts.append(piece.data)
+            if piece.last:
+                yield log_seq(key), packing.unpack(b"".join(parts), list[Item])
+                parts = []

@@ -4,7 +4,7 @@ import asyncio
 from collections import Counter, deque
 from collections.abc import Callable
 
-from stoker.host.storage.log import Commit, ShardLog
+from stoker.host.storage.log import BULK_BYTES, Commit, ShardLog
 from stoker.ledger.interface import TXN_BYTES_MAX, TXN_OPS_MAX, Ledger, LedgerUnavailable, Range
 from stoker.net.beat import Beat
 
@@ -28,6 +28,7 @@ class Committer:
         self._pause_s = pause_s
         self._after_commit = after_commit
         self._waiting: dict[ShardLog, None] = {}
+        self._turns: dict[ShardLog, None] = {}
         self._work = asyncio.Event()
 
     def wake(self, log: ShardLog) -> None:
@@ -61,17 +62,29 @@ class Committer:
     def _next_batch(self) -> tuple[list[tuple[ShardLog, Commit]], bool]:
         """The shards that have waited longest, and whether any were left for lack of room."""
         batch: list[tuple[ShardLog, Commit]] = []
-        size = ops = 0
-        for log in list(self._waiting):
+        size = ops = bulk = 0
+        for log in self._in_order():
+            if bulk >= BULK_BYTES and log.needs_room:
+                continue
             if log.pending:
-                commit = log.next_commit()
+                commit = log.next_commit(BULK_BYTES - bulk)
+                bulk += commit.bulk
                 size += commit.size
                 ops += max(len(commit.writes), len(commit.guards))
                 if batch and (size > TXN_BYTES_MAX * 0.9 or ops > TXN_OPS_MAX):
                     return batch, True
                 batch.append((log, commit))
-            del self._waiting[log]
-        return batch, False
+            self._waiting.pop(log, None)
+        return batch, bool(self._waiting)
+
+    def _in_order(self) -> list[ShardLog]:
+        """Shards with a backlog take turns to come first, and so to have the room for bulk."""
+        turns = self._turns | dict.fromkeys(self._waiting)
+        self._turns = turns = {log: None for log in turns if log.backlogged}
+        if (first := next(iter(turns), None)) is None:
+            return list(self._waiting)
+        turns[first] = turns.pop(first)
+        return list({first: None} | self._waiting)
 
     async def _commit(self, batch: list[tuple[ShardLog, Commit]]) -> bool:
         guards = [guard for _, commit in batch for guard in commit.guards]

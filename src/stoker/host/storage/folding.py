@@ -121,9 +121,9 @@ class Folder:
 
     def _seal(self) -> None:
         log = self._shard.log
-        cuts = [*self._inherited_cuts, *range(self._sealed, log.applied, TRIM_KEYS)[1:]]
-        self._stretches.append(_Stretch(log.applied, log.grown_bytes, cuts))
-        self._sealed, self._inherited_cuts, log.grown_bytes = log.applied, [], 0
+        cuts = [*self._inherited_cuts, *range(self._sealed, log.trimmable, TRIM_KEYS)[1:]]
+        self._stretches.append(_Stretch(log.trimmable, log.grown_bytes, cuts))
+        self._sealed, self._inherited_cuts, log.grown_bytes = log.trimmable, [], 0
 
     def _count_young(self) -> int:
         """A shard that holds less than a stretch would copy it all, so it gets more room."""
@@ -186,7 +186,8 @@ class Folder:
     def _store(self, session: Session, seq: int, value: History | list[Record], size: int) -> int:
         """A history replaces the session's chunks, and records are added to them."""
         number, id, history = self._shard.number, session.id, session.history
-        parts = chunks.pack(number, id, seq, value) if value else []
+        slices = chunks.pack(number, id, seq, value) if value else ()
+        parts = [part for _, made in slices for part in made]
         writes: list[Write] = []
         kept = session.row.chunks if session.row else ()
         if isinstance(value, History):

@@ -1,23 +1,29 @@
 """One shard's queue of writes, cut into transactions that its head guards."""
 
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
+from dataclasses import dataclass
+from math import inf
 from typing import Literal, NamedTuple
 
+from stoker.host.storage import packing
 from stoker.host.storage.history import weight
-from stoker.host.storage.packing import pack
+from stoker.host.storage.queues import LIGHT_BYTES, RecordBatch, RecordQueues
 from stoker.host.storage.records import Head, Item, Piece, Rebound, head_key, log_key
 from stoker.ledger.interface import Guard, Put, Range, Write
 from stoker.protocol import stored
 from stoker.protocol.bindings import binding_key, revocation_key
 
-PIECE_BYTES = 400_000
-"""The most that a shard adds to a transaction in records, and again in one chore."""
-PIECE_RECORDS_MAX = 256
-"""Applying a commit holds the event loop for about 40 microseconds a record."""
+PIECE_BYTES = 200_000
+"""Large records and chunks are stored in values of this size."""
+BULK_BYTES = 200_000
+"""A transaction's room for more than each shard's `LIGHT_BYTES`. It is small because every step of
+every host waits behind a large transaction."""
 CHORE_BYTES = 64_000
-"""Chores trickle out, since every step of every host waits behind a large transaction."""
+"""The most that small chores add to one commit."""
 SHARD_OPS_MAX = 24
+KEY_BYTES = 120
+"""About what a ledger needs for a key, besides its value."""
 
 
 class Chore(NamedTuple):
@@ -43,8 +49,9 @@ class Commit(NamedTuple):
     head_value: bytes
     writes: list[Write]
     size: int
-    items: list[Item]
-    callbacks: list[Callable[[], None]]
+    bulk: int
+    """How much of the transaction's room it has used."""
+    batch: RecordBatch
 
     def fate(self, found: list[bytes | None]) -> Literal["landed", "fenced", "open"]:
         """From the values that the guards' keys now have."""
@@ -65,56 +72,83 @@ def _binding_writes(record: Rebound) -> list[Write]:
             return [Range.key(bound), Range.key(revoked)]
 
 
+@dataclass(slots=True)
+class _LargeRecord:
+    """A record that is on its way in pieces. Other sessions' batches go between them."""
+
+    session: str
+    pieces: packing.Pieces
+    first_seq: int
+
+
 class ShardLog:
     def __init__(self, shard: int, head: Head, wake: Callable[["ShardLog"], None]) -> None:
         self.shard = shard
         self.head = head
-        self._seq = self.applied = head.seq
-        """Every record that begins at or before this sequence number has been applied."""
+        self.applied = head.seq
+        """Every record that ends at or before this sequence number has been applied."""
+        self.trimmable = head.seq
+        """So has every record that begins at or before this one."""
+        self.uptime_s = head.uptime_s
+        """To be stored with the head when that is next written."""
         self.grown_bytes = 0
         """The weight of the records applied since the last fold."""
+        self.written: defaultdict[str, float] = defaultdict(float)
+        """The bytes that each session has added to the log, until someone takes the count."""
+        self.bytes_until_notice = inf
+        """When this much weight has been appended, `on_growth` is called."""
+        self.on_growth: Callable[[], None] = lambda: None
         self.on_items: Callable[[list[Item]], None] = lambda items: None
         self.on_lost: Callable[[], None] = lambda: None
         self.gone = False
+        self.queues = RecordQueues(PIECE_BYTES)
         self._wake = wake
         self._head_value = stored.encode(head)
-        self._queue: deque[Item] = deque()
-        self._taken = 0
-        self._barriers: deque[tuple[int, Callable[[], None]]] = deque()
         self._chores: deque[Chore] = deque()
-        self._pieces: deque[Piece] = deque()
-        self._large: list[Item] = []
-        self._large_bytes = 0
+        self._large: _LargeRecord | None = None
+        self._turn = 0
         self._leaving = False
         self._commit: Commit | None = None
 
     @property
     def pending(self) -> bool:
-        work = self._commit or self._queue or self._pieces or self._barriers or self._chores
-        return not self.gone and bool(work or self._leaving)
+        work = self._commit or not self.queues.empty or self._chores or self._leaving
+        return not self.gone and bool(work)
+
+    @property
+    def backlogged(self) -> bool:
+        return not self.gone and bool(self._chores or self.queues.backlogged)
+
+    @property
+    def needs_room(self) -> bool:
+        """All that it has to write has been waiting for a turn at the room for bulk."""
+        return not (self._commit or self.queues.has_news)
 
     @property
     def unbuilt(self) -> int:
         """Once `applied` reaches this, a commit that was made after now has landed."""
-        return self._seq + 1 + (self._commit is not None)
+        return (self._commit.seq if self._commit else self.applied) + 1
 
     @property
     def urgent(self) -> bool:
         """A step waits for a binding, and will need a commit of its own after it."""
-        return any(
-            type(record) is Rebound and record.change == "bound" for _, record in self._queue
-        )
+        return any(record.change == "bound" for record in self.queues.arrived.bindings)
 
     def append(self, item: Item) -> None:
         if self._leaving:
             return
-        if not self._queue:
+        arrived, size = self.queues.arrived, weight(item[1])
+        if not arrived.items:
             self._wake(self)
-        self._queue.append(item)
+        arrived.add(item, size)
+        self.bytes_until_notice -= size
+        if self.bytes_until_notice < 0:
+            self.on_growth()
 
-    def barrier(self, done: Callable[[], None]) -> None:
-        """Call back after a commit that starts later, and holds all that was appended so far."""
-        self._barriers.append((self._taken + len(self._queue), done))
+    def barrier(self, done: Callable[[], None], session: str | None = None) -> None:
+        """Call back after a commit that starts later, once all that was appended so far has
+        committed: for one session, or with None for all of them."""
+        self.queues.add_barrier(session, done)
         self._wake(self)
 
     def add_chore(self, chore: Chore) -> None:
@@ -127,23 +161,23 @@ class ShardLog:
         self._chores.clear()
         self.barrier(done)
 
-    def next_commit(self) -> Commit:
+    def next_commit(self, room: int = BULK_BYTES) -> Commit:
+        """`room` is what the transaction has left for bulk. Any room is enough for one piece."""
         if self._commit is None:
-            self._commit = self._build()
+            self._commit = self._build(room)
         return self._commit
 
     def committed(self) -> None:
         commit, self._commit = self._commit, None
         assert commit is not None
         self.head, self._head_value = commit.head, commit.head_value
-        self._seq = commit.seq
+        self.applied = commit.seq
+        self.trimmable = self._large.first_seq - 1 if self._large else commit.seq
         self.gone = self.gone or not commit.head.owner
-        if not self._pieces:
-            self.applied = commit.seq
-        if commit.items:
-            self.grown_bytes += self._large_bytes
-            self.on_items(commit.items)
-        for callback in commit.callbacks:
+        if commit.batch.items:
+            self.grown_bytes += sum(commit.batch.weights)
+            self.on_items(commit.batch.items)
+        for callback in commit.batch.callbacks:
             callback()
 
     def lost(self) -> None:
@@ -151,62 +185,66 @@ class ShardLog:
             self.gone = True
             self.on_lost()
 
-    def _build(self) -> Commit:
-        seq = self._seq + 1
-        writes: list[Write] = []
-        callbacks: list[Callable[[], None]] = []
-        items: list[Item] = []
-        size = 0
-        if self._queue and not self._pieces:
-            self._cut_pieces(writes)
-        if self._pieces:
-            piece = self._pieces.popleft()
+    def _build(self, room: int) -> Commit:
+        """Chores, batches and large records take turns to have the first claim on the room."""
+        self._turn += room > 0
+        chores_first = self._turn % 3 == 0 and bool(self._chores)
+        large_first = self._turn % 3 == 1 and self._large is not None
+        batch = self.queues.take(0 if chores_first or large_first else max(room, 0))
+        writes = [write for record in batch.bindings for write in _binding_writes(record)]
+        pieces = [self._pack(batch)] if batch.items else []
+        bulk = max(batch.cost - LIGHT_BYTES, 0)
+        may_cut = bulk < room and not chores_first
+        if may_cut and (piece := self._next_piece(batch, self.applied + len(pieces) + 1)):
+            pieces.append(piece)
+            bulk += len(piece.data)
+        for seq, piece in enumerate(pieces, self.applied + 1):
             writes.append(Put(log_key(self.shard, seq), stored.encode(piece)))
-            size = len(piece.data)
-            if piece.last:
-                items, self._large = self._large, []
-        while not self._pieces and self._barriers and self._barriers[0][0] <= self._taken:
-            callbacks.append(self._barriers.popleft()[1])
+        seq, size = self.applied + (len(pieces) or 1), sum(len(piece.data) for piece in pieces)
         head, value = self.head, self._head_value
         guards = [Guard(head_key(self.shard), value)]
-        if writes and not self._chores and not self._leaving:
+        if pieces and not self._chores and not self._leaving:
             guards.append(Guard(log_key(self.shard, seq), None))
         else:
-            size += self._take_chores(writes, callbacks)
-            left = self._leaving and not self._queue and not self._pieces
-            head = Head(head.epoch, "" if left else head.owner, seq)
+            chores_size = self._take_chores(writes, batch.callbacks, bulk < room)
+            size, bulk = size + chores_size, bulk + chores_size
+            left = self._leaving and self.queues.empty
+            head = Head(head.epoch, "" if left else head.owner, seq, self.uptime_s)
             value = stored.encode(head)
             writes.append(Put(guards[0].key, value))
-        return Commit(guards, seq, head, value, writes, size, items, callbacks)
+        return Commit(guards, seq, head, value, writes, size, bulk, batch)
 
-    def _cut_pieces(self, writes: list[Write]) -> None:
-        """Take the next records. A binding's keys must land with its record, so a batch that has
-        one is never cut; a record larger than a piece is always alone."""
-        queue, items, size = self._queue, self._large, 0
-        while queue and len(items) < PIECE_RECORDS_MAX and len(writes) < SHARD_OPS_MAX // 2:
-            record = queue[0][1]
-            size += weight(record)
-            if items and size > PIECE_BYTES:
-                break
-            self._large_bytes = size
-            items.append(queue.popleft())
-            if type(record) is Rebound:
-                writes += _binding_writes(record)
-        self._taken += len(items)
-        data = pack(items)
-        if writes:
-            self._pieces.append(Piece(True, True, data))
-            return
-        for start in range(0, len(data), PIECE_BYTES):
-            end = start + PIECE_BYTES
-            self._pieces.append(Piece(start == 0, end >= len(data), data[start:end]))
+    def _pack(self, batch: RecordBatch) -> Piece:
+        data, written = packing.pack(batch.items), self.written
+        ratio = (len(data) + KEY_BYTES) / sum(batch.weights)
+        for (id, _), size in zip(batch.items, batch.weights, strict=True):
+            written[id] += size * ratio
+        return Piece(True, True, data)
 
-    def _take_chores(self, writes: list[Write], callbacks: list[Callable[[], None]]) -> int:
+    def _next_piece(self, batch: RecordBatch, seq: int) -> Piece | None:
+        """With its last piece, the large record joins the batch."""
+        if self._large is None:
+            if (item := self.queues.next_large()) is None:
+                return None
+            self._large = _LargeRecord(item[0], packing.Pieces([item], PIECE_BYTES), seq)
+        large = self._large
+        data = large.pieces.take()
+        self.written[large.session] += len(data) + KEY_BYTES
+        if large.pieces.ended:
+            self._large = None
+            self.queues.take_large(large.session, batch)
+        return Piece(seq == large.first_seq, large.pieces.ended, data)
+
+    def _take_chores(
+        self, writes: list[Write], callbacks: list[Callable[[], None]], has_room: bool
+    ) -> int:
         size = 0
         while self._chores:
             chore = self._chores[0]
-            too_large = size and size + chore.size > CHORE_BYTES
-            if too_large or len(writes) + len(chore.writes) >= SHARD_OPS_MAX:
+            fits = size + chore.size <= (CHORE_BYTES if has_room else LIGHT_BYTES)
+            if not (fits or (has_room and not size)):
+                break
+            if len(writes) + len(chore.writes) >= SHARD_OPS_MAX:
                 break
             self._chores.popleft()
             writes += chore.writes

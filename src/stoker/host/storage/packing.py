@@ -1,5 +1,6 @@
 """MessagePack under zstd: the form of log batches, chunks and kept timelines."""
 
+from collections.abc import Generator, Iterable, Iterator
 from functools import cache
 from typing import Any, TypeVar
 
@@ -8,7 +9,10 @@ import zstandard
 
 T = TypeVar("T")
 
-_encode = msgspec.msgpack.Encoder(enc_hook=bytes).encode
+SLICE_BYTES = 250_000
+"""How much is compressed or expanded at a time. It takes a millisecond or two."""
+
+encode = msgspec.msgpack.Encoder(enc_hook=bytes).encode
 _compress = zstandard.ZstdCompressor(level=1).compress
 _decompress = zstandard.ZstdDecompressor().decompress
 
@@ -18,10 +22,60 @@ def _decoder(kind: Any) -> msgspec.msgpack.Decoder[Any]:
     return msgspec.msgpack.Decoder(kind)
 
 
+def decode(data: bytes | bytearray | msgspec.Raw, kind: type[T]) -> T:
+    decoder: msgspec.msgpack.Decoder[T] = _decoder(kind)  # type: ignore[arg-type]
+    return decoder.decode(data)
+
+
 def pack(value: object) -> bytes:
-    return _compress(_encode(value))
+    return _compress(encode(value))
 
 
 def unpack(data: bytes, kind: type[T]) -> T:
-    decoder: msgspec.msgpack.Decoder[T] = _decoder(kind)  # type: ignore[arg-type]
-    return decoder.decode(_decompress(data))
+    return decode(_decompress(data), kind)
+
+
+class Pieces:
+    """What `pack` gives, compressed only as each piece of it is taken."""
+
+    def __init__(self, value: object, piece_bytes: int) -> None:
+        data = encode(value)
+        self._reader = zstandard.ZstdCompressor(level=1).stream_reader(data, size=len(data))
+        self._piece_bytes = piece_bytes
+        self._next = self._reader.read(piece_bytes)
+
+    @property
+    def ended(self) -> bool:
+        return not self._next
+
+    def take(self) -> bytes:
+        piece, self._next = self._next, self._reader.read(self._piece_bytes)
+        return piece
+
+
+def compressing(fragments: Iterable[bytes], part_bytes: int) -> Iterator[tuple[int, list[bytes]]]:
+    """One compressed stream, in slices: how many bytes each took in, and the parts that it made."""
+    chunker: Any = zstandard.ZstdCompressor(level=1).chunker(chunk_size=part_bytes)
+    for fragment in fragments:
+        for start in range(0, len(fragment), SLICE_BYTES):
+            data = memoryview(fragment)[start : start + SLICE_BYTES]
+            yield len(data), list(chunker.compress(data))
+    yield 0, list(chunker.finish())
+
+
+class _PartsFile:
+    def __init__(self, parts: Iterable[bytes]) -> None:
+        self._parts = iter(parts)
+
+    def read(self, size: int) -> bytes:
+        return next(self._parts, b"")
+
+
+def expanding(parts: Iterable[bytes]) -> Generator[int, None, bytearray]:
+    """The reverse of `compressing` or `Pieces`. It yields the size of each slice."""
+    source: Any = _PartsFile(parts)
+    reader, data = zstandard.ZstdDecompressor().stream_reader(source), bytearray()
+    while more := reader.read(SLICE_BYTES):
+        data += more
+        yield len(more)
+    return data

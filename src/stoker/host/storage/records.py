@@ -4,6 +4,7 @@ head/SHARD                       epoch, owner and sequence; guards every write t
 log/SHARD/SEQ                    the records of one commit, or a piece of a large one
 row/SHARD/SESSION                a session's summary, and which chunks hold it
 chunk/SHARD/SESSION/SEQ.PART     compressed: a whole `History`, or the records since
+usage/SHARD                      the bytes that each tenant holds in the shard
 """
 
 from typing import Literal
@@ -97,15 +98,17 @@ class Head(Struct, array_like=True, frozen=True):
     """A host's incarnation, or empty once it has let the shard go."""
     seq: int
     """Of the last commit that wrote the head. The log may have later ones."""
+    uptime_s: float = 0.0
+    """How long hosts have served the shard, by their own measurement. Expiry counts in this."""
 
     def taken_by(self, owner: str) -> "Head":
         """Each epoch numbers its commits above all those of the epochs before."""
-        return Head(self.epoch + 1, owner, first_seq(self.epoch + 1))
+        return Head(self.epoch + 1, owner, first_seq(self.epoch + 1), self.uptime_s)
 
 
 class Piece(Struct, array_like=True):
     """A value in the log. Joined from a `first` to a `last`, pieces are a compressed list
-    of `Item`."""
+    of `Item`. A piece that is both may come between those of a longer list."""
 
     first: bool
     last: bool
@@ -132,6 +135,10 @@ class Row(Struct, array_like=True, gc=False):
     """The sequence number and count of parts of each chunk. The first is a whole history."""
     stored_bytes: int
     """The chunks' size before compression."""
+    packed_bytes: int | None = None
+    """And after. None in format 1."""
+    since_s: float = 0.0
+    """The shard's uptime when the row was made. The session has not changed since."""
 
 
 def first_seq(epoch: int) -> int:

@@ -1,0 +1,167 @@
+"""A shard's records that wait to be committed, and which of them go next.
+
+Order matters only within a session. So a session that has little waiting goes in the next commit,
+and those that have much take turns with the room that is left.
+"""
+
+from collections import OrderedDict, deque
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+
+from stoker.host.storage.records import Item, Rebound, Record
+
+LIGHT_BYTES = 32_000
+"""What each shard may add to any transaction, besides its turn at the room for bulk."""
+RECORD_COST_MIN = 1_200
+"""Applying a record holds the event loop for about 40 microseconds, however small it is."""
+BINDINGS_MAX = 6
+"""In one batch. Each writes up to two keys."""
+
+Callback = Callable[[], None]
+
+
+@dataclass(slots=True)
+class RecordBatch:
+    items: list[Item] = field(default_factory=list)
+    weights: list[int] = field(default_factory=list)
+    cost: int = 0
+    """The sum of the weights, with none counted as less than `RECORD_COST_MIN`."""
+    bindings: list[Rebound] = field(default_factory=list)
+    callbacks: list[Callback] = field(default_factory=list)
+    """The barriers that are passed once it has committed."""
+
+    def add(self, item: Item, weight: int) -> None:
+        self.items.append(item)
+        self.weights.append(weight)
+        self.cost += weight if weight > RECORD_COST_MIN else RECORD_COST_MIN
+        if type(item[1]) is Rebound:
+            self.bindings.append(item[1])
+
+
+@dataclass(slots=True)
+class _SessionQueue:
+    records: deque[tuple[Record, int]] = field(default_factory=deque)
+    """Each with its weight."""
+    weight: int = 0
+    taken: int = 0
+    barriers: deque[tuple[int, Callback]] = field(default_factory=deque)
+    """Each with the count that `taken` must reach."""
+
+    @property
+    def cost(self) -> int:
+        return max(self.weight, RECORD_COST_MIN * len(self.records))
+
+
+class RecordQueues:
+    def __init__(self, large_bytes: int) -> None:
+        """A record that weighs more than `large_bytes` is in no batch: it goes alone, in pieces."""
+        self.arrived = RecordBatch()
+        """Since the last batch was taken."""
+        self._large_bytes = large_bytes
+        self._barriers: list[tuple[str | None, Callback]] = []
+        self._queues: OrderedDict[str, _SessionQueue] = OrderedDict()
+        """Of the sessions whose records did not fit in a batch, in the order of their turns."""
+
+    @property
+    def has_news(self) -> bool:
+        return bool(self.arrived.items or self._barriers)
+
+    @property
+    def backlogged(self) -> bool:
+        return bool(self._queues)
+
+    @property
+    def empty(self) -> bool:
+        return not (self.arrived.items or self._barriers or self._queues)
+
+    def waiting(self) -> Iterator[tuple[str, int]]:
+        """Sessions, and weights that they have waiting."""
+        yield from ((id, queue.weight) for id, queue in self._queues.items())
+        yield from zip((id for id, _ in self.arrived.items), self.arrived.weights, strict=True)
+
+    def add_barrier(self, session: str | None, done: Callback) -> None:
+        self._barriers.append((session, done))
+
+    def take(self, room: int) -> RecordBatch:
+        """The next records that are not large. They cost at most `LIGHT_BYTES` and `room`, except
+        that one record may overrun any room above 0."""
+        arrived, barriers = self.arrived, self._barriers
+        self.arrived, self._barriers = RecordBatch(), []
+        fits = arrived.cost <= LIGHT_BYTES + room and len(arrived.bindings) <= BINDINGS_MAX
+        if fits and not self._queues and max(arrived.weights, default=0) <= self._large_bytes:
+            arrived.callbacks = [done for _, done in barriers]
+            return arrived
+        for (id, record), weight in zip(arrived.items, arrived.weights, strict=True):
+            if (queue := self._queues.get(id)) is None:
+                queue = self._queues[id] = _SessionQueue()
+            queue.records.append((record, weight))
+            queue.weight += weight
+        batch = RecordBatch()
+        for session, done in barriers:
+            self._place(session, done, batch)
+        self._take_lightest(batch)
+        if room > 0:
+            self._take_turns(batch, LIGHT_BYTES + room)
+        return batch
+
+    def next_large(self) -> Item | None:
+        """It holds up the rest of its session until `take_large`."""
+        large = (id for id, queue in self._queues.items() if self._is_blocked(queue))
+        return None if (id := next(large, None)) is None else (id, self._queues[id].records[0][0])
+
+    def take_large(self, id: str, batch: RecordBatch) -> None:
+        self._queues.move_to_end(id)
+        self._move(id, batch)
+
+    def _is_blocked(self, queue: _SessionQueue) -> bool:
+        return queue.records[0][1] > self._large_bytes
+
+    def _place(self, session: str | None, done: Callback, batch: RecordBatch) -> None:
+        ids = self._queues if session is None else self._queues.keys() & {session}
+        left = len(ids)
+
+        def count_down() -> None:
+            nonlocal left
+            if not (left := left - 1):
+                done()
+
+        for queue in map(self._queues.__getitem__, ids):
+            queue.barriers.append((queue.taken + len(queue.records), count_down))
+        if not ids:
+            batch.callbacks.append(done)
+
+    def _take_lightest(self, batch: RecordBatch) -> None:
+        for id, queue in sorted(self._queues.items(), key=lambda each: each[1].cost):
+            if batch.cost + queue.cost > LIGHT_BYTES:
+                return
+            while queue.records and not self._is_blocked(queue):
+                if len(batch.bindings) == BINDINGS_MAX:
+                    return
+                self._move(id, batch)
+
+    def _take_turns(self, batch: RecordBatch, limit: int) -> None:
+        """One record from each session in turn, so that none is starved by lighter ones."""
+        turns = deque(self._queues.items())
+        moved = False
+        while turns and len(batch.bindings) < BINDINGS_MAX:
+            id, queue = turns.popleft()
+            if self._is_blocked(queue):
+                continue
+            if moved and batch.cost + queue.records[0][1] > limit:
+                return
+            moved = True
+            self._queues.move_to_end(id)
+            self._move(id, batch)
+            if queue.records:
+                turns.append((id, queue))
+
+    def _move(self, id: str, batch: RecordBatch) -> None:
+        queue = self._queues[id]
+        record, weight = queue.records.popleft()
+        queue.weight -= weight
+        queue.taken += 1
+        batch.add((id, record), weight)
+        while queue.barriers and queue.barriers[0][0] <= queue.taken:
+            batch.callbacks.append(queue.barriers.popleft()[1])
+        if not queue.records:
+            del self._queues[id]

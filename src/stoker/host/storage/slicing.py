@@ -1,0 +1,128 @@
+"""Encoding and decoding a long history a little at a time. The bytes are those of one call."""
+
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from copy import copy
+from typing import Any, TypeVar
+
+from msgspec import Raw
+from msgspec.structs import asdict
+
+from stoker.host.storage import packing
+from stoker.host.storage.history import RECORD_BYTES, History, weight
+from stoker.host.storage.records import Record
+from stoker.protocol.outcomes import Entry
+
+T = TypeVar("T")
+
+Sliced = Generator[int, None, T]
+"""Work that yields about how many bytes it has handled each time that it can be interrupted."""
+
+_ARRAY, _MAP = b"\xdd", b"\xdf"
+"""MessagePack's markers. A length of 32 bits follows each."""
+
+
+def finish(work: Sliced[T]) -> T:
+    """Do it all at once."""
+    while True:
+        try:
+            next(work)
+        except StopIteration as end:
+            result: T = end.value
+            return result
+
+
+def slices(values: Iterable[T], weigh: Callable[[T], int]) -> Iterator[tuple[list[T], int]]:
+    """Runs of values that make up a slice, and the weight of each run."""
+    run: list[T] = []
+    size = 0
+    for value in values:
+        run.append(value)
+        if (size := size + weigh(value)) >= packing.SLICE_BYTES:
+            yield run, size
+            run, size = [], 0
+    if run:
+        yield run, size
+
+
+def _weigh_bytes(value: bytes | Raw) -> int:
+    return RECORD_BYTES + len(value)
+
+
+def _members(run: Sequence[Any] | dict[str, Any]) -> bytes:
+    """An array or map without its header, whose size depends on its length."""
+    return packing.encode(run)[1 if len(run) < 16 else 3 if len(run) < 1 << 16 else 5 :]
+
+
+def _array(values: list[T], weigh: Callable[[T], int]) -> Generator[bytes, None, int]:
+    """Returns the weight of the values as they were when encoded."""
+    yield _ARRAY + len(values).to_bytes(4)
+    total = 0
+    for run, size in slices(values, weigh):
+        total += size
+        yield _members(run)
+    return total
+
+
+def encode(value: History | list[Record]) -> Iterator[bytes]:
+    """A history is encoded as it is now, although records are applied to it meanwhile."""
+    if not isinstance(value, History):
+        return _array(value, weight)
+    if value.size <= packing.SLICE_BYTES:
+        return iter([packing.encode(value)])
+    fields = {name: copy(field) for name, field in asdict(value).items()}
+    fields["journals"] = {agent: journal[:] for agent, journal in value.journals.items()}
+    return _history_fields(fields)
+
+
+def _history_fields(fields: dict[str, Any]) -> Iterator[bytes]:
+    """A later record can empty an entry that has yet to be encoded, so `size` is counted anew."""
+    yield _MAP + len(fields).to_bytes(4)
+    size = 0
+    journals, restarts = fields.pop("journals"), fields.pop("restarts")
+    yield packing.encode("journals") + _MAP + len(journals).to_bytes(4)
+    for agent, journal in journals.items():
+        yield packing.encode(agent)
+        size += yield from _array(journal, weight)
+    yield packing.encode("restarts") + _MAP + len(restarts).to_bytes(4)
+    for agent, restart in restarts.items():
+        size += weight(restart)
+        yield _members({agent: restart})
+    yield packing.encode("events")
+    size += yield from _array(fields.pop("events"), lambda event: _weigh_bytes(event[1]))
+    yield packing.encode("inbox")
+    size += yield from _array(fields.pop("inbox"), len)
+    ids = fields.pop("message_ids")
+    yield packing.encode("message_ids") + _MAP + len(ids).to_bytes(4)
+    for run, run_size in slices(ids.items(), lambda _: RECORD_BYTES):
+        size += run_size
+        yield _members(dict(run))
+    ends = (fields["opened"], fields["finished"])
+    yield _members(fields | {"size": size + sum(weight(record) for record in ends if record)})
+
+
+def _decoding(members: list[Raw], kind: Any) -> Sliced[list[Any]]:
+    values: list[Any] = []
+    for run, size in slices(members, _weigh_bytes):
+        values += packing.decode(packing.encode(run), list[kind])
+        yield size
+    return values
+
+
+def decoding_records(data: bytearray) -> Sliced[list[Record]]:
+    if len(data) <= packing.SLICE_BYTES:
+        return packing.decode(data, list[Record])
+    return (yield from _decoding(packing.decode(data, list[Raw]), Record))
+
+
+def decoding_history(data: bytearray) -> Sliced[History]:
+    if len(data) <= packing.SLICE_BYTES:
+        return packing.decode(data, History)
+    fields = packing.decode(data, dict[str, Raw])
+    journals, events, inbox = (fields.pop(name) for name in ("journals", "events", "inbox"))
+    yield packing.SLICE_BYTES
+    history = packing.decode(packing.encode(fields), History)
+    for agent, journal in packing.decode(journals, dict[str, Raw]).items():
+        history.journals[agent] = yield from _decoding(packing.decode(journal, list[Raw]), Entry)
+    history.events = yield from _decoding(packing.decode(events, list[Raw]), tuple[float, bytes])
+    history.inbox = yield from _decoding(packing.decode(inbox, list[Raw]), bytes)
+    return history
