@@ -10,9 +10,15 @@ import uvloop
 from stoker.config import split_address
 from stoker.ledger.channel import Channel
 from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.wire import etcd_pb2 as pb
 
 
-class GrpcioChannel(Channel):
+class LibraryChannel(Channel):
+    async def status(self, timeout_s=1.0):
+        return await self.call("Maintenance/Status", pb.Empty(), pb.StatusResponse, timeout_s)
+
+
+class GrpcioChannel(LibraryChannel):
     def __init__(self, address, tls):
         import grpc
 
@@ -29,7 +35,7 @@ class GrpcioChannel(Channel):
         await self._channel.close()
 
 
-class GrpclibChannel(Channel):
+class GrpclibChannel(LibraryChannel):
     def __init__(self, address, tls):
         from grpclib import client
 
