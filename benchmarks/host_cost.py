@@ -5,6 +5,7 @@ python benchmarks/host_cost.py peak --sessions 400
 """
 
 import argparse
+import asyncio
 import gc
 import heapq
 import itertools
@@ -24,8 +25,9 @@ from stoker.bench.workload.app import Workload
 from stoker.bench.workload.tools import Order, Outcome
 from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
+from stoker.host.core import events
+from stoker.host.core.backlog import Stored
 from stoker.host.runtime import Runtime
-from stoker.host.shards.shard import Shard
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Head, Opened
 from stoker.ledger.directory import Member
@@ -52,18 +54,18 @@ class Rig:
         config = sim.layout("bench", [])
         endpoint = SimpleNamespace(send=lambda _, message: self.sent.append(encode(message)))
         ctx = NodeContext(config, config.nodes[0], "i", endpoint, [], Aware(), wall=self.time)
-        self.rt = rt = Runtime(ctx, self.app, self)
+        self.rt = rt = Runtime(ctx, self.app.versions())
+        rt.now = self.time
         self.ended = []
-        rt.on_turn_ended = self.ended.append
+        rt.on_turn_finished = lambda session, _: self.ended.append(session)
         pools = {"model": MODEL_POOL, "sandbox": SANDBOX_POOL}
         instances = [Instance(f"{k}-{n}", p, 9999) for k, p in pools.items() for n in range(40)]
         member = Member("n", "instances", "n", "i", tuple(instances))
-        rt.fleet.on_directory({"n": member}, frozenset(), 0)
-        rt.fleet.on_report("n", steps.Report("n", "i", [Load(i.name) for i in instances]), 0)
+        rt.handle(events.DirectoryChanged({"n": member}, frozenset()))
+        rt.handle(events.Reported("n", steps.Report("n", "i", [Load(i.name) for i in instances])))
         for number in range(SHARDS):
             log = ShardLog(number, Head(1, "i", 0), lambda _: None)
-            rt.shards[number] = Shard(rt, log)
-            rt.shards[number].backlog.fill({})
+            rt.handle(events.ShardRead(rt.take_shard(log).state, {}, {}, 0))
 
     def time(self):
         return self.now
@@ -79,7 +81,9 @@ class Rig:
         args = msgspec.json.encode({"session": session, "turn": next(turns)})
         id = f"s{self.opened}"
         opened = Opened(f"{id}~0", "", ROOT_AGENT, args, self.app.version, LOOP_RULES, self.now)
-        self.timed(self.rt.shards[self.opened % SHARDS].open, id, opened)
+        self.timed(
+            self.rt.handle, events.Open(self.rt.shards[self.opened % SHARDS].state, id, opened)
+        )
 
     def answer(self, run):
         work = run.work
@@ -99,17 +103,22 @@ class Rig:
     def beat(self, arrived):
         rt = self.rt
         for data in arrived:
-            rt.dispatch.on_done(decode(data))
+            rt.handle(decode(data))
         logs = [shard.log for shard in rt.shards.values() if shard.log.pending]
         for log in logs:
             log.next_commit()
         for log in logs:
             log.committed()
-        rt.after_commit()
+        self.run_agents()
+
+    def run_agents(self):
+        self.rt.after_commit()
+        while self.rt.executor._queue:
+            self.rt.after_commit()
 
     def advance(self, sessions):
         self.now += PACE_S
-        if len(self.rt.working) < sessions:
+        if len(self.rt.state.working) < sessions:
             self.open()
         arrived = []
         while self.due and self.due[0][0] <= self.now and len(arrived) < BATCH_MAX:
@@ -124,12 +133,10 @@ class Rig:
     def close_ended(self):
         """Nothing folds here, so forget each session once its turn is over."""
         for session in self.ended:
-            session.unload(for_good=True)
-            session.binder.stop()
-            del session.shard.sessions[session.id], session.binder
+            self.rt.handle(events.Deleted(session.shard, session.id))
         self.ended.clear()
         if self.now % 5 < PACE_S:
-            for session in self.rt.working.values():
+            for session in self.rt.state.working.values():
                 session.unfolded.clear()
 
     def cost_us(self, count, sessions):
@@ -139,17 +146,20 @@ class Rig:
         return self.cpu_s / self.rt.counters["steps"] * 1e6
 
     def replay_us(self):
-        sessions = [session for session in self.rt.working.values() if not session.unsettled]
+        sessions = [session for session in self.rt.state.working.values() if not session.unsettled]
         for session in sessions:
-            session.unload()
-            session.orphans = []
+            self.rt.handle(events.Deleted(session.shard, session.id))
+        self.run_agents()
         self.cpu_s = 0.0
         for session in sessions:
-            self.timed(session.wake, True)
+            shard, id = session.shard, session.id
+            shard.backlog.fill({id: Stored()})
+            self.timed(self.rt.handle, events.Recovered(shard, id, session.history, None, []))
+            self.timed(self.run_agents)
         return self.cpu_s / self.rt.counters["entries_replayed"] * 1e6
 
 
-def main():
+async def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario")
     parser.add_argument("--sessions", type=int, default=128, help="working at once")
@@ -165,10 +175,8 @@ def main():
         print(f"{held_kb:.0f} KB a working session")
         print(f"{rig.cost_us(options.steps, sessions):.1f} us a step")
         print(f"{rig.replay_us():.1f} us a replayed entry")
-        for shard in list(rig.rt.shards.values()):
-            shard.abandon()
-            shard.unload()
+        rig.rt.executor._close_all()
 
 
 if __name__ == "__main__":
-    main()
+    asyncio.run(main())
