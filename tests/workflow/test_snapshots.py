@@ -18,7 +18,7 @@ from hypothesis import strategies as st
 
 import stoker
 from stoker.protocol import stored
-from stoker.workflow.encoding import snapshots
+from tests.workflow.objects import load, save
 
 
 @dataclass
@@ -65,7 +65,7 @@ def restored(hints=None, **attributes):
     cls = type("Thing", (), {"__annotations__": hints or {}})
     thing = cls()
     vars(thing).update(attributes)
-    back = snapshots.load(cls, snapshots.save(thing))
+    back = load(cls, save(thing))
     assert repr(vars(back)) == repr(vars(thing))
     return back
 
@@ -196,6 +196,6 @@ def test_the_attributes_are_stored_as_in_the_first_format():
         item: Item
 
     first = {"rows": ["list", 1], "item": ["typed", b'{"name":"a","price":1.5,"extra":null}']}
-    thing = snapshots.load(Thing, stored.encode(first))
+    thing = load(Thing, stored.encode(first))
     assert vars(thing) == {"rows": [1], "item": Item("a")}
-    assert snapshots.save(thing) == stored.encode(first)
+    assert save(thing) == stored.encode(first)

@@ -14,6 +14,7 @@ from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Result, Retry, Status,
 from stoker.testing.scripts import ModelRequest, ScriptedModels
 from stoker.workflow.app import App
 from stoker.workflow.calls import Call, Ended, Kind, Parked, Start
+from stoker.workflow.objects.lifecycle import lifecycle_of
 from stoker.workflow.replay.futures import describe_call
 from stoker.workflow.replay.run import Run
 from stoker.workflow.tooling import Step, result_of, running
@@ -174,6 +175,7 @@ class Stage:
         self.error: BaseException | None = None
         self.queued = 0
         self._loop, self._models, self._entries = loop, models, 0
+        lifecycle_of.cache_clear()  # A test may have patched a class since the last rehearsal.
         if unknown := sorted(tools.keys() - app.routines.keys()):
             raise KeyError(f"{app.name} has no tool or method named {unknown[0]!r}")
         self._routines = app.routines | {

@@ -7,24 +7,27 @@ is annotated as a `dict`, a time zone, or the `0` in a `float` field.
 
 from __future__ import annotations
 
-from collections import Counter, OrderedDict, defaultdict
+from collections import Counter, defaultdict, deque
 from datetime import datetime, time
-from functools import cache, cached_property, partial
+from functools import cache, cached_property
 from typing import Any
 from zoneinfo import ZoneInfo
 
 import msgspec
 from msgspec import UNSET, Struct
 
-from stoker.workflow.encoding.plain import COLLECTIONS, SCALARS, attributes, pack, unpack
-from stoker.workflow.encoding.values import assign, is_model
+from stoker.workflow.encoding.ordered import ORDERED, OrderedFrozenSet, OrderedSet
+from stoker.workflow.encoding.plain import (
+    CONTAINERS,
+    SCALARS,
+    Met,
+    attributes,
+    container_name,
+    pack,
+    unpack,
+)
+from stoker.workflow.encoding.values import assign, is_model, sort_set
 
-_FACTORIES = (int, float, bool, str, bytes, list, set, dict, Counter)
-_CONTAINERS: dict[str, Any] = {
-    **COLLECTIONS,
-    **{kind.__name__: kind for kind in (dict, Counter, OrderedDict)},
-    **{f"defaultdict({kind.__name__})": partial(defaultdict, kind) for kind in _FACTORIES},
-}
 _SCALARS = SCALARS | {int}
 
 
@@ -33,6 +36,8 @@ class Mend(Struct, omit_defaults=True):
 
     plain: Any = UNSET
     """Packed data to take its place."""
+    order: list[int] | None = None
+    """For a set: the place of each item among the sorted ones."""
     container: str = ""
     zone: tuple[str, int] | None = None
     """A time zone's key, and the fold."""
@@ -55,7 +60,7 @@ class Finder:
         """By id, for each object that is known to be shared."""
         self._seen: set[int] = set()
         self.exact = True
-        """False if some value will come back equal, but of its annotated type and not its own."""
+        """False if some value will come back equal, but of another type than its own."""
 
     def find(self, live: dict[str, Any], restored: dict[str, Any]) -> dict[str, Mend]:
         """By attribute. Raises `TypeError`, with the attribute's name and what cannot be mended."""
@@ -73,25 +78,33 @@ class Finder:
     def _find(self, live: Any, back: Any) -> Mend | None:
         kind: Any = type(live)
         if kind in _SCALARS:
-            return None if kind is type(back) and live == back else Mend(pack(live, []))
-        mend, is_record = Mend(), _is_record(kind)
-        if is_record or isinstance(live, list | dict | set):
+            return None if kind is type(back) and live == back else Mend(pack(live, Met()))
+        mend, is_record = Mend(), is_a_record(kind)
+        if is_record or isinstance(live, list | dict | set | deque):
             if id(live) in self._seen:
                 return Mend(shared=self._numbers.setdefault(id(live), len(self._numbers) + 1))
             self._seen.add(id(live))
             mend.shared = self._numbers.get(id(live), 0)
         try:
             if not _alike(live, back, is_record):
-                mend.plain = pack(live, [])
+                mend.plain = pack(live, Met())
                 back = unpack(mend.plain)
+            elif kind in ORDERED:
+                mend.order = _order(live, back)
+                if mend.order is not None or ORDERED[kind] is not type(back):
+                    mend.container = container_name(live)
             elif kind is not type(back):
-                mend.container = _container_name(live)
+                mend.container = container_name(live)
         except TypeError:
             if live != back or isinstance(live, defaultdict):
                 raise
             self.exact = False
             return mend if mend.shared else None
-        if isinstance(live, dict):
+        if kind in ORDERED:
+            self.exact &= kind is ORDERED[kind]
+            if kind is OrderedSet:
+                live.rehash()
+        elif isinstance(live, dict):
             self.exact &= list(map(type, live)) == list(map(type, back))
         elif isinstance(live, datetime | time) and isinstance(live.tzinfo, ZoneInfo):
             mend.zone = (live.tzinfo.key, live.fold) if live.tzinfo.key else None
@@ -104,7 +117,7 @@ class Finder:
 
 
 @cache
-def _is_record(kind: Any) -> bool:
+def is_a_record(kind: Any) -> bool:
     marks = "__dataclass_fields__", "__struct_fields__", "__attrs_attrs__"
     return any(hasattr(kind, mark) for mark in marks) or is_model(kind)
 
@@ -115,9 +128,10 @@ def _alike(live: Any, back: Any, is_record: bool) -> bool:
         return isinstance(back, dict) and list(live) == list(back)
     if isinstance(live, list | tuple):
         return isinstance(back, list | tuple) and len(live) == len(back)
+    if isinstance(live, deque):
+        return isinstance(back, deque)  # Only `pack` saves one.
     if isinstance(live, set | frozenset):
-        is_set = isinstance(back, set | frozenset)
-        return is_set and Counter(map(type, live)) == Counter(map(type, back))
+        return isinstance(back, set | frozenset) and live == back and _kinds(live) == _kinds(back)
     if type(live) is not type(back):
         return False
     if isinstance(live, datetime | time):
@@ -128,14 +142,16 @@ def _alike(live: Any, back: Any, is_record: bool) -> bool:
     return is_record or repr(live) == repr(back) or live == back
 
 
-def _container_name(live: Any) -> str:
-    name = type(live).__name__
-    if isinstance(live, defaultdict):
-        name += f"({getattr(live.default_factory, '__name__', None)})"
-    known = _CONTAINERS.get(name)
-    if known is None or type(known()) is not type(live):
-        raise TypeError(f"it holds a {name}")
-    return name
+def _kinds(items: Any) -> Counter[type]:
+    return Counter(ORDERED.get(type(item), type(item)) for item in items)
+
+
+def _order(live: Any, back: Any) -> list[int] | None:
+    """Where each item of the set `live` stands in `back` once that is sorted. None: as it is."""
+    if type(back) in (OrderedSet, OrderedFrozenSet) and list(live) == list(back):
+        return None
+    places = {item: place for place, item in enumerate(sort_set(back))}
+    return [places[item] for item in live]
 
 
 def _parts(live: Any, back: Any, is_record: bool) -> Any:
@@ -149,7 +165,7 @@ def _parts(live: Any, back: Any, is_record: bool) -> Any:
         ]
     if isinstance(live, dict):
         live, back = live.values(), back.values()
-    elif not isinstance(live, list | tuple):
+    elif not isinstance(live, list | tuple | deque):
         return ()
     return zip(range(len(live)), live, back, strict=True)
 
@@ -162,7 +178,8 @@ def apply(restored: dict[str, Any], stored: Any) -> None:
     """`stored` is what `Finder.find` gave, after a trip through MessagePack."""
     shared: dict[int, Any] = {}
     for name, mend in msgspec.convert(stored, dict[str, Mend]).items():
-        restored[name] = _apply(restored[name], mend, shared)
+        if name in restored:
+            restored[name] = _apply(restored[name], mend, shared)
 
 
 def _apply(value: Any, mend: Mend, shared: dict[int, Any]) -> Any:
@@ -170,8 +187,10 @@ def _apply(value: Any, mend: Mend, shared: dict[int, Any]) -> Any:
         return shared[mend.shared]
     if mend.plain is not UNSET:
         value = unpack(mend.plain)
+    if mend.order is not None:
+        value = list(map(sort_set(value).__getitem__, mend.order))
     if mend.container:
-        value = _CONTAINERS[mend.container](value)
+        value = CONTAINERS[mend.container](value)
     if mend.zone:
         value = value.replace(tzinfo=ZoneInfo(mend.zone[0]), fold=mend.zone[1])
     if mend.shared:

@@ -1,14 +1,15 @@
-"""Saves a stateful object's attributes, so that they come back exactly as they were."""
+"""Saves named values, such as an object's attributes, so that they come back as they were."""
 
 from __future__ import annotations
 
 import typing
-from functools import cache
-from typing import Any
+from collections.abc import Callable
+from functools import cache, partial
+from typing import Any, ClassVar, Final
 
 import msgspec
 
-from stoker.errors import BadRequest
+from stoker.errors import StokerError
 from stoker.protocol import stored
 from stoker.workflow.encoding import mends, plain
 from stoker.workflow.encoding.values import Codec, codec_for
@@ -17,72 +18,104 @@ _TYPED = "typed"
 _MENDS = "~mends-1"
 """Stored as an attribute whose value is None, so a reader of the attributes alone can pass it."""
 
+Codecs = Callable[[str], Codec | None]
+"""Gives the codec for a name that is annotated."""
+
+
+class Unsavable(Exception):
+    def __init__(self, name: str, cause: object) -> None:
+        super().__init__(name, cause)
+        self.name, self.cause = name, cause
+
 
 @cache
-def _codec(cls: type, name: str) -> Codec | None:
-    kind = typing.get_type_hints(cls, include_extras=True).get(name)
-    return None if kind is None else codec_for(kind)
+def annotated(owner: Any, name: str) -> Codec | None:
+    """The codec for an attribute of a class or a module. Raises `NameError` or `TypeError`."""
+    kind = typing.get_type_hints(owner, include_extras=True).get(name)
+    if typing.get_origin(kind) in (ClassVar, Final):
+        kind = typing.get_args(kind)[0]
+    return None if kind in (None, ClassVar, Final) else codec_for(kind)
+
+
+def encode(live: dict[str, Any], codecs: Codecs, idle: dict[str, Any]) -> tuple[bytes, bool]:
+    """The snapshot, and whether `decode` gives just these values. If not, it gives equal ones.
+
+    Those in `idle` are saved only if they are also part of another. Raises `Unsavable`.
+    """
+    met, saved, any_typed = plain.Met(), {}, False
+    for name, value in live.items():
+        try:
+            saved[name] = plain.pack(value, met)
+        except (TypeError, RecursionError) as error:
+            saved[name], any_typed = [_TYPED, _as_json(name, value, codecs, error)], True
+    if idle and (known := {*met.ids, *map(id, live.values())}):
+        named_twice = {name: value for name, value in idle.items() if id(value) in known}
+        if named_twice:
+            return encode(live | named_twice, codecs, {})
+    exact = not met.unordered
+    if any_typed or len(set(met.ids)) < len(met.ids):
+        finder = mends.Finder(met.ids)
+        try:
+            if found := finder.find(live, _values(saved, codecs)):
+                saved[_MENDS] = [_TYPED, b"null", found]
+        except TypeError as error:
+            raise Unsavable(*error.args) from None
+        exact &= finder.exact
+    try:
+        return stored.encode(saved), exact
+    except (UnicodeError, msgspec.EncodeError) as error:
+        raise Unsavable(next(filter(lambda name: _is_odd(saved[name]), saved), ""), error) from None
+
+
+def _is_odd(packed: Any) -> bool:
+    try:
+        return not stored.encode(packed)
+    except (UnicodeError, msgspec.EncodeError):
+        return True
+
+
+def _as_json(name: str, value: Any, codecs: Codecs, not_plain: Exception) -> bytes:
+    try:
+        if (codec := codecs(name)) is not None:
+            return codec.encode(value, "it")
+    except (NameError, TypeError, StokerError) as error:
+        raise Unsavable(name, error) from None
+    raise Unsavable(name, not_plain)
+
+
+def _is_typed(packed: Any) -> bool:
+    return type(packed) is list and packed[0] == _TYPED
+
+
+def _values(saved: dict[str, Any], codecs: Codecs) -> dict[str, Any]:
+    values = {}
+    for name, packed in saved.items():
+        if not _is_typed(packed):
+            values[name] = plain.unpack(packed)
+        elif (codec := codecs(name)) is not None:
+            values[name] = codec.decode(packed[1], f"the saved `{name}`")
+    return values
+
+
+def decode(data: bytes, codecs: Codecs) -> dict[str, Any]:
+    """A value whose annotation has since been removed comes back as JSON."""
+    saved = stored.decode(data, dict[str, Any])
+    found = saved.pop(_MENDS, None)
+    values = _values(saved, codecs)
+    if found:
+        mends.apply(values, found[2])
+    if len(values) == len(saved):
+        return values
+    return {n: values[n] if n in values else msgspec.json.decode(saved[n][1]) for n in saved}
 
 
 def save(instance: object) -> bytes:
-    """Afterwards `instance` is as `load` would make it. An enum in a `str` field is now text."""
-    cls: type = type(instance)
-    live, saved, any_typed = plain.attributes(instance), {}, False
-    mutable_ids: list[int] = []
-    for name, value in live.items():
-        try:
-            saved[name] = plain.pack(value, mutable_ids)
-        except (TypeError, RecursionError) as error:
-            if (codec := _codec(cls, name)) is None:
-                raise _refusal(cls, name, error) from None
-            saved[name], any_typed = [_TYPED, codec.encode(value, f"{cls.__name__}.{name}")], True
-    finder = None
-    if any_typed or len(set(mutable_ids)) < len(mutable_ids):
-        finder = mends.Finder(mutable_ids)
-        try:
-            if found := finder.find(live, _restore(cls, saved)):
-                saved[_MENDS] = [_TYPED, b"null", found]
-        except TypeError as error:
-            raise _refusal(cls, *error.args) from None
-    try:
-        data = stored.encode(saved)
-    except (UnicodeError, msgspec.EncodeError) as error:
-        raise BadRequest(f"{cls.__name__} cannot be saved: {error}") from None
-    if finder is not None and not finder.exact:
-        _fill(instance, data)
-    return data
-
-
-def _refusal(cls: type, name: str, cause: Exception) -> BadRequest:
-    return BadRequest(
-        f"{cls.__name__}.{name} cannot be saved: {cause}. Declare that exact type, in the class "
-        "body or as a field of the record that holds it, or give the class `snapshot` and "
-        "`restore` methods"
-    )
-
-
-def _restore(cls: type, saved: dict[str, Any]) -> dict[str, Any]:
-    values = {}
-    for name, packed in saved.items():
-        if type(packed) is list and packed[0] == _TYPED:
-            codec = _codec(cls, name) or codec_for(Any)
-            values[name] = codec.decode(packed[1], f"{cls.__name__}.{name}")
-        else:
-            values[name] = plain.unpack(packed)
-    return values
+    live = plain.attributes(instance)
+    return encode(live, partial(annotated, type(instance)), {})[0]  # type: ignore[arg-type]
 
 
 def load(cls: type, data: bytes) -> object:
     instance: object = object.__new__(cls)
-    _fill(instance, data)
-    return instance
-
-
-def _fill(instance: object, data: bytes) -> None:
-    saved = stored.decode(data, dict[str, Any])
-    found = saved.pop(_MENDS, None)
-    values = _restore(type(instance), saved)
-    if found:
-        mends.apply(values, found[2])
-    for name, value in values.items():
+    for name, value in decode(data, partial(annotated, cls)).items():
         object.__setattr__(instance, name, value)
+    return instance

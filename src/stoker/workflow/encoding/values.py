@@ -166,7 +166,7 @@ def _change(sent: Any, back: Any) -> str | None:
             if key not in back and not isinstance(key, str):
                 return f"the key {key!r} would come back as a string"
         pairs = [(item, back[key]) for key, item in sent.items() if key in back]
-    elif isinstance(sent, set | frozenset) and type(sent) is type(back):
+    elif isinstance(sent, set | frozenset) and isinstance(back, set | frozenset):
         lost, made = sent - back, back - sent
         kinds = set(map(type, made))
         pairs = [(a, b) for a, b in zip(lost, cycle(made)) if type(a) not in kinds]
@@ -184,10 +184,15 @@ def _change(sent: Any, back: Any) -> str | None:
     return next(filter(None, (_change(a, b) for a, b in pairs if a != b)), None)
 
 
+def sort_set(items: Any) -> list[Any]:
+    """In an order that is the same in every process."""
+    return sorted(items, key=lambda item: to_json(_without_sets(item), "a set's item"))
+
+
 def _without_sets(value: Any) -> Any:
     """A copy with each set as a sorted list, so that every process encodes it alike."""
     if isinstance(value, set | frozenset):
-        return sorted(map(_without_sets, value), key=lambda item: to_json(item, "a set's item"))
+        return sort_set(map(_without_sets, value))
     if isinstance(value, list | tuple):
         return list(map(_without_sets, value))
     if isinstance(value, dict):

@@ -1,0 +1,297 @@
+"""Constructs, saves and restores the objects of one stateful class.
+
+An object in a process of its own also owns the class attributes and globals there, so its snapshot
+has those that it changed. In a shared process each object gets a copy of the class attributes, and
+a change to the originals is undone and refused. See journal/whole-snapshots.md.
+"""
+
+from __future__ import annotations
+
+import copy
+import inspect
+from collections.abc import Callable, Mapping
+from functools import cache
+from random import Random
+from typing import Any
+
+from stoker.errors import BadRequest
+from stoker.workflow.encoding import snapshots
+from stoker.workflow.encoding.plain import attributes
+from stoker.workflow.encoding.values import Codec, assign, check_size
+from stoker.workflow.objects import additions
+from stoker.workflow.objects.changes import Fingerprint, is_data, is_the_apps
+from stoker.workflow.objects.variables import ABSENT, Scope, Search
+
+Arguments = Callable[[], dict[str, Any]]
+"""Decodes the constructor's arguments afresh."""
+
+_UNSET = "~unset-1"
+"""In a snapshot: what `__init__` or the import can set, but did not or was since deleted."""
+_alone = False
+
+
+def claim_process() -> None:
+    """This process will serve one object and nothing else."""
+    global _alone
+    _alone = True
+
+
+class Lifecycle:
+    """Made before any of the class's code runs in this process, to see how things stood then."""
+
+    def __init__(self, cls: type, alone: bool) -> None:
+        self._cls, self._alone = cls, alone
+        self._saves_itself = hasattr(cls, "restore")
+        self._search = Search(cls, everywhere=alone and not self._saves_itself)
+        self._scopes = self._search.scopes
+        self._initialised = additions.initialised(cls)
+        self._caches = [
+            member
+            for base in cls.__mro__
+            for member in vars(base).values()
+            if hasattr(type(member), "cache_clear") and not self._saves_itself
+        ]
+        self._refusals = 0
+        self._refused = ""
+        self._originals: dict[tuple[Scope, str], Any] = {}
+        """In a shared process: a copy of each of the class's variables that can change in place."""
+        self._copied: dict[str, Fingerprint] = {}
+        """The class attributes that each object there has its own copy of."""
+        if not alone:
+            self._keep_originals()
+
+    def _keep_originals(self) -> None:
+        for scope in self._scopes.values():
+            for name, fingerprint in scope.fingerprints.items():
+                value = scope.first[name]
+                if fingerprint.large:
+                    continue
+                try:
+                    self._originals[scope, name] = _copy(value, fingerprint)
+                except Exception:  # It is still watched, but a change cannot be undone.
+                    continue
+                visible = inspect.getattr_static(self._cls, name, None) is value
+                if visible and additions.can_hold(self._cls, name):
+                    self._copied[name] = fingerprint
+
+    def _blank(self) -> Any:
+        instance: Any = object.__new__(self._cls)
+        for name in self._copied:
+            vars(instance)[name] = _copy(getattr(self._cls, name), self._copied[name])
+        return instance
+
+    def _construct(self, arguments: Arguments) -> Any:
+        instance = self._blank()
+        instance.__init__(**arguments())
+        return instance
+
+    async def open(self, state: bytes | None, arguments: Arguments) -> Any:
+        """The object as of `state`, or a new one for None."""
+        if state is not None and not self._saves_itself:
+            return await self.run(self._restore, state, arguments)
+        instance = await self.run(self._construct, arguments)
+        if state is not None:
+            await self.run(instance.restore, state)
+        return instance
+
+    async def snapshot(self, instance: Any) -> bytes:
+        what = f"the snapshot of {self._cls.__name__}"
+        state = await self.run(instance.snapshot) if self._saves_itself else self._save(instance)
+        if not isinstance(state, bytes):
+            raise BadRequest(f"{what} must be bytes, not {type(state).__name__}")
+        return check_size(state, what)
+
+    async def run(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        """Run some of the class's code, plain or async.
+
+        If a shared class changes meanwhile this is refused, since it may have seen another's data.
+        """
+        refusals = self._undo_changes()
+        try:
+            value = function(*args, **kwargs)
+            if type(value) is not self._cls and inspect.isawaitable(value):
+                value = await value
+        except Exception:
+            self._finish(refusals)
+            raise
+        self._finish(refusals)
+        return value
+
+    def _finish(self, refusals: int) -> None:
+        for member in self._caches:
+            member.cache_clear()  # Its answers cannot be saved, so none outlives its call.
+        if self._undo_changes() != refusals:
+            raise BadRequest(
+                f"{self._refused} was changed, but other objects of {self._cls.__name__} share it "
+                "in this process. Keep the value in an attribute of `self`"
+            ) from None
+
+    def _undo_changes(self) -> int:
+        """Returns how many there have ever been. An object that is alone may make them."""
+        if self._alone:
+            return 0
+        package = self._search.package
+        for scope in self._scopes.values():
+            for name, value in scope.changed(package).items():
+                if self._is_a_client(value):
+                    scope.first[name] = value
+                    continue
+                self._refusals += 1
+                self._refused = scope.title(name)
+                if (scope, name) in self._originals:
+                    first = _copy(self._originals[scope, name], scope.fingerprints[name])
+                    scope.first[name], scope.fingerprints[name] = (
+                        first,
+                        scope.fingerprint(first, package),
+                    )
+                scope.write(name, scope.first.get(name, ABSENT))
+        return self._refusals
+
+    def _is_a_client(self, value: Any) -> bool:
+        """Or any other library's object that is not data. It belongs to the process."""
+        of_the_app = is_the_apps(type(value).__module__, self._search.package)
+        return value is not ABSENT and not (of_the_app or is_data(value) or _is_code(value))
+
+    # Saving
+
+    def _save(self, instance: Any) -> bytes:
+        """Afterwards `instance` is as it would be restored. An enum in a `str` field is text."""
+        if type(instance) is not self._cls:
+            raise BadRequest(f"a {self._cls.__name__} cannot be saved: it has changed its class")
+        live = attributes(instance)
+        unset = [name for name in self._initialised if name not in live]
+        idle: dict[str, Any] = {}
+        for name, fingerprint in self._copied.items():
+            if name in live and not fingerprint.differs(live[name], self._search.package):
+                idle[name] = live.pop(name)
+        if self._alone:
+            self._add_variables(live, idle, unset)
+        if self._initialised or unset:
+            live[_UNSET] = tuple(unset)
+        while True:
+            try:
+                data, exact = snapshots.encode(live, self._codec, idle)
+                break
+            except snapshots.Unsavable as error:
+                if error.name in idle:
+                    del idle[error.name]
+                elif self._may_be_left(error.name, live.get(error.name)):
+                    del live[error.name]
+                else:
+                    raise self._refusal(error) from None
+        if not exact:
+            self._fill(instance, snapshots.decode(data, self._codec))
+        return data
+
+    def _add_variables(self, live: dict[str, Any], idle: dict[str, Any], unset: list[str]) -> None:
+        package = self._search.package
+        for key, scope in self._scopes.items():
+            changed = scope.changed(package)
+            for name, fingerprint in scope.fingerprints.items():
+                mutable = type(scope.first[name]).__hash__ is None
+                if mutable and name not in changed and not fingerprint.large:
+                    idle[f"{key}.{name}"] = scope.first[name]
+            for name, value in changed.items():
+                if value is ABSENT:
+                    unset.append(f"{key}.{name}")
+                elif not self._is_the_processes(scope, name, value):
+                    live[f"{key}.{name}"] = value
+
+    def _is_the_processes(self, scope: Scope, name: str, value: Any) -> bool:
+        """Whether it is a client, a cache or a mark of setting up, which a new process redoes."""
+        if scope.of_class:
+            return self._is_a_client(value)
+        if name in self._search.set_up_lazily:
+            return True
+        if scope.holder is not None and any(map(self._is_open, scope.read().values())):
+            return True
+        return isinstance(value, Mapping) and scope.fingerprint(value, self._search.package).large
+
+    def _is_open(self, value: Any) -> bool:
+        return hasattr(type(value), "close") and self._is_a_client(value)
+
+    def _may_be_left(self, key: str, value: Any) -> bool:
+        """A global that cannot be saved is taken for a cache if it is a mapping or has clients."""
+        scope, _ = self._variable(key)
+        if scope is None or scope.of_class:
+            return False
+        things = scope.fingerprint(value, self._search.package).things
+        return isinstance(value, Mapping | Random) or not all(map(_is_code, things))
+
+    def _variable(self, key: str) -> tuple[Scope | None, str]:
+        """The scope is None for an attribute, and for a variable that is no longer used."""
+        scope, _, name = key.rpartition(".")
+        return (self._scopes.get(scope), name) if ":" in key else (None, key)
+
+    def _codec(self, key: str) -> Codec | None:
+        scope, name = self._variable(key)
+        if scope is None:
+            return snapshots.annotated(self._cls, key)
+        return None if scope.owner is None else snapshots.annotated(scope.owner, name)
+
+    def _refusal(self, error: snapshots.Unsavable) -> BadRequest:
+        scope, name = self._variable(error.name)
+        title = f"{self._cls.__name__}.{name}" if scope is None else scope.title(name)
+        return BadRequest(
+            f"{title} cannot be saved: {error.cause}. Declare that exact type, in the class "
+            "body, beside the global or as a field of the record that holds it, or give the class "
+            "`snapshot` and `restore` methods"
+        )
+
+    # Restoring
+
+    def _restore(self, data: bytes, arguments: Arguments) -> Any:
+        values = snapshots.decode(data, self._codec)
+        added = {name for name in self._initialised if name not in values}
+        if added:
+            # A snapshot from before 0.4 does not say what had been deleted.
+            added -= set(values[_UNSET]) if _UNSET in values else additions.deletable(self._cls)
+        if added:
+            values |= self._added_values(data, added, values, arguments)
+        instance = self._blank()
+        self._fill(instance, values)
+        return instance
+
+    def _added_values(
+        self, data: bytes, added: set[str], values: dict[str, Any], arguments: Arguments
+    ) -> dict[str, Any]:
+        """They are made on a spare copy, so that `__init__` cannot touch the saved state."""
+        spare = self._blank()
+        self._fill(spare, snapshots.decode(data, self._codec))
+        if not additions.run_new_statements(spare, added, arguments):
+            spare = self._construct(arguments)
+        made = attributes(spare)
+        real = {
+            id(value): values[name]
+            for name, value in made.items()
+            if name in values and type(value).__hash__ is None
+        }
+        return {name: real.get(id(value), value) for name, value in made.items() if name in added}
+
+    def _fill(self, instance: Any, values: dict[str, Any]) -> None:
+        gone = dict.fromkeys((key for key in values.get(_UNSET, ()) if ":" in key), ABSENT)
+        for key, value in (values | gone).items():
+            scope, name = self._variable(key)
+            if scope is not None and self._alone:
+                scope.write(name, value)
+            elif key != _UNSET and value is not ABSENT and self._is_attribute(key, scope):
+                assign(instance, name, value)
+
+    def _is_attribute(self, key: str, scope: Scope | None) -> bool:
+        """A class attribute that was saved in a process of its own becomes the object's."""
+        if scope is None:
+            return ":" not in key and additions.can_hold(self._cls, key)
+        return scope.owner is not None and additions.can_hold(self._cls, key.rpartition(".")[2])
+
+
+def _is_code(value: Any) -> bool:
+    return inspect.isroutine(value) or inspect.isclass(value)
+
+
+def _copy(value: Any, fingerprint: Fingerprint) -> Any:
+    return copy.deepcopy(value, {id(thing): thing for thing in fingerprint.things})
+
+
+@cache
+def lifecycle_of(cls: type) -> Lifecycle:
+    return Lifecycle(cls, _alone)
