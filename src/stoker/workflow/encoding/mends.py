@@ -16,6 +16,7 @@ from zoneinfo import ZoneInfo
 import msgspec
 from msgspec import UNSET, Struct
 
+from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.ordered import ORDERED, OrderedFrozenSet, OrderedSet
 from stoker.workflow.encoding.plain import (
     CONTAINERS,
@@ -26,7 +27,7 @@ from stoker.workflow.encoding.plain import (
     pack,
     unpack,
 )
-from stoker.workflow.encoding.values import assign, is_model, sort_set
+from stoker.workflow.encoding.values import assign, sort_set
 
 _SCALARS = SCALARS | {int}
 

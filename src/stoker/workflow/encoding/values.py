@@ -2,27 +2,33 @@
 
 from __future__ import annotations
 
+import asyncio
 import copy
 import dataclasses
 import gc
+import math
 import sys
-from collections.abc import Callable
+import typing
+from collections.abc import Callable, Iterable
 from functools import lru_cache, partial
-from itertools import cycle
+from itertools import cycle, repeat
 from pathlib import PurePath
+from types import GenericAlias, UnionType
 from typing import Any, Never, NoReturn
 
 import msgspec
 
 from stoker.errors import BadRequest, TooLarge
 from stoker.limits import VALUE_BYTES_MAX
+from stoker.workflow.encoding.models import dump_model, mentions_model, validate
+from stoker.workflow.encoding.models import is_model as is_model
 
 HOLE = b"\0"
 """Stands for a value that is not known yet. JSON text never holds this byte."""
 
 _LARGE_BYTES = 1 << 18
 _JSON_TYPES = (str, int, float, bool, list, dict)
-_PYDANTIC_MASK = '"**********"'
+_NOT_NUMBERS = frozenset({str, int, bool, bytes, type(None)})
 _encode_plain = msgspec.json.Encoder().encode
 _UNENCODABLE = (TypeError, ValueError, OverflowError, RecursionError, msgspec.EncodeError)
 
@@ -41,42 +47,15 @@ class Owned:
         raise TypeError(f"a {cls.__name__} cannot be passed")
 
 
-@lru_cache(maxsize=4096)
-def is_model(kind: Any) -> bool:
-    pydantic = sys.modules.get("pydantic")
-    return pydantic is not None and isinstance(kind, type) and issubclass(kind, pydantic.BaseModel)
-
-
-def _sort_sets(plain: Any, rich: Any) -> Any:
-    """Pydantic lists a set in hash order, which differs from one process to the next."""
-    if isinstance(plain, list) and isinstance(rich, set | frozenset):
-        return sorted(plain, key=msgspec.json.encode)
-    if isinstance(plain, list) and isinstance(rich, list | tuple) and len(plain) == len(rich):
-        return list(map(_sort_sets, plain, rich))
-    if isinstance(plain, dict) and isinstance(rich, dict) and len(plain) == len(rich):
-        return dict(zip(plain, map(_sort_sets, plain.values(), rich.values()), strict=True))
-    return plain
-
-
-@lru_cache(maxsize=4096)
-def _schema_mentions(model: Any, word: str) -> bool:
-    return word in repr(model.__pydantic_core_schema__)
-
-
-def _dump_model(value: Any) -> Any:
-    kind: Any = type(value)
-    data = value.model_dump_json(by_alias=True, round_trip=True)
-    if _schema_mentions(kind, "Secret") and _PYDANTIC_MASK in data:
-        raise TypeError(f"a {kind.__name__} holds a secret, which would arrive as asterisks")
-    if not _schema_mentions(kind, "set'"):
-        return msgspec.Raw(data)
-    plain = value.model_dump(mode="json", by_alias=True, round_trip=True)
-    return _sort_sets(plain, value.model_dump(by_alias=True, round_trip=True))
+def _is_careful() -> bool:
+    """False in an agent of loop rules 1, whose journal may hold values that are now refused."""
+    origin = getattr(asyncio._get_running_loop(), "origin", None)
+    return origin is None or origin.loop_rules >= 2
 
 
 def _to_plain(value: Any) -> Any:
     if is_model(value.__class__):
-        return _dump_model(value)
+        return dump_model(value, binary=_is_careful())
     if isinstance(value, PurePath):
         return str(value)
     if isinstance(value, Owned):
@@ -86,7 +65,7 @@ def _to_plain(value: Any) -> Any:
 
 def _from_plain(kind: Any, plain: Any) -> Any:
     if is_model(kind):
-        return kind.model_validate_json(msgspec.json.encode(plain))
+        return validate(msgspec.json.encode(plain), kind.model_validate_json, kind.model_validate)
     if isinstance(kind, type) and issubclass(kind, Owned):
         return kind._from_plain(plain)
     if isinstance(kind, type) and issubclass(kind, PurePath):
@@ -109,6 +88,30 @@ def _hook(holes: list[Any] | None, item: Any) -> Any:
     return msgspec.Raw(HOLE)
 
 
+def _refuse_non_numbers(value: Any) -> None:
+    """The encoder would write NaN and the infinities as null."""
+    waiting = [value]
+    while waiting:
+        item = waiting.pop()
+        if isinstance(item, float):
+            if not math.isfinite(item) and _is_careful():
+                raise ValueError(f"{item} is not a JSON number")
+        else:
+            waiting += [part for part in _parts(item) if type(part) not in _NOT_NUMBERS]
+
+
+def _parts(value: Any) -> Iterable[Any]:
+    if isinstance(value, dict):
+        return value.values()
+    if isinstance(value, list | tuple | set | frozenset):
+        return value
+    if is_model(value.__class__):
+        if value.model_config.get("ser_json_inf_nan") == "strings":
+            return ()
+        return (value.model_dump(round_trip=True),)
+    return [getattr(value, name, None) for name in _fields(value) or ()]
+
+
 def to_json(value: Any, what: str, holes: list[Any] | None = None) -> bytes:
     """With `holes`, each future met at any depth is appended to it, and leaves a `HOLE`."""
     try:
@@ -116,6 +119,9 @@ def to_json(value: Any, what: str, holes: list[Any] | None = None) -> bytes:
             data = _encode_plain(value)
         else:
             data = msgspec.json.encode(value, enc_hook=partial(_hook, holes))
+            # Only Pydantic writes the other two.
+            if b"null" in data or b"NaN" in data or b"Infinity" in data:
+                _refuse_non_numbers(value)
     except _UNENCODABLE as error:
         raise BadRequest(f"{what} cannot be encoded: {error}") from None
     return check_size(data, what)
@@ -175,6 +181,8 @@ def _change(sent: Any, back: Any) -> str | None:
             if _differs(getattr(sent, name), getattr(back, name)):
                 return f"`{name}` of a {type(sent).__name__} would come back with another value"
         pairs = [(getattr(sent, name), getattr(back, name)) for name in names]
+    elif type(sent) is int and type(back) is float and _is_careful():
+        return f"{sent} would come back as {back}"
     elif (type(sent) in _JSON_TYPES and back is not None) or type(sent) is type(back):
         return None
     elif isinstance(sent, float):
@@ -231,13 +239,14 @@ class Codec:
             self._sort = _holds_set(msgspec.inspect.type_info(kind), [])
         except TypeError:
             # Only Pydantic can tell the members of a union of models apart.
-            if not _mentions_model(kind):
+            if not mentions_model(kind):
                 raise
-            self._adapter = sys.modules["pydantic"].TypeAdapter(kind)
-            self._decode = lambda data: self._adapter.validate_json(bytes(data))
+            self._adapter = adapter = sys.modules["pydantic"].TypeAdapter(kind)
+            validators = adapter.validate_json, adapter.validate_python
+            self._decode = lambda data: validate(bytes(data), *validators)
 
     def encode(self, value: Any, what: str, holes: list[Any] | None = None) -> bytes:
-        """Refuses a value that would not come back the same. One with holes is checked on use."""
+        """Refuses a value that would not come back the same. Its futures are checked on use."""
         if type(value) is self.kind is str and value.isascii():
             return check_size(_encode_plain(value), what)
         sent, data = _without_sets(value) if self._sort else value, None
@@ -252,10 +261,12 @@ class Codec:
             if holes and len(holes) > known:
                 if self.kind is Any and any(hole._index < 0 for hole in holes[known:]):
                     raise BadRequest(f"{what} holds a chat, so annotate it with stoker.Chat")
+                if not isinstance(value, Owned) and _is_careful():
+                    _check_beside_holes(self.kind, value, what)
                 return data
         back = self.decode(data, what)
         if back != value and (change := _change(value, back)):
-            raise BadRequest(f"{what} would not survive as JSON: {change}. Annotate its type")
+            raise _altered(what, change)
         return data
 
     def decode(self, data: bytes | msgspec.Raw, what: str) -> Any:
@@ -292,10 +303,59 @@ class Codec:
         return schema
 
 
-def _mentions_model(kind: Any) -> bool:
-    if isinstance(kind, type) and is_model(kind):
-        return True
-    return any(map(_mentions_model, getattr(kind, "__args__", ())))
+def _altered(what: str, change: str) -> BadRequest:
+    return BadRequest(f"{what} would not survive as JSON: {change}. Annotate its type")
+
+
+def _holds_owned(value: Any) -> bool:
+    return isinstance(value, Owned) or any(map(_holds_owned, _parts(value)))
+
+
+def _check_beside_holes(kind: Any, value: Any, what: str) -> None:
+    """Check the parts of a value that are known now, each against its part of the annotation."""
+    if type(value) in (str, bool) or isinstance(value, Owned):
+        return
+    if not _holds_owned(value):
+        codec_for(kind).encode(value, what)
+        return
+    origin, args = typing.get_origin(kind), typing.get_args(kind)
+    if origin in (typing.Annotated, typing.Union, UnionType):
+        members = [each for each in args if each is not type(None)]
+        if origin is typing.Annotated or len(members) == 1:
+            _check_beside_holes(members[0], value, what)
+        return
+    for part_kind, part in _typed_parts(origin or kind, args, value, what):
+        _check_beside_holes(part_kind, part, what)
+
+
+def _typed_parts(kind: Any, args: Any, value: Any, what: str) -> Iterable[tuple[Any, Any]]:
+    names = _fields(value)
+    if kind in (Any, object):
+        if names is not None:
+            return zip(repeat(Any), _parts(value))
+    elif not isinstance(kind, type) or is_model(kind) or (args and _hints(kind)):
+        return ()  # Only the whole can tell what its parts become.
+    elif names is not None and type(value) is not kind:
+        if isinstance(value, kind):
+            raise _altered(what, f"a {type(value).__name__} would come back as a {kind.__name__}")
+        return ()
+    elif hints := _hints(kind):
+        if names is None and not isinstance(value, dict):
+            return zip(hints.values(), value, strict=False)
+        fields = value if names is None else {name: getattr(value, name) for name in names}
+        return [(hints[name], part) for name, part in fields.items() if name in hints]
+    if isinstance(value, dict):
+        key_kind, part_kind = args if len(args) == 2 else (Any, Any)
+        keys = GenericAlias(dict, (key_kind, None)), dict.fromkeys(value)
+        return [keys, *zip(repeat(part_kind), value.values())]
+    if kind is tuple and args and args[-1] is not Ellipsis:
+        return zip(args, value, strict=False)
+    return zip(repeat(args[0] if args else Any), value)
+
+
+@lru_cache(maxsize=4096)
+def _hints(kind: type) -> dict[str, Any]:
+    return typing.get_type_hints(kind)
 
 
 @lru_cache(maxsize=4096)

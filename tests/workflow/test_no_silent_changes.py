@@ -1,0 +1,165 @@
+"""A value arrives as it was sent, or is refused where it is passed."""
+
+import math
+from dataclasses import dataclass
+from datetime import date
+from typing import Any, NamedTuple, TypedDict
+
+import msgspec
+import pydantic
+import pytest
+
+import stoker
+from stoker.workflow.encoding.values import codec_for
+from tests.workflow.driver import Box, Driver, echo, model
+
+
+@dataclass
+class Score:
+    value: Any = None
+
+
+@dataclass
+class Ranked(Score):
+    rank: int = 1
+
+
+class Reading(msgspec.Struct):
+    value: float | None
+
+
+class Measure(pydantic.BaseModel):
+    value: list[float]
+
+
+class Constant(pydantic.BaseModel, ser_json_inf_nan="constants"):
+    value: float
+
+
+class Pair(NamedTuple):
+    text: str
+    data: bytes
+
+
+class Row(TypedDict):
+    text: str
+    data: bytes
+
+
+PLACES = {
+    "event": stoker.emit,
+    "event with a future": lambda value: stoker.emit([echo(), value]),
+    "argument with a future": lambda value: echo({"a": echo(), "b": value}),
+    "constructor": lambda value: Box([echo(), value]),
+    "part": model.ask,
+    "system": model.chat,
+    "message": lambda value: model.ask({"role": "user", "content": "a", "weight": value}),
+    "option": lambda value: model.ask("a", temperature=value),
+}
+NOT_NUMBERS = [
+    math.nan, [None, {"a": (-math.inf,)}], Score(math.inf), Reading(math.nan),
+    Measure(value=[math.nan]), Constant(value=math.inf),
+]  # fmt: skip
+
+
+def attempt(make, **options):
+    """What an agent that does this is told."""
+    told = []
+
+    async def main():
+        try:
+            make()
+        except stoker.BadRequest as error:
+            told.append(str(error))
+
+    Driver(main, **options)
+    return "".join(told)
+
+
+@pytest.mark.parametrize("value", NOT_NUMBERS)
+@pytest.mark.parametrize("place", PLACES)
+def test_nan_and_infinity_are_refused_everywhere(place, value):
+    assert "is not a JSON number" in attempt(lambda: PLACES[place](value))
+
+
+@pytest.mark.parametrize("place", PLACES)
+def test_a_session_of_the_first_rules_replays_its_nulls(place):
+    assert not attempt(lambda: PLACES[place](math.nan), rules=1)
+
+
+def test_a_real_null_and_the_word_nan_pass():
+    assert not attempt(lambda: stoker.emit([None, "NaN", 1.5, Reading(None), Measure(value=[1])]))
+
+
+def passing(kind, make):
+    return lambda: codec_for(kind).encode(make(echo()), "it", [])
+
+
+@pytest.mark.parametrize(
+    ("kind", "make", "words"),
+    [
+        (Any, lambda future: [future, b"x"], "a bytes would come back as a str"),
+        (dict, lambda future: {1: future}, "the key 1"),
+        (Any, lambda future: Ranked(future, b"x"), "a bytes would come back as a str"),
+        (
+            list[Score] | None,
+            lambda future: [Ranked(future)],
+            "a Ranked would come back as a Score",
+        ),
+        (list[Score], lambda future: [Score([future, date.min])], "a date would come back"),
+        (tuple[str, float], lambda future: (future, 2**60 + 1), "would come back as 1.15"),
+    ],
+)
+def test_the_parts_beside_a_future_are_checked(kind, make, words):
+    assert words in attempt(passing(kind, make))
+    assert not attempt(passing(kind, make), rules=1)
+
+
+@pytest.mark.parametrize(
+    ("kind", "make"),
+    [
+        (Any, lambda future: {"a": (future, 1, None)}),
+        (dict[int, list[bytes]], lambda future: {1: [future, b"x"]}),
+        (Score, lambda future: {"value": future}),
+        (Pair, lambda future: Pair(future, b"x")),
+        (Row | None, lambda future: {"text": future, "data": b"x"}),
+        (tuple[date, ...], lambda future: (future, date.min)),
+        (list[bytes] | dict[str, str], lambda future: [future, b"x"]),
+    ],
+)
+def test_parts_that_fit_their_annotation_pass_beside_a_future(kind, make):
+    assert not attempt(passing(kind, make))
+
+
+class Image(pydantic.BaseModel, strict=True):
+    data: bytes = pydantic.Field(alias="Data", max_length=2)
+    taken: date = date.min
+    parts: dict[str, tuple[bytes, ...]] = {}
+    marks: set[bytes] = set()
+
+
+class Album(pydantic.BaseModel):
+    images: list[Image]
+
+
+class Locked(pydantic.BaseModel):
+    data: bytes
+    key: pydantic.SecretStr
+
+
+IMAGE = Image(Data=b"\x89\xff", parts={"a": (b"text", b"\xfe")}, marks={b"\xff", b"a"})
+
+
+@pytest.mark.parametrize(
+    ("kind", "value"),
+    [(Image, IMAGE), (Album, Album(images=[IMAGE])), (list[Album | Image], [IMAGE])],
+)
+def test_binary_bytes_travel_in_a_pydantic_model(kind, value):
+    codec = codec_for(kind)
+    assert codec.decode(codec.encode(value, "it"), "it") == value
+
+
+def test_a_model_s_text_bytes_are_written_as_before_and_its_secrets_still_refused():
+    assert codec_for(Image).encode(Image(Data=b"ab"), "it").startswith(b'{"Data":"ab"')
+    with pytest.raises(stoker.BadRequest, match="holds a secret"):
+        codec_for(Locked).encode(Locked(data=b"\xff", key="k"), "it")
