@@ -4,25 +4,26 @@ from __future__ import annotations
 
 import asyncio
 import io
-import pickle
 import queue
 import site
 import sys
 import sysconfig
+from collections import deque
 from collections.abc import Iterator
 from enum import Enum
 from functools import cache
+from inspect import isroutine
 from random import Random
 from types import GeneratorType
 from typing import Any
 
-from xxhash import xxh3_64
-
 from stoker.workflow.encoding.mends import is_a_record
+from stoker.workflow.encoding.plain import attributes
 
 _INSTALLED = (sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages())
 _IMMUTABLE = frozenset({str, bytes, int, float, bool, complex, type(None)})
-_STATEFUL = (Iterator, Random, queue.Queue, queue.SimpleQueue, asyncio.Queue)
+_CONTAINERS = frozenset({dict, list, tuple, set, frozenset})
+_QUEUES = (queue.Queue, queue.SimpleQueue, asyncio.Queue)
 
 
 @cache
@@ -42,81 +43,96 @@ def is_data(value: Any) -> bool:
         return kind in (io.StringIO, io.BytesIO)
     if callable(value):
         return is_a_record(kind)
-    if kind in _IMMUTABLE or issubclass(kind, (Enum, *_STATEFUL)):
+    if kind in _IMMUTABLE or issubclass(kind, (Enum, Iterator, Random, *_QUEUES)):
         return True
     return kind.__eq__ is not object.__eq__ or is_a_record(kind)
 
 
-class _TooLarge(Exception):
-    pass
-
-
-class _Digest:
-    def __init__(self, bytes_max: int) -> None:
-        self.hash, self._room = xxh3_64(), bytes_max
-
-    def write(self, data: Any) -> None:
-        self._room -= memoryview(data).nbytes
-        if self._room < 0:
-            raise _TooLarge
-        self.hash.update(data)
-
-
-class _Walker(pickle.Pickler):
-    """Pickle is a quick walk through any data. Nothing is ever unpickled."""
-
-    def __init__(self, digest: _Digest, package: str) -> None:
-        super().__init__(digest, 4)
-        self.fast = True  # The memo would tell apart equal strings that are not one object.
-        self.things: list[Any] = []
-        self._package = package
-        self._met: dict[int, Any] = {}
-
-    def reducer_override(self, value: Any) -> Any:
-        kind = type(value)
-        if value is tuple:
-            return NotImplemented
-        if id(value) in self._met:
-            return tuple, ()
-        self._met[id(value)] = value
-        if kind is GeneratorType:
-            frame = value.gi_frame
-            return tuple, (frame and (frame.f_lasti, dict(frame.f_locals)),)
-        if isinstance(value, queue.Queue | queue.SimpleQueue | asyncio.Queue):
-            return tuple, (value.qsize(),)
-        if not callable(value) and is_the_apps(kind.__module__, self._package):
-            return NotImplemented
-        if is_data(value):
-            return NotImplemented
-        self.things.append(value)
-        return tuple, (id(value),)
+def _parts(value: Any) -> list[Any]:
+    """What some data, or an object of the app, is made of."""
+    kind = type(value)
+    if kind is dict:
+        return [*value, *value.values()]
+    if kind in (list, tuple, set, frozenset):
+        return list(value)
+    if kind is GeneratorType:
+        return [value.gi_frame.f_lasti, *value.gi_frame.f_locals.values()] if value.gi_frame else []
+    if isinstance(value, _QUEUES):
+        return [value.qsize()]
+    try:
+        reduced = value.__reduce_ex__(4)  # As `copy` takes an object apart.
+        _, arguments, state, *items = (*reduced, None) if len(reduced) == 2 else reduced
+        return [arguments, state, *(list(each or ()) for each in items[:2])]
+    except Exception:  # A type's own `__reduce__` may raise anything.
+        return list(attributes(value).values())
 
 
 class Fingerprint:
-    """Stands for a value's contents at one moment. Past `bytes_max`, only for its length."""
+    """Stands for a value's contents at one moment. If it is `large`, only for its length."""
 
-    __slots__ = ("_bytes_max", "digest", "large", "things")
+    __slots__ = ("_bytes_max", "_leaves", "large", "things")
 
     def __init__(self, value: Any, package: str, bytes_max: int) -> None:
         self._bytes_max = bytes_max
-        digest = _Digest(bytes_max)
-        walker = _Walker(digest, package)
-        self.large = False
-        self.digest: int | None = None
-        try:
-            walker.dump(value)
-            self.digest = digest.hash.intdigest()
-        except Exception as error:  # A type's own `__reduce__` may raise anything.
-            self.large = isinstance(error, _TooLarge)
-            if isinstance(value, list | dict | set):
-                self.digest = len(value)
-        self.things = walker.things
+        self._leaves: list[Any] = []
+        self.things: list[Any] = []
         """The functions, classes, clients and the like that it holds."""
+        self.large = not self._walk(value, package)
+        if self.large:
+            self._leaves = _length(value)
+
+    def _walk(self, value: Any, package: str) -> bool:
+        leaves, waiting, room = self._leaves, [value], self._bytes_max
+        met: dict[int, Any] = {}
+        while waiting:
+            item = waiting.pop()
+            kind = type(item)
+            if kind in _IMMUTABLE:
+                leaves.append(item)
+            elif kind is not tuple and id(item) in met:
+                leaves.append(None)
+            elif isinstance(item, Enum):
+                leaves.append(item)
+            elif not (kind in _CONTAINERS or _is_inspected(item, package)):
+                self.things.append(item)
+                leaves.append(_Identity(item))
+            elif (room := room - sys.getsizeof(item, 0)) < 0:
+                return False
+            else:
+                met[id(item)], parts = item, _parts(item)
+                leaves += kind, len(parts)
+                (leaves if _IMMUTABLE.issuperset(map(type, parts)) else waiting).extend(parts)
+        return True
+
+    def is_heavy(self) -> bool:
+        """As `large`, but text and numbers count too."""
+        return self.large or sum(map(sys.getsizeof, self._leaves)) > self._bytes_max
 
     def differs(self, value: Any, package: str) -> bool:
         if self.large:
-            return isinstance(value, list | dict | set) and len(value) != self.digest
-        return Fingerprint(value, package, self._bytes_max).digest != self.digest
+            return _length(value) != self._leaves
+        return Fingerprint(value, package, self._bytes_max)._leaves != self._leaves
+
+
+class _Identity:
+    __slots__ = ("thing",)
+
+    def __init__(self, thing: Any) -> None:
+        self.thing = thing
+
+    def __eq__(self, other: object) -> bool:
+        """A bound method is made anew each time that it is looked up."""
+        if not isinstance(other, _Identity):
+            return False
+        return self.thing is other.thing or (isroutine(self.thing) and self.thing == other.thing)
+
+
+def _length(value: Any) -> list[Any]:
+    return [len(value)] if isinstance(value, list | dict | set | deque) else []
+
+
+def _is_inspected(value: Any, package: str) -> bool:
+    return is_data(value) or (not callable(value) and is_the_apps(type(value).__module__, package))
 
 
 def can_change(value: Any) -> bool:

@@ -205,7 +205,9 @@ class Lifecycle:
             return True
         if scope.holder is not None and any(map(self._is_open, scope.read().values())):
             return True
-        return isinstance(value, Mapping) and scope.fingerprint(value, self._search.package).large
+        return (
+            isinstance(value, Mapping) and scope.fingerprint(value, self._search.package).is_heavy()
+        )
 
     def _is_open(self, value: Any) -> bool:
         return hasattr(type(value), "close") and self._is_a_client(value)
