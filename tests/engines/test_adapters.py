@@ -93,7 +93,7 @@ async def test_tool_calls_read_the_same_whole_and_streamed():
 @pytest.mark.parametrize("index", [{}, {"index": 0}])
 async def test_streamed_tool_calls_with_one_index_are_told_apart_by_id(index):
     calls = [CALL, CALL | {"id": "c2"}]
-    pieces = streamed(*(delta(tool_calls=[call | index]) for call in calls), DONE)
+    pieces = streamed(*(delta(tool_calls=[call | index]) for call in calls), delta("stop"))
     async with engine_on(pieces) as (engine, _):
         assert json.loads((await ask(engine, on_text=pytest.fail)).value)["tool_calls"] == calls
 
@@ -272,7 +272,7 @@ async def test_a_server_is_described_only_while_it_can_serve():
         assert failure(await ask(engine)) == ("EngineDown", Retry.FREE)
 
 
-async def test_the_key_is_sent_and_never_shown(monkeypatch, caplog):
+async def test_the_key_is_sent_and_never_shown(monkeypatch):
     monkeypatch.setenv("KEY", "sk-secret")
     refusal = (401, nested("Incorrect API key provided: sk-secret"))
     async with engine_on(refusal, pages={"/v1/models": refusal}, api_key_env="KEY") as (
@@ -281,8 +281,8 @@ async def test_the_key_is_sent_and_never_shown(monkeypatch, caplog):
     ):
         result = await ask(engine)
     assert mock.headers[-1]["Authorization"] == "Bearer sk-secret"
-    assert "Incorrect API key" in caplog.text
-    assert "sk-secret" not in caplog.text + result.value.decode()
+    assert "Incorrect API key" in engine.trouble(0.0)
+    assert "sk-secret" not in engine.trouble(0.0) + result.value.decode()
 
 
 @pytest.mark.parametrize(

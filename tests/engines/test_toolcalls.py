@@ -1,11 +1,13 @@
 """vLLM says `tool_calls` however a reply with a tool call ended."""
 
 import json
+from random import Random
 
 import pytest
 
+from stoker.control.executors import Completion
 from stoker.protocol.outcomes import Retry
-from tests.engines.mock import DONE, ask, delta, engine_on, failure, said, streamed
+from tests.engines.mock import DONE, HELLO, ask, delta, engine_on, failure, said, streamed
 
 TOOLS = [
     {"type": "function", "function": {"name": "write", "parameters": {"required": ["text"]}}},
@@ -37,15 +39,15 @@ async def test_a_call_that_is_aborted_at_any_point_is_never_committed():
             assert failure(await ask_with_tools(engine)) == ("EngineError", Retry.FREE)
 
 
-@pytest.mark.parametrize("arguments", [WHOLE, WHOLE[:-1]])
-async def test_a_call_that_stops_short_is_asked_for_once_more_unstreamed(arguments):
+@pytest.mark.parametrize(("arguments", "repeats"), [(WHOLE, 1), (WHOLE[:-1], 2)])
+async def test_a_call_that_stops_short_is_asked_for_again_unstreamed(arguments, repeats):
     whole = said(None, "tool_calls", tool_calls=[call(arguments)])
     async with engine_on(stream_of(call(WHOLE[:12])), whole) as (engine, mock):
         assert calls_of(await ask_with_tools(engine)) == [call(arguments)]
-    assert [chat["stream"] for chat in mock.chats] == [True, False]
+    assert [chat["stream"] for chat in mock.chats] == [True] + [False] * repeats
 
 
-@pytest.mark.parametrize("made", [call(WHOLE), call("", "look"), call("{'text': 1}")])
+@pytest.mark.parametrize("made", [call(WHOLE), call("{}", "look"), call("{'text': 1}")])
 async def test_a_call_that_the_model_ended_is_kept_as_it_is(made):
     async with engine_on(stream_of(made)) as (engine, mock):
         result = await ask_with_tools(engine, max_tokens=6)
@@ -69,3 +71,111 @@ async def test_arguments_that_come_as_an_object_and_calls_with_no_id_are_put_rig
         first, second = calls_of(await ask(engine))
     assert json.loads(first["function"]["arguments"]) == {"text": "é"}
     assert first["id"] != second["id"]
+
+
+def reply_of(*calls):
+    return said(None, "tool_calls", tool_calls=list(calls))
+
+
+@pytest.mark.parametrize("cut", [[WHOLE[:9]], [""], [WHOLE, WHOLE[:1]], [WHOLE[:9], WHOLE]])
+async def test_an_unstreamed_call_that_stops_short_is_asked_for_again(cut):
+    cut = reply_of(*map(call, cut))
+    async with engine_on(cut, cut, reply_of(call(WHOLE))) as (engine, _):
+        result = await ask(engine, json.dumps({"tools": TOOLS}).encode())
+    assert calls_of(result) == [call(WHOLE)]
+
+
+async def test_a_stream_that_ends_between_two_calls_is_not_committed():
+    async with engine_on(streamed(delta(tool_calls=[call(WHOLE)]), DONE)) as (engine, _):
+        assert failure(await ask_with_tools(engine)) == ("EngineError", Retry.COUNTED)
+
+
+@pytest.mark.parametrize("arguments", ["", " ", None])
+async def test_a_call_with_no_arguments_gets_an_empty_object(arguments):
+    async with engine_on(stream_of(call(arguments, "look"))) as (engine, mock):
+        assert calls_of(await ask_with_tools(engine)) == [call("{}", "look")]
+    assert len(mock.chats) == 1
+
+
+def pieces_of(calls, rng):
+    """A stream of these calls in one of the styles that servers have, drawn at random."""
+    index = rng.choice([lambda n: n, lambda n: 0, lambda n: None])
+    ids = rng.choice([lambda n: f"c{n}", lambda n: "", lambda n: None, lambda n: "same"])
+    repeats_name, repeats_id = rng.random() < 0.3, rng.random() < 0.3
+    for n, (name, arguments) in enumerate(calls):
+        cuts = sorted(rng.randint(0, len(arguments)) for _ in range(rng.randrange(3)))
+        for at, (start, end) in enumerate(zip([0, *cuts], [*cuts, None], strict=True)):
+            function = {"name": name if repeats_name or not at else None}
+            function["arguments"] = arguments[start:end]
+            id = ids(n) if repeats_id or not at else None
+            yield {"index": index(n), "id": id, "function": function}
+
+
+async def test_streamed_calls_neither_merge_nor_split_in_any_style():
+    async with engine_on() as (engine, mock):
+        for seed in range(400):
+            rng = Random(seed)
+            choices = [("write", WHOLE), ("write", '{"text": "{"}'), ("look", "{}")]
+            calls = rng.choices(choices, k=rng.randint(1, 3))
+            chunks = [delta(tool_calls=[piece]) for piece in pieces_of(calls, rng)]
+            whole = reply_of(*(call(arguments, name) for name, arguments in calls))
+            mock.answers = [streamed(*chunks, delta("tool_calls"), DONE), whole]
+            got = calls_of(await ask_with_tools(engine))
+            assert [tuple(each["function"].values()) for each in got] == calls, seed
+            assert len({each["id"] for each in got}) == len(calls), seed
+
+
+def piece(id, name, arguments, index=0):
+    return {"index": index, "id": id, "function": {"name": name, "arguments": arguments}}
+
+
+PLAIN_STREAMS = {
+    "two names": ([piece("", "look", ""), piece("", "write", WHOLE)], ["look", "write"]),
+    "one name twice": ([piece("", "write", WHOLE)] * 2, ["write", "write"]),
+    "a name in halves": ([piece("a", "wr", ""), piece(None, "ite", WHOLE)], ["write"]),
+    "a new id in each piece": ([piece("a", "write", "{"), piece("b", None, WHOLE[1:])], ["write"]),
+    "interleaved by id": (
+        [piece(id, "write", "{") for id in "ab"] + [piece(id, None, WHOLE[1:]) for id in "ab"],
+        ["write", "write"],
+    ),
+}
+
+
+@pytest.mark.parametrize(("pieces", "names"), PLAIN_STREAMS.values(), ids=PLAIN_STREAMS)
+async def test_a_stream_with_one_meaning_is_not_asked_for_again(pieces, names):
+    chunks = [delta(tool_calls=[each]) for each in pieces]
+    async with engine_on(streamed(*chunks, delta("tool_calls"))) as (engine, mock):
+        got = calls_of(await ask_with_tools(engine))
+    expected = [(name, WHOLE if name == "write" else "{}") for name in names]
+    assert ([tuple(each["function"].values()) for each in got], len(mock.chats)) == (expected, 1)
+
+
+def ask_after(engine, made, **fields):
+    chat = [HELLO, {"role": "assistant", "content": None, "tool_calls": [made], **fields}, HELLO]
+    return engine.complete(Completion("chat", [json.dumps(m).encode() for m in chat], b"{}"))
+
+
+@pytest.mark.parametrize("status", [400, 422, 500])
+@pytest.mark.parametrize("arguments", ["", None, '{"text": ', "[1]", "{'a': 1}", "{}{}", "null"])
+async def test_malformed_arguments_in_the_history_are_repaired_once_refused(arguments, status):
+    async with engine_on((status, "cannot parse"), said()) as (engine, mock):
+        assert json.loads((await ask_after(engine, call(arguments))).value)["content"] == "hello"
+    first, second = (chat["messages"][1]["tool_calls"][0] for chat in mock.chats)
+    assert first == call(arguments)
+    shown = {"malformed_arguments": arguments} if arguments else {}
+    assert json.loads(second["function"]["arguments"]) == shown
+
+
+async def test_a_name_or_a_field_that_the_server_refuses_is_repaired():
+    refusals = (400, "function.name does not match"), (400, "property 'seal' is unsupported")
+    async with engine_on(*refusals, said()) as (engine, mock):
+        await ask_after(engine, call("{}", "a.b<|c|>") | {"seal": 1}, seal=1, kept=2)
+    expected = {"role": "assistant", "content": None, "tool_calls": [call("{}", "a_b__c__")]}
+    assert mock.chats[-1]["messages"][1] == expected | {"kept": 2}
+
+
+@pytest.mark.parametrize(("arguments", "requests"), [("{}", 1), ("{", 2)])
+async def test_a_refusal_with_another_cause_is_final(arguments, requests):
+    async with engine_on((400, "temperature is too high")) as (engine, mock):
+        assert failure(await ask_after(engine, call(arguments))) == ("BadRequest", Retry.NEVER)
+    assert len(mock.chats) == requests

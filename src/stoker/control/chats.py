@@ -15,7 +15,7 @@ _BYTES_MIN = 8 * MIB
 _BYTES_PER_CACHE_TOKEN = 10
 """About two and a half times the text that the engine can cache."""
 _ENTRY_BYTES = 512
-_REPLY_OPTIONS = ("max_completion_tokens", "min_tokens", "n", "response_format")
+_REPLY_OPTIONS = ("max_completion_tokens", "min_tokens", "n", "prediction", "response_format")
 
 
 @dataclass(slots=True, eq=False)
@@ -51,7 +51,7 @@ class Chats:
         """The whole prompt, or None if its base is not here."""
         chat = self._chats.get(prompt.chat)
         if prompt.base_count == 0:
-            transcript = Transcript()
+            transcript = Transcript(seed=prompt.base_digest)
         elif chat is None or not chat.transcript.starts_with(prompt.base_count, prompt.base_digest):
             return None
         elif chat.lent or len(chat.transcript.messages) > prompt.base_count:

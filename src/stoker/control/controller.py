@@ -11,7 +11,7 @@ from stoker.control.held import FINISHED, OFFERED, QUEUED, RUNNING, Held, fence_
 from stoker.control.mover import Mover
 from stoker.control.owners import Owners
 from stoker.policy.interface import CacheOrder, Evict, Job, Scheduler, Warm
-from stoker.protocol.moves import Answer, Offer
+from stoker.protocol.moves import COPY_ATTEMPT, Answer, Offer
 from stoker.protocol.outcomes import Result, Status
 from stoker.protocol.signals import Directive, Instance, Load
 from stoker.protocol.steps import Advise, Done, Drop, Moved, Need, Prompt, Returned, Run, Tokens
@@ -42,6 +42,8 @@ class Controller:
         self.mover = Mover(instance.name, incarnation)
         self.serving = False
         self.draining = False
+        self.refusing = False
+        """Its engine turns requests away for now, and peers can take them."""
         self._scheduler = scheduler
         self._owners = owners
         self._outbox = outbox
@@ -156,6 +158,17 @@ class Controller:
         self._scheduler.warmed(order, result, now)
         self._advance(now)
 
+    def copy(self, run: Run, turn: int) -> bool:
+        """Have a peer run a step that seems to hang here, as well. False if there is none."""
+        step, loads = self._running(run), self.mover.loads
+        if step is None or step.attempt == COPY_ATTEMPT or not loads:
+            return False
+        peers = sorted(loads, key=lambda name: (loads[name].queued + loads[name].running, name))
+        peer = peers[turn // 2 % len(peers)]
+        offer = self.mover.copy(step, peer, self._owners)
+        self._outbox.append(Send(self.mover.addresses[peer], offer))
+        return True
+
     # From peers
 
     def on_offer(self, offer: Offer, sender: str, now: float) -> None:
@@ -167,7 +180,11 @@ class Controller:
         # that it lacks the step, then take it, and the source might say that it lacks it too.
         current = self._owners.admits(run.shard, run.epoch, offer.owner)
         # A node that is cut off from the owner looks idle to its peers, and would draw their steps.
-        able = self.serving and not self.draining and self._owners.in_touch(run.shard, now)
+        able = self._takes_work and self._owners.in_touch(run.shard, now)
+        if run.attempt == COPY_ATTEMPT:
+            if current and able:
+                self.on_run(run, now)
+            return
         accepted = current and able and self._take(offer, now)
         answer = Answer(offer.source, offer.incarnation, offer.move, accepted)
         self._outbox.append(Send(sender, answer))
@@ -206,11 +223,15 @@ class Controller:
         for step in self.mover.expire(now):
             self._counters["moves_unanswered"] += 1
             self._return(step, now)
-        if self.draining or not self.serving:
+        if not self._takes_work:
             for step in [s for s in self.steps() if s.phase is QUEUED and not fence_of(s.run)]:
                 self._return(step, now)
         self._advance(now)
-        return self._scheduler.load(now) if self.serving else None
+        if not self.serving:
+            return None
+        load = self._scheduler.load(now)
+        load.refusing = self.refusing
+        return load
 
     def retire(self, now: float) -> None:
         """Give up all unfinished steps, before a new controller takes this one's place."""
@@ -219,6 +240,10 @@ class Controller:
             self._return(step, now)
 
     # The books
+
+    @property
+    def _takes_work(self) -> bool:
+        return self.serving and not (self.draining or self.refusing)
 
     def _absorbs(self, held: Held, run: Run, now: float) -> bool:
         """Whether the step that is held already answers `run`. If not, it is withdrawn."""
@@ -237,7 +262,10 @@ class Controller:
 
     def _receive(self, run: Run, now: float) -> Held | None:
         # A step that the host had to send again stays put, or a bad move could be made for ever.
-        work, movable = run.work, run.tries == 1 and not fence_of(run)
+        work, movable = (
+            run.work,
+            run.tries == 1 and run.attempt != COPY_ATTEMPT and not fence_of(run),
+        )
         if isinstance(work, Prompt):
             # A prompt that crashes engines would do so while it is warmed, and escape the blame.
             transcript = self._chats.extend(work, lend=True, warmable=run.tries <= SUSPECT_CRASHES)

@@ -1,19 +1,27 @@
 """Performs a controller's effects on one model server, and watches its health."""
 
 import asyncio
+import logging
+import re
 from collections.abc import Callable
 from functools import partial
 from math import inf
-from random import Random
 
+import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
+from stoker.context import NodeContext
 from stoker.control.blame import CLEAN, SUSPECT_CRASHES, crashed, excused, wait_s
+from stoker.control.controller import Controller
 from stoker.control.effects import Start, StartWarm
-from stoker.control.executors import Completion, Engine
+from stoker.control.executors import Completion, Engine, RemoteEngine
+from stoker.control.stalls import OVERDUE_S, STUCK_S, Silence, StallDetector
 from stoker.control.switchboard import Switchboard
-from stoker.protocol.outcomes import Result, Retry, Status, Suspicion, failed
+from stoker.protocol.outcomes import OK, Failure, Result, Retry, Suspicion, failed
 from stoker.protocol.steps import Prompt, Run
+
+log = logging.getLogger(__name__)
 
 PROBE_S = 1.0
 """How often an engine is probed while it is down, or has requests and finishes none."""
@@ -21,15 +29,37 @@ IDLE_PROBE_S = 5.0
 FAILURE_PROBE_S = 0.1
 """The least time between probes, however many requests fail."""
 WARM_TIMEOUT_S = 120.0
+IDLE_SIGN_S = 60.0
+"""How long a stuck server that has no requests left may take over a sign of work."""
+COPIES_MIN, SLOTS_PER_COPY = 2, 8
+"""These limit new copies, so that a burst of long requests does not double the load."""
+STAY_S = (2.0, 6.0)
+"""A server that came back for want of peers stays a random time, or all would leave together."""
+WARNING_S = 60.0
+"""How long a request that hung is still reported."""
+_NUMBERS = re.compile(r"\d+")
 
 
 class _Request(Struct, gc=False):
     run: Run
+    completion: Completion
     reply: asyncio.Future[Result]
     suspicion: Suspicion
     began_s: float
     sent_s: float
+    silence: Silence
     waited_s: float = 0.0
+    copy: asyncio.Future[Result] | None = None
+    """The same request, sent again to this server."""
+
+    @property
+    def may_be_copied(self) -> bool:
+        return self.suspicion.crashes < SUSPECT_CRASHES
+
+    def cancel(self) -> None:
+        self.reply.cancel()
+        if self.copy is not None:
+            self.copy.cancel()
 
 
 class EngineDriver:
@@ -43,23 +73,31 @@ class EngineDriver:
         tasks: asyncio.TaskGroup,
         flush: Callable[[], None],
         changed: Callable[[str], None],
-        rng: Random,
+        ctx: NodeContext,
     ) -> None:
         self.engine = engine
+        self._remote = engine if isinstance(engine, RemoteEngine) else None
         self._name = name
         self._board = board
         self._tasks = tasks
         self._flush = flush
         self._changed = changed
-        self._rng = rng
+        self._rng = ctx.rng
+        self._warnings, self._topic = ctx.warnings, f"engine {name}"
         self._now = asyncio.get_running_loop().time
         self._requests: dict[str, _Request] = {}
+        """Oldest first."""
         self._trial = asyncio.Lock()
         """Held while a suspect is with the engine."""
         self._tried_s = -inf
         """When one last went down with it."""
         self._doubted = asyncio.Event()
-        self._answered_s = self._probed_s = -inf
+        self._stalls = StallDetector()
+        self._sign: asyncio.Task[None] | None = None
+        self._up = False
+        self._probed_s = self._stays_until_s = self._hung_s = -inf
+
+    # Requests
 
     def start(self, start: Start) -> None:
         run, prompt = start.run, start.run.work
@@ -67,24 +105,30 @@ class EngineDriver:
         on_text = partial(self._on_text, run) if prompt.stream else None
         completion = Completion(
             prompt.chat, start.messages, prompt.options, start.priority, prompt.cache_salt,
-            run.timeout_s, on_text, prompt.salt_optional,
+            run.timeout_s, on_text, prompt.salt_optional, on_text and partial(on_text, ""),
         )  # fmt: skip
         suspicion, now = prompt.suspicion or CLEAN, self._now()
         if suspicion.crashes < SUSPECT_CRASHES:
             reply, sent_s = self.engine.complete(completion), now
+            self._stalls.on_sent(now)
         else:
             reply, sent_s = self._try_suspect(run, completion), inf
         if not isinstance(reply, asyncio.Future):
             reply = asyncio.ensure_future(reply)
         reply.add_done_callback(partial(self._on_reply, run))
-        self._requests[run.key] = _Request(run, reply, suspicion, now, sent_s)
+        request = _Request(run, completion, reply, suspicion, now, sent_s, Silence(sent_s))
+        self._requests[run.key] = request
 
     def abort(self, run: Run) -> None:
-        self._requests.pop(run.key).reply.cancel()
+        request = self._requests.pop(run.key)
+        request.cancel()
+        if request.silence.copies:
+            self._hung_s = self._now()
+            self._stalls.on_lost(request.silence, self._hung_s)
 
     def stop(self) -> None:
         while self._requests:
-            self._requests.popitem()[1].reply.cancel()
+            self._requests.popitem()[1].cancel()
 
     def warm(self, start: StartWarm) -> None:
         self._tasks.create_task(self._warm(start))
@@ -97,29 +141,50 @@ class EngineDriver:
         async with self._trial:
             if await self.engine.describe() is None:
                 return self._down()
-            request.sent_s = self._now()
+            request.sent_s = request.silence.since_s = self._now()
+            self._stalls.on_sent(request.sent_s)
             return await self.engine.complete(completion)
 
     def _on_reply(self, run: Run, reply: asyncio.Future[Result]) -> None:
         request = self._requests.get(run.key)
-        if request is None or request.reply is not reply or reply.cancelled():
+        if request is None or reply.cancelled():
             return
-        del self._requests[run.key]
         try:
+            if reply is request.copy and reply.result().status is OK:
+                self._hung_s, request.silence.since_s = self._now(), request.silence.copied_s
+            elif reply is not request.reply:
+                return
+            del self._requests[run.key]
+            if request.copy is not None:
+                request.cancel()
             self._finish(request, reply.result())
         except Exception as error:
             self._tasks.create_task(_fail_node(error))
 
     def _finish(self, request: _Request, result: Result) -> None:
-        now = self._now()
-        if result.status is Status.OK:
-            self._answered_s = now
-        elif result.retry is Retry.FREE:
+        now, controller = self._now(), self._board.controllers[self._name]
+        if result.status is OK:
+            self._stalls.on_output(request.silence, bool(self._requests), now)
+        else:
+            result = self._on_failure(request, result, controller, now)
+        controller.on_finished(request.run, result, now)
+        self._flush()
+
+    def _on_failure(
+        self, request: _Request, result: Result, controller: Controller, now: float
+    ) -> Result:
+        kind = msgspec.json.decode(result.value, type=Failure).kind
+        if kind != "Timeout" and not self._requests:
+            self._stalls.on_idle()
+        if self._remote is not None and self._up:
+            self._choose_part(controller, now)
+            if kind == "QuotaSpent" and controller.refusing:  # Another server may have credit.
+                result.retry = Retry.FREE
+        if result.retry is Retry.FREE:
             self._doubted.set()
             if result.suspicion is not None:
-                result = self._judge(request, result, now)
-        self._board.controllers[self._name].on_finished(request.run, result, now)
-        self._flush()
+                return self._judge(request, result, now)
+        return result
 
     def _judge(self, request: _Request, result: Result, now: float) -> Result:
         if request.sent_s <= now:
@@ -137,9 +202,11 @@ class EngineDriver:
         return result
 
     def _on_text(self, run: Run, text: str) -> None:
-        self._answered_s = self._now()
-        self._board.controllers[self._name].on_text(run, text)
-        self._flush()
+        if (request := self._requests.get(run.key)) is not None:
+            self._stalls.on_output(request.silence, True, self._now())
+        if text:
+            self._board.controllers[self._name].on_text(run, text)
+            self._flush()
 
     async def _warm(self, start: StartWarm) -> None:
         controller, prompt, began_s = self._board.controllers[self._name], start.prompt, self._now()
@@ -152,16 +219,27 @@ class EngineDriver:
             )  # fmt: skip
             result = await self.engine.complete(completion)
         now = self._now()
+        if result.status is OK:
+            self._stalls.on_sign(now)
         result.timing.service_s = now - began_s
         controller.on_warmed(start.order, result, now)
         self._flush()
 
+    # Health
+
     def tick(self, now: float) -> None:
         """A reply is proof of health, so an engine that keeps answering is never probed."""
         controller = self._board.controllers.get(self._name)
-        idle = controller is not None and controller.serving and not self._requests
-        if now - max(self._probed_s, self._answered_s) >= (IDLE_PROBE_S if idle else PROBE_S):
+        idle = self._up and not self._requests
+        quiet_s = now - max(self._probed_s, self._stalls.answered_s)
+        if quiet_s >= (IDLE_PROBE_S if idle else PROBE_S):
             self._doubted.set()
+        if self._remote is not None:
+            overdue = []
+            if self._up and controller is not None:
+                overdue = self._look_for_stalls(self._remote, controller, now)
+                self._choose_part(controller, now)
+            self._warn(self._remote, overdue, now)
 
     async def watch(self) -> None:
         while True:
@@ -173,23 +251,122 @@ class EngineDriver:
 
     async def _probe(self, began_s: float) -> None:
         instance = await self.engine.describe()
-        controller = self._board.controllers.get(self._name)
-        serving = instance is not None or self._answered_s > began_s
+        controller = old = self._board.controllers.get(self._name)
+        up = instance is not None or self._stalls.answered_s > began_s
         if instance is not None:
             controller = self._board.equip(instance, self._now())
             self._flush()
-        if controller is not None and controller.serving != serving:
-            controller.serving = serving
-            if not serving:
+        if controller is not None and (self._up != up or controller is not old):
+            controller.serving = self._up = up
+            if not up:
                 self._give_up_requests()
+                self._stalls.on_down()
             self._changed(self._name)
 
     def _give_up_requests(self) -> None:
         """Their connections may stay silent long after the engine is back. A host that is cut off
         too would never recall them."""
         for request in sorted(self._requests.values(), key=lambda request: request.sent_s):
-            self.abort(request.run)
-            self._finish(request, self._down())
+            if self._requests.get(request.run.key) is request:
+                self._requests.pop(request.run.key).cancel()
+                self._finish(request, self._down())
+
+    def _choose_part(self, controller: Controller, now: float) -> None:
+        """Leave the work to peers while the server is stuck or refuses it, if there are any.
+
+        Hosts send a stuck server's steps elsewhere, and leave it those of one that only refuses.
+        """
+        assert self._remote is not None
+        stuck, shunned = self._stalls.stuck(now), self._remote.shunned(now)
+        was = controller.serving, controller.refusing
+        if not (stuck or shunned) and was == (True, False):
+            return
+        peers = controller.mover.loads.values()
+        if not peers and was != (True, False):
+            self._stays_until_s = now + self._rng.uniform(*STAY_S)
+        may_leave = bool(peers) and now >= self._stays_until_s
+        if stuck and controller.serving and not self._stalls.benched(now):
+            # In a fleet that is full of long requests, every server is silent.
+            stuck = any(not load.queued for load in peers)
+        controller.serving, controller.refusing = not (stuck and may_leave), shunned and may_leave
+        if was != (controller.serving, controller.refusing):
+            self._changed(self._name)
+
+    def _look_for_stalls(
+        self, remote: RemoteEngine, controller: Controller, now: float
+    ) -> list[_Request]:
+        """Returns the requests that are overdue."""
+        stalls, requests = self._stalls, self._requests
+        if stalls.wants_sign(bool(requests), now) and self._sign is None:
+            self._sign = self._tasks.create_task(self._ask_for_sign(remote))
+        oldest = next(iter(requests.values()), None)
+        if oldest is None or now - oldest.began_s < OVERDUE_S:
+            return []
+        if stalls.gives_up(oldest.began_s, now):
+            self._give_up_requests()
+        patience_s = stalls.patience_s(now)
+        overdue = [each for each in requests.values() if now - each.silence.since_s >= patience_s]
+        if controller.serving:
+            most = max(COPIES_MIN, controller.instance.slots // SLOTS_PER_COPY)
+            fresh = sum(now - each.silence.copied_s < patience_s for each in overdue)
+            due = [each for each in overdue if each.may_be_copied and stalls.due(each.silence, now)]
+            for request in sorted(due, key=lambda each: each.silence.copies)[
+                : max(most - fresh, 0)
+            ]:
+                self._copy(request, controller, now)
+        return overdue
+
+    async def _ask_for_sign(self, remote: RemoteEngine) -> None:
+        try:
+            async with asyncio.timeout(STUCK_S if self._requests else IDLE_SIGN_S):
+                while not await remote.shows_work():  # noqa: ASYNC110
+                    await asyncio.sleep(PROBE_S)
+        except TimeoutError:
+            self._board.counters["signs_missed"] += 1
+        else:
+            self._stalls.on_sign(self._now())
+        finally:
+            self._sign = None
+
+    def _copy(self, request: _Request, controller: Controller, now: float) -> None:
+        """To a peer and to this server by turns, since the server or mere luck may be to blame."""
+        silence, silent = request.silence, self._stalls.silent(now)
+        if not (
+            (silent or silence.copies % 2 == 0) and controller.copy(request.run, silence.copies)
+        ):
+            if silent:
+                return
+            if request.copy is not None:
+                request.copy.cancel()
+            completion = replace(request.completion, on_text=None, on_progress=None)
+            request.copy = asyncio.ensure_future(self.engine.complete(completion))
+            request.copy.add_done_callback(partial(self._on_reply, request.run))
+        silence.copies, silence.copied_s = silence.copies + 1, now
+        self._board.counters["requests_copied"] += 1
+
+    def _warn(self, remote: RemoteEngine, overdue: list[_Request], now: float) -> None:
+        if trouble := remote.trouble(now) or self._stall_in_words(overdue, now):
+            warning = f"The model server {self._name} {trouble}"
+            if _NUMBERS.sub("", warning) != _NUMBERS.sub("", self._warnings.get(self._topic, "")):
+                log.warning("%s", warning)
+            self._warnings[self._topic] = warning
+        else:
+            self._warnings.pop(self._topic, None)
+
+    def _stall_in_words(self, overdue: list[_Request], now: float) -> str:
+        if self._stalls.stuck(now):
+            left = not self._board.controllers[self._name].serving
+            more = " Its work goes to other servers." if left else ""
+            return f"answers probes but shows no work, so it may be hung.{more}"
+        if overdue:
+            longest_s = now - min(request.silence.since_s for request in overdue)
+            return (
+                f"has been silent on {len(overdue)} of its requests, for up to {longest_s:.0f} s. "
+                "They may be hung, so they are also being sent again."
+            )
+        if now - self._hung_s < WARNING_S:
+            return "seems to have hung on a request in the last minute, which was sent again."
+        return ""
 
 
 async def _fail_node(error: Exception) -> None:

@@ -1,7 +1,7 @@
 """What a local controller needs of the thing that it controls."""
 
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Protocol
+from typing import Protocol, runtime_checkable
 
 from msgspec import Struct
 
@@ -21,6 +21,8 @@ class Completion(Struct, frozen=True):
     on_text: Callable[[str], None] | None = None
     """Stream the reply, and pass each piece here."""
     salt_optional: bool = False
+    on_progress: Callable[[], None] | None = None
+    """Called for a piece of a stream that is not text, such as reasoning."""
 
 
 class Engine(Protocol):
@@ -37,6 +39,20 @@ class Engine(Protocol):
         """Pass on what the engine understands, in order, without waiting."""
 
     async def close(self) -> None: ...
+
+
+@runtime_checkable
+class RemoteEngine(Protocol):
+    """What an engine in another process adds, since it can hang or turn requests away."""
+
+    async def shows_work(self) -> bool:
+        """Ask what it can answer only by working. False, or no answer: it may be stuck."""
+
+    def shunned(self, now: float) -> bool:
+        """Whether it has asked to be left alone, keeps refusing requests, or has no quota."""
+
+    def trouble(self, now: float) -> str:
+        """What is wrong, to follow its name in a sentence. Empty if nothing is known to be."""
 
 
 class SandboxListener(Protocol):

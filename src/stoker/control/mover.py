@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from stoker.control.held import OFFERED, Held
 from stoker.control.owners import Owners
-from stoker.protocol.moves import Answer, Offer
+from stoker.protocol.moves import COPY_ATTEMPT, Answer, Offer
 from stoker.protocol.signals import Load
 from stoker.protocol.steps import Prompt
 
@@ -37,21 +37,34 @@ class Mover:
                 del table[name]
 
     def on_load(self, load: Load, now: float) -> None:
-        if now >= self._shunned_until_s.get(load.instance, now):
+        if load.refusing:
+            self.loads.pop(load.instance, None)
+        elif now >= self._shunned_until_s.get(load.instance, now):
             self.loads[load.instance] = load
 
     def offer(self, step: Held, peer: str, owners: Owners, now: float) -> Offer:
-        self._clock += 1
-        step.phase, step.move, step.since_s = OFFERED, self._clock, now
+        offer = self._write(step, peer, owners, now - step.arrived_s)
+        step.phase, step.move, step.since_s = OFFERED, offer.move, now
         self.open[step.move] = (step, peer)
+        return offer
+
+    def copy(self, step: Held, peer: str, owners: Owners) -> Offer:
+        offer = self._write(step, peer, owners, 0.0)
+        assert isinstance(offer.run.work, Prompt)
+        offer.run.attempt, offer.run.work.stream = COPY_ATTEMPT, False
+        return offer
+
+    def _write(self, step: Held, peer: str, owners: Owners, queued_s: float) -> Offer:
+        self._clock += 1
         run, work = step.run, step.run.work
         if isinstance(work, Prompt):
             assert step.transcript is not None
-            work = replace(work, base_count=0, base_digest=0, messages=step.transcript.messages[:])
+            seed, messages = step.transcript.digests[0], step.transcript.messages[:]
+            work = replace(work, base_count=0, base_digest=seed, messages=messages)
         epoch, owner = owners.epochs[run.shard], owners.addresses[run.shard]
         run = replace(run, instance=peer, epoch=epoch, attempt=step.attempt, work=work)
-        queued_s = now - step.arrived_s
-        return Offer(self._name, self._incarnation, step.move, owner, run, queued_s, step.moves + 1)
+        moves = step.moves + 1
+        return Offer(self._name, self._incarnation, self._clock, owner, run, queued_s, moves)
 
     def is_new(self, offer: Offer) -> bool:
         """Each offer is answered at most once, or a copy of a declined one might be accepted.

@@ -72,7 +72,7 @@ class InstanceNode:
     async def _start(self, tasks: asyncio.TaskGroup) -> None:
         for name, engine in self._engines.items():
             driver = self._drivers[name] = EngineDriver(
-                name, engine, self.board, tasks, self._flush, self._on_health, self._ctx.rng
+                name, engine, self.board, tasks, self._flush, self._on_health, self._ctx
             )
             tasks.create_task(driver.watch())
         if self._sandboxes is not None:

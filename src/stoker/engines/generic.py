@@ -1,10 +1,10 @@
 """The adapter for any server of the OpenAI chat API. The other adapters extend it."""
 
 import asyncio
-import logging
 import os
 import re
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -12,10 +12,10 @@ from yarl import URL
 
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
+from stoker.engines.backoff import Backoff
 from stoker.engines.calls import Call
 from stoker.engines.failures import MESSAGE_CHARS_MAX, UNAUTHORIZED, EngineError, from_status
 from stoker.engines.http import Exchange, HttpClient, ReplyTooLarge
-from stoker.engines.pulse import Pulse
 from stoker.engines.turns import ALTERNATES, join_turns
 from stoker.errors import ConfigError
 from stoker.policy.interface import Evict, Rank
@@ -23,9 +23,10 @@ from stoker.protocol.outcomes import Result, failed
 from stoker.protocol.signals import Instance
 
 PROBE_TIMEOUT_S = 5.0
+DEATH_CHECK_S = 2.0
+_ONE_TOKEN = {"messages": [{"role": "user", "content": "hi"}], "max_tokens": 1, "stream": False}
 
 T = TypeVar("T")
-log = logging.getLogger(__name__)
 
 
 class Cache(NamedTuple):
@@ -44,6 +45,8 @@ class OpenAIEngine:
     takes_salt: bool | None = False
     """Whether `cache_salt` keeps one tenant's cache from another's. None: its version is unknown,
     so it gets salts, and may ignore them."""
+    dead_statuses: tuple[int, ...] = (503,)
+    """What `/health` says once the engine behind it has died."""
     known_quirks: tuple[str, ...] = (ALTERNATES,)
     """Refusals that `send` can avoid, each named by the words that it holds."""
 
@@ -60,7 +63,8 @@ class OpenAIEngine:
         self._trouble = ""
         self.quirks: frozenset[str] = frozenset()
         """Those that its refusals have shown."""
-        self.pulse = Pulse(self._shows_work)
+        self.backoff = Backoff()
+        self._died = False
 
     async def describe(self) -> Instance | None:
         config = self._config
@@ -70,11 +74,7 @@ class OpenAIEngine:
                 cache = self._cache = self._cache or await self._read_cache()
         except (EngineError, ReplyTooLarge, OSError) as error:
             self._cache = None
-            self.pulse.went_down()
-            self._complain(error)
-            return None
-        if self.pulse.stuck():
-            self._complain(TimeoutError("it answers probes, but has stopped generating"))
+            self._trouble = f"cannot serve, and gets no work ({self.explain(error)})."
             return None
         self._trouble = ""
         tokens = config.cache_tokens or cache.tokens
@@ -84,18 +84,20 @@ class OpenAIEngine:
 
     def complete(self, completion: Completion) -> asyncio.Future[Result]:
         call = Call()
+        now = call.get_loop().time()
         if completion.cache_salt and self.takes_salt is False and not completion.salt_optional:
             needs = "this tenant's private cache needs vLLM 0.9 or SGLang 0.5.11, or newer"
             call.set_result(failed("NoPrivateCache", f"{self._config.name}: {needs}"))
+        elif now < self.backoff.until_s:
+            call.set_result(self.backoff.refusal())
         else:
-            call.start(self, completion)
+            call.start(self, completion, now)
         return call
 
     def order(self, orders: Sequence[Rank | Evict]) -> None:
         """The standard API has no say over the cache."""
 
     async def close(self) -> None:
-        await self.pulse.close()
         self._http.close()
 
     def send(
@@ -124,23 +126,53 @@ class OpenAIEngine:
             said = said.replace(self._key, "[key]")
         return f"{self._config.name}: {said[:MESSAGE_CHARS_MAX]}"
 
-    def _complain(self, error: Exception) -> None:
-        if (trouble := self.explain(error)) != self._trouble:
-            log.warning("model server cannot serve: %s", trouble)
-            self._trouble = trouble
+    def shunned(self, now: float) -> bool:
+        return now < self.backoff.shunned_until_s
 
-    async def _shows_work(self) -> bool:
+    def trouble(self, now: float) -> str:
+        return self._trouble or self.backoff.trouble(now)
+
+    async def shows_work(self) -> bool:
+        """A request for one token may be billed, or wait for a slot, so it is the last resort."""
         try:
-            return await self._works()
+            with suppress(EngineError):
+                if (works := await self._works()) is not None:
+                    return works
+            if asyncio.get_running_loop().time() >= self.backoff.until_s:
+                await self._ask_for_a_token()
         except (EngineError, ReplyTooLarge):
-            return True  # This server will not say.
+            pass  # This server will not say.
+        except OSError:
+            return False
+        return True
+
+    async def _ask_for_a_token(self) -> None:
+        try:
+            await self._call("v1/chat/completions", {"model": self._model, **_ONE_TOKEN})
+        except EngineError as error:
+            if error.wait_s:
+                now = asyncio.get_running_loop().time()
+                self.backoff.refused(error.kind, self.explain(error), error.wait_s, now)
+
+    async def has_died(self) -> bool:
+        """Whatever the adapter, the server may be a vLLM, whose list of models outlives it."""
+        try:
+            async with asyncio.timeout(DEATH_CHECK_S):
+                self._died = (await self._http.request(b"health")).status in self.dead_statuses
+        except (TimeoutError, ReplyTooLarge):
+            return False
+        except OSError as error:
+            return isinstance(error, ConnectionRefusedError)
+        return self._died
 
     async def _check_health(self) -> None:
+        if self._died and await self.has_died():
+            raise ConnectionError("its engine has died")
         await self._call("v1/models")
 
-    async def _works(self) -> bool:
-        """False, or no answer: its scheduler may be stuck. The standard API cannot tell."""
-        return True
+    async def _works(self) -> bool | None:
+        """Whether its scheduler runs, as the engine's own pages tell. None: they do not."""
+        return None
 
     async def _read_cache(self) -> Cache:
         """Asked each time that the server comes up."""
@@ -168,6 +200,12 @@ class OpenAIEngine:
             if error.kind == UNAUTHORIZED:
                 raise
             return None
+
+
+def int32(priority: int) -> int:
+    """Priorities rise with time, so they wrap round. That reorders the requests of one moment in
+    over a year, where a limit would make all later ones equal."""
+    return (priority + 2**31) % 2**32 - 2**31
 
 
 def at_least(version: str, release: tuple[int, int, int]) -> bool | None:

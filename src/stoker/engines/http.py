@@ -26,6 +26,7 @@ STREAM_BYTES_MAX = 8 * limits.VALUE_BYTES_MAX
 _TCP_PROBES = {"TCP_KEEPIDLE": 5, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 3, "TCP_USER_TIMEOUT": 11_000}
 """A server whose machine lost power says nothing, as one that is thinking does. With these the
 kernel tells them apart in about 11 s."""
+_WAIT_HEADERS = (b"retry-after", b"retry-after-ms", b"date")
 
 Listener = Callable[[bytes], None]
 
@@ -41,6 +42,8 @@ class Response(Struct, gc=False):
     status: int
     body: bytes | None
     """None: it was an event stream, and the listener has had it."""
+    headers: dict[bytes, bytes] = {}
+    """Of a refusal, those that say when to try again, by their names in lower case."""
 
 
 class Exchange(Struct, eq=False):
@@ -72,6 +75,7 @@ class _Connection(asyncio.Protocol):
         self._now = asyncio.get_running_loop().time
         self._exchange: Exchange | None = None
         self._pieces: list[bytes] = []
+        self._headers: dict[bytes, bytes] = {}
         self.on_body = self._pieces.append
         self._parser = httptools.HttpResponseParser(self)
         self._status = self._received = 0
@@ -81,6 +85,8 @@ class _Connection(asyncio.Protocol):
         self._exchange, exchange.connection, exchange.sent = exchange, self, True
         self._status = self._received = 0
         self._events = self._framed = self._complete = False
+        if self._headers:
+            self._headers = {}
         self.transport.writelines(pieces)
 
     def end(self, reusable: bool) -> None:
@@ -124,7 +130,7 @@ class _Connection(asyncio.Protocol):
         if exchange := self._exchange:
             outcome: Response | Exception
             if self._status >= 200 and not self._framed and error is None:
-                outcome = Response(self._status, None if self._events else b"".join(self._pieces))
+                outcome = self._response()
             else:
                 outcome = ConnectionResetError("the connection closed before the reply")
             self.end(reusable=False)
@@ -140,6 +146,8 @@ class _Connection(asyncio.Protocol):
             self._events = value.lower().startswith(b"text/event-stream")
         elif name in (b"content-length", b"transfer-encoding"):
             self._framed = True
+        elif name in _WAIT_HEADERS and self._parser.get_status_code() != 200:
+            self._headers = self._headers | {name: value}
 
     def on_headers_complete(self) -> None:
         self._status = self._parser.get_status_code()
@@ -160,9 +168,11 @@ class _Connection(asyncio.Protocol):
             piece = b"".join(self._pieces)
             self._pieces.clear()
             listener(piece)
-        if not self._complete:
-            return None
-        return Response(self._status, None if self._events else b"".join(self._pieces))
+        return self._response() if self._complete else None
+
+    def _response(self) -> Response:
+        body = None if self._events else b"".join(self._pieces)
+        return Response(self._status, body, self._headers)
 
 
 class HttpClient:

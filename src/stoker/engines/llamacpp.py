@@ -19,7 +19,7 @@ class LlamaCppEngine(OpenAIEngine):
     async def _check_health(self) -> None:
         await self._call("health")
 
-    async def _works(self) -> bool:
+    async def _works(self) -> bool | None:
         """Unlike `/health`, this page is made by the loop that generates."""
         await self._call("slots")
         return True

@@ -1,52 +1,48 @@
 """Reads the OpenAI chat API's replies, whole or streamed, into one assistant message."""
 
-from collections.abc import Callable
+import json
 from typing import Any
 
 import msgspec
 from msgspec import Struct
 
 from stoker import limits
+from stoker.control.executors import Completion
+from stoker.engines.deltas import Fields, join_fields
+from stoker.engines.endings import LENGTH, STOP, TOOL_CALLS, WHOLE, check_ending, meaning_of
 from stoker.engines.failures import (
     BAD_REPLY,
     BAD_REQUEST,
     BROKEN_STREAM,
+    EMPTY_REPLY,
+    ENGINE_ERROR,
     EngineError,
+    from_error,
     from_status,
 )
 from stoker.engines.http import ReplyTooLarge
-from stoker.engines.toolcalls import Piece, ToolCalls, used_up
-from stoker.protocol.outcomes import Result, Retry, Status, Timing
+from stoker.engines.toolcalls import ToolCalls
+from stoker.protocol.outcomes import OK, Result, Retry, Timing
+from stoker.protocol.replies import mend, text_of, token_limit
 
 BYTES_PER_TOKEN_GUESS = 4
 
-_TEXT_FIELDS = ("content", "refusal", "reasoning", "reasoning_content")
-_INTERRUPTED = {
-    "abort": Retry.FREE,
-    "cancelled": Retry.FREE,
-    "insufficient_system_resource": Retry.FREE,
-    "error": Retry.COUNTED,
-    "time_limit": Retry.COUNTED,
-}
-"""The finish reasons with which servers hand over a reply that the model had not ended."""
-_TOOL_CALLS_ENDED = ("", "stop", "tool_calls")
-
-
-class _Message(Struct, gc=False):
-    content: str | None = None
-    refusal: str | None = None
-    reasoning: str | None = None
-    reasoning_content: str | None = None
-    tool_calls: list[Piece] | None = None
-    function_call: Any = None
-    audio: Any = None
+_NOTHING: tuple[object, ...] = (None, "", [], {})
+_NOT_KEPT = frozenset({"role", "index", "token_id", "tool_calls", "function_call"})
+_KEPT_EMPTY = ("reasoning_content", "")
+"""DeepSeek refuses a tool call that comes back without this field, even an empty one."""
 
 
 class _Choice(Struct, gc=False):
-    index: int = 0
-    message: _Message | None = None
-    delta: _Message | None = None
+    index: int | None = 0
+    message: Fields | None = None
+    delta: Fields | None = None
     finish_reason: str | None = None
+    native_finish_reason: Any = None
+    """The word that a proxy, such as OpenRouter, had from the provider."""
+    stop_reason: Any = None
+    """The same, or the stop string that matched."""
+    error: Any = None
 
 
 class _Details(Struct, gc=False):
@@ -56,6 +52,7 @@ class _Details(Struct, gc=False):
 class _Usage(Struct, gc=False):
     prompt_tokens: int | None = None
     completion_tokens: int | None = None
+    total_tokens: int | None = None
     prompt_tokens_details: _Details | None = None
 
 
@@ -76,25 +73,48 @@ class _Body(Struct, gc=False):
 _decode_body = msgspec.json.Decoder(_Body | None).decode
 
 
+def _decode_halves(encoded: bytes) -> _Body | None:
+    """Servers that count in UTF-16 split an emoji between chunks, and msgspec refuses a half."""
+    try:
+        body: _Body | None = msgspec.convert(json.loads(encoded), _Body | None)
+    except (ValueError, RecursionError, msgspec.ValidationError) as error:
+        raise EngineError(BAD_REPLY, f"unreadable reply: {error}", Retry.COUNTED) from None
+    return body
+
+
 class Reply(Struct, eq=False):
     """Fed a whole response, or a stream in any pieces. Each method may raise `EngineError`."""
 
-    _on_text: Callable[[str], None] | None
+    _completion: Completion
+    in_doubt: bool = False
+    """Set by `result`: the reason that it gives for its end may hide another."""
     _rest: bytes = b""
     _done: bool = False
     _failing: bool = False
     """An `error` event has begun, and its data is to come."""
-    _texts: dict[str, list[str]] = {}
-    _calls: ToolCalls = msgspec.field(default_factory=ToolCalls)
+    _streamed: bool = False
+    _halves: bool = False
+    _half: str = ""
+    """The first half of a UTF-16 pair, kept from the listener until the second comes."""
+    _texts: list[str] = []
+    """The content's pieces since the last that was not plain text."""
+    _pieces: list[Fields] = []
+    _calls: list[Any] = []
     _finish_reason: str = ""
+    _total_tokens: int = 0
     _timing: Timing = msgspec.field(default_factory=Timing)
+
+    @property
+    def begun(self) -> bool:
+        return bool(self._texts or self._pieces or self._calls)
 
     def feed_whole(self, body: bytes) -> None:
         self._tell(self._read(body or b"null"))
 
     def feed_events(self, piece: bytes) -> None:
         *lines, self._rest = (self._rest + piece).split(b"\n")
-        said = []
+        self._streamed = True
+        said, before = "", len(self._pieces) + len(self._calls)
         for line in lines:
             name, _, value = line.partition(b":")
             value = value.strip()
@@ -106,81 +126,140 @@ class Reply(Struct, eq=False):
             elif name == b"data" and value == b"[DONE]":
                 self._done = True
             elif name == b"data" and value:
-                said.append(self._read(value))
-        self._tell("".join(said))
+                said += self._read(value)
+        if said:
+            self._tell(said)
+        elif self._completion.on_progress and len(self._pieces) + len(self._calls) > before:
+            self._completion.on_progress()
 
     def end_events(self) -> None:
         if not (self._done or self._finish_reason):
             raise EngineError(BROKEN_STREAM, "the stream ended before the reply did", Retry.FREE)
 
-    def may_be_cut(self, options: bytes) -> bool:
-        """Whether the reason that it gives for its end may hide another."""
-        return (
-            bool(self._calls)
-            and self._reason(options) in _TOOL_CALLS_ENDED
-            and self._calls.stop_short(options)
-        )
-
-    def _reason(self, options: bytes) -> str:
-        reason = self._finish_reason
-        hidden = self._calls and reason in _TOOL_CALLS_ENDED
-        return "length" if hidden and used_up(options, self._timing.output_tokens) else reason
-
     def _blame(self, error: EngineError) -> EngineError:
         """vLLM and SGLang say 400 for their own faults in mid-reply, long after they took it."""
-        if error.kind == BAD_REQUEST and (self._texts or self._calls):
-            return EngineError("EngineError", str(error), Retry.COUNTED)
+        if error.kind == BAD_REQUEST and self.begun:
+            return EngineError(ENGINE_ERROR, str(error), Retry.COUNTED)
         return error
 
-    def _tell(self, content: str) -> None:
-        if content and self._on_text:
-            self._on_text(content)
+    def _tell(self, text: str) -> None:
+        if self._halves:
+            text, self._half = self._half + text, ""
+            if "\ud800" <= text[-1:] <= "\udbff":
+                text, self._half = text[:-1], text[-1]
+            text = mend(text)
+        if text and self._completion.on_text:
+            self._completion.on_text(text)
 
     def _read(self, encoded: bytes) -> str:
-        """Returns the content that is new."""
+        """Returns the text that is new."""
         try:
-            body = _decode_body(encoded) or _Body()
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            raise EngineError(BAD_REPLY, f"unreadable reply: {error}", Retry.COUNTED) from None
+            body = _decode_body(encoded)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            body, self._halves = _decode_halves(encoded), True
+        if body is None:
+            return ""
         if body.error or body.object == "error":
             raise self._blame(from_status(None, encoded))
-        self._count(body)
+        if body.usage or body.timings:
+            self._count(body)
         for choice in body.choices or ():
             if not choice.index:
-                return self._add_choice(choice)
+                if choice.error:
+                    raise self._blame(from_error(None, choice.error))
+                if choice.finish_reason:
+                    self._end(choice.finish_reason, choice)
+                return self._add(choice.message or choice.delta or {})
         return ""
 
-    def _add_choice(self, choice: _Choice) -> str:
-        self._finish_reason = choice.finish_reason or self._finish_reason
-        message = choice.message or choice.delta or _Message()
-        if message.audio or (message.function_call and not message.tool_calls):
-            raise EngineError(BAD_REPLY, "`function_call` and `audio` are not kept", Retry.NEVER)
-        for field in _TEXT_FIELDS:
-            if piece := getattr(message, field):
-                self._texts.setdefault(field, []).append(piece)
-        for position, call in enumerate(message.tool_calls or ()):
-            self._calls.add(position if choice.message or call.index is None else call.index, call)
-        return message.content or ""
+    def _end(self, word: str, choice: _Choice) -> None:
+        """Proxies write `stop` over what they do not know, and add one after an abort."""
+        if self._finish_reason and meaning_of(self._finish_reason) not in WHOLE:
+            return
+        if choice.native_finish_reason or choice.stop_reason:
+            for native in map(str, (choice.native_finish_reason, choice.stop_reason)):
+                asked_for = b'"%b"' % mend(native).encode() in self._completion.options
+                if meaning_of(native) not in ("", *WHOLE) and not asked_for:
+                    word = native if meaning_of(word) in WHOLE else word
+        self._finish_reason = word
 
-    def result(self, prompt_bytes: int, options: bytes) -> Result:
+    def _add(self, fields: Fields) -> str:
+        content = fields.pop("content", None)
+        if len(fields) > ("role" in fields):
+            self._add_others(fields)
+        if type(content) is str:
+            if content:
+                self._texts.append(content)
+            return content
+        if type(content) is list:
+            self._pieces += {"content": "".join(self._texts) or None}, {"content": content}
+            self._texts.clear()
+        elif content is not None:
+            raise EngineError(BAD_REPLY, "its content is neither text nor parts", Retry.COUNTED)
+        return text_of(content)
+
+    def _add_others(self, fields: Fields) -> None:
+        calls = fields.get("tool_calls")
+        if fields.get("audio") or (fields.get("function_call") and not calls):
+            raise EngineError(BAD_REPLY, "`function_call` and `audio` are not kept", Retry.NEVER)
+        if calls:
+            self._calls += calls if type(calls) is list else [calls]
+        kept = {
+            name: value
+            for name, value in fields.items()
+            if name not in _NOT_KEPT and (value not in _NOTHING or (name, value) == _KEPT_EMPTY)
+        }
+        if kept:
+            self._pieces.append(kept)
+
+    def result(self, prompt_bytes: int) -> Result:
         """Counts that the engine left out are estimated. May also raise `ReplyTooLarge`."""
-        reason = self._reason(options)
-        if reason in _INTERRUPTED:
-            raise EngineError("EngineError", f"the reply ended with {reason}", _INTERRUPTED[reason])
-        if not (self._texts or self._calls or reason):
-            raise EngineError("EmptyReply", "the engine answered with nothing", Retry.COUNTED)
-        message: dict[str, object] = {"role": "assistant", "content": None if self._calls else ""}
-        for field, pieces in self._texts.items():
-            message[field] = "".join(pieces)
-        if self._calls:
-            message["tool_calls"] = self._calls.finished()
-        value, timing = msgspec.json.encode(message), self._timing
+        if not (self.begun or self._finish_reason):
+            raise EngineError(EMPTY_REPLY, "the engine answered with nothing", Retry.COUNTED)
+        reason = check_ending(self._finish_reason)
+        message: Fields = {"role": "assistant", "content": "".join(self._texts)}
+        try:
+            if self._pieces:
+                message |= join_fields([*self._pieces, {"content": message["content"]}])
+            if self._calls:
+                reason = self._add_calls(message, reason, prompt_bytes)
+            elif reason == TOOL_CALLS:
+                raise EngineError(BAD_REPLY, "it ended for a tool call, with none", Retry.COUNTED)
+            if self._halves:
+                message = json.loads(mend(json.dumps(message, ensure_ascii=False)))
+            value = msgspec.json.encode(message)
+        except RecursionError:
+            raise EngineError(BAD_REPLY, "the reply is nested too deeply", Retry.COUNTED) from None
         if len(value) > limits.VALUE_BYTES_MAX:
             raise ReplyTooLarge(limits.VALUE_BYTES_MAX)
+        if reason != STOP or not self._timing.prompt_tokens:
+            self._estimate(reason, prompt_bytes, len(value))
+        return Result(OK, value, self._timing, finish_reason=reason)
+
+    def _add_calls(self, message: Fields, reason: str, prompt_bytes: int) -> str:
+        """Returns the true reason."""
+        options = self._completion.options
+        calls = ToolCalls(self._calls, self._streamed, options)
+        if reason in WHOLE and 0 < (token_limit(options) or 0) <= self._timing.output_tokens:
+            reason = LENGTH
+        self.in_doubt = reason in WHOLE and calls.in_doubt()
+        message["content"] = message["content"] or None
+        # Each prompt of a chat is longer than the last, so the ids that we make do not repeat.
+        message["tool_calls"] = calls.finished(reason in WHOLE, seed=prompt_bytes)
+        return reason
+
+    def _estimate(self, reason: str, prompt_bytes: int, reply_bytes: int) -> None:
+        """`ask` tells by the count of tokens whether a reply was cut by the caller's own limit."""
+        timing = self._timing
         if not timing.prompt_tokens:
             timing.prompt_tokens = prompt_bytes // BYTES_PER_TOKEN_GUESS
-            timing.output_tokens = len(value) // BYTES_PER_TOKEN_GUESS
-        return Result(Status.OK, value, timing, finish_reason=reason or "stop")
+            timing.output_tokens = reply_bytes // BYTES_PER_TOKEN_GUESS
+            limit = token_limit(self._completion.options) if reason == LENGTH else None
+            if limit and limit <= reply_bytes:
+                timing.output_tokens = limit
+        elif reason == LENGTH:  # Gemini and xAI count reasoning in the total alone.
+            made = self._total_tokens - timing.prompt_tokens
+            timing.output_tokens = max(timing.output_tokens, made)
 
     def _count(self, body: _Body) -> None:
         timing = self._timing
@@ -189,6 +268,7 @@ class Reply(Struct, eq=False):
         if usage := body.usage:
             timing.prompt_tokens = usage.prompt_tokens or 0
             timing.output_tokens = usage.completion_tokens or 0
+            self._total_tokens = usage.total_tokens or 0
             details = usage.prompt_tokens_details
             if details and details.cached_tokens is not None:
                 timing.cached_tokens = details.cached_tokens

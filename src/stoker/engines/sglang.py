@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
-from stoker.engines.generic import Cache, OpenAIEngine, at_least
+from stoker.engines.generic import Cache, OpenAIEngine, at_least, int32
 from stoker.engines.outbox import Orders, Outbox
 from stoker.policy.interface import Evict, Rank
 
@@ -43,9 +43,9 @@ class SGLangEngine(OpenAIEngine):
         await self._outbox.close()
         await super().close()
 
-    async def _works(self) -> bool:
+    async def _works(self) -> bool | None:
         """It answers once its scheduler has made a token for anyone, and says 503 after 20 s."""
-        return (await self._http.request(b"health_generate")).status != 503
+        return {200: True, 503: False}.get((await self._http.request(b"health_generate")).status)
 
     async def _read_cache(self) -> Cache:
         self._info = (
@@ -61,7 +61,7 @@ class SGLangEngine(OpenAIEngine):
         fields: dict[str, object] = {}
         if info.enable_priority_scheduling:
             sign = 1 if info.schedule_low_priority_values_first else -1
-            fields["priority"] = sign * completion.priority
+            fields["priority"] = int32(sign * completion.priority)
         if info.enable_session_radix_cache:
             fields["session_id"] = completion.chat
         return fields

@@ -1,18 +1,24 @@
 """vLLM: priority, a cache salt, and the cache's size from its metrics."""
 
+import asyncio
+
 from msgspec import Struct
 from prometheus_client.parser import text_string_to_metric_families
 
 from stoker.control.executors import Completion
 from stoker.engines.failures import EngineError
-from stoker.engines.generic import Cache, OpenAIEngine, at_least
+from stoker.engines.generic import Cache, OpenAIEngine, at_least, int32
 
 _CACHE_INFO = "vllm:cache_config_info"
-_GENERATED = "vllm:generation_tokens_total"
-_PROGRESS = (_GENERATED, "vllm:kv_cache_usage_perc", "vllm:gpu_cache_usage_perc")
+_PROGRESS = (
+    "vllm:generation_tokens_total",
+    "vllm:kv_cache_usage_perc",
+    "vllm:gpu_cache_usage_perc",
+)
 """In a long prefill only the cache's use changes."""
 _NO_PRIORITY = "priority scheduling"
 """Some versions reject a priority unless started with `--scheduling-policy priority`."""
+PROGRESS_S = 1.0
 _SALTS_SINCE = (0, 9, 0)
 
 
@@ -23,19 +29,16 @@ class _Build(Struct):
 class VllmEngine(OpenAIEngine):
     takes_salt: bool | None = None
     known_quirks = (*OpenAIEngine.known_quirks, _NO_PRIORITY)
-    _progress: tuple[str, ...] = ()
+    dead_statuses = (500, 503)
 
     async def _check_health(self) -> None:
         await self._call("health")
 
-    async def _works(self) -> bool:
-        """A request for one token could wait for a slot, so it is made only if nothing moves."""
-        before, self._progress = self._progress, await self._metrics(*_PROGRESS)
-        if before == self._progress and any(line.startswith(_GENERATED) for line in before):
-            await self._call(
-                "v1/completions", {"model": self._model, "prompt": "a", "max_tokens": 1}
-            )
-        return True
+    async def _works(self) -> bool | None:
+        before = await self._metrics(*_PROGRESS)
+        if before:
+            await asyncio.sleep(PROGRESS_S)
+        return True if before and await self._metrics(*_PROGRESS) != before else None
 
     async def _metrics(self, *names: str) -> tuple[str, ...]:
         lines = (await self._call("metrics")).decode(errors="replace").splitlines()
@@ -60,5 +63,5 @@ class VllmEngine(OpenAIEngine):
     def _dialect(self, completion: Completion, quirks: frozenset[str]) -> dict[str, object]:
         fields: dict[str, object] = {}
         if completion.priority and _NO_PRIORITY not in quirks:
-            fields["priority"] = completion.priority
+            fields["priority"] = int32(completion.priority)
         return fields

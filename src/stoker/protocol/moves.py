@@ -2,9 +2,14 @@
 
 from stoker.protocol.steps import Run, Wire
 
+COPY_ATTEMPT = -1
+"""The `attempt` of a copy of a step that seems to hang. To the host it is one more stale attempt,
+whose success counts if it comes first, and whose failure does not."""
+
 
 class Offer(Wire):
-    """The holder will not start this step unless the answer is no."""
+    """The holder will not start this step unless the answer is no. A copy is offered while the step
+    runs, and gets no answer."""
 
     source: str
     incarnation: str

@@ -65,6 +65,8 @@ class Load(Struct, array_like=True, gc=False):
     """Short steps that took over three times their warm time, `resuming` ones apart."""
     overdue_per_s: float = 0.0
     """Those of both that also took over three times their service time."""
+    refusing: bool = False
+    """Send it no new steps. It goes on with those that it has started."""
 
 
 class Summary(Struct):

@@ -14,6 +14,7 @@ from stoker.config import SANDBOX_POOL
 from stoker.errors import BadRequest, ConfigError, StokerError, TooLarge
 from stoker.limits import CHAT_BYTES_MAX
 from stoker.protocol.outcomes import Entry
+from stoker.protocol.replies import text_of, token_limit
 from stoker.protocol.transcript import Transcript
 from stoker.workflow.calls import Call, ChatState, Kind
 from stoker.workflow.encoding.values import Codec, Owned, codec_for, to_json
@@ -26,7 +27,8 @@ T = TypeVar("T")
 
 
 class _Said(Struct):
-    content: str | None = None
+    content: Any = None
+    refusal: Any = None
 
 
 class _Packed(Struct):
@@ -38,6 +40,8 @@ class _Packed(Struct):
     messages: list[str]
 
 
+_MISCOUNT_TOKENS = 8
+"""Servers leave special tokens out of a reply's count."""
 _MODEL = Kind.MODEL
 _NO_MESSAGES = Transcript()
 _SAID = codec_for(_Said)
@@ -140,12 +144,30 @@ class _Ask(Work):
         if self.returns is Reply:
             reply = Reply(_MESSAGE.decode(entry.value, "the reply"), entry.finish_reason)
             return reply, msgspec.json.encode(reply)
-        text = _SAID.decode(entry.value, "the reply").content or ""
+        said = _SAID.decode(entry.value, "the reply")
+        text = text_of(said.content)
+        doubtful = entry.finish_reason != "stop" or said.refusal
+        if doubtful and self.future._run.origin.loop_rules >= 2 and (why := self._cut(entry, said)):
+            raise StokerError(f"{why}. `reply` gives what there is of it: {text[:200]!r}")
         if self.returns is str:
             return text, msgspec.json.encode(text)
         cut = ", cut short by its token limit," if entry.finish_reason == "length" else ""
         data = text.strip().encode()
         return codec_for(self.returns).decode(data, f"the reply{cut} {text[:200]!r}"), data
+
+    def _cut(self, entry: Entry, said: _Said) -> str:
+        """Why the text is not what was asked for, if it is not."""
+        if said.refusal:
+            return f"the model refused to reply, saying {str(said.refusal)[:200]!r}"
+        if entry.finish_reason == "content_filter":
+            return "the reply was cut short by a content filter"
+        if entry.finish_reason != "length":
+            return ""
+        limit, made = token_limit(self.call.args), entry.timing and entry.timing.output_tokens
+        if limit is None or (made and made < limit - _MISCOUNT_TOKENS):
+            return "the reply was cut short by the server's own token limit, or its context's end"
+        # The start of a value can be a value too, as 12 is of 1234.
+        return "" if self.returns is str else "the reply was cut short by its token limit"
 
     def abandon(self, entry: Entry | None) -> None:
         self.log.keep(self.log.count)
@@ -204,7 +226,8 @@ class Chat(Owned):
         """Add each part as a message, and get the reply's text, or a value of type `returns`.
 
         A part is text, a future, a list of parts, an OpenAI message, or any value to show as JSON.
-        `options` are `retries`, `timeout`, and request fields for this call alone.
+        `options` are `retries`, `timeout`, and request fields for this call alone. A reply that is
+        cut short fails with `BadReply`, unless it is text that reached the call's own `max_tokens`.
         """
         if returns is not str:
             options.setdefault("response_format", _response_format(codec_for(returns)))

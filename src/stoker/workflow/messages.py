@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from stoker.errors import BadRequest
+from stoker.protocol.replies import text_of
 from stoker.workflow.encoding.values import HOLE, fill, to_json
 from stoker.workflow.replay.futures import Future
 
@@ -50,10 +51,11 @@ class Reply(Struct):
     message: dict[str, Any]
     """The assistant's message, as the OpenAI API gives it."""
     finish_reason: str
+    """`stop` or `tool_calls` if it is whole. `length` or `content_filter` if it was cut short."""
 
     @property
     def content(self) -> str:
-        return self.message.get("content") or ""
+        return text_of(self.message.get("content"))
 
     @property
     def tool_calls(self) -> list[ToolCall]:

@@ -1,0 +1,136 @@
+"""Decides when a model server, or one request in it, has been silent for too long.
+
+A long reply that is not streamed is as silent as a hang, so silence proves nothing. Whatever is
+done about it therefore leaves the request running, and the first reply wins. A wrong guess wastes
+some work, and teaches the detector to wait longer.
+"""
+
+from math import inf
+
+from msgspec import Struct
+
+QUIET_S, QUIET_MAX_S = 5.0, 60.0
+"""A server that owes a reply is asked for a sign of work after a silence between these."""
+STUCK_S = 10.0
+"""The least time that it has to give one."""
+OVERDUE_S = 20.0
+"""The least silence after which a request is copied."""
+MARGIN = 3.0
+"""Those two limits rise to this many times the longest wait that has lately ended well."""
+MEMORY_S = 600.0
+GIVE_UP_S = 300.0
+"""A stuck server's requests are aborted after this, since one of them may be what blocks it."""
+LOSSES_MAX = 2
+BENCH_S, BENCH_MAX_S = 30.0, 960.0
+
+
+class RecentMax:
+    """The largest value of the last one to two `MEMORY_S`."""
+
+    def __init__(self) -> None:
+        self.current = self._previous = 0.0
+        self._turn_s = -inf
+
+    def get(self, now: float) -> float:
+        if now >= self._turn_s:
+            self._previous, self.current, self._turn_s = self.current, 0.0, now + MEMORY_S
+        return max(self.current, self._previous)
+
+
+class Silence(Struct, gc=False):
+    """Of one request."""
+
+    since_s: float
+    copies: int = 0
+    copied_s: float = -inf
+
+
+class StallDetector:
+    """For one server. Events and the time go in, and the driver asks what is due."""
+
+    def __init__(self) -> None:
+        self.answered_s = -inf
+        self._replies = RecentMax()
+        self._signs = RecentMax()
+        self._owed_s: float | None = None
+        """Since when it has owed a reply and given none."""
+        self._signed_s = -inf
+        self._asked_s: float | None = None
+        """Since when it has owed a sign of work."""
+        self._give_up_s = GIVE_UP_S
+        self._losses = 0
+        self._benched_until_s, self._bench_s = -inf, BENCH_S
+
+    def on_sent(self, now: float) -> None:
+        if self._owed_s is None:
+            self._owed_s = now
+
+    def on_output(self, silence: Silence, more_owed: bool, now: float) -> None:
+        """A reply, or a piece of one."""
+        if (waited_s := now - silence.since_s) > self._replies.current:
+            self._replies.current = waited_s
+        silence.since_s, silence.copies = now, 0
+        self.answered_s, self._owed_s = now, now if more_owed else None
+        if self._asked_s is not None:
+            self.on_sign(now, slow=True)
+        if self._losses:
+            self._losses, self._benched_until_s, self._bench_s = 0, -inf, BENCH_S
+
+    def on_idle(self) -> None:
+        """It has refused the last of its requests, and so owes nothing."""
+        self._owed_s = None
+
+    def on_sign(self, now: float, slow: bool = False) -> None:
+        """`slow`: a request ended meanwhile, so the server was busy and not stuck."""
+        if slow and self._asked_s is not None:
+            self._signs.current = max(self._signs.current, now - self._asked_s)
+        self._signed_s, self._asked_s = now, None
+
+    def on_lost(self, silence: Silence, now: float) -> None:
+        """An overdue request is no longer wanted, as when its copy has won elsewhere. A server
+        that loses several and answers none is stuck, whatever signs it gives."""
+        if self.answered_s <= silence.since_s and now >= self._benched_until_s:
+            self._losses += 1
+            if self._losses >= LOSSES_MAX:
+                self._benched_until_s = now + self._bench_s
+                self._bench_s = min(2 * self._bench_s, BENCH_MAX_S)
+
+    def on_down(self) -> None:
+        self._owed_s, self._asked_s, self._give_up_s = None, None, GIVE_UP_S
+        self._losses, self._benched_until_s = 0, -inf
+
+    def wants_sign(self, has_requests: bool, now: float) -> bool:
+        """A sign may cost a token, so a long silence is asked about ever more seldom."""
+        if self._asked_s is None and has_requests and self._owed_s is not None:
+            usual_s = max(QUIET_S, self._replies.get(now), self._signed_s - self._owed_s)
+            if now - max(self._owed_s, self._signed_s) >= min(usual_s, QUIET_MAX_S):
+                self._asked_s = now
+        return self._asked_s is not None
+
+    def silent(self, now: float) -> bool:
+        """Whether it has failed to give a sign of work."""
+        patience_s = max(STUCK_S, MARGIN * self._signs.get(now))
+        return self._asked_s is not None and now - self._asked_s >= patience_s
+
+    def benched(self, now: float) -> bool:
+        return now < self._benched_until_s
+
+    def stuck(self, now: float) -> bool:
+        return self.silent(now) or self.benched(now)
+
+    def gives_up(self, oldest_s: float, now: float) -> bool:
+        """Each verdict takes twice as long as the last, so that a slow request ends at last."""
+        if self._asked_s is None or not self.silent(now):
+            return False
+        if now - max(self._asked_s, oldest_s) < self._give_up_s:
+            return False
+        self._give_up_s *= 2
+        return True
+
+    def patience_s(self, now: float) -> float:
+        return max(OVERDUE_S, MARGIN * self._replies.get(now))
+
+    def due(self, silence: Silence, now: float) -> bool:
+        """Whether to copy the request. Each copy gets twice as long as the one before."""
+        since_s = silence.copied_s if silence.copies else silence.since_s
+        return bool(now - since_s >= self.patience_s(now) * 2**silence.copies)

@@ -1,0 +1,284 @@
+"""Servers and requests that hang, and slow ones that only look so, on a virtual clock."""
+
+import asyncio
+from contextlib import nullcontext
+from math import inf
+
+import msgspec
+import pytest
+
+import stoker
+from stoker import sim
+from stoker.config import InstanceConfig
+from stoker.engines.backoff import Backoff
+from stoker.protocol.outcomes import Result, Status, Timing, failed
+from stoker.protocol.signals import Instance
+
+app = stoker.App("stalls")
+model = app.model("model")
+
+
+@app.agent
+async def ask(text: str) -> str:
+    try:
+        return await model.ask(text, retries=0)
+    except stoker.CallFailed as error:
+        return f"{error.kind}: {error.message}"
+
+
+def now():
+    return asyncio.get_running_loop().time()
+
+
+class Server:
+    """`takes` gives a request's seconds, or its failure. By default the prompt is the seconds."""
+
+    def __init__(self, config, fleet):
+        self.config, self.fleet, self.backoff = config, fleet, Backoff()
+        self.takes, self.sign_s, self.lane = float, 0.0, nullcontext()
+        self.refuses = None
+        self.signs = self.running = 0
+
+    async def describe(self):
+        return Instance(self.config.name, "model", self.config.slots)
+
+    async def complete(self, completion):
+        if now() < self.backoff.until_s:
+            return self.backoff.refusal()
+        text = msgspec.json.decode(completion.messages[-1])["content"]
+        self.fleet.requests.append((self.config.name, text))
+        if self.refuses:
+            self.backoff.refused(*self.refuses, now())
+            return self.backoff.refusal()
+        self.running += 1
+        try:
+            async with self.lane:
+                if (takes := self.takes(text)) is None:
+                    return failed("BadRequest", "no")
+                await self.generate(takes, completion.on_progress)
+        finally:
+            self.running -= 1
+        value = msgspec.json.encode({"role": "assistant", "content": "ok"})
+        return Result(Status.OK, value, Timing(), finish_reason="stop")
+
+    async def generate(self, seconds, on_progress=None):
+        while on_progress and 1 < seconds < inf:
+            await asyncio.sleep(1)
+            on_progress()
+            seconds -= 1
+        await (asyncio.Event().wait() if seconds == inf else asyncio.sleep(seconds))
+
+    async def shows_work(self):
+        self.signs += 1
+        async with self.lane:
+            await self.generate(self.sign_s)
+        return True
+
+    def hang(self, sign_s=inf):
+        self.takes, self.sign_s = lambda _: inf, sign_s
+
+    def recover(self):
+        self.takes, self.sign_s = float, 0.0
+
+    def shunned(self, now):
+        return now < self.backoff.shunned_until_s
+
+    def trouble(self, now):
+        return self.backoff.trouble(now)
+
+    def order(self, orders):
+        pass
+
+
+class Fleet(list):
+    def add(self, config):
+        self.append(Server(config, self))
+        return self[-1]
+
+    async def ask(self, text=0.3, stream=False):
+        """The result, and the seconds that it took."""
+        session = await self.client.open("ask", {"text": str(text)}, stream=stream)
+        began = now()
+        return await session.result(), now() - began
+
+    async def ask_many(self, count, text=0.3, gap_s=0.3):
+        tasks = []
+        for _ in range(count):
+            tasks.append(asyncio.create_task(self.ask(text)))
+            await asyncio.sleep(gap_s)
+        results = await asyncio.gather(*tasks)
+        assert {result for result, _ in results} == {"ok"}
+        return [took for _, took in results]
+
+    async def warnings(self, after_s=0.0):
+        await asyncio.sleep(after_s)
+        return " ".join((await self.client.overview()).warnings)
+
+
+def on_fleet(size, main, slots=8):
+    async def run():
+        fleet = Fleet()
+        fleet.requests = []
+        servers = [[InstanceConfig(name=f"m{n}", pool="model", slots=slots)] for n in range(size)]
+        config = sim.layout("stalls", servers, hosts=1, shards=1)
+        async with sim.SimCluster(config, app, fleet.add, 0) as cluster, asyncio.timeout(20_000):
+            fleet.client = cluster.client(timeout_s=600)
+            await asyncio.sleep(3)
+            await main(fleet)
+
+    sim.run(run())
+
+
+@pytest.mark.parametrize("sign_s", [inf, 0.0], ids=["silent", "gives signs"])
+@pytest.mark.parametrize(("size", "hung"), [(2, 1), (4, 1), (3, 2)])
+def test_a_hung_servers_work_goes_elsewhere_until_it_recovers(size, hung, sign_s):
+    async def main(fleet):
+        for server in fleet[:hung]:
+            server.hang(sign_s)
+        asking = asyncio.create_task(fleet.ask_many(60))
+        assert "m0" in await fleet.warnings(after_s=28)
+        assert 10 < max(await asking) < (30 if hung == 1 or sign_s else 75)
+        await asyncio.sleep(5)
+        assert not any(server.running for server in fleet)
+        for server in fleet:
+            server.recover()
+        assert not await fleet.warnings(after_s=130)
+        fleet.requests.clear()
+        await fleet.ask_many(4 * size, text=3, gap_s=0.1)
+        assert ("m0", "3") in fleet.requests
+
+    on_fleet(size, main)
+
+
+@pytest.mark.parametrize("size", [1, 2])
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize(("hangs", "within_s"), [(1, 25), (2, 65), (3, 145)])
+def test_a_request_that_hangs_in_a_working_server_is_sent_again(size, stream, hangs, within_s):
+    async def main(fleet):
+        for server in fleet:
+            server.takes = lambda _: inf if len(fleet.requests) <= hangs else 0.3
+        result, took = await fleet.ask(stream=stream)
+        assert result == "ok" and took < within_s
+        assert "hung" in await fleet.warnings(after_s=3)
+        assert not any(server.running for server in fleet)
+        assert not await fleet.warnings(after_s=130)
+
+    on_fleet(size, main, slots=1 + size)
+
+
+def test_a_lone_server_keeps_its_work_and_does_it_when_it_recovers():
+    async def main(fleet):
+        fleet[0].hang()
+        asking = asyncio.create_task(fleet.ask_many(8))
+        assert "may be hung" in await fleet.warnings(after_s=40)
+        fleet[0].recover()
+        assert max(await asking) < 55
+
+    on_fleet(1, main)
+
+
+def test_servers_that_all_hang_and_recover_lose_no_call():
+    async def main(fleet):
+        for server in fleet:
+            server.hang()
+        asking = asyncio.create_task(fleet.ask_many(12))
+        await asyncio.sleep(100)
+        for server in fleet:
+            server.recover()
+        assert max(await asking) < 200
+
+    on_fleet(3, main)
+
+
+def test_a_request_that_blocks_a_lone_server_is_aborted_at_last():
+    async def main(fleet):
+        fleet[0].lane = asyncio.Lock()
+        fleet[0].takes = lambda _: inf if len(fleet.requests) == 1 else 0.3
+        result, took = await fleet.ask()
+        assert result == "ok" and took < 320
+
+    on_fleet(1, main)
+
+
+@pytest.mark.parametrize("size", [1, 3])
+@pytest.mark.parametrize("serial", [False, True])
+@pytest.mark.parametrize("seconds", [15, 45, 280])
+def test_a_long_request_is_not_delayed_and_is_copied_once_by_each_server_at_most(
+    size, serial, seconds
+):
+    async def main(fleet):
+        for server in fleet:
+            server.lane = asyncio.Lock() if serial else nullcontext()
+        await fleet.ask_many(5)
+        copied = 0
+        for _ in range(size + 2):
+            fleet.requests.clear()
+            result, took = await fleet.ask(seconds)
+            assert result == "ok" and took < seconds + 3
+            copied += len(fleet.requests) > 1
+        assert copied <= size
+
+    on_fleet(size, main)
+
+
+def test_a_request_of_an_hour_on_a_server_that_does_nothing_else_ends():
+    async def main(fleet):
+        fleet[0].lane = asyncio.Lock()
+        assert (await fleet.ask(3600))[0] == "ok"
+
+    on_fleet(1, main)
+
+
+def test_a_long_queue_and_a_long_stream_raise_no_alarm():
+    async def main(fleet):
+        fleet[0].lane = asyncio.Lock()
+        assert (await fleet.ask(600, stream=True))[0] == "ok"
+        assert max(await fleet.ask_many(30, text=4, gap_s=0.1)) > 60
+        assert (len(fleet.requests), fleet[0].signs, await fleet.warnings()) == (31, 0, "")
+
+    on_fleet(1, main, slots=32)
+
+
+def test_a_burst_of_long_requests_is_not_doubled():
+    async def main(fleet):
+        assert max(await fleet.ask_many(32, text=50, gap_s=0.01)) < 55
+        assert len(fleet.requests) <= 32 + 16
+
+    on_fleet(2, main, slots=32)
+
+
+@pytest.mark.parametrize("size", [1, 2])
+def test_a_copy_that_fails_does_not_fail_its_step(size):
+    async def main(fleet):
+        for server in fleet:
+            server.takes = lambda _: 100 if len(fleet.requests) == 1 else None
+        assert (await fleet.ask())[0] == "ok" and len(fleet.requests) > 1
+
+    on_fleet(size, main)
+
+
+@pytest.mark.parametrize("refusal", [("Overloaded", "slow down", 600), ("QuotaSpent", "pay", None)])
+def test_a_server_that_refuses_keeps_its_running_steps_and_gets_no_new_ones(refusal):
+    async def main(fleet):
+        running = asyncio.create_task(fleet.ask_many(4, text=15, gap_s=0.1))
+        await asyncio.sleep(1)
+        assert fleet[0].running
+        fleet[0].refuses = refusal
+        assert max(await fleet.ask_many(20, gap_s=0.1)) < 3
+        assert refusal[1] in await fleet.warnings(after_s=1)
+        await running
+        assert sum(text == "15" for _, text in fleet.requests) == 4
+
+    on_fleet(2, main)
+
+
+@pytest.mark.parametrize("size", [1, 2, 4])
+def test_a_call_fails_with_the_servers_words_when_every_quota_is_spent(size):
+    async def main(fleet):
+        for server in fleet:
+            server.refuses = ("QuotaSpent", "no credit left", None)
+        for _ in range(5):
+            result, took = await fleet.ask()
+            assert result == "QuotaSpent: no credit left" and took < 10
+
+    on_fleet(size, main)
