@@ -1,7 +1,7 @@
 """The local controller of one instance: events and the time go in, effects come out."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from typing import cast
 
 from stoker.control.blame import SUSPECT_CRASHES
@@ -158,16 +158,16 @@ class Controller:
         self._scheduler.warmed(order, result, now)
         self._advance(now)
 
-    def copy(self, run: Run, turn: int) -> bool:
-        """Have a peer run a step that seems to hang here, as well. False if there is none."""
+    def copy(self, run: Run, tried: Container[str]) -> str | None:
+        """Have a peer run a step that seems to hang here, as well. Returns which, if any."""
         step, loads = self._running(run), self.mover.loads
-        if step is None or step.attempt == COPY_ATTEMPT or not loads:
-            return False
-        peers = sorted(loads, key=lambda name: (loads[name].queued + loads[name].running, name))
-        peer = peers[turn // 2 % len(peers)]
+        peers = [name for name in loads if name not in tried]
+        if step is None or step.attempt == COPY_ATTEMPT or not peers:
+            return None
+        peer = min(peers, key=lambda name: (loads[name].queued + loads[name].running, name))
         offer = self.mover.copy(step, peer, self._owners)
         self._outbox.append(Send(self.mover.addresses[peer], offer))
-        return True
+        return peer
 
     # From peers
 

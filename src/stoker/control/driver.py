@@ -51,6 +51,8 @@ class _Request(Struct, gc=False):
     waited_s: float = 0.0
     copy: asyncio.Future[Result] | None = None
     """The same request, sent again to this server."""
+    peers: tuple[str, ...] = ()
+    """Those that have been sent a copy."""
 
     @property
     def may_be_copied(self) -> bool:
@@ -329,13 +331,13 @@ class EngineDriver:
             self._sign = None
 
     def _copy(self, request: _Request, controller: Controller, now: float) -> None:
-        """To a peer and to this server by turns, since the server or mere luck may be to blame."""
-        silence, silent = request.silence, self._stalls.silent(now)
-        if not (
-            (silent or silence.copies % 2 == 0) and controller.copy(request.run, silence.copies)
-        ):
-            if silent:
-                return
+        """To each peer once, since the server may be to blame, and then to this server."""
+        silence = request.silence
+        if peer := controller.copy(request.run, request.peers):
+            request.peers += (peer,)
+        elif self._stalls.silent(now):
+            return
+        else:
             if request.copy is not None:
                 request.copy.cancel()
             completion = replace(request.completion, on_text=None, on_progress=None)

@@ -102,7 +102,8 @@ class _Log:
 
     def __del__(self) -> None:
         # The run keeps the state until it ends, but nothing can read these messages again.
-        self.state.transcript = _NO_MESSAGES
+        if not self.state.mirrored:
+            self.state.transcript = _NO_MESSAGES
 
     def extend(self, messages: list[bytes]) -> None:
         transcript = self.state.transcript
