@@ -73,6 +73,15 @@ THROUGH_THE_CLASS = {
     "function attribute": source(
         "", "", "It.use.text = getattr(It.use, 'text', '') + x; return It.use.text"
     ),
+    "nested class": source(
+        "", "class In:\n    lines = []", "self.In.lines += x; return self.In.lines"
+    ),
+    "callable object": source(
+        "class Log:\n    def __init__(self): self.lines = []\n"
+        "    def __call__(self, x): self.lines += x; return self.lines",
+        "log = Log()",
+        "return self.log(x)",
+    ),
     "slots": source("", "__slots__ = ()\nlines = []", "self.lines.append(x); return self.lines"),
 }
 ELSEWHERE = {
@@ -89,6 +98,9 @@ ELSEWHERE = {
         "STORE = Store()",
         "",
         "STORE.lines.append(x); return STORE.lines",
+    ),
+    "namespace": source(
+        "import types\nS = types.SimpleNamespace(t='')", "", "S.t += x; return S.t"
     ),
     "another class": source("class Log:\n    lines = []", "", "Log.lines += x; return Log.lines"),
     "table of functions": source(
@@ -195,6 +207,7 @@ def test_a_class_attribute_survives_a_move_into_a_shared_process():
         source(ITEM, "it = []", "self.it.append(Item(x))"),
         source("class Store: ...", "it = Store()", "self.it.last = x"),
         source("", "it = None", "It.it = lambda: x"),
+        source("", "it = functools.partial(list.append, [])", "self.it(x)"),
         source("class Other: ...", "", "self.__class__ = Other"),
     ],
 )

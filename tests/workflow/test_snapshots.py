@@ -1,5 +1,6 @@
 """A restored object must be the one that was saved, or a fault would change its answers."""
 
+import base64
 import itertools
 from collections import Counter, OrderedDict, defaultdict
 from dataclasses import dataclass, field
@@ -114,6 +115,11 @@ def test_two_names_for_one_value_stay_so():
     assert back.current is back.items[0] and repr(back.current) == repr(item)
 
 
+def test_two_names_for_one_bytearray_stay_so():
+    back = restored({"a": bytearray, "b": bytearray}, a=(data := bytearray(b"a")), b=data)
+    assert back.a is back.b
+
+
 def test_attributes_that_are_not_fields_are_kept():
     account, root = Account(name="a"), Node([Node()])
     account._visits, root.children[0].parent, root.depth = 3, root, 1
@@ -199,3 +205,26 @@ def test_the_attributes_are_stored_as_in_the_first_format():
     thing = load(Thing, stored.encode(first))
     assert vars(thing) == {"rows": [1], "item": Item("a")}
     assert save(thing) == stored.encode(first)
+
+
+def test_a_snapshot_that_release_0_3_0_wrote_is_restored():
+    class Thing:
+        counts: dict[str, list[Item]]
+        days: frozenset[date]
+        current: Item
+
+    written = (
+        "AYamY291bnRzkqV0eXBlZMQreyJhIjpbeyJuYW1lIjoiYSIsInByaWNlIjowLCJleHRyYSI6bnVsbH1dfadjdXJy"
+        "ZW50kqV0eXBlZMQjeyJuYW1lIjoiYSIsInByaWNlIjowLCJleHRyYSI6bnVsbH2kZGF5c5KldHlwZWTEDlsiMjAy"
+        "Ny0wMS0wNiJdpHNlZW6Uo3NldCEDCaVhZ2FpbpSjc2V0IQMJqH5tZW5kcy0xk6V0eXBlZMQEbnVsbIWmY291bnRz"
+        "gqljb250YWluZXKxZGVmYXVsdGRpY3QobGlzdCmlcGFydHORkgCBpXBhcnRzkZIAgqZzaGFyZWQCpXBhcnRzkZKl"
+        "cHJpY2WBpXBsYWluAKdjdXJyZW50gaZzaGFyZWQCpGRheXOBqWNvbnRhaW5lcqNzZXSkc2VlboGmc2hhcmVkAaVh"
+        "Z2FpboGmc2hhcmVkAQ=="
+    )
+    thing = load(Thing, base64.b64decode(written))
+    assert repr(vars(thing)) == (
+        "{'counts': defaultdict(<class 'list'>, {'a': [Item(name='a', price=0, extra=None)]}), "
+        "'current': Item(name='a', price=0, extra=None), 'days': {datetime.date(2027, 1, 6)}, "
+        "'seen': {33, 3, 9}, 'again': {33, 3, 9}}"
+    )
+    assert thing.again is thing.seen and thing.current is thing.counts["a"][0]

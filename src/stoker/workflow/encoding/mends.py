@@ -81,7 +81,7 @@ class Finder:
         if kind in _SCALARS:
             return None if kind is type(back) and live == back else Mend(pack(live, Met()))
         mend, is_record = Mend(), is_a_record(kind)
-        if is_record or isinstance(live, list | dict | set | deque):
+        if is_record or isinstance(live, list | dict | set | deque | bytearray):
             if id(live) in self._seen:
                 return Mend(shared=self._numbers.setdefault(id(live), len(self._numbers) + 1))
             self._seen.add(id(live))

@@ -146,7 +146,7 @@ def _fields(value: Any) -> list[str] | None:
 
 def assign(record: Any, name: str, value: Any) -> None:
     """Set a field, even of a frozen record."""
-    if name in getattr(record, "__struct_fields__", ()):
+    if name in getattr(type(record), "__struct_fields__", ()):
         msgspec.structs.force_setattr(record, name, value)
     elif isinstance(record, msgspec.Struct):
         vars(record)[name] = value

@@ -11,8 +11,10 @@ import sysconfig
 from collections import deque
 from collections.abc import Iterator
 from enum import Enum
-from functools import cache
+from functools import cache, partial, partialmethod
 from inspect import isroutine
+from itertools import chain
+from operator import is_
 from random import Random
 from types import GeneratorType
 from typing import Any
@@ -41,6 +43,8 @@ def is_data(value: Any) -> bool:
     kind: Any = type(value)
     if issubclass(kind, io.IOBase):
         return kind in (io.StringIO, io.BytesIO)
+    if kind in (partial, partialmethod):
+        return True
     if callable(value):
         return is_a_record(kind)
     if kind in _IMMUTABLE or issubclass(kind, (Enum, Iterator, Random, *_QUEUES)):
@@ -70,16 +74,20 @@ def _parts(value: Any) -> list[Any]:
 class Fingerprint:
     """Stands for a value's contents at one moment. If it is `large`, only for its length."""
 
-    __slots__ = ("_bytes_max", "_leaves", "large", "things")
+    __slots__ = ("_bytes_max", "_contents", "_dicts", "_leaves", "_plain", "large", "things")
 
     def __init__(self, value: Any, package: str, bytes_max: int) -> None:
         self._bytes_max = bytes_max
         self._leaves: list[Any] = []
         self.things: list[Any] = []
         """The functions, classes, clients and the like that it holds."""
+        self._plain: list[Any] = []
+        """All its containers, itself first, if they are all built-in ones."""
         self.large = not self._walk(value, package)
         if self.large:
             self._leaves = _length(value)
+        self._dicts = [each for each in self._plain if type(each) is dict]
+        self._contents = self._list_contents()
 
     def _walk(self, value: Any, package: str) -> bool:
         leaves, waiting, room = self._leaves, [value], self._bytes_max
@@ -102,7 +110,14 @@ class Fingerprint:
                 met[id(item)], parts = item, _parts(item)
                 leaves += kind, len(parts)
                 (leaves if _IMMUTABLE.issuperset(map(type, parts)) else waiting).extend(parts)
+        if _CONTAINERS.issuperset(map(type, met.values())):
+            self._plain = list(met.values())
         return True
+
+    def _list_contents(self) -> tuple[list[int], list[Any]]:
+        """Comparing these is many times quicker than another walk."""
+        values = map(dict.values, self._dicts)
+        return list(map(len, self._plain)), [*chain(*self._plain), *chain(*values)]
 
     def is_heavy(self) -> bool:
         """As `large`, but text and numbers count too."""
@@ -111,6 +126,10 @@ class Fingerprint:
     def differs(self, value: Any, package: str) -> bool:
         if self.large:
             return _length(value) != self._leaves
+        if self._plain and value is self._plain[0]:
+            lengths, items = self._list_contents()
+            if lengths == self._contents[0] and all(map(is_, items, self._contents[1])):
+                return False
         return Fingerprint(value, package, self._bytes_max)._leaves != self._leaves
 
 
@@ -132,7 +151,8 @@ def _length(value: Any) -> list[Any]:
 
 
 def _is_inspected(value: Any, package: str) -> bool:
-    return is_data(value) or (not callable(value) and is_the_apps(type(value).__module__, package))
+    of_the_app = not isinstance(value, type) and is_the_apps(type(value).__module__, package)
+    return of_the_app or is_data(value)
 
 
 def can_change(value: Any) -> bool:

@@ -12,6 +12,7 @@ import inspect
 from collections.abc import Callable, Mapping
 from functools import cache
 from random import Random
+from types import CoroutineType
 from typing import Any
 
 from stoker.errors import BadRequest
@@ -41,6 +42,7 @@ class Lifecycle:
 
     def __init__(self, cls: type, alone: bool) -> None:
         self._cls, self._alone = cls, alone
+        self._what = f"the snapshot of {cls.__name__}"
         self._saves_itself = hasattr(cls, "restore")
         self._search = Search(cls, everywhere=alone and not self._saves_itself)
         self._scopes = self._search.scopes
@@ -71,7 +73,8 @@ class Lifecycle:
                 except Exception:  # It is still watched, but a change cannot be undone.
                     continue
                 visible = inspect.getattr_static(self._cls, name, None) is value
-                if visible and additions.can_hold(self._cls, name):
+                is_method = callable(value) or hasattr(type(value), "__get__")
+                if visible and not is_method and additions.can_hold(self._cls, name):
                     self._copied[name] = fingerprint
 
     def _blank(self) -> Any:
@@ -95,7 +98,7 @@ class Lifecycle:
         return instance
 
     async def snapshot(self, instance: Any) -> bytes:
-        what = f"the snapshot of {self._cls.__name__}"
+        what = self._what
         state = await self.run(instance.snapshot) if self._saves_itself else self._save(instance)
         if not isinstance(state, bytes):
             raise BadRequest(f"{what} must be bytes, not {type(state).__name__}")
@@ -109,7 +112,8 @@ class Lifecycle:
         refusals = self._undo_changes()
         try:
             value = function(*args, **kwargs)
-            if type(value) is not self._cls and inspect.isawaitable(value):
+            kind = type(value)
+            if kind is CoroutineType or (kind is not self._cls and inspect.isawaitable(value)):
                 value = await value
         except Exception:
             self._finish(refusals)
@@ -167,7 +171,7 @@ class Lifecycle:
         if self._alone:
             self._add_variables(live, idle, unset)
         if self._initialised or unset:
-            live[_UNSET] = tuple(unset)
+            live[_UNSET] = " ".join(unset)
         while True:
             try:
                 data, exact = snapshots.encode(live, self._codec, idle)
@@ -247,7 +251,9 @@ class Lifecycle:
         added = {name for name in self._initialised if name not in values}
         if added:
             # A snapshot from before 0.4 does not say what had been deleted.
-            added -= set(values[_UNSET]) if _UNSET in values else additions.deletable(self._cls)
+            added -= (
+                set(values[_UNSET].split()) if _UNSET in values else additions.deletable(self._cls)
+            )
         if added:
             values |= self._added_values(data, added, values, arguments)
         instance = self._blank()
@@ -271,7 +277,7 @@ class Lifecycle:
         return {name: real.get(id(value), value) for name, value in made.items() if name in added}
 
     def _fill(self, instance: Any, values: dict[str, Any]) -> None:
-        gone = dict.fromkeys((key for key in values.get(_UNSET, ()) if ":" in key), ABSENT)
+        gone = dict.fromkeys((key for key in values.get(_UNSET, "").split() if ":" in key), ABSENT)
         for key, value in (values | gone).items():
             scope, name = self._variable(key)
             if scope is not None and self._alone:

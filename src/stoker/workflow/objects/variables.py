@@ -12,7 +12,8 @@ import sys
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from functools import cached_property, partial
-from types import CodeType, FunctionType, MethodType, ModuleType
+from operator import is_
+from types import CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 from stoker.limits import MIB, VALUE_BYTES_MAX
@@ -29,7 +30,6 @@ GLOBAL_BYTES_MAX = MIB
 _WRAPPED = {
     property: ("fget", "fset", "fdel"),
     cached_property: ("func",),
-    partial: ("func",),
     MethodType: ("__func__",),
 }
 
@@ -64,14 +64,15 @@ class Scope:
     def changed(self, package: str) -> dict[str, Any]:
         now, first = self.read(), self.first
         changed = {}
-        for name, value in now.items():
-            if value is not first.get(name, ABSENT):
-                if not _is_pythons(name):
-                    changed[name] = value
-            elif name in self.fingerprints and self.fingerprints[name].differs(value, package):
-                changed[name] = value
-        if not first.keys() <= now.keys():
-            changed |= {name: ABSENT for name in first if name not in now and not _is_pythons(name)}
+        if len(now) != len(first) or not all(map(is_, now.values(), first.values())):
+            for name in {**first, **now}:
+                if _is_pythons(name) and name in now:
+                    first[name] = now[name]
+                elif now.get(name, ABSENT) is not first.get(name, ABSENT):
+                    changed[name] = now.get(name, ABSENT)
+        for name, fingerprint in self.fingerprints.items():
+            if name not in changed and fingerprint.differs(now[name], package):
+                changed[name] = now[name]
         return changed
 
 
@@ -188,7 +189,8 @@ class Search:
                 scope.fingerprints[name] = scope.fingerprint(value, self.package)
                 reached = scope.fingerprints[name].things
             for each in reached:
-                owned = scope.of_class and each is value and not isinstance(each, type)
+                inside = not isinstance(each, type) or each.__qualname__ == scope.title(name)
+                owned = scope.of_class and inside
                 if owned or self._everywhere:
                     (self._waiting if owned else self._later).append(
                         (each, scope.title(name), owned)
@@ -196,11 +198,16 @@ class Search:
 
     def _is_watched_whole(self, value: Any, scope: Scope) -> bool:
         """The attributes of one of the app's objects in a global are watched one by one."""
-        if callable(value) or hasattr(type(value), "__get__") or isinstance(value, ModuleType):
+        if isinstance(value, type | ModuleType):
             return False
-        if not is_the_apps(type(value).__module__, self.package):
+        if not self._is_holder(value):
             return is_data(value)
-        return scope.of_class or isinstance(value, list | dict | set | tuple)
+        if isinstance(value, list | dict | set | tuple) or not self._everywhere:
+            return True
+        return scope.of_class and not (callable(value) or hasattr(type(value), "__get__"))
+
+    def _is_holder(self, value: Any) -> bool:
+        return type(value) is SimpleNamespace or is_the_apps(type(value).__module__, self.package)
 
     def _visit(self, value: Any, label: str, of_class: bool) -> None:
         if id(value) in self._met:
@@ -215,10 +222,10 @@ class Search:
             return
         if kind is FunctionType:
             self._visit_function(value, of_class)
-        elif is_the_apps(kind.__module__, self.package) and self._everywhere:
+        elif self._everywhere and self._is_holder(value):
             scope = Scope(label, partial(attributes, value), partial(_set, value), kind)
             scope.holder = value
-            self._add(kind.__module__, scope, of_class=False)
+            self._add(self._home, scope, of_class=False)
             self._later.append((kind, "", False))
         inner = [getattr(value, name) for name in _WRAPPED.get(kind, ())]
         if callable(value) or kind is classmethod:
@@ -274,7 +281,7 @@ class Search:
             name
             for scope in self.scopes.values()
             for name, value in scope.first.items()
-            if value is None or value is False
+            if (value is None or value is False) and not scope.of_class
         }
         found: set[str] = set()
         for code in (code for function in self.functions for code in codes(function.__code__)):
