@@ -13,7 +13,7 @@ from stoker.gateway.bodies import read_request
 from stoker.gateway.orders import Answered
 from stoker.gateway.replies import Chunks, completion
 from stoker.protocol import requests as rq
-from tests.engines.mock import mocked, said
+from tests.engines.mock import DONE, delta, mocked, said, streamed
 from tests.gateway.test_gateway import CALL, create, stored, user
 
 SAID = 'Voilà, "the\nanswer" 😀'
@@ -162,3 +162,58 @@ def test_a_reply_is_relayed_with_every_field_and_its_own_reason(reason, content)
     assert [each["finish_reason"] for each in choices if each["finish_reason"]] == [reason] * bool(
         reason
     )
+
+
+@pytest.mark.parametrize("stream", [False, True])
+async def test_a_servers_own_fields_reach_the_client_and_come_back(gateway, stream):
+    call = CALL | {"extra_content": {"google": {"thought_signature": "c2VhbA=="}}}
+    answer = said(None, "tool_calls", tool_calls=[call], reasoning_details=[{"data": "sealed"}])
+    async with mocked(answer) as mock, gateway(mock.url) as cluster:
+        client = cluster.client("s")
+        if stream:
+            async with client.chat.completions.stream(model="coder", messages=[user("a")]) as s:
+                reply = await s.get_final_completion()
+        else:
+            reply = await create(client, user("a"))
+        await create(client, user("a"), reply.choices[0].message.model_dump(), user("b"))
+    back = mock.chats[1]["messages"][1]
+    assert back["tool_calls"][0]["extra_content"] == call["extra_content"]
+    assert back["reasoning_details"] == [{"data": "sealed"}]
+
+
+async def test_the_other_parts_of_a_content_follow_its_streamed_text(gateway):
+    thought, heard = (
+        {"type": "thinking", "thinking": [{"type": "text", "text": "hm"}]},
+        asyncio.Event(),
+    )
+    answer = streamed(
+        delta(content=[thought]), delta(content="Hel"), heard, delta("stop", content="lo")
+    )
+    async with mocked(answer) as mock, gateway(mock.url) as cluster:
+        stream = await create(cluster.client("s"), stream=True)
+        assert (await anext(stream)).choices[0].delta.content == "Hel"
+        heard.set()
+        assert [chunk.choices[0].delta.content async for chunk in stream] == ["lo", [thought], None]
+
+
+async def test_a_stream_that_is_always_cut_never_gets_a_finish_reason(gateway):
+    heard = asyncio.Event()
+    async with (
+        mocked(streamed(delta(content="Hel"), heard, DONE)) as mock,
+        gateway(mock.url) as cluster,
+    ):
+        stream = await create(cluster.client("s"), stream=True)
+        assert (await anext(stream)).choices[0].finish_reason is None
+        heard.set()
+        with pytest.raises(openai.APIError):
+            await anext(stream)
+
+
+@pytest.mark.parametrize("stream", [False, True])
+async def test_a_spent_quota_has_its_status_and_the_servers_words(gateway, stream):
+    spent = 429, {"error": {"message": "no credit left", "code": "insufficient_quota"}}
+    async with mocked(spent) as mock, gateway(mock.url) as cluster:
+        with pytest.raises(openai.RateLimitError, match="no credit left") as error:
+            await create(cluster.client("s"), stream=stream)
+    assert error.value.code == "insufficient_quota"
+    assert error.value.response.headers["X-Should-Retry"] == "false"

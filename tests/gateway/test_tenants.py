@@ -3,6 +3,7 @@
 import pytest
 
 import stoker
+from stoker.control.chats import Chats
 from stoker.gateway.ids import Identity, session_id, spare_ids
 from stoker.gateway.orders import AGENT
 from stoker.protocol import requests as rq
@@ -111,3 +112,19 @@ async def test_cached_tokens_tell_nothing_of_another_tenant(gateway, session, en
                 counts = [each.cached_tokens for each in turn.futures if each.kind == "model"]
                 assert [count is None for count in counts] == [hits[0] is None]
     assert seen == hits
+
+
+async def test_placement_cannot_match_one_tenants_prompt_with_anothers(gateway, monkeypatch):
+    """Policies know a prefix by its digest, and a tenant's timeline names the server."""
+    digests, extend = [], Chats.extend
+
+    def noting(self, *args, **options):
+        transcript = extend(self, *args, **options)
+        digests.append(transcript.digests[1])
+        return transcript
+
+    monkeypatch.setattr(Chats, "extend", noting)
+    async with mocked() as mock, gateway(mock.url) as cluster:
+        for tenant in ("ann", "ann", "bob"):
+            await create(cluster.client(tenant=tenant))
+    assert digests[0] == digests[1] != digests[2]

@@ -36,8 +36,6 @@ class Follower:
 
     def __init__(self, sessions: Sessions, session: str, tenant: str, cursor: int) -> None:
         self.session = session
-        self.uploading = asyncio.Lock()
-        """Long requests go one at a time. Many half-sent ones would not fit the agent's history."""
         self.waiters: dict[str, Waiter] = {}
         self.texts: dict[str, str] = {}
         """Provisional text, by future."""

@@ -3,7 +3,7 @@
 import asyncio
 import codecs
 import sys
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from itertools import chain
@@ -66,6 +66,9 @@ class Relay:
         self._args = msgspec.json.encode({"quiet_s": QUIET_S / speed})
         self._grace_s = GRACE_S / speed
         self._followers: dict[str, Follower] = {}
+        self._uploading = defaultdict[str, asyncio.Lock](asyncio.Lock)
+        """A tenant's long requests are stored one at a time. Many at once would slow every commit,
+        and many half-stored ones would not fit an agent's history."""
         self._tickets: OrderedDict[str, str] = OrderedDict()
         """Kept for refused clients, who do not know to bring one back."""
         self._chores: set[asyncio.Task[None]] = set()
@@ -111,7 +114,7 @@ class Relay:
         while True:
             if lacks.base and chat.earlier:
                 await exchange.check_earlier()
-            await self._submit(follower, who.tenant, attempt, *_compose(who, chat, lacks))
+            await self._submit(follower.session, who.tenant, attempt, *_compose(who, chat, lacks))
             notice, at = await _next(follower, waiter, exchange)
             if not isinstance(notice, Missing):
                 return notice, at
@@ -121,20 +124,20 @@ class Relay:
             attempt += 1
 
     async def _submit(
-        self, follower: Follower, tenant: str, attempt: int, request: Request, texts: list[bytes]
+        self, session: str, tenant: str, attempt: int, request: Request, texts: list[bytes]
     ) -> None:
         """Each message id is used for one body only, however often it is sent."""
 
         async def send(suffix: str, order: Order) -> None:
             id = f"{request.id}-{attempt}{suffix}"
-            await patiently(self._sessions, _send(follower.session, tenant, id, order))
+            await patiently(self._sessions, _send(session, tenant, id, order))
 
         if sum(map(len, texts)) <= PART_BYTES:
             request.text = b"".join(texts).decode()
             await send("", request)
             return
         pieces = (t[at : at + PART_BYTES] for t in texts for at in range(0, len(t), PART_BYTES))
-        async with follower.uploading:
+        async with self._uploading[tenant]:
             for text in codecs.iterdecode(pieces, "utf-8"):
                 await send(f"-{request.part_count}", Part(request.id, text))
                 request.part_count += 1

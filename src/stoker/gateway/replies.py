@@ -8,6 +8,7 @@ from aiohttp import web
 
 from stoker.gateway.bodies import ChatRequest
 from stoker.gateway.orders import Answered, Failed
+from stoker.protocol.replies import text_of
 
 _ERRORS = {
     "ContextTooLong": (400, "context_length_exceeded"),
@@ -55,6 +56,12 @@ def error_response(failure: Failed) -> web.Response:
     return web.Response(status=status, headers=headers, body=body, content_type="application/json")
 
 
+def _without_text(parts: list[Any]) -> list[Any]:
+    """What is left to send of a content's parts, once their text has been streamed."""
+    rest = (part | {"text": ""} if text_of([part]) else part for part in parts)
+    return [part for part in rest if part != {"type": "text", "text": ""}]
+
+
 class Chunks:
     """One streamed reply. OpenAI's stream cannot take text back, so if a retry on another server
     says something else, the stream ends with an error. It never splices two replies."""
@@ -75,13 +82,18 @@ class Chunks:
     def end(self, outcome: Answered | Failed) -> bytes:
         if isinstance(outcome, Failed):
             return b"data: %b\n\n" % _error(outcome)[1]
-        rest = dict(outcome.message)
-        content = rest.pop("content") if isinstance(rest.get("content"), str) else ""
-        if not content.startswith(self._sent):
+        rest = {name: value for name, value in outcome.message.items() if value is not None}
+        del rest["role"]
+        content = rest.pop("content", "")
+        if not text_of(content).startswith(self._sent):
             message = "the model server failed in mid-reply, and its successor answered otherwise"
             return self.end(Failed(outcome.id, "Restarted", message))
-        frames = [self.so_far(content)]
-        rest = {name: value for name, value in rest.items() if name != "role" and value is not None}
+        if isinstance(content, str):
+            frames = [self.so_far(content)]
+        elif self._sent:
+            frames, rest["content"] = [self.so_far(text_of(content))], _without_text(content)
+        else:
+            frames, rest["content"] = [], content
         if calls := rest.get("tool_calls"):
             rest["tool_calls"] = [call | {"index": n} for n, call in enumerate(calls)]
         if rest or self._role:
