@@ -30,7 +30,7 @@ HOSTS = 3
 AT_ONCE = 200
 
 
-@app.tool
+@app.tool(shared=True)
 async def nothing() -> None:
     pass
 

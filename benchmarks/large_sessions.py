@@ -18,7 +18,7 @@ app = stoker.App("large-sessions")
 NEIGHBOURS = 8
 
 
-@app.tool
+@app.tool(shared=True)
 async def add(n: int, seconds: float = 0.0) -> int:
     await asyncio.sleep(seconds)
     return n + 1

@@ -32,7 +32,7 @@ AGENTS, STEPS = 8, 30
 WINDOW_S = 9.9
 
 
-@app.tool
+@app.tool(shared=True)
 async def work(text: str) -> str:
     await asyncio.sleep(0.1)
     return text

@@ -69,7 +69,7 @@ def spin(seconds: float) -> None:
         pass
 
 
-@app.tool
+@app.tool(shared=True)
 async def work(session: int, seconds: float, last_ended_at: float) -> Outcome:
     if seconds:
         os.write(waits_file(), WAIT.pack(session, last_ended_at, time.time()))

@@ -26,11 +26,14 @@ app = stoker.App("costs")
 SECONDS = 3.0
 
 
-@app.tool
 async def echo(text: str, sleep_s: float) -> str:
     if sleep_s:
         await asyncio.sleep(sleep_s)
     return text
+
+
+app.tool(echo)
+app.tool(name="shared_echo", shared=True)(echo)
 
 
 @app.tool
@@ -38,10 +41,19 @@ def sync_echo(text: str, sleep_s: float) -> str:
     return text
 
 
-@app.stateful
-class Box:
+class _Echoing:
     async def echo(self, text: str, sleep_s: float) -> str:
         return text
+
+
+@app.stateful
+class Box(_Echoing):
+    pass
+
+
+@app.stateful(shared=True)
+class SharedBox(_Echoing):
+    pass
 
 
 class Driver:
@@ -72,14 +84,14 @@ class Driver:
         args = b'{"text":"%s","sleep_s":%f}' % (b"x" * size, sleep_s)
         self.going = True
         for number in range(at_once):
-            self.start(name, args, f"{at_once}.{number}" if "." in name else "")
+            self.start(name, args, f"{name}.{at_once}.{number}" if "." in name else "")
         await asyncio.sleep(1 + sleep_s)
         done, cpu, began = self.done, cpu_s(), time.perf_counter()
         await asyncio.sleep(SECONDS + 2 * sleep_s)
         calls, took = self.done - done, time.perf_counter() - began
         node_us, workers_us = ((b - a) / calls * 1e6 for a, b in zip(cpu, cpu_s(), strict=True))
         print(
-            f"{name:10}{at_once:>8,}{size:>11,}{sleep_s:>7g}{calls / took:>10,.0f}"
+            f"{name:14}{at_once:>8,}{size:>11,}{sleep_s:>7g}{calls / took:>10,.0f}"
             f"{node_us:>10.1f}{workers_us:>12.1f}"
         )
         self.going = False
@@ -101,14 +113,16 @@ async def main():
     )
     driver = Driver(boxes)
     running = asyncio.create_task(boxes.run(driver))
-    print("routine    at once      bytes  sleep   calls/s   node us  workers us")
-    await driver.measure("echo", 1, 1000)
-    await driver.measure("echo", 2048, 1000)
-    await driver.measure("Box.echo", 2048, 1000)
-    await driver.measure("echo", 36_000, 1000, sleep_s=1.2)
-    await driver.measure("sync_echo", 1, 1000)
-    await driver.measure("sync_echo", 8, 1000)
-    await driver.measure("echo", 1, 8_000_000)
+    print("routine        at once      bytes  sleep   calls/s   node us  workers us")
+    await driver.measure("shared_echo", 1, 1000)
+    await driver.measure("shared_echo", 2048, 1000)
+    await driver.measure("SharedBox.echo", 2048, 1000)
+    await driver.measure("shared_echo", 36_000, 1000, sleep_s=1.2)
+    await driver.measure("shared_echo", 1, 8_000_000)
+    for name in ("sync_echo", "echo", "Box.echo"):
+        await driver.measure(name, 1, 1000)
+        await driver.measure(name, 8, 1000)
+    await driver.measure("echo", 500, 1000, sleep_s=1.2)
     running.cancel()
     await asyncio.wait([running])
 

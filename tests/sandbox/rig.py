@@ -115,10 +115,14 @@ class Rig:
         """Its timeout passes when it has noted its pid, however slow or stalled the machine is."""
         answer = self.call(name, {"started": started}, timeout_s=3600)
         pids = await pids_in(started, count)
+        self.time_out()
+        return await answer, pids[-1]
+
+    def time_out(self):
+        """Pass the only timeout that is set."""
         ((due, (timer, _)),) = self.boxes._due.items()
         timer.cancel()
         self.boxes._time_out(due)
-        return await answer, pids[-1]
 
     async def until_no_worker_is_starting(self):
         await until(lambda: not any(crew.starting for crew in self.boxes._runner._crews))

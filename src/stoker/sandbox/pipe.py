@@ -64,8 +64,8 @@ class Broken(Wire, tag=4):
 class Ended(Wire, tag=5):
     number: int
     result: Result
-    quiet: bool = True
-    """False if a worker that is not shared has anything left that can run by itself."""
+    left: str = ""
+    """Names something that calls have left going in a worker that is not shared."""
 
 
 class Gone(Wire, tag=6):

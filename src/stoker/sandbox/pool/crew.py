@@ -17,6 +17,8 @@ STARTING_MAX = max(2, min(CORES // 2, 16))
 SPARE_IDLE_S = 60.0
 KEPT_IDLE_S = 600.0
 """How long a worker is kept for the session whose stateless call left something running in it."""
+TIGHT_IDLE_S = 10.0
+"""When room is tight, kept workers that have been idle this long go, a tenth at a time."""
 COSTLY_MAX = 10_000
 BLOCKED_ROUNDS = 2
 WEDGED_ROUNDS = 20
@@ -194,12 +196,16 @@ class SoloCrew(Crew):
         spares = [each for each in extra if tight or now - each.idle_since > SPARE_IDLE_S]
         over = len(self._kept) - self._kept_max
         if tight:
-            over = max(over, len(self.waiting), 1 + len(self._kept) // 10)
+            tenth = min(1 + len(self._kept) // 10, self._idle_since(now - TIGHT_IDLE_S))
+            over = max(over, tenth, len(self.waiting))
         if not self.stateful:
-            over = max(over, sum(now - each.idle_since > KEPT_IDLE_S for each in self._kept))
+            over = max(over, self._idle_since(now - KEPT_IDLE_S))
         if over <= 0:
             return spares
         return spares + sorted(self._kept, key=lambda worker: not worker.quiet)[:over]
+
+    def _idle_since(self, then: float) -> int:
+        return sum(worker.idle_since < then for worker in self._kept)
 
     def _next_job(self) -> Job | None:
         return next((j for j in self.waiting.values() if j.run.session not in self._costly), None)

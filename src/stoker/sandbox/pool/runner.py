@@ -73,6 +73,8 @@ class WorkerPool:
         self._lives: dict[Worker, asyncio.Task[int]] = {}
         self._forker = Forker(ctx.cluster.app, ctx.cluster.beat_s)
         self._suspects = Suspects()
+        self._untidy: set[str] = set()
+        """Tools whose leftovers have been logged."""
         self._room = Room()
         self._fuse: Fuse | None = None
         self._allowed_until = 0.0
@@ -348,12 +350,16 @@ class WorkerPool:
         job = worker.jobs.get(ended.number)
         if job is None or job.verdict is not None:
             return  # It has been told to stop, and is over only when the worker says so.
-        if not (ended.quiet or worker.stateful or ended.result.status is Status.OK):
-            worker.last_result = ended.result  # No retry may run beside what it has left.
-            return self._dismiss(worker)
+        if ended.left and not worker.stateful:
+            if ended.result.status is not Status.OK:
+                worker.last_result = ended.result  # No retry may run beside what it has left.
+                return self._dismiss(worker)
+            if (name := job.invoke.name) not in self._untidy:
+                self._untidy.add(name)
+                log.info("%s left %s, so only its session reuses its worker", name, ended.left)
         del worker.jobs[job.number], self._placed[job.number]
         if not worker.shared:
-            worker.quiet = ended.quiet
+            worker.quiet = not ended.left
             self._hand_all(self._solo[worker.stateful].finished(worker, job, self._now()))
         self._events.ended(job, ended.result)
 

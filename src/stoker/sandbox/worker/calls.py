@@ -105,7 +105,7 @@ class _Worker:
         scope.task = asyncio.Task(call, loop=self._loop, name="call", context=context)
 
     async def _call(self, begin: Begin, scope: Scope) -> None:
-        began_at, calm = self._loop.time(), True
+        began_at, left = self._loop.time(), ""
         if not scope.stopping:
             scope.cancellable = True
             try:
@@ -117,11 +117,11 @@ class _Worker:
                 result = failed(type(error).__name__, "")
             scope.cancellable = False
             if self._only:
-                calm = await self._settles(scope)
+                left = await self._leftovers(scope)
         self._finish(begin.number, scope)
         if scope.stopping:
             return
-        ended = Ended(begin.number, result, calm)
+        ended = Ended(begin.number, result, left)
         if hold_s := self._loop.hold_s(began_at):
             self._loop.call_later(hold_s, self.pipe.send, ended)
         else:
@@ -131,15 +131,15 @@ class _Worker:
         self.pipe.send(Prepared(self._of_objects[object_id].number))
         self.pipe.flush()  # The method may block the loop, and its timeout starts with this.
 
-    async def _settles(self, scope: Scope) -> bool:
+    async def _leftovers(self, scope: Scope) -> str:
         if os.getpid() != self._pid:
             os._exit(0)  # The tool forked, and this copy has returned as well.
         for _ in range(SETTLE_TURNS):
-            if self._baseline.holds(scope):
-                return True
+            if not (left := self._baseline.excess(scope)):
+                break
             with suppress(asyncio.CancelledError):  # The tool may have cancelled its own task.
                 await asyncio.sleep(0)
-        return False
+        return left
 
     def _finish(self, number: int, scope: Scope) -> None:
         scope.task = None

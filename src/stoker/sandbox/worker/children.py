@@ -140,7 +140,8 @@ def watch() -> None:
 
     Call it before the app is imported, since that may take these functions by name.
     """
-    for name in ("fork", "forkpty", "posix_spawn", "posix_spawnp"):
+    starters = ("fork", "forkpty", "posix_spawn", "posix_spawnp")
+    for name in starters:
         setattr(os, name, _noted(getattr(os, name)))
     system = os.system
 
@@ -150,6 +151,8 @@ def watch() -> None:
         return system(command)
 
     os.system = patrolled
+    for name in (*starters, "system"):
+        getattr(os, name).__module__ = "os"  # So that a process pool can be sent one.
 
 
 def _noted(start: Callable[..., Any]) -> Callable[..., Any]:

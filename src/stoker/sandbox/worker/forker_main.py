@@ -47,7 +47,7 @@ class _Forker:
         part = "all of that import" if place == START else f"what comes after `{place}`"
         print(
             f"stoker: importing the app leaves {hazard}, which workers cannot share, so each "
-            f"runs {part} by itself. They would start sooner if it were made on first use.",
+            f"runs {part} by itself. They start soonest if the slow imports come before it.",
             file=sys.stderr,
         )
         for child in children_of(os.getpid()):

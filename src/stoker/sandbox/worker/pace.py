@@ -39,8 +39,8 @@ class PacedLoop(asyncio.SelectorEventLoop):
         *args: *Args,
         context: Context | None = None,
     ) -> asyncio.TimerHandle:
-        if callback is not _END_SLEEP and (scope := CURRENT.get()):
-            scope.timed = True
+        if scope := CURRENT.get():
+            scope.note_timer(asyncio.current_task(self) if callback is _END_SLEEP else None)
         if self.calls >= CROWD and (ahead_s := when - self.time()) >= self._beat.long_s:
             # A little short of the batch, so that its timers keep their order.
             when += 0.99 * self._beat.wait_s(time.time() + ahead_s)

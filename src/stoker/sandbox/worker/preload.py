@@ -6,6 +6,7 @@ found none. Each worker goes on from there, and so makes its own threads and con
 """
 
 import builtins
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -77,10 +78,16 @@ def _after_each_import(then: Callable[[str], None]) -> Iterator[None]:
     """`then` is told which module has imported what. A library may keep the hook for good."""
     plain, watching = builtins.__import__, threading.current_thread()
 
-    def hooked(name: str, globals: Any = None, *args: Any, **options: Any) -> Any:
-        module = plain(name, globals, *args, **options)
+    def hooked(name: str, *args: Any, **options: Any) -> Any:
+        try:
+            module = plain(name, *args, **options)
+        except ImportError as error:
+            # Without this frame, the error's last line is the app's own.
+            error.__traceback__ = error.__traceback__ and error.__traceback__.tb_next
+            raise
         if threading.current_thread() is watching:
-            then(f"{(globals or {}).get('__name__')} imports {name}")
+            importer = sys._getframe().f_back
+            then(f"{importer and importer.f_globals.get('__name__')} imports {name}")
         return module
 
     builtins.__import__ = hooked

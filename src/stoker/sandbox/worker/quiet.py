@@ -6,6 +6,7 @@ Python has no public way to list a loop's callbacks or a pool's threads, so this
 import _thread
 import asyncio
 import concurrent.futures.thread
+import os
 import signal
 import threading
 from collections.abc import Iterator
@@ -54,20 +55,24 @@ async def cancel(scope: Scope) -> None:
 
 
 class Baseline:
-    """What a worker ran before its first call, such as threads that the app's import started."""
+    """A worker before its first call. The app's import may have started threads and processes."""
 
     def __init__(self) -> None:
         self._threads = set(threading.enumerate())
         self._children = set(children.living())
+        self._folder = os.stat(".")
 
-    def holds(self, scope: Scope) -> bool:
-        """Whether the calls of the worker's only scope have left nothing more."""
-        return not (
-            _has_work(scope, stateful=False)
-            or _has_more_threads(self._threads)
-            or children.living().keys() - self._children
-            or signal.getitimer(signal.ITIMER_REAL)[0]
-        )
+    def excess(self, scope: Scope) -> str:
+        """Names something that the calls of the worker's only scope have left, if they have."""
+        if _has_work(scope, stateful=False):
+            return "a task, a timer or work in a thread pool"
+        if scope.threaded or _has_more_threads(self._threads):
+            return "a thread"
+        if children.living().keys() - self._children:
+            return "a process"
+        if signal.getitimer(signal.ITIMER_REAL)[0]:
+            return "an alarm"
+        return "" if os.path.samestat(os.stat("."), self._folder) else "another working directory"
 
 
 def _has_work(scope: Scope, stateful: bool) -> bool:

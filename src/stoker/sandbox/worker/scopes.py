@@ -1,5 +1,6 @@
 """Inside a worker: which call or object each task, thread and process belongs to."""
 
+import _thread
 import asyncio
 import os
 import subprocess
@@ -36,6 +37,8 @@ class Scope(Struct, eq=False):
     spawned: bool = False
     forked: bool = False
     """It made a process that only the worker's death will end."""
+    threaded: bool = False
+    """It started a thread through `_thread`, which Python lists nowhere until it runs."""
     timed: bool = False
     """It has set a timer, other than by sleeping."""
     stopping: bool = False
@@ -47,6 +50,13 @@ class Scope(Struct, eq=False):
     def track(self, work: asyncio.Future[Any] | Future[Any]) -> None:
         self.work[work] = None
         work.add_done_callback(self.work.pop)
+
+    def note_timer(self, sleeper: asyncio.Task[Any] | None) -> None:
+        """A sleep ends with its task. That is new to us if it was made as `Task(...)`."""
+        if sleeper is None:
+            self.timed = True
+        elif sleeper is not self.task and sleeper not in self.work:
+            self.track(sleeper)
 
 
 CURRENT: ContextVar[Scope | None] = ContextVar("stoker.scope", default=None)
@@ -80,7 +90,7 @@ class Watched(Relay[T]):
 def install(slot: memoryview) -> None:
     """Have the running loop, thread pools, `subprocess` and `os.fork` report to their scope."""
     _watch_tasks(slot)
-    _watch_thread_pools(slot)
+    _watch_threads(slot)
     _watch_processes()
 
 
@@ -97,8 +107,8 @@ def _watch_tasks(slot: memoryview) -> None:
     asyncio.get_running_loop().set_task_factory(create_task)
 
 
-def _watch_thread_pools(slot: memoryview) -> None:
-    """The node is shown that they are busy, since a crash may then not be the loop's."""
+def _watch_threads(slot: memoryview) -> None:
+    """The node is shown when pools are busy, since a crash may then not be the loop's."""
     counting, submit = threading.Lock(), ThreadPoolExecutor.submit
 
     def run(scope: Scope | None, work: Callable[[], T]) -> T:
@@ -118,6 +128,11 @@ def _watch_thread_pools(slot: memoryview) -> None:
         (scope or UNOWNED).track(future)
         return future
 
+    def start_noted(*args: Any) -> int:
+        (CURRENT.get() or UNOWNED).threaded = True
+        return start(*args)
+
+    start, _thread.start_new_thread = _thread.start_new_thread, start_noted
     ThreadPoolExecutor.submit = tracked  # type: ignore[method-assign, assignment]
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREADS_MAX))
 

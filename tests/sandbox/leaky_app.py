@@ -1,0 +1,221 @@
+"""Tools and objects that leave work going in every way that they can."""
+
+import _thread
+import asyncio
+import multiprocessing
+import os
+import queue
+import shlex
+import signal
+import socket
+import subprocess
+import tempfile
+import threading
+import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+
+import stoker
+
+app = stoker.App("leaky")
+POOL = ThreadPoolExecutor(4)
+seen = []
+_held = []
+
+
+def write(path):
+    with open(path, "a") as file:
+        file.write(f"{os.getpid()}\n")
+
+
+def writer(path):
+    while True:
+        write(path)
+        time.sleep(0.005)
+
+
+async def async_writer(path):
+    while True:
+        write(path)
+        await asyncio.sleep(0.005)
+
+
+def shell(path):
+    return f"while :; do echo $$ >> {shlex.quote(path)}; sleep 0.005; done"
+
+
+def again(path, schedule):
+    write(path)
+    schedule(again, path, schedule)
+
+
+def resubmit(path):
+    POOL.submit(write, path).add_done_callback(lambda _: POOL.submit(writer, path))
+
+
+def reader(path):
+    _held.append(pair := socket.socketpair())
+    pair[0].send(b"never read")
+    loop().add_reader(pair[1], write, path)
+
+
+def process_pool(path):
+    _held.append(pool := ProcessPoolExecutor(1, multiprocessing.get_context("fork")))
+    pool.submit(os.system, shell(path))
+
+
+def through_a_queue(path):
+    _held.append(work := queue.Queue())
+    threading.Thread(target=lambda: writer(work.get()), daemon=True).start()
+    work.put(path)
+
+
+def fork(path):
+    if not os.fork():
+        os.setsid()
+        writer(path)
+
+
+loop = asyncio.get_running_loop
+WAYS = {
+    "task": lambda path: _held.append(loop().create_task(async_writer(path))),
+    "bare task": lambda path: _held.append(asyncio.Task(async_writer(path))),
+    "call_later": lambda path: again(path, lambda *call: loop().call_later(0.005, *call)),
+    "call_soon": lambda path: again(path, loop().call_soon),
+    "reader": reader,
+    "thread": through_a_queue,
+    "raw thread": lambda path: _thread.start_new_thread(writer, (path,)),
+    "to_thread": lambda path: loop().run_in_executor(None, writer, path),
+    "own pool": lambda path: POOL.submit(writer, path),
+    "pool's callback": resubmit,
+    "process pool": process_pool,
+    "popen": lambda path: _held.append(subprocess.Popen(shell(path), shell=True)),
+    "os.system": lambda path: os.system(f"sh -c {shlex.quote(shell(path))} &"),
+    "daemon": lambda path: os.system(f"setsid env -i sh -c {shlex.quote(shell(path))} &"),
+    "fork": fork,
+    "nothing": lambda path: None,
+}
+
+
+async def leave(how: str, path: str, then: str = "return") -> int:
+    WAYS[how](path)
+    if then == "raise":
+        raise OSError("after the work began")
+    if then == "wait":
+        await asyncio.sleep(600)
+    while then == "block" and not os.path.exists(path + ".go"):  # noqa: ASYNC240
+        time.sleep(0.005)  # noqa: ASYNC251
+    return os.getpid()
+
+
+async def behave(how: str) -> int:
+    """Uses what could be left running, and leaves none of it."""
+    if how == "tidily":
+        async with asyncio.timeout(600):
+            await asyncio.gather(asyncio.to_thread(int), loop().run_in_executor(POOL, int))
+            await (await asyncio.create_subprocess_exec("true")).wait()
+    elif how == "alarm":
+        signal.alarm(600)
+    elif how == "chdir":
+        os.chdir("/")
+    elif how == "fork and return" and (child := os.fork()):
+        os.waitpid(child, 0)  # noqa: ASYNC222
+    return os.getpid()
+
+
+class Unprintable(Exception):
+    def __str__(self):
+        raise KeyboardInterrupt
+
+
+def _throw(name):
+    errors = (GeneratorExit, SystemExit, KeyboardInterrupt, asyncio.CancelledError, Unprintable)
+    raise next(error for error in errors if error.__name__ == name)
+
+
+async def throw(name: str, where: str) -> None:
+    async def inner():
+        _throw(name)
+
+    if where == "a thread":
+        await asyncio.to_thread(_throw, name)
+    await (asyncio.create_task(inner()) if where == "a task" else inner())
+
+
+async def clean_up_when_cancelled(started: str) -> None:
+    write(started)
+    try:
+        await asyncio.sleep(600)
+    finally:
+        await asyncio.sleep(0)
+        write(started + ".cleaned")
+
+
+for function in (leave, behave, throw, clean_up_when_cancelled):
+    app.tool(function)
+    app.tool(name=f"shared_{function.__name__}", shared=True)(function)
+app.tool(name="isolated_clean_up_when_cancelled", isolated=True)(clean_up_when_cancelled)
+
+
+@app.tool
+def sync_throw(name: str, where: str) -> None:
+    _throw(name)
+
+
+class _Leaky:
+    async def leave(self, how: str, path: str, then: str = "return") -> int:
+        return await leave(how, path, then)
+
+    async def behave(self, how: str) -> int:
+        return await behave(how)
+
+    async def remember(self, secret: str) -> list[str]:
+        seen.append(secret)
+        return seen
+
+
+@app.stateful
+class Box(_Leaky):
+    pass
+
+
+@app.stateful(shared=True)
+class SharedBox(_Leaky):
+    pass
+
+
+class _Slow:
+    """Its restore waits for the file that its state names."""
+
+    def __init__(self) -> None:
+        self.gate, self.itself = "", self
+        self.folder = tempfile.TemporaryDirectory()
+
+    def snapshot(self) -> bytes:
+        return self.gate.encode()
+
+    async def restore(self, saved: bytes) -> None:
+        write(saved.decode() + ".restoring")
+        while not os.path.exists(saved):  # noqa: ASYNC110, ASYNC240
+            await asyncio.sleep(0.005)
+
+    async def set_gate(self, gate: str) -> str:
+        self.gate = gate
+        return self.folder.name
+
+    async def block(self) -> None:
+        time.sleep(600)  # noqa: ASYNC251
+
+
+@app.stateful
+class Slow(_Slow):
+    pass
+
+
+@app.stateful(shared=True)
+class SharedSlow(_Slow):
+    pass
+
+
+@app.stateful(restore_timeout=0.3)
+class Impatient(_Slow):
+    pass
