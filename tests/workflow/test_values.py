@@ -14,10 +14,10 @@ from hypothesis import strategies as st
 
 import stoker
 from stoker.protocol.outcomes import Retry
-from stoker.workflow.encoding import snapshots
 from stoker.workflow.encoding.values import codec_for
 from stoker.workflow.loading import load_app
 from stoker.workflow.tooling import Step, find_routine, result_of, running
+from tests.workflow.objects import load, save
 
 
 class Colour(enum.Enum):
@@ -128,8 +128,8 @@ PLAIN = st.recursive(
 @settings(deadline=None, suppress_health_check=[HealthCheck.too_slow])
 @given(PLAIN)
 def test_plain_attributes_come_back_exactly(value):
-    back = snapshots.load(Plain, snapshots.save(Plain(value))).value
-    assert back == value and type(back) is type(value)
+    back = load(Plain, save(Plain(value))).value
+    assert back == value and isinstance(back, type(value)) and repr(back) == repr(value)
 
 
 old = stoker.App("shop", version="1")

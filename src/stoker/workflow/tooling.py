@@ -17,6 +17,7 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass
+from functools import partial
 from types import CoroutineType
 from typing import Any, Protocol
 
@@ -24,10 +25,9 @@ from msgspec import Struct
 
 from stoker.errors import BadRequest, NotFound, StokerError, TooLarge
 from stoker.protocol.outcomes import Result, Retry, failed
-from stoker.workflow.encoding import snapshots
 from stoker.workflow.encoding.signatures import Signature
-from stoker.workflow.encoding.values import check_size
 from stoker.workflow.failures import describe
+from stoker.workflow.objects.lifecycle import lifecycle_of
 
 RESTORE_LEAST_S, RESTORE_UNTIMED_S = 120.0, 600.0
 
@@ -70,10 +70,6 @@ def running(attempt: Step) -> Iterator[None]:
         _STEP.reset(token)
 
 
-async def _settled(value: Any) -> Any:
-    return await value if inspect.isawaitable(value) else value
-
-
 @dataclass(frozen=True, slots=True)
 class Routine:
     """A tool, or one method of a stateful class."""
@@ -91,30 +87,23 @@ class Routine:
     async def call(self, args: bytes, instance: object = None) -> bytes:
         """Decode the arguments, run the body, and encode its result."""
         given = self.signature.decode(args)
-        own = () if self.cls is None else (instance,)
-        value = self.function(*own, **given)
-        if type(value) is CoroutineType or inspect.isawaitable(value):
-            value = await value
+        if self.cls is not None:
+            value = await lifecycle_of(self.cls).run(self.function, instance, **given)
+        else:
+            value = self.function(**given)
+            if type(value) is CoroutineType or inspect.isawaitable(value):
+                value = await value
         return self.signature.result.encode(value, self.signature.result_what)
 
     async def open(self, init_args: bytes, state: bytes | None) -> object:
         """The object as of `state`, or a new one for None."""
         assert self.cls is not None and self.constructor is not None
-        if state is not None and not hasattr(self.cls, "restore"):
-            return snapshots.load(self.cls, state)
-        instance = self.cls(**self.constructor.decode(init_args))
-        if state is not None:
-            await _settled(instance.restore(state))
-        return instance
+        arguments = partial(self.constructor.decode, init_args)
+        return await lifecycle_of(self.cls).open(state, arguments)
 
     async def snapshot(self, instance: Any) -> bytes:
-        what = f"the snapshot of {type(instance).__name__}"
-        if not hasattr(instance, "snapshot"):
-            return check_size(snapshots.save(instance), what)
-        state = await _settled(instance.snapshot())
-        if not isinstance(state, bytes):
-            raise BadRequest(f"{what} must be bytes, not {type(state).__name__}")
-        return check_size(state, what)
+        assert self.cls is not None
+        return await lifecycle_of(self.cls).snapshot(instance)
 
 
 def restore_limit_s(restore_timeout_s: float | None, call_timeout_s: float | None) -> float:

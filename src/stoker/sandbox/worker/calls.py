@@ -14,7 +14,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from stoker.errors import ConfigError
 from stoker.net.beat import Beat
-from stoker.protocol.outcomes import failed
+from stoker.protocol.outcomes import Retry, failed
 from stoker.protocol.steps import Invoke
 from stoker.sandbox.execution import execute
 from stoker.sandbox.killing.lease import Lease
@@ -40,6 +40,7 @@ from stoker.sandbox.worker.offloop import OffLoop
 from stoker.sandbox.worker.pace import PacedLoop
 from stoker.sandbox.worker.scopes import UNOWNED, Scope, Watched
 from stoker.workflow.app import App
+from stoker.workflow.objects.lifecycle import claim_process
 
 TIDY_S = 0.1
 """How long a worker that is about to be killed lets an object's tasks clean up."""
@@ -114,7 +115,7 @@ class _Worker:
                 )
             except BaseException as error:
                 # A `GeneratorExit` from an awaited task closes `execute`, and is raised here.
-                result = failed(type(error).__name__, "")
+                result = failed(type(error).__name__, "", Retry.COUNTED)
             scope.cancellable = False
             if self._only:
                 left = await self._leftovers(scope)
@@ -227,6 +228,8 @@ def become_worker(shared: bool, descriptors: list[int]) -> Link:
     if shared:
         slot = memoryview(mmap.mmap(descriptors[0], SLOT_BYTES)).cast("Q")
         os.close(descriptors.pop(0))
+    elif descriptors:
+        claim_process()
     children.enter_worker(Lease(*descriptors) if descriptors else None)
     return Link(node, slot)
 
