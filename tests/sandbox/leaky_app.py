@@ -19,7 +19,11 @@ import stoker
 app = stoker.App("leaky")
 POOL = ThreadPoolExecutor(4)
 seen = []
-_held = []
+
+
+def hold(thing):
+    """Not in a global, which an object's snapshot would have to save."""
+    vars(loop()).setdefault("held", []).append(thing)
 
 
 def write(path):
@@ -53,18 +57,18 @@ def resubmit(path):
 
 
 def reader(path):
-    _held.append(pair := socket.socketpair())
+    hold(pair := socket.socketpair())
     pair[0].send(b"never read")
     loop().add_reader(pair[1], write, path)
 
 
 def process_pool(path):
-    _held.append(pool := ProcessPoolExecutor(1, multiprocessing.get_context("fork")))
+    hold(pool := ProcessPoolExecutor(1, multiprocessing.get_context("fork")))
     pool.submit(os.system, shell(path))
 
 
 def through_a_queue(path):
-    _held.append(work := queue.Queue())
+    hold(work := queue.Queue())
     threading.Thread(target=lambda: writer(work.get()), daemon=True).start()
     work.put(path)
 
@@ -77,8 +81,8 @@ def fork(path):
 
 loop = asyncio.get_running_loop
 WAYS = {
-    "task": lambda path: _held.append(loop().create_task(async_writer(path))),
-    "bare task": lambda path: _held.append(asyncio.Task(async_writer(path))),
+    "task": lambda path: hold(loop().create_task(async_writer(path))),
+    "bare task": lambda path: hold(asyncio.Task(async_writer(path))),
     "call_later": lambda path: again(path, lambda *call: loop().call_later(0.005, *call)),
     "call_soon": lambda path: again(path, loop().call_soon),
     "reader": reader,
@@ -88,7 +92,7 @@ WAYS = {
     "own pool": lambda path: POOL.submit(writer, path),
     "pool's callback": resubmit,
     "process pool": process_pool,
-    "popen": lambda path: _held.append(subprocess.Popen(shell(path), shell=True)),
+    "popen": lambda path: hold(subprocess.Popen(shell(path), shell=True)),
     "os.system": lambda path: os.system(f"sh -c {shlex.quote(shell(path))} &"),
     "daemon": lambda path: os.system(f"setsid env -i sh -c {shlex.quote(shell(path))} &"),
     "fork": fork,

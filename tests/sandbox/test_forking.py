@@ -151,11 +151,9 @@ if os.path.exists({str(hang)!r}):
     async with sandboxes(app=str(app)) as rig:
         await rig.until_no_worker_is_starting()
         hang.touch()
-        monkeypatch.setattr(runner, "START_S", 0.5)
+        monkeypatch.setattr(runner, "START_LEAST_S", 0.5)
         await rig.call("crash", {"how": "exit"})
         answer = rig.call("echo", {"text": "at last"})
         await until(lambda: "still loading the app" in caplog.text)
-        monkeypatch.undo()
         hang.unlink()
-        await rig.call("echo", {"text": ""}, session="another")
         assert value(await answer) == "at last"

@@ -41,6 +41,7 @@ class Worker:
         self.killed = False
         """By the node, on purpose."""
         self.idle_since = asyncio.get_running_loop().time()
+        """Until it is ready, when it was asked for."""
         self.quiet = True
         """Its calls have left nothing that can run by itself. Unknown if it is shared."""
         self.session = ""

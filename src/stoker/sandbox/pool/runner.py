@@ -44,8 +44,8 @@ IDLE_OBJECTS_LEAST, KEPT_LEAST = 1024, 64
 """A node keeps this many idle objects' workers, and sessions', or as many as it has slots."""
 LOAD_KILLS_MAX = 5
 """SIGKILL comes from outside, so it shows an app to be unloadable only this often in a row."""
-START_S = 600.0
-"""Once the app has loaded, a worker that takes longer than this to start is given up."""
+START_LEAST_S, START_FACTOR = 60.0, 10
+"""A worker may take this long to start, or this many times as long as the first one did."""
 
 _UNKNOWN = Traits()
 
@@ -83,6 +83,7 @@ class WorkerPool:
         """Why the last worker did not start. Until one does, one is tried each round."""
         self._may_retry = False
         self._load_kills = 0
+        self._first_start_s = 0.0
 
     @property
     def versions(self) -> tuple[str, ...]:
@@ -267,10 +268,11 @@ class WorkerPool:
         self._replenish_all()
 
     def _give_up_slow_starts(self, now: float) -> None:
+        limit_s = max(START_LEAST_S, START_FACTOR * self._first_start_s)
         for crew in self._crews:
             for worker in crew.workers if crew.starting and self._routines else ():
-                if not worker.ready and now > worker.idle_since + START_S:
-                    self._cannot_start(f"it was still loading the app after {START_S:g} s")
+                if not worker.ready and now > worker.idle_since + limit_s:
+                    self._cannot_start(f"it was still loading the app after {limit_s:.0f} s")
                     crew.dismiss(worker)
                     self._interrupt_import()
 
@@ -370,8 +372,10 @@ class WorkerPool:
         crew = self._crew_of(worker)
         self._broken, self._load_kills, worker.ready = "", 0, True
         crew.starting -= 1
+        took_s = self._now() - worker.idle_since
         self._hand_all(crew.joined(worker, self._now()))
         if not self._routines:
+            self._first_start_s = took_s
             self._learn(catalog)
         self._replenish_all()
 
