@@ -36,10 +36,13 @@ class Server:
     def __init__(self, config, fleet):
         self.config, self.fleet, self.backoff = config, fleet, Backoff()
         self.takes, self.sign_s, self.lane = float, 0.0, nullcontext()
-        self.refuses = None
+        self.refuses, self.one_thread, self.unresponsive = None, False, False
         self.signs = self.running = 0
 
     async def describe(self):
+        self.unresponsive = self.one_thread and self.running > 0
+        if self.unresponsive:
+            return await asyncio.sleep(5)
         return Instance(self.config.name, "model", self.config.slots)
 
     async def complete(self, completion):
@@ -227,6 +230,28 @@ def test_a_request_of_an_hour_on_a_server_that_does_nothing_else_ends():
         assert (await fleet.ask(3600))[0] == "ok"
 
     on_fleet(1, main)
+
+
+@pytest.mark.parametrize("size", [1, 2])
+def test_a_server_that_answers_no_probe_while_it_generates_gets_to_finish(size):
+    async def main(fleet):
+        for server in fleet:
+            server.one_thread, server.lane = True, asyncio.Lock()
+        for _ in range(3):
+            result, took = await fleet.ask(90)
+            assert result == "ok" and took < 120
+
+    on_fleet(size, main)
+
+
+def test_requests_that_always_hang_do_not_keep_the_slots():
+    async def main(fleet):
+        for _ in range(2):
+            await fleet.client.open("ask", {"text": "inf"})
+        assert max(await fleet.ask_many(3)) < 65
+        assert "silent on 2 of its requests" in await fleet.warnings(after_s=600)
+
+    on_fleet(1, main, slots=2)
 
 
 def test_a_long_queue_and_a_long_stream_raise_no_alarm():

@@ -89,13 +89,20 @@ async def test_a_server_that_asks_for_time_gets_no_request_until_then(status):
 
     async with engine_on(refuse, said()) as (engine, mock):
         assert {failure(await ask(engine)) for _ in range(5)} == {("Overloaded", Retry.FREE)}
-        assert await engine.shows_work() and len(mock.chats) == 1
+        asked = len(mock.headers)
+        assert await engine.shows_work() and await engine.describe()
+        assert (len(mock.chats), len(mock.headers)) == (1, asked)
         now = asyncio.get_running_loop().time()
         assert engine.shunned(now + 600) and not engine.shunned(now + 901)
         assert "slow down" in engine.trouble(now)
         engine.backoff.until_s = now
         assert (await ask(engine)).status is Status.OK
         assert not (engine.trouble(now) or engine.shunned(now))
+
+
+async def test_a_server_that_limits_the_rate_of_probes_is_up():
+    async with engine_on(pages={"/v1/models": (429, "slow down")}) as (engine, _):
+        assert await engine.describe()
 
 
 def test_waits_are_bounded_and_a_late_reply_does_not_end_one():

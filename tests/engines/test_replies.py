@@ -165,6 +165,13 @@ async def test_a_reply_keeps_its_servers_fields_whole_and_streamed(message, delt
         assert json.loads((await outcome(answer)).value) == {"role": "assistant", **message}
 
 
+async def test_a_stream_that_also_carries_the_message_so_far_is_read_once():
+    chunks = [delta(content="a"), delta("stop", content="b")]
+    for chunk, so_far in zip(chunks, ("a", "ab"), strict=True):
+        chunk["choices"][0]["message"] = {"content": so_far}
+    assert json.loads((await outcome(streamed(*chunks))).value)["content"] == "ab"
+
+
 async def test_only_text_is_passed_on_and_other_pieces_count_as_progress():
     heard, progress = [], []
     parts = delta(content=[thinking("hm")]), delta(content=[text("hi")]), delta("stop")

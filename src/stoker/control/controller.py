@@ -51,6 +51,8 @@ class Controller:
         self._chats = Chats(instance)
         self._shards: defaultdict[int, dict[str, Held]] = defaultdict(dict)
         self._finished: dict[Held, None] = {}
+        self._slotless: set[Held] = set()
+        """Running steps that the scheduler takes for ended."""
         self._alarm_s: float | None = None
 
     # From hosts
@@ -132,7 +134,7 @@ class Controller:
             self._give_back(step)
         step.phase, step.result, step.repeats = FINISHED, result, 0
         self._finished[step] = None
-        self._scheduler.finished(step, result, now)
+        self._ended(step, result, now)
         self._send_result(step, now)
         self._advance(now)
 
@@ -168,6 +170,14 @@ class Controller:
         offer = self.mover.copy(step, peer, self._owners)
         self._outbox.append(Send(self.mover.addresses[peer], offer))
         return peer
+
+    def free_slot(self, run: Run, now: float) -> None:
+        """Let others have the slot of a step that goes on hanging, up to as many slots again."""
+        step = self._running(run)
+        if step and step not in self._slotless and len(self._slotless) < self.instance.slots:
+            self._slotless.add(step)
+            self._scheduler.finished(step, None, now)
+            self._advance(now)
 
     # From peers
 
@@ -315,7 +325,13 @@ class Controller:
             del self.mover.open[step.move]
         else:
             self._outbox.append(Abort(step.run))
-            self._scheduler.finished(step, None, now)
+            self._ended(step, None, now)
+
+    def _ended(self, step: Held, result: Result | None, now: float) -> None:
+        if step in self._slotless:
+            self._slotless.remove(step)
+        else:
+            self._scheduler.finished(step, result, now)
 
     def _return(self, step: Held, now: float) -> None:
         self._withdraw(step, now)
@@ -391,6 +407,7 @@ class Controller:
         assert all(self._shards[step.run.shard][step.key] is step for step in steps)
         assert all(step.attempt >= step.run.attempt for step in steps)
         assert set(self._finished) == {step for step in steps if step.phase is FINISHED}
+        assert self._slotless <= {step for step in steps if step.phase is RUNNING}
         offered = {step.move: step for step in steps if step.phase is OFFERED}
         assert {move: step for move, (step, _) in self.mover.open.items()} == offered
         assert all(step.movable for step in offered.values())

@@ -255,6 +255,9 @@ class EngineDriver:
         instance = await self.engine.describe()
         controller = old = self._board.controllers.get(self._name)
         up = instance is not None or self._stalls.answered_s > began_s
+        unresponsive = self._remote is not None and self._remote.unresponsive
+        if not up and unresponsive and self._requests:
+            up = self._stalls.excuses_probe(self._now())
         if instance is not None:
             controller = self._board.equip(instance, self._now())
             self._flush()
@@ -262,8 +265,9 @@ class EngineDriver:
             controller.serving = self._up = up
             if not up:
                 self._give_up_requests()
-                self._stalls.on_down()
             self._changed(self._name)
+        if not up:
+            self._stalls.on_down(unresponsive)
 
     def _give_up_requests(self) -> None:
         """Their connections may stay silent long after the engine is back. A host that is cut off
@@ -343,11 +347,14 @@ class EngineDriver:
             completion = replace(request.completion, on_text=None, on_progress=None)
             request.copy = asyncio.ensure_future(self.engine.complete(completion))
             request.copy.add_done_callback(partial(self._on_reply, request.run))
+        if silence.copies and not self._stalls.silent(now):
+            controller.free_slot(request.run, now)
         silence.copies, silence.copied_s = silence.copies + 1, now
         self._board.counters["requests_copied"] += 1
 
     def _warn(self, remote: RemoteEngine, overdue: list[_Request], now: float) -> None:
-        if trouble := remote.trouble(now) or self._stall_in_words(overdue, now):
+        trouble = "" if self._up and remote.unresponsive else remote.trouble(now)
+        if trouble := trouble or self._stall_in_words(overdue, now):
             warning = f"The model server {self._name} {trouble}"
             if _NUMBERS.sub("", warning) != _NUMBERS.sub("", self._warnings.get(self._topic, "")):
                 log.warning("%s", warning)
@@ -359,7 +366,7 @@ class EngineDriver:
         if self._stalls.stuck(now):
             left = not self._board.controllers[self._name].serving
             more = " Its work goes to other servers." if left else ""
-            return f"answers probes but shows no work, so it may be hung.{more}"
+            return f"shows no sign of work, so it may be hung.{more}"
         if overdue:
             longest_s = now - min(request.silence.since_s for request in overdue)
             return (

@@ -45,6 +45,9 @@ class Engine(Protocol):
 class RemoteEngine(Protocol):
     """What an engine in another process adds, since it can hang or turn requests away."""
 
+    unresponsive: bool
+    """Its last probe timed out."""
+
     async def shows_work(self) -> bool:
         """Ask what it can answer only by working. False, or no answer: it may be stuck."""
 

@@ -58,6 +58,7 @@ class StallDetector:
         self._asked_s: float | None = None
         """Since when it has owed a sign of work."""
         self._give_up_s = GIVE_UP_S
+        self._unresponsive_s = -inf
         self._losses = 0
         self._benched_until_s, self._bench_s = -inf, BENCH_S
 
@@ -95,8 +96,19 @@ class StallDetector:
                 self._benched_until_s = now + self._bench_s
                 self._bench_s = min(2 * self._bench_s, BENCH_MAX_S)
 
-    def on_down(self) -> None:
-        self._owed_s, self._asked_s, self._give_up_s = None, None, GIVE_UP_S
+    def excuses_probe(self, now: float) -> bool:
+        """A probe has timed out while it had requests. The first time it is taken for paused. But
+        some servers answer nothing while they generate, so after that it only counts as silent."""
+        lately = now - self._unresponsive_s < MEMORY_S
+        self._unresponsive_s = now
+        if lately:
+            self._asked_s = min(now - STUCK_S, now if self._asked_s is None else self._asked_s)
+        return lately
+
+    def on_down(self, unresponsive: bool) -> None:
+        if not unresponsive:
+            self._give_up_s, self._unresponsive_s = GIVE_UP_S, -inf
+        self._owed_s = self._asked_s = None
         self._losses, self._benched_until_s = 0, -inf
 
     def wants_sign(self, has_requests: bool, now: float) -> bool:

@@ -12,10 +12,10 @@ from yarl import URL
 
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
-from stoker.engines.backoff import Backoff
+from stoker.engines.backoff import Backoff, retry_after_s
 from stoker.engines.calls import Call
 from stoker.engines.failures import MESSAGE_CHARS_MAX, UNAUTHORIZED, EngineError, from_status
-from stoker.engines.http import Exchange, HttpClient, ReplyTooLarge
+from stoker.engines.http import Exchange, HttpClient, ReplyTooLarge, Response
 from stoker.engines.turns import ALTERNATES, join_turns
 from stoker.errors import ConfigError
 from stoker.policy.interface import Evict, Rank
@@ -64,19 +64,19 @@ class OpenAIEngine:
         self.quirks: frozenset[str] = frozenset()
         """Those that its refusals have shown."""
         self.backoff = Backoff()
+        self.unresponsive = False
         self._died = False
 
     async def describe(self) -> Instance | None:
         config = self._config
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S):
-                await self._check_health()
-                cache = self._cache = self._cache or await self._read_cache()
+                cache = self._cache = await self._probe()
         except (EngineError, ReplyTooLarge, OSError) as error:
-            self._cache = None
+            self._cache, self.unresponsive = None, isinstance(error, TimeoutError)
             self._trouble = f"cannot serve, and gets no work ({self.explain(error)})."
             return None
-        self._trouble = ""
+        self._trouble, self.unresponsive = "", False
         tokens = config.cache_tokens or cache.tokens
         return Instance(
             config.name, config.pool, config.slots, tokens, cache.block_tokens, cache.hints
@@ -138,21 +138,13 @@ class OpenAIEngine:
             with suppress(EngineError):
                 if (works := await self._works()) is not None:
                     return works
-            if asyncio.get_running_loop().time() >= self.backoff.until_s:
-                await self._ask_for_a_token()
+            if not self._left_alone():
+                await self._call("v1/chat/completions", {"model": self._model, **_ONE_TOKEN})
         except (EngineError, ReplyTooLarge):
             pass  # This server will not say.
         except OSError:
             return False
         return True
-
-    async def _ask_for_a_token(self) -> None:
-        try:
-            await self._call("v1/chat/completions", {"model": self._model, **_ONE_TOKEN})
-        except EngineError as error:
-            if error.wait_s:
-                now = asyncio.get_running_loop().time()
-                self.backoff.refused(error.kind, self.explain(error), error.wait_s, now)
 
     async def has_died(self) -> bool:
         """Whatever the adapter, the server may be a vLLM, whose list of models outlives it."""
@@ -164,6 +156,19 @@ class OpenAIEngine:
         except OSError as error:
             return isinstance(error, ConnectionRefusedError)
         return self._died
+
+    def _left_alone(self) -> bool:
+        return asyncio.get_running_loop().time() < self.backoff.until_s
+
+    async def _probe(self) -> Cache:
+        """A server that limits our rate is up, and its running requests must not be given up."""
+        if self._cache is None or not self._left_alone():
+            try:
+                await self._check_health()
+            except EngineError as error:
+                if error.status != 429:
+                    raise
+        return self._cache or await self._read_cache()
 
     async def _check_health(self) -> None:
         if self._died and await self.has_died():
@@ -187,8 +192,15 @@ class OpenAIEngine:
         pieces = () if body is None else [msgspec.json.encode(body)]
         response = await self._http.request(path.encode(), pieces)
         if response.status != 200:
-            raise from_status(response.status, response.body or b"")
+            raise self._refusal(response)
         return response.body or b""
+
+    def _refusal(self, response: Response) -> EngineError:
+        error = from_status(response.status, response.body or b"", retry_after_s(response.headers))
+        if error.status == 429 and error.wait_s:
+            now = asyncio.get_running_loop().time()
+            self.backoff.refused(error.kind, self.explain(error), error.wait_s, now)
+        return error
 
     async def _ask(self, path: str, kind: type[T]) -> T | None:
         """Read a page that this version or set-up of the engine may not have."""

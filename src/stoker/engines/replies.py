@@ -169,7 +169,10 @@ class Reply(Struct, eq=False):
                     raise self._blame(from_error(None, choice.error))
                 if choice.finish_reason:
                     self._end(choice.finish_reason, choice)
-                return self._add(choice.message or choice.delta or {})
+                # Perplexity streams the message so far beside each delta.
+                if choice.delta is not None and (self._streamed or not choice.message):
+                    return self._add(choice.delta)
+                return self._add(choice.message or {})
         return ""
 
     def _end(self, word: str, choice: _Choice) -> None:
