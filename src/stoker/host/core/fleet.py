@@ -161,7 +161,8 @@ class Fleet:
         node.servers.clear()
 
     def _tell(self, server: Server, now: float) -> None:
-        up = server.load is not None and not server.lost and not server.draining
+        willing = server.load is not None and not server.load.refusing
+        up = willing and not server.lost and not server.draining
         if up != server.up:
             server.up = up
             if up:

@@ -159,7 +159,7 @@ class HostCore:
         session = agent.session
         tree = session.tree
         assert tree is not None and agent.launched
-        if not session.finishing:
+        if not session.finishing and session.shard.owned:
             self._agents.on_ran(agent, tree, ran)
             if agent.replayed_spans is None:
                 self._sessions.advance(session)

@@ -1,0 +1,60 @@
+"""Message ids, and the tokens that a new stream is shown."""
+
+import asyncio
+
+import pytest
+
+import stoker
+from stoker.protocol import requests as rq
+from tests.host.rig import Parrot, crash_hosts, reach, simulated, turn
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "eviction", "crash", "the end"])
+@simulated()
+async def test_a_message_id_cannot_be_used_for_another_body(c, meanwhile):
+    session = await c.user.open("mirror")
+    await session.send({"pay": 1}, id="m")
+    if meanwhile == "eviction":
+        await reach(lambda: c.counters()["sessions_evicted"], within_s=300)
+    elif meanwhile == "crash":
+        await crash_hosts(c)
+    elif meanwhile == "the end":
+        await session.close()
+    with pytest.raises(stoker.Conflict, match="another body"):
+        await session.send({"pay": 100}, id="m")
+    status = await c.hosts["host-0"].ask(rq.Send(session.id, None, "m", b'{ "pay": 1 }'))
+    assert status.turns == 2
+
+
+@simulated()
+async def test_of_two_bodies_sent_at_once_under_one_id_one_is_refused(c):
+    session = await c.user.open("mirror")
+    sends = (session.send(n, id="m") for n in range(2))
+    refused = [
+        isinstance(r, stoker.Conflict) for r in await asyncio.gather(*sends, return_exceptions=True)
+    ]
+    assert sum(refused) == 1 and (await session.next_event()).value == refused.index(False)
+
+
+@simulated()
+async def test_a_new_stream_is_shown_only_the_tokens_of_steps_under_way(c, monkeypatch):
+    complete = Parrot.complete
+
+    async def streaming(self, completion):
+        completion.on_text(f"of {len(completion.messages)} messages")
+        await asyncio.sleep(5)
+        return await complete(self, completion)
+
+    async def tokens(cursor):
+        page = await c.hosts["host-0"].ask(rq.ReadEvents(session.id, None, 9, 0, cursor))
+        return [piece.text for piece in page.provisional], page.tokens_cursor
+
+    monkeypatch.setattr(Parrot, "complete", streaming)
+    session = await c.user.open("talker")
+    _, early = await tokens(0)
+    await turn(session, "one")
+    assert (await tokens(0))[0] == []
+    await session.send("two")
+    await asyncio.sleep(2)
+    assert (await tokens(0))[0] == ["of 4 messages"]
+    assert (await tokens(early))[0] == ["of 2 messages", "of 4 messages"]
