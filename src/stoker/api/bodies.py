@@ -5,6 +5,7 @@ Clients and hosts are upgraded apart, so a field that is added to a reply needs 
 
 from __future__ import annotations
 
+from itertools import chain
 from typing import Annotated
 
 import msgspec
@@ -18,6 +19,9 @@ from stoker.protocol.outcomes import Failure
 from stoker.protocol.requests import ClusterStats, Drained, Provisional, State
 
 _NULL = Raw(b"null")
+_HOLE = b"\0"
+"""JSON never holds this byte."""
+_DETACHED_BYTES_MIN = 1024
 
 
 class Opening(Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -116,6 +120,37 @@ def read_opening(body: bytes) -> tuple[str, bytes, str]:
 def encode_timeline(packed: bytes) -> bytes:
     """From a host's reply as MessagePack to what a client sees, for a worker process to call."""
     return msgspec.json.encode(present(msgspec.msgpack.decode(packed, type=requests.Timeline)))
+
+
+def detach_values(reply: requests.Reply) -> list[bytes]:
+    """Take the long events and result out of a reply, so that encoding it does not copy them.
+    They come back in the order in which they are encoded, each on one line."""
+    values = []
+
+    def detach(value: bytes) -> bytes:
+        if len(value) < _DETACHED_BYTES_MIN:
+            return value
+        values.append(on_one_line(value))
+        return _HOLE
+
+    if isinstance(reply, requests.Events):
+        for event in reply.events:
+            event.value = detach(event.value)
+        reply = reply.status
+    if isinstance(reply, requests.SessionStatus) and reply.result:
+        reply.result = detach(reply.result)
+    return values
+
+
+def attach_values(encoded: bytes, values: list[bytes]) -> list[bytes]:
+    """The parts of what `encoded` would have been. It need not have the last of the values."""
+    first, *rest = encoded.split(_HOLE) if values else [encoded]
+    return [first, *chain.from_iterable(zip(values, rest, strict=False))]
+
+
+def on_one_line(json: bytes) -> bytes:
+    """In JSON a line break can only be white space."""
+    return json.replace(b"\n", b" ").replace(b"\r", b" ")
 
 
 def present_status(status: requests.SessionStatus) -> Status:

@@ -6,7 +6,7 @@ import random
 import re
 import socket
 import zlib
-from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Iterator
 from contextlib import aclosing, suppress
 from typing import TypeVar
 
@@ -18,7 +18,7 @@ from stoker.api.bodies import ErrorBody, Problem
 from stoker.api.budget import FREE_BYTES, Room
 from stoker.api.checks import decode_body as decode_body
 from stoker.api.checks import is_quick_to_parse, too_large
-from stoker.api.parsing import Parsers
+from stoker.api.parsing import Parsers, joined
 from stoker.errors import BadRequest, Refused, StokerError, Unauthorized, Unavailable
 from stoker.limits import VALUE_BYTES_MAX
 
@@ -62,7 +62,7 @@ async def read_body(request: web.Request) -> bytes:
             if size > max(room.size, FREE_BYTES):  # Its length is not known.
                 await room.reserve_for_upload(BODY_BYTES_MAX)
     room.hold(size)
-    return b"".join(pieces)
+    return await joined(pieces)
 
 
 async def refuse_fields(request: web.Request) -> None:
@@ -140,22 +140,36 @@ async def parse(request: web.Request, function: Callable[..., T], body: bytes, *
     return await request.app[PARSERS].call(request[ROOM].tenant, function, body, args)
 
 
-async def write(request: web.Request, response: web.StreamResponse, data: bytes) -> None:
+async def write(request: web.Request, response: web.StreamResponse, *parts: bytes) -> None:
     """Write to a prepared response. Raises `ConnectionError` if the reader is gone or stalls."""
-    room, view = request[ROOM], memoryview(data)
+    room = request[ROOM]
     held = room.size
-    room.hold(max(len(data), held))
+    room.hold(max(sum(map(len, parts)), held))
     try:
-        for start in range(0, len(data), PIECE_BYTES):
-            if start:
+        for number, piece in enumerate(_recut(parts)):
+            if number:
                 await asyncio.sleep(0)  # Writing to a quick reader does not yield.
             async with room.transferring():
-                await response.write(view[start : start + PIECE_BYTES])
+                await response.write(piece)
     except TimeoutError:
         if request.transport is not None:
             request.transport.abort()
         raise ConnectionResetError("the reader is too slow") from None
     room.hold(held)
+
+
+def _recut(parts: Iterable[bytes]) -> Iterator[bytearray]:
+    """The same bytes, in pieces of `PIECE_BYTES`."""
+    piece = bytearray()
+    for part in parts:
+        rest = memoryview(part)
+        while len(rest) >= (wanted := PIECE_BYTES - len(piece)):
+            piece += rest[:wanted]
+            yield piece
+            piece, rest = bytearray(), rest[wanted:]
+        piece += rest
+    if piece:
+        yield piece
 
 
 def drop_stalled_readers(listener: socket.socket) -> None:
@@ -173,13 +187,14 @@ async def reply(request: web.Request, body: object) -> web.StreamResponse:
     return await reply_encoded(request, msgspec.json.encode(body))
 
 
-async def reply_encoded(request: web.Request, json: bytes) -> web.StreamResponse:
-    if len(json) <= FREE_BYTES:  # aiohttp buffers this much without waiting for the reader.
-        return web.Response(body=json, content_type="application/json")
+async def reply_encoded(request: web.Request, *json: bytes) -> web.StreamResponse:
+    size = sum(map(len, json))
+    if size <= FREE_BYTES:  # aiohttp buffers this much without waiting for the reader.
+        return web.Response(body=b"".join(json), content_type="application/json")
     response = web.StreamResponse(headers={"Content-Type": "application/json"})
-    response.content_length = len(json)
+    response.content_length = size
     await response.prepare(request)
-    await write(request, response, json)
+    await write(request, response, *json)
     return response
 
 

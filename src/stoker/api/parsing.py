@@ -21,6 +21,7 @@ from typing import Any, TypeVar, get_type_hints
 import msgspec
 
 from stoker.errors import StokerError, Unavailable, error_for
+from stoker.limits import MIB
 
 WORKERS_MAX = 4
 """A tenant uses one at a time, so it takes this many tenants to make another wait."""
@@ -29,6 +30,7 @@ IDLE_S = 60.0
 
 _LENGTH = struct.Struct("!I")
 _NICENESS = 10
+_PIECE_BYTES = 1 << 18
 
 T = TypeVar("T")
 
@@ -41,12 +43,21 @@ class _Job(msgspec.Struct, array_like=True):
 
 
 class _Outcome(msgspec.Struct, array_like=True):
-    result: msgspec.Raw
+    """Each large `bytes` of the result goes first, as a frame of its own, and leaves an `Ext`."""
+
+    result: Any
     code: str = ""
     message: str = ""
 
 
 _types_of = cache(get_type_hints)
+
+
+async def joined(pieces: list[bytes]) -> bytes:
+    """Filling 16 MiB of fresh memory can take 70 ms. `join` does it without the lock."""
+    if sum(map(len, pieces)) < MIB:
+        return b"".join(pieces)
+    return await asyncio.to_thread(b"".join, pieces)
 
 
 class _Worker:
@@ -63,18 +74,22 @@ class _Worker:
         head = msgspec.msgpack.encode(job)
         for part in (_LENGTH.pack(len(head)) + head + _LENGTH.pack(len(data)), data):
             await self._loop.sock_sendall(self._socket, part)
-        (size,) = _LENGTH.unpack(await self._receive(_LENGTH.size))
-        return msgspec.msgpack.decode(await self._receive(size), type=_Outcome)
+        frames = []
+        while size := _LENGTH.unpack(await self._receive(_LENGTH.size))[0]:
+            frames.append(await self._receive(size))
+        return msgspec.msgpack.decode(
+            frames[-1], type=_Outcome, ext_hook=lambda _, index: frames[int(bytes(index))]
+        )
 
-    async def _receive(self, size: int) -> bytearray:
-        data = bytearray()
-        while len(data) < size:
-            piece = await self._loop.sock_recv(self._socket, min(size - len(data), 1 << 18))
-            if not piece:
+    async def _receive(self, size: int) -> bytes:
+        pieces = []
+        while size:
+            if not (piece := await self._loop.sock_recv(self._socket, min(size, _PIECE_BYTES))):
                 raise ConnectionResetError("it ended")
-            data += piece
-            await asyncio.sleep(0)
-        return data
+            pieces.append(piece)
+            size -= len(piece)
+            await asyncio.sleep(0)  # Receiving what has arrived need not yield.
+        return await joined(pieces)
 
     def stop(self) -> None:
         if self.expiry:
@@ -104,7 +119,7 @@ class Parsers:
                 raise Unavailable(f"this host's parser of large values failed: {error}") from None
         if outcome.code:
             raise error_for(outcome.code, outcome.message)
-        result: T = msgspec.msgpack.decode(outcome.result, type=_types_of(function)["return"])
+        result: T = msgspec.convert(outcome.result, _types_of(function)["return"])
         return result
 
     async def _run(self, job: _Job, data: bytes) -> _Outcome:
@@ -129,15 +144,27 @@ class Parsers:
             self._retire(self._idle[-1])
 
 
-def _perform(job: _Job, data: bytes) -> _Outcome:
+def _perform(job: _Job, data: bytes) -> list[bytes]:
+    """The frames of the answer."""
+    frames: list[bytes] = []
+
+    def detach(value: Any) -> Any:
+        if isinstance(value, bytes) and len(value) > _PIECE_BYTES:
+            frames.append(value)
+            return msgspec.msgpack.Ext(0, b"%d" % (len(frames) - 1))
+        if isinstance(value, dict):
+            return {key: detach(item) for key, item in value.items()}
+        return list(map(detach, value)) if isinstance(value, list | tuple) else value
+
     function: Any = pkgutil.resolve_name(job.function)
     types, (_, *names) = _types_of(function), inspect.signature(function).parameters
     args = [msgspec.msgpack.decode(a, type=types[n]) for a, n in zip(job.args, names, strict=False)]
     try:
-        return _Outcome(msgspec.Raw(msgspec.msgpack.encode(function(data, *args))))
+        result = msgspec.to_builtins(function(data, *args), builtin_types=[bytes])
+        outcome = _Outcome(detach(result))
     except StokerError as error:
-        message = str(error).encode(errors="replace").decode()
-        return _Outcome(msgspec.Raw(msgspec.msgpack.encode(None)), error.code, message)
+        outcome = _Outcome(None, error.code, str(error).encode(errors="replace").decode())
+    return [*frames, msgspec.msgpack.encode(outcome), b""]
 
 
 def _serve() -> None:
@@ -150,8 +177,8 @@ def _serve() -> None:
 
         while reader.peek(1):
             job = msgspec.msgpack.decode(frame(), type=_Job)
-            answer = msgspec.msgpack.encode(_perform(job, frame()))
-            host.sendall(_LENGTH.pack(len(answer)) + answer)
+            for answer in _perform(job, frame()):
+                host.sendall(_LENGTH.pack(len(answer)) + answer)
             gc.collect(0)
 
 

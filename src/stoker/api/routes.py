@@ -87,9 +87,9 @@ def _session(request: web.Request, query: queries.Scoped) -> tuple[str, str | No
 
 async def _ask(
     request: web.Request, question: requests.SessionRequest, stream: bool = False
-) -> requests.Reply:
-    """Returns with room for the reply. Its size is known only once it is made, so one that finds
-    no room is dropped, and asked for again when there is some."""
+) -> tuple[requests.Reply, list[bytes]]:
+    """The reply and its detached values, with room for them. Its size is known only once it is
+    made, so one that finds no room is dropped, and asked for again when there is some."""
     sessions, room = request.app[SESSIONS], request[ROOM]
     question.reply_bytes_max = FREE_BYTES
     while True:
@@ -100,7 +100,8 @@ async def _ask(
             answer = await sessions.ask(cast(requests.Request, question))
         size = requests.value_bytes(answer)
         if not isinstance(answer, requests.Oversize) and room.try_reserve(size):
-            return answer
+            # A small one may be shared with other requests, so it must stay as it is.
+            return answer, bodies.detach_values(answer) if size > FREE_BYTES else []
         del answer
         size += size // 4  # A page may grow meanwhile.
         await room.reserve(size)
@@ -108,8 +109,9 @@ async def _ask(
 
 
 async def _answer(request: web.Request, question: requests.SessionRequest) -> web.StreamResponse:
-    json = msgspec.json.encode(bodies.present(await _ask(request, question)))
-    return await reply_encoded(request, json)
+    answer, values = await _ask(request, question)
+    json = msgspec.json.encode(bodies.present(answer))
+    return await reply_encoded(request, *bodies.attach_values(json, values))
 
 
 async def _survey(request: web.Request, question: requests.Request) -> web.StreamResponse:
@@ -175,11 +177,10 @@ async def stream_events(request: web.Request, query: queries.Following) -> web.S
     response = web.StreamResponse(headers=STREAM_HEADERS)
 
     async def relay(question: requests.ReadEvents) -> requests.ReadEvents | None:
-        batch, following = advance(question, await _ask(request, question, stream=True))
-        frames = encode_frames(batch)
-        del batch
+        answer, values = await _ask(request, question, stream=True)
+        batch, following = advance(question, answer)
         await response.prepare(request)
-        await write(request, response, frames)
+        await write(request, response, *bodies.attach_values(encode_frames(batch), values))
         request[ROOM].hold(0)
         return following
 

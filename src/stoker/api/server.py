@@ -10,7 +10,7 @@ import ssl
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, closing, suppress
-from functools import cache
+from functools import cache, partial
 from importlib.resources import files
 from typing import TYPE_CHECKING
 
@@ -22,6 +22,7 @@ from aiohttp.typedefs import Handler
 from stoker.api import openapi
 from stoker.api.access import CALLER, Access
 from stoker.api.budget import Budget
+from stoker.api.connections import Connection
 from stoker.api.exchange import (
     PARSERS,
     ROOM,
@@ -56,8 +57,6 @@ log = logging.getLogger(__name__)
 log.addFilter(_is_our_fault)
 
 IDLE_CONNECTION_S = 75.0
-READ_AHEAD_BYTES = 32 << 10
-"""aiohttp stops reading a body that waits once it holds twice this, or 2,048 chunks."""
 
 Mount = Callable[[web.Application, NodeContext, Sessions], None]
 
@@ -270,9 +269,17 @@ def _open_traces(ctx: NodeContext) -> Traces | None:
 
 async def _listen(ctx: NodeContext, runner: web.AppRunner) -> asyncio.Server:
     assert runner.server
+    accept = partial(
+        Connection,
+        runner.server,
+        runner.app[_TIMESHARE],
+        logger=log,
+        access_log=None,
+        keepalive_timeout=IDLE_CONNECTION_S,
+    )
     try:
         server = await asyncio.get_running_loop().create_server(
-            runner.server,
+            accept,
             *split_address(ctx.node.http),
             ssl=_https(ctx.cluster.tls),
             backlog=4096,
@@ -295,17 +302,7 @@ async def serve(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mo
             f"{ctx.node.name} would serve {ctx.node.http} to anyone: beyond loopback, give a"
             " tenant a `token_sha256`"
         )
-    runner = web.AppRunner(
-        app,
-        logger=log,
-        access_log=None,
-        handler_cancellation=True,
-        keepalive_timeout=IDLE_CONNECTION_S,
-        shutdown_timeout=0.1,
-        read_bufsize=READ_AHEAD_BYTES,
-        auto_decompress=False,
-        lingering_time=0,
-    )
+    runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
     await runner.setup()
     try:
         async with _observing_turns(ctx, sessions, app[_METRICS]):

@@ -5,7 +5,14 @@ from collections.abc import AsyncGenerator, Iterable
 import msgspec
 from msgspec.structs import replace
 
-from stoker.api.bodies import STREAM_ITEMS, Emitted, StreamItem, present_events, present_status
+from stoker.api.bodies import (
+    STREAM_ITEMS,
+    Emitted,
+    StreamItem,
+    on_one_line,
+    present_events,
+    present_status,
+)
 from stoker.protocol.requests import Events, ReadEvents, Reply, Sessions
 
 HEARTBEAT_S = 30.0
@@ -44,8 +51,7 @@ async def follow(sessions: Sessions, first: ReadEvents) -> AsyncGenerator[list[S
 def encode_frames(items: Iterable[StreamItem]) -> bytes:
     frames: list[bytes] = []
     for item in items:
-        # In JSON a line break can only be white space, and here it would end the field.
-        data = msgspec.json.encode(item).replace(b"\n", b" ").replace(b"\r", b" ")
+        data = on_one_line(msgspec.json.encode(item))  # A line break would end the field.
         cursor = b"id: %d\n" % item.seq if isinstance(item, Emitted) else b""
         frames += b"event: %b\n%bdata: " % (_NAMES[type(item)], cursor), data, b"\n\n"
     return b"".join(frames) or HEARTBEAT
