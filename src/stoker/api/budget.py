@@ -45,7 +45,8 @@ class _Tenant:
 
 
 class Budget:
-    def __init__(self) -> None:
+    def __init__(self, warnings: dict[str, str]) -> None:
+        self._warnings = warnings
         self.used = 0
         self._tenants = defaultdict[str, _Tenant](_Tenant)
         self._crowded: dict[str, _Tenant] = {}
@@ -54,13 +55,9 @@ class Budget:
     def room(self, tenant: str) -> "Room":
         return Room(self, tenant)
 
-    @property
-    def crowded(self) -> list[str]:
-        """The tenants that have requests waiting."""
-        return list(self._crowded)
-
     def _fits(self, tenant: _Tenant, size: int) -> bool:
-        return not tenant.used or tenant.used + size <= BUDGET_BYTES - self.used
+        """A margin of its own size keeps some room for the tenant's smaller requests."""
+        return not tenant.used or tenant.used + 2 * size <= BUDGET_BYTES - self.used - size
 
     def _resize(self, room: "Room", size: int) -> None:
         change, room.size = size - room.size, size
@@ -78,6 +75,13 @@ class Budget:
                     admitted.set_result(None)
             if not tenant.waiting:
                 del self._crowded[name]
+        if self._crowded:
+            self._warnings["crowded"] = (
+                f"Large requests of {', '.join(self._crowded)} are waiting, because that tenant's"
+                " other uploads and replies fill its share of a host's memory."
+            )
+        else:
+            self._warnings.pop("crowded", None)
 
     async def _wait(self, room: "Room", size: int) -> None:
         loop, tenant = asyncio.get_running_loop(), self._tenants[room.tenant]

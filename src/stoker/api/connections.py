@@ -8,7 +8,7 @@ from typing import Any
 
 from aiohttp import StreamReader, web
 
-from stoker.api.timeshare import TimeShare, Turn
+from stoker.timeshare import TimeShare, Turn
 
 HEAD_BYTES_MAX = 32 << 10
 """Of a request's line and headers, while they are unfinished."""

@@ -9,8 +9,8 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from stoker.api.budget import FREE_BYTES
-from stoker.api.timeshare import TimeShare, Turn
 from stoker.protocol import requests as rq
+from stoker.timeshare import TimeShare, Turn
 
 Poll = rq.Describe | rq.ReadEvents
 

@@ -1,7 +1,6 @@
 """The routes that stand on `Sessions`. Each one's table entry also feeds the OpenAPI document."""
 
 import asyncio
-from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import Any, NamedTuple, TypeVar, cast
@@ -31,13 +30,15 @@ from stoker.observe.overview import Overview
 from stoker.observe.watch import Watch
 from stoker.protocol import requests
 
-SURVEYS_MAX = 2
-"""A tenant's listings and timelines that a host asks for at once. Each is long work for others."""
+LISTINGS_MAX, TIMELINES_MAX = 2, 4
+"""A tenant's that a host asks for at once. They are long work, on other hosts too."""
+SURVEY_REST, SURVEY_REST_MAX_S = 3, 0.5
+"""After a long one, its place stays taken for this many times as long as it took."""
 QUICK_SPANS_MAX = 200
 """The account of a longer turn is made in a worker process."""
 
 POLLS = web.AppKey("polls", SharedPolls)
-SURVEYS = web.AppKey[defaultdict[str, asyncio.Semaphore]]("surveys")
+SURVEYS = web.AppKey[dict[tuple[str, bool], asyncio.Semaphore]]("surveys")
 SESSIONS = web.AppKey[requests.Sessions]("sessions")
 WATCH = web.AppKey("watch", Watch)
 
@@ -116,10 +117,19 @@ async def _answer(request: web.Request, question: requests.SessionRequest) -> we
 
 async def _survey(request: web.Request, question: requests.Request) -> web.StreamResponse:
     """Answer what takes long to gather, and has a size that is known only then."""
-    room = request[ROOM]
-    async with request.app[SURVEYS][room.tenant]:
+    room, loop = request[ROOM], asyncio.get_running_loop()
+    listing = isinstance(question, requests.ListSessions)
+    fresh = asyncio.Semaphore(LISTINGS_MAX if listing else TIMELINES_MAX)
+    places = request.app[SURVEYS].setdefault((room.tenant, listing), fresh)
+    await places.acquire()
+    began_s, long = loop.time(), True
+    try:
         json = await _encode(request, await request.app[SESSIONS].ask(question))
+        long = listing or len(json) > FREE_BYTES
         await room.reserve(len(json))
+    finally:
+        rest_s = min(SURVEY_REST * (loop.time() - began_s), SURVEY_REST_MAX_S) if long else 0
+        loop.call_later(rest_s, places.release)
     return await reply_encoded(request, json)
 
 

@@ -7,7 +7,6 @@ import logging
 import os
 import resource
 import ssl
-from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, closing, suppress
 from functools import cache, partial
@@ -35,14 +34,14 @@ from stoker.api.exchange import (
 from stoker.api.occupancy import Occupancy
 from stoker.api.parsing import Parsers
 from stoker.api.polls import SharedPolls
-from stoker.api.routes import POLLS, ROUTES, SESSIONS, SURVEYS, SURVEYS_MAX, WATCH
-from stoker.api.timeshare import TimeShare
+from stoker.api.routes import POLLS, ROUTES, SESSIONS, SURVEYS, WATCH
 from stoker.config import TlsConfig, is_loopback, split_address
 from stoker.context import NodeContext
 from stoker.errors import BadRequest, ConfigError, NotFound, StokerError, Unavailable
 from stoker.observe import metrics
 from stoker.observe.watch import Watch
 from stoker.protocol.requests import Sessions, Timeline
+from stoker.timeshare import TimeShare
 
 if TYPE_CHECKING:
     from stoker.observe.traces import Traces
@@ -199,7 +198,7 @@ async def _page(request: web.Request) -> web.Response:
 
 def _build(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount]) -> web.Application:
     app = web.Application(middlewares=[_guard])
-    app[_BUDGET] = Budget()
+    app[_BUDGET] = Budget(ctx.warnings)
     app[_TIMESHARE] = TimeShare()
     app[PARSERS] = Parsers()
     app[_ACCESS] = Access(ctx.cluster.tenants)
@@ -212,7 +211,7 @@ def _build(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount])
         return app
     app[SESSIONS] = sessions
     app[POLLS] = SharedPolls(app[_TIMESHARE])
-    app[SURVEYS] = defaultdict(lambda: asyncio.Semaphore(SURVEYS_MAX))
+    app[SURVEYS] = {}
     app[WATCH] = Watch(sessions, ctx.ledgers, ctx.cluster.nodes)
     for route in ROUTES:
         app.router.add_route(route.method, route.path, route.handle)

@@ -110,6 +110,7 @@ class AsyncClient:
         """
         session = self.session(self._new_id() if id is None else id, tenant=tenant)
         encoded = _encode("the arguments", dict(args or {}))
+        waited_s = 0.0
         while True:
             try:
                 request = requests.Open(session.id, session.tenant, agent, encoded, ticket, stream)
@@ -120,6 +121,8 @@ class AsyncClient:
                     raise
                 session.refusals += 1
                 ticket, retry_after_s = refusal.ticket or ticket, refusal.retry_after_s
+                waited_s += retry_after_s
+                self._failover.explain(waited_s, str(refusal))
             await asyncio.sleep(min(max(retry_after_s, 0.01), RETRY_AFTER_MAX_S))
 
     async def list(

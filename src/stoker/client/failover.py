@@ -5,6 +5,8 @@ outstanding is probed, once for all of them: 10,000 waiting sessions cost two pr
 """
 
 import asyncio
+import logging
+import math
 from collections import deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
@@ -31,6 +33,10 @@ ATTEMPT_S = 30.0
 """A request that a live host has held this long past its own wait is tried again."""
 BACKOFF_MAX_S = 0.5
 RETRIES_PER_TICK = 50
+EXPLAIN_AFTER_S = 5.0
+EXPLAIN_EVERY_S = 60.0
+
+log = logging.getLogger("stoker.client")
 
 T = TypeVar("T")
 
@@ -127,13 +133,22 @@ class _Outage:
         self._rng = rng
         self._since = asyncio.get_running_loop().time()
         self._failures = 0
+        self.said = ""
+        """The last reason that a host gave. It tells more than another host's silence."""
+
+    @property
+    def lasted_s(self) -> float:
+        return asyncio.get_running_loop().time() - self._since
 
     async def back_off(self, host: _Host, error: Unavailable) -> None:
-        lasted_s = asyncio.get_running_loop().time() - self._since
-        if self._timeout_s is not None and lasted_s >= self._timeout_s:
-            raise type(error)(
-                f"no host served the request for {lasted_s:.0f} s; last, {host.link.name}: {error}"
-            )
+        cause = f"{host.link.name}: {error}"
+        if not isinstance(error, Unreachable):
+            self.said = cause
+        elif self.said:
+            cause += f"; before that, {self.said}"
+        if self._timeout_s is not None and self.lasted_s >= self._timeout_s:
+            lasted = f"no host served the request for {self.lasted_s:.0f} s"
+            raise type(error)(f"{lasted}; last, {cause}")
         self._failures += 1
         ceiling_s = min(0.01 * self._failures**2, BACKOFF_MAX_S)
         await asyncio.sleep(self._rng.uniform(ceiling_s / 2, ceiling_s))
@@ -154,6 +169,14 @@ class Failover:
         self._retries = _Retries()
         self._watcher: asyncio.Task[None] | None = None
         self._closed = False
+        self._explained_s = -math.inf
+
+    def explain(self, wait_s: float, reason: str) -> None:
+        """Log a host's reason for a long wait, which the caller would otherwise never see."""
+        now = asyncio.get_running_loop().time()
+        if reason and wait_s >= EXPLAIN_AFTER_S and now - self._explained_s >= EXPLAIN_EVERY_S:
+            self._explained_s = now
+            log.warning("a request is waiting, and will be tried again: %s", reason)
 
     async def call(self, request: Callable[[Link], Awaitable[T]], wait_s: float = 0.0) -> T:
         host, outage = None, None
@@ -195,6 +218,7 @@ class Failover:
     async def _back_off(self, outage: _Outage | None, host: _Host, error: Unavailable) -> _Outage:
         outage = outage or _Outage(self._timeout_s, self._rng, self._retries)
         await outage.back_off(host, error)
+        self.explain(outage.lasted_s, outage.said)
         self._watch()
         await outage.wait_turn()
         return outage

@@ -15,12 +15,15 @@ from stoker.limits import MIB
 from stoker.net.interface import Endpoint
 from stoker.protocol import requests as rq
 from stoker.protocol.requests import Ask, Chase, Chased, Reply, Request, Told
+from stoker.timeshare import TimeShare
 
 logger = logging.getLogger(__name__)
 
 CHASE_S = 0.3
 CHASES_UNANSWERED_MAX = 8
 CHASES_IGNORED_MAX = 2
+STRETCH_S = 0.00005
+"""About what a forwarded request costs its owner each time that it runs."""
 LARGE_BYTES = MIB // 4
 HUGE_BYTES = 2 * MIB
 LARGE_IN_FLIGHT_MAX = 16
@@ -78,6 +81,8 @@ class Forwarder:
         self._polls: defaultdict[str, dict[int, asyncio.Timeout]] = defaultdict(dict)
         """The long polls being served, by their asker's address and their id."""
         self._windows: WeakValueDictionary[Hashable, asyncio.Semaphore] = WeakValueDictionary()
+        # The loop's clock stands still within a turn, but keeps a simulation repeatable.
+        self._timeshare = TimeShare(asyncio.get_running_loop().time, least_s=STRETCH_S)
         self._moves = Counter[int | None]()
 
     async def ask(self, address: str, request: Request, shard: int | None = None) -> Reply:
@@ -164,7 +169,12 @@ class Forwarder:
     def answer(self, address: str, ask: Ask, serve: Serve) -> Coroutine[None, None, None]:
         """The request counts as held from now: after a stall, its chase is in the same read."""
         self._serving.add(ask.id)
-        return self._answer(address, ask, serve)
+        return self._answer_in_turn(address, ask, serve)
+
+    async def _answer_in_turn(self, address: str, ask: Ask, serve: Serve) -> None:
+        """Every other host may be passing on one tenant's flood, each at its own full pace."""
+        tenant = getattr(ask.request, "tenant", None) or ""
+        await self._timeshare.run(tenant, self._answer(address, ask, serve))
 
     async def _answer(self, address: str, ask: Ask, serve: Serve) -> None:
         id = ask.id

@@ -22,13 +22,13 @@ SHARE_OF_OTHER_WORK = 0.5
 DEBT_MAX_S = 0.02
 """A longer stretch was probably a pause of the whole process, and not the tenant's doing."""
 REQUEST_S = 0.00005
-"""Charged for what aiohttp does before and after a handler."""
+"""Charged for what is done for a request before and after its handler."""
 
 T = TypeVar("T")
 
 
 class Turn(asyncio.Future[None]):
-    """Waiting for one is waiting in a tenant's queue. See `TimeShare.wake`."""
+    """A handler that waits for one waits in its tenant's queue. See `TimeShare.wake`."""
 
 
 @dataclass(slots=True, eq=False)
@@ -47,8 +47,10 @@ class _Account:
 
 
 class TimeShare:
-    def __init__(self, clock: Callable[[], float] = perf_counter) -> None:
+    def __init__(self, clock: Callable[[], float] = perf_counter, least_s: float = 1e-6) -> None:
+        """No stretch is charged less than `least_s`, which matters if `clock` is coarse."""
         self._clock = clock
+        self._least_s = least_s
         self._accounts = defaultdict[str, _Account](_Account)
         self._busy: dict[_Account, None] = {}
         """Those with a debt or a queue. While there are any, `_tick` runs in every turn."""
@@ -66,7 +68,7 @@ class TimeShare:
             while True:
                 had_turn = type(awaited) is Turn and error is None
                 try:
-                    while account.credit_s <= 0:
+                    while account.credit_s <= 0 or (account.queue and not had_turn):
                         yield from self._queue(account, first=had_turn)
                         had_turn = True
                 except asyncio.CancelledError as cancelled:
@@ -79,7 +81,7 @@ class TimeShare:
                     return result
                 finally:
                     error, extra_s = None, 0.0
-                    self._charge(account, clock() - began_s)
+                    self._charge(account, max(clock() - began_s, self._least_s))
                 try:
                     yield awaited
                 except (Exception, asyncio.CancelledError) as thrown:
@@ -103,7 +105,7 @@ class TimeShare:
 
     def _charge(self, account: _Account, took_s: float) -> None:
         self._charged_s += took_s
-        account.mean_stretch_s += (min(took_s + 1e-6, SLICE_S) - account.mean_stretch_s) / 8
+        account.mean_stretch_s += (min(took_s, SLICE_S) - account.mean_stretch_s) / 8
         account.credit_s -= took_s
         if account.credit_s <= 0:
             account.credit_s = max(account.credit_s, -DEBT_MAX_S)
@@ -125,8 +127,7 @@ class TimeShare:
             account.credit_s = min(account.credit_s, 0.0) + slice_s
         self._busy = {each: None for each in self._busy if each.credit_s <= 0 or each.queue}
         if self._busy:
-            # In this order, those who have queued run straight after the next tick, and so get its
-            # credit before any newcomer.
+            # In this order, those who are released run straight after the next tick, on its credit.
             asyncio.get_running_loop().call_soon(self._tick)
             for account in self._busy:
                 account.release()

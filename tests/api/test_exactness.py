@@ -1,0 +1,110 @@
+"""What a client sends arrives as it was, or is refused."""
+
+import json
+from contextlib import nullcontext
+
+import msgspec
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from stoker.api.checks import QUICK_MARKS_MAX, check_value
+from stoker.client import AsyncClient
+from stoker.errors import BadRequest, Conflict
+
+JSON = {"Content-Type": "application/json"}
+REFUSED = {
+    b'{"a":1,"a":2}': 'key \\"a\\" twice',
+    b'[{"x":{"a":1,"b":{"a":1},"\\u0061" : 2}}]': "twice",
+    b"1e999": "out of range",
+    b'{"a":[-1.5E+400]}': "out of range",
+    b"1e-999": "out of range",
+    b"1" + b"0" * 400 + b".0": "out of range",
+    b"9" * 5000: "out of range",
+    b"NaN": "not valid JSON",
+    b"-Infinity": "not valid JSON",
+    b'"cut \\ud83d"': "surrogate",
+    b'{"\\uDC00":1}': "surrogate",
+}
+
+
+@pytest.mark.parametrize("padding", [0, QUICK_MARKS_MAX + 1])
+async def test_what_a_parser_would_change_is_refused_with_its_cause(http, padding):
+    await http.put("/v1/sessions/s", json={"agent": "echo"})
+    for value, cause in REFUSED.items():
+        padded = b"[%b%b]" % (b"0," * padding, value)
+        opening = b'{"agent":"same","args":{"value":%b}}' % padded
+        for path, body in (("s/messages/m", padded), ("t", opening)):
+            response = await http.put(f"/v1/sessions/{path}", data=body, headers=JSON)
+            assert (response.status, cause in await response.text()) == (400, True), value[:40]
+
+
+async def test_nothing_that_was_meant_to_matter_is_ignored(http):
+    await http.put("/v1/sessions/s", json={"agent": "echo"})
+    twice = b'{"agent":"echo","agent":"same"}'
+    for request, cause in [
+        (http.put("/v1/sessions/t", data=twice, headers=JSON), "twice"),
+        (http.get("/v1/sessions?state=done&state=failed"), "more than once"),
+        (http.post("/v1/sessions/s/close", json={"tenant": "other"}), "takes no body"),
+    ]:
+        response = await request
+        assert (response.status, cause in await response.text()) == (400, True)
+    assert (await http.post("/v1/sessions/s/close", json={})).status == 200
+
+
+async def test_extreme_values_come_back_exactly(rig):
+    value = [2**53 + 1, 2**64, -(10**400), 1.7976931348623157e308, 5e-324, -0.0, "😀\0\u2028"]
+    async with AsyncClient(rig.url) as client:
+        session = await client.open("echo")
+        await session.send(value)
+        await session.send("bye")
+        assert repr((await session.next_event()).value) == repr(value)
+        assert repr([event.value async for event in session.events(after=0)]) == repr([value])
+        assert repr(await (await client.open("same", {"value": value})).result()) == repr(value)
+
+
+async def test_the_client_sends_nothing_in_another_values_place(rig):
+    async with AsyncClient(rig.url) as client:
+        session = await client.open("echo")
+        for value in ([float("nan")], {"a": float("inf")}, "\ud83d", {1: "a", "1": "b"}):
+            with pytest.raises(BadRequest):
+                await session.send(value)
+        await session.send("first", id="m")
+        await session.send("first", id="m")
+        with pytest.raises(Conflict):
+            await session.send("second", id="m")
+
+
+words = st.text('a"\\{}:é1e', max_size=2)
+numbers = st.from_regex(
+    r"-?(0|[1-9]0{0,2}|10{320})(\.[01]{1,2})?([eE][-+]?[03]{1,3})?", fullmatch=True
+)
+trees = st.recursive(
+    words.map(json.dumps) | numbers | st.sampled_from(["true", "false", "null"]),
+    lambda inner: (
+        st.lists(inner, max_size=3).map(lambda items: f"[{' ,'.join(items)}]")
+        | st.lists(st.tuples(words, st.booleans(), inner), max_size=3).map(
+            lambda pairs: (
+                "{" + ",".join(f"{json.dumps(k, ensure_ascii=a)} : {v}" for k, a, v in pairs) + "}"
+            )
+        )
+    ),
+    max_leaves=10,
+)
+
+
+@settings(derandomize=True, max_examples=500, deadline=None)
+@given(trees)
+def test_the_scan_agrees_with_a_parser(text):
+    faults = []
+
+    def on_object(pairs):
+        faults.append(len(dict(pairs)) < len(pairs))
+
+    def on_float(number):
+        zero = not float(number.lower().partition("e")[0])
+        faults.append(abs(float(number)) == float("inf") or not (zero or float(number)))
+
+    json.loads(text, object_pairs_hook=on_object, parse_float=on_float)
+    with pytest.raises(BadRequest) if any(faults) else nullcontext():
+        assert msgspec.json.decode(check_value("it", text.encode())) == json.loads(text)
