@@ -54,7 +54,7 @@ async def first_bytes(client):
 @pytest.fixture
 async def crowded(rig, monkeypatch):
     """A host with room for 2 MiB of one tenant, which drops nobody unless a test says so."""
-    monkeypatch.setattr("stoker.api.budget.BUDGET_BYTES", 4 * MIB)
+    monkeypatch.setattr("stoker.api.budget.BUDGET_BYTES", 11 * MIB // 2)
     monkeypatch.setattr("stoker.api.budget.STALL_S", 600)
     monkeypatch.setattr("stoker.api.budget.CROWDED_STALL_S", 600)
     return await rig.front(tenants=TENANTS)

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import json
 from collections.abc import AsyncGenerator, Mapping, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
@@ -11,7 +10,7 @@ from random import Random, SystemRandom
 from ssl import SSLContext
 from typing import TYPE_CHECKING, Any, Generic, Literal, Self, TypeVar, cast
 
-from msgspec import Raw, to_builtins
+from msgspec import Raw
 from msgspec.structs import replace
 
 from stoker.api.bodies import Body, Emitted, EventPage, SessionPage, Status, Timeline
@@ -19,12 +18,12 @@ from stoker.api.checks import PAGE_SESSIONS_MAX, check_name
 from stoker.client.errors import SessionFailed, why_stopped
 from stoker.client.failover import Failover
 from stoker.client.links import DirectLink, HttpLink, Link
-from stoker.errors import BadRequest, ConfigError, NotFound, Refused, Unavailable
+from stoker.errors import ConfigError, NotFound, Refused, Unavailable
 from stoker.limits import RETRY_AFTER_MAX_S
 from stoker.observe.overview import Overview
 from stoker.protocol import requests
 from stoker.protocol.requests import ClusterStats, Provisional, Sessions, State
-from stoker.workflow.encoding.values import codec_for, is_model, to_json
+from stoker.workflow.encoding.values import codec_for, to_json
 
 if TYPE_CHECKING:
     import typing_extensions
@@ -109,7 +108,7 @@ class AsyncClient:
         `stream` has the first turn's model calls send their tokens to `AsyncSession.stream`.
         """
         session = self.session(self._new_id() if id is None else id, tenant=tenant)
-        encoded = _encode("the arguments", dict(args or {}))
+        encoded = to_json(dict(args or {}), "the arguments")
         waited_s = 0.0
         while True:
             try:
@@ -199,7 +198,7 @@ class AsyncSession:
     async def send(self, value: object, *, id: str | None = None, stream: bool = False) -> Status:
         """Returns once the message is durable. Give `id` to make your own retries safe too."""
         message_id = self._client._new_id() if id is None else check_name("message id", id)
-        encoded = _encode("the message", value)
+        encoded = to_json(value, "the message")
         request = requests.Send(self.id, self.tenant, message_id, encoded, stream)
         return await self._client._ask(request, Status)
 
@@ -284,23 +283,6 @@ class AsyncSession:
         value = _decode(f"event {emitted.seq}", emitted.value, returns)
         self.cursor = emitted.seq
         return Event(emitted.seq, emitted.at, value)
-
-
-def _encode(what: str, value: object) -> bytes:
-    """JSON has no NaN or infinity, and the encoder would send `null` in silence."""
-    data = to_json(value, what)
-    if b"null" in data:
-        try:
-            json.dumps(to_builtins(value, enc_hook=_dump), allow_nan=False, default=repr)
-        except ValueError:
-            raise BadRequest(
-                f"NaN and infinity are not JSON, so they cannot be in {what}"
-            ) from None
-    return data
-
-
-def _dump(item: Any) -> object:
-    return item.model_dump(mode="json") if is_model(item.__class__) else None
 
 
 def _decode(what: str, data: Raw, returns: type[T]) -> T:
