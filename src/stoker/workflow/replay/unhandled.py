@@ -107,7 +107,9 @@ class Unhandled:
             return None
         failures = self._drop_handled()
         if failures and not ending:
-            self._search_at = fed + max(_ENTRIES_BETWEEN_SEARCHES, len(calls) // 16)
+            # A search takes time for each call and failure, so many of them make it rarer.
+            gap = (len(calls) + len(self.pending)) // 2
+            self._search_at = fed + max(_ENTRIES_BETWEEN_SEARCHES, gap)
             failures = _out_of_reach(failures, [*run.tasks, *run._timers, *calls])
         if not failures:
             return None
