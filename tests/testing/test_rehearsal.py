@@ -138,3 +138,25 @@ def test_crashes_expose_an_agent_that_is_not_deterministic(rehearse):
     assert rehearse(app, unsteady, tools={"bake": lambda minutes: "ok"}, crash=False).result == "ok"
     with pytest.raises(Parked, match=r"not deterministic.*minutes"):
         rehearse(app, unsteady)
+
+
+def test_a_rehearsal_keeps_objects_apart_and_loses_no_note(rehearse):
+    notes_app = stoker.App("notes")
+
+    @notes_app.stateful
+    class Pad:
+        lines: list[int] = []  # noqa: RUF012
+
+        async def write(self, divisor: int) -> list[int]:
+            self.lines.append(6 // divisor)
+            return self.lines
+
+    @notes_app.agent
+    async def write_all(divisors: list[int]) -> list[int]:
+        pad = Pad()
+        writes = [pad.write(divisor) for divisor in divisors]
+        return await writes[-1]
+
+    for _ in range(2):
+        assert rehearse(notes_app, write_all, {"divisors": [1, 2]}).result == [6, 3]
+    assert rehearse(notes_app, write_all, {"divisors": [1, 0, 2]}).state == "failed"

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import typing
 from collections.abc import Callable
-from functools import cache, partial
+from functools import cache
 from typing import Any, ClassVar, Final
 
 import msgspec
@@ -107,15 +107,3 @@ def decode(data: bytes, codecs: Codecs) -> dict[str, Any]:
     if len(values) == len(saved):
         return values
     return {n: values[n] if n in values else msgspec.json.decode(saved[n][1]) for n in saved}
-
-
-def save(instance: object) -> bytes:
-    live = plain.attributes(instance)
-    return encode(live, partial(annotated, type(instance)), {})[0]  # type: ignore[arg-type]
-
-
-def load(cls: type, data: bytes) -> object:
-    instance: object = object.__new__(cls)
-    for name, value in decode(data, partial(annotated, cls)).items():
-        object.__setattr__(instance, name, value)
-    return instance
