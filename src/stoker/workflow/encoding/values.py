@@ -20,8 +20,7 @@ import msgspec
 
 from stoker.errors import BadRequest, TooLarge
 from stoker.limits import VALUE_BYTES_MAX
-from stoker.workflow.encoding.models import dump_model, mentions_model, validate
-from stoker.workflow.encoding.models import is_model as is_model
+from stoker.workflow.encoding.models import dump_model, is_model, mentions_model, validate
 
 HOLE = b"\0"
 """Stands for a value that is not known yet. JSON text never holds this byte."""
@@ -95,7 +94,7 @@ def _refuse_non_numbers(value: Any) -> None:
         item = waiting.pop()
         if isinstance(item, float):
             if not math.isfinite(item) and _is_careful():
-                raise ValueError(f"{item} is not a JSON number")
+                raise ValueError(f"{item} is not a JSON number: JSON has no NaN or infinity")
         else:
             waiting += [part for part in _parts(item) if type(part) not in _NOT_NUMBERS]
 
