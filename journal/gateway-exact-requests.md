@@ -80,6 +80,7 @@ Ids derived from a secret would need no refusals. But `chat:TENANT:ID` is what o
 detected by a conflict. Reserving all of `chat:` would break apps that name their own sessions so. Only the forms that can be another
 tenant's are refused. The refusal does confirm a guess at a tenant's name.
 
-Looking for other leaks found two. A tenant could open the gateway's agent through the sessions API and send it any options, a priority
+Looking for other leaks found three. vLLM lets a request name cached media by a `uuid` of its own choice; that is from its
+documentation, and was not tried on a server. A tenant could open the gateway's agent through the sessions API and send it any options, a priority
 among them. And the router sent a chat to the server that last saw its prefix, whoever's that was, and the timeline names the server. That
 leak needs no timing and salts do not stop it. Each tenant's digests now start from a seed of its own.

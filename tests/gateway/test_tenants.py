@@ -4,6 +4,7 @@ import pytest
 
 import stoker
 from stoker.control.chats import Chats
+from stoker.gateway.bodies import read_request
 from stoker.gateway.ids import Identity, session_id, spare_ids
 from stoker.gateway.orders import AGENT
 from stoker.protocol import requests as rq
@@ -128,3 +129,12 @@ async def test_placement_cannot_match_one_tenants_prompt_with_anothers(gateway, 
         for tenant in ("ann", "ann", "bob"):
             await create(cluster.client(tenant=tenant))
     assert digests[0] == digests[1] != digests[2]
+
+
+@pytest.mark.parametrize("name", [b"uuid", rb"\u0075uid", rb"uui\u0064"])
+def test_cached_media_cannot_be_named_where_there_are_other_tenants(name):
+    body = b'{"model":"m","messages":[{"role":"user","content":["a",{"image_url":null,"%b":"1"}]}]}'
+    with pytest.raises(stoker.BadRequest, match="`uuid`"):
+        read_request(body % name, ["m"], shared=True)
+    read_request(body % name, ["m"])
+    read_request(body.replace(b'"1"', b"null") % name, ["m"], shared=True)

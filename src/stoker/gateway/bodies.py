@@ -1,6 +1,7 @@
 """Reads a chat request. A large one is read in another process, so the result is flat: the
 client's JSON as it was sent, and what a host must know about it."""
 
+import re
 from collections.abc import Collection
 from typing import Annotated, Any
 
@@ -22,6 +23,7 @@ _ROLES = ("system", "developer", "user", "assistant", "tool", "function")
 _WHAT = "the request's body"
 _NO_TOOLS = (b"null", b"[]")
 """Some clients send these, and some servers refuse them."""
+_MAY_SAY_UUID = re.compile(rb'"(?:uuid"|[uid]{0,3}\\u00[67])')
 _CONTAINERS_MAX = 500_000
 """JSON with more lists and objects than this would take too much memory to decode."""
 
@@ -36,6 +38,11 @@ class _Object(Struct, gc=False):
 
 class _Message(Struct, gc=False):
     role: str
+    content: Raw = Raw()
+
+
+class _Part(Struct, gc=False):
+    uuid: Raw = Raw(b"null")
 
 
 class _Known(Struct):
@@ -86,8 +93,11 @@ def check_model(name: str, pools: Collection[str]) -> str:
     return name
 
 
-def read_request(body: bytes, pools: list[str], keyed: bool = False) -> ChatRequest:
-    """The result's `earlier` must pass `check_earlier` before it is sent on."""
+def read_request(
+    body: bytes, pools: list[str], keyed: bool = False, shared: bool = False
+) -> ChatRequest:
+    """`shared`: the cluster has several tenants. The result's `earlier` must pass `check_earlier`
+    before it is sent on."""
     body = compacted(_WHAT, body)
     known = decode_body(body, _Known)
     check_model(known.model, pools)
@@ -96,6 +106,8 @@ def read_request(body: bytes, pools: list[str], keyed: bool = False) -> ChatRequ
     if len(messages) > MESSAGES_MAX:
         raise TooLarge(f"the request is over the limit of {MESSAGES_MAX:,} messages")
     earlier_count = _find_last_reply(messages)
+    if shared and _MAY_SAY_UUID.search(body):
+        _refuse_media_ids(messages)
     skipped = b",".join(messages[:earlier_count])
     check_unambiguous(_WHAT, body.replace(skipped, b"", 1))
     latest_from = earlier_count and earlier_count + 1
@@ -159,6 +171,18 @@ def _find_last_reply(messages: list[Raw]) -> int:
         if role == "assistant":
             position = number
     return position
+
+
+def _refuse_media_ids(messages: list[Raw]) -> None:
+    """vLLM finds cached media by such an id, whoever sent them."""
+    for number, message in enumerate(messages):
+        content = bytes(_decode_message(message).content)
+        parts = decode_body(content, list[_Part | str | None]) if content.startswith(b"[") else ()
+        if any(isinstance(part, _Part) and bytes(part.uuid) != b"null" for part in parts):
+            raise BadRequest(
+                f"a part of messages[{number}] has a `uuid`, which could name another tenant's"
+                " cached media: leave it out"
+            )
 
 
 def _fingerprint(body: bytes, known: _Known, options: dict[str, Raw]) -> str:

@@ -50,7 +50,8 @@ class _Gateway:
     def __init__(self, ctx: NodeContext, sessions: Sessions) -> None:
         pools = (each.pool for node in ctx.cluster.nodes for each in node.instances)
         self._pools = [pool for pool in dict.fromkeys(pools) if pool != SANDBOX_POOL]
-        self._relay = Relay(sessions, ctx.cluster.speed, shared=len(ctx.cluster.tenants) > 1)
+        self._shared = len(ctx.cluster.tenants) > 1
+        self._relay = Relay(sessions, ctx.cluster.speed, self._shared)
 
     async def close(self, _: web.Application) -> None:
         await self._relay.close()
@@ -67,7 +68,12 @@ class _Gateway:
         names = ("X-Session-ID", "X-Agent-ID", "Idempotency-Key")
         who = Identity(request[CALLER].tenant, *(request.headers.get(name, "") for name in names))
         chat = await parse(
-            request, read_request, await read_body(request), self._pools, bool(who.key)
+            request,
+            read_request,
+            await read_body(request),
+            self._pools,
+            bool(who.key),
+            self._shared,
         )
         id = secrets.token_hex(12)
         exchange = _Exchange(request, id, chat)
