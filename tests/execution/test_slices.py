@@ -4,10 +4,10 @@ import asyncio
 from functools import wraps
 
 import pytest
-from stoker.host.sessions.excerpts import Excerpt
 
 import stoker
 from stoker.errors import BadRequest, NotFound
+from stoker.host.core.excerpts import Excerpt
 from stoker.host.execution.interface import CALLS_A_PIECE_MAX, AgentParked
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Status
 from stoker.sim.loop import run

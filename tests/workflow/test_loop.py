@@ -9,8 +9,9 @@ import signal
 import subprocess
 import sys
 import time
-from dataclasses import dataclass
+from typing import Annotated
 
+import msgspec
 import pytest
 
 import stoker
@@ -204,45 +205,32 @@ async def backtracks():
     re.match(r"(a+)+$", "a" * 64 + "b")
 
 
+@pytest.fixture
+def short_limit(monkeypatch):
+    monkeypatch.setattr("stoker.workflow.replay.watchdog.BLOCKING_S_MAX", 0.5)
+
+
 @pytest.mark.parametrize("main", [sleeps, spins, yields_for_ever, swallows_everything, backtracks])
-def test_a_blocking_agent_is_interrupted(main):
+def test_a_blocking_agent_is_interrupted(short_limit, main):
     where = "" if main is yields_for_ever else ".*test_loop.py, line"
     with pytest.raises(Blocking, match=f"blocked its host at{where}"):
         Driver(main)
     assert asyncio._get_running_loop() is None
 
 
-def test_a_line_known_to_block_is_stopped_early_and_no_other(monkeypatch):
-    async def dozes():
-        time.sleep(0.3)  # noqa: ASYNC251
+def test_reading_a_value_is_interrupted_too(short_limit):
+    async def main(value: Annotated[str, msgspec.Meta(pattern=r"(a+)+$")]):
+        return value
 
-    with pytest.raises(Parked):
-        Driver(sleeps)
-    monkeypatch.setattr("stoker.workflow.replay.watchdog.BLOCKING_S_MAX", 600)
-    with pytest.raises(Parked):
-        Driver(sleeps)
-    assert Driver(dozes).result is None
-
-
-def test_reading_a_value_gets_more_time_but_not_for_ever():
-    @dataclass
-    class Slow:
-        seconds: float
-
-        def __post_init__(self):
-            time.sleep(self.seconds)
-
-    async def main(value: Slow):
-        return value.seconds
-
-    assert Driver(main, b'{"value":{"seconds":1}}').result == 1
     with pytest.raises(Blocking):
-        Driver(main, b'{"value":{"seconds":600}}')
+        Driver(main, b'{"value":"%bb"}' % (b"a" * 64))
 
 
 PAUSED = """
 import os, signal
+from stoker.workflow.replay import watchdog
 from tests.workflow.driver import Driver
+watchdog.BLOCKING_S_MAX = 0.5
 async def main():
     os.kill(os.getpid(), signal.SIGSTOP)
     return sum(range(1_000_000))

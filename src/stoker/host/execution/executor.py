@@ -1,14 +1,15 @@
-"""Runs agents for the host's core, in fair slices of the host's loop."""
+"""Runs agents for the host's core: in fair slices of the host's loop, or in worker processes."""
 
 import asyncio
+import logging
 import time
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping
 from functools import partial
 
-from msgspec.structs import replace
-
+from stoker.errors import BadRequest, Unavailable, error_for
+from stoker.host.execution import wire
+from stoker.host.execution.budget import LoopBudget, Place
 from stoker.host.execution.fairness import FairQueue, SessionQueue
 from stoker.host.execution.interface import (
     AgentParked,
@@ -18,88 +19,26 @@ from stoker.host.execution.interface import (
     StartAgent,
     StopAgent,
 )
-from stoker.protocol.outcomes import Entry
-from stoker.workflow.calls import AgentRun, Call, Parked, Program
+from stoker.host.execution.playback import Playback, check_in_time
+from stoker.host.execution.pool import Loss, Worker, WorkerPool, WorkerSpec
+from stoker.host.execution.remote import LOSSES_MAX, RemoteCheck, RemoteRun
+from stoker.workflow.calls import Program
+from stoker.workflow.replay.watchdog import WATCHDOG
 
-CALLS_A_PIECE = 32
+__all__ = ["AgentExecutor", "WorkerSpec"]
+
+log = logging.getLogger(__name__)
+
 _BETWEEN_SLICES_S = 0.0004
 """uvloop takes this for one turn of the loop. On a virtual clock it lets time pass."""
 
-
-@dataclass(frozen=True, slots=True)
-class WorkerSpec:
-    """How to start the processes that run agents which compute a lot."""
-
-    apps: tuple[str, ...]
-    """As `load_app` takes them: the user's app, and Stoker's own."""
-
-
-class _Runner:
-    """One run, and how far it has come."""
-
-    __slots__ = (
-        "_emit", "_fed", "_handed", "_program", "_replay_count", "_replaying",
-        "halted", "journal", "queue", "run", "task",
-    )  # fmt: skip
-
-    def __init__(
-        self,
-        order: StartAgent,
-        program: Program,
-        queue: SessionQueue,
-        emit: Callable[[AgentRan | AgentParked], None],
-    ) -> None:
-        self.task, self.journal, self.queue = order.task, order.journal, queue
-        self.run: AgentRun | None = None
-        self.halted = False
-        self._program, self._emit = program, emit
-        self._replaying, self._replay_count = order.replaying, len(order.journal)
-        self._fed = 0
-        self._handed = 0
-        """How many calls of a large fan-out have gone out in earlier pieces."""
-
-    def advance(self) -> bool:
-        """Make one event. True if the replay or the fan-out that it belongs to has more."""
-        if self.halted:
-            return False
-        run, entry = self.run, None
-        try:
-            if run is None:
-                run = self.run = self._program.begin(self.task.start)
-                run.start(self._replaying or self._replay_count > 0)
-            elif not self._handed:
-                fed = self._fed
-                given = entry = self.journal[fed]
-                self._fed = fed + 1
-                if type(entry.value) is not bytes:
-                    given = replace(entry, value=bytes(entry.value))
-                run.feed(given, fed < self._replay_count)
-        except Parked as reason:
-            self.halted = True
-            self._emit(AgentParked(self.task, reason.with_traceback(None)))
-            return False
-        return self._hand_over(run, entry)
-
-    def _hand_over(self, run: AgentRun, entry: Entry | None) -> bool:
-        calls: Sequence[Call] = run.calls
-        if len(calls) > CALLS_A_PIECE:
-            first, self._handed = self._handed, self._handed + CALLS_A_PIECE
-            if self._handed < len(calls):
-                piece = calls[first : self._handed]
-                self._emit(AgentRan(self.task, entry, piece, (), None, True))
-                return True
-            calls, self._handed = calls[first:], 0
-        run.calls = []
-        cancels: Sequence[int] = ()
-        if run.cancels:
-            cancels = run.cancels.copy()
-            run.cancels.clear()
-        self._emit(AgentRan(self.task, entry, calls, cancels, run.ended))
-        return self._fed < self._replay_count
+_Order = Callable[[Place], tuple[Worker, wire.Order] | None]
+"""Who is to make a check, at this place or beyond, and the order. None: it is no longer needed."""
 
 
 class AgentExecutor:
-    """Implements `interface.Executor`. `programs` is by version."""
+    """Implements `interface.Executor`. `programs` is by version. Without `workers`, as in a
+    simulation, every agent stays on the loop."""
 
     def __init__(
         self,
@@ -111,39 +50,44 @@ class AgentExecutor:
         self._programs = programs
         self._on_event = on_event
         self._counters = counters
-        self._runners: dict[AgentTask, _Runner] = {}
-        self._stopped: dict[AgentRun, None] = {}
-        """Runs that are yet to be unwound."""
+        self._runs: dict[AgentTask, Playback | RemoteRun] = {}
+        self._to_unwind: dict[Callable[[], None], None] = {}
         self._has_work = asyncio.Event()
         # A simulation may read no clock but its loop's, and uvloop's is too coarse for a slice.
         clock = time.perf_counter if workers else asyncio.get_running_loop().time
         self._queue = FairQueue(clock, self._has_work.set)
+        self._budget = LoopBudget(clock) if workers else None
+        self.pool = WorkerPool(workers, counters) if workers else None
 
     def start(self, order: StartAgent) -> None:
-        task = order.task
+        task, budget = order.task, self._budget
         queue = self._queue.hold(task.start.tenant, task.start.uid)
-        runner = _Runner(order, self._programs[task.version], queue, self._on_event)
-        self._runners[task] = runner
+        program = self._programs[task.version]
+        run = self._runs[task] = Playback(order, program, queue, self._on_event, budget, self._move)
         if order.journal:
             self._counters["entries_replayed"] += len(order.journal)
-        self._queue.add(queue, runner.advance)
+        if budget is not None and budget.is_heavy(task.start):
+            self._move(task, Place.HEAVY_WORKER)
+        else:
+            self._queue.add(queue, run.advance)
 
     def feed(self, order: FeedAgent) -> None:
-        runner = self._runners[order.task]
-        runner.journal.append(order.entry)
-        self._queue.add(runner.queue, runner.advance)
+        run = self._runs[order.task]
+        if isinstance(run, Playback):
+            run.journal.append(order.entry)
+            self._queue.add(run.queue, run.advance)
+        else:
+            run.feed(order.entry)
 
     def stop(self, order: StopAgent) -> None:
-        runner = self._runners.pop(order.task)
-        runner.halted = True
-        if runner.run is not None and runner.run.ended is None:
-            self._stopped[runner.run] = None
-            self._queue.add(runner.queue, partial(self._unwind, runner.run))
-        self._queue.release(runner.queue)
-
-    def _unwind(self, run: AgentRun) -> None:
-        del self._stopped[run]
-        run.close()
+        run = self._runs.pop(order.task)
+        if isinstance(run, RemoteRun):
+            run.halt()
+        else:
+            run.halted = True
+            if run.run is not None and run.run.ended is None:
+                self._unwind_later(run.queue, run.run.close)
+        self._queue.release(run.queue)
 
     def defer(self, tenant: str, session: str, work: Callable[[], None]) -> None:
         queue = self._queue.hold(tenant, session)
@@ -151,33 +95,121 @@ class AgentExecutor:
         self._queue.release(queue)
 
     def run_slice(self) -> None:
-        self._queue.run_slice()
-
-    async def check_args(self, tenant: str, version: str, agent: str, args: bytes) -> None:
-        self._programs[version].check_args(agent, args)
-
-    async def check_message(self, task: AgentTask, index: int, value: bytes) -> None:
-        runner = self._runners.get(task)
-        if runner is not None and runner.run is not None:
-            self._programs[task.version].check_message(runner.run, index, value)
+        WATCHDOG.budget_s = self._budget.step_s() if self._budget else None
+        try:
+            self._queue.run_slice()
+        finally:
+            WATCHDOG.budget_s = None
 
     async def run(self) -> None:
         try:
-            while True:
-                await self._has_work.wait()
-                self._queue.run_slice()
-                if self._queue:
-                    await asyncio.sleep(_BETWEEN_SLICES_S)
-                else:
-                    self._has_work.clear()
+            async with asyncio.TaskGroup() as group:
+                if self.pool is not None:
+                    group.create_task(self.pool.run())
+                while await self._has_work.wait():
+                    self.run_slice()
+                    if self._queue:
+                        await asyncio.sleep(_BETWEEN_SLICES_S)
+                    else:
+                        self._has_work.clear()
         finally:
-            self._close_all()
+            # The garbage collector must not be the one to unwind a run.
+            for run in self._runs.values():
+                run.halted = True
+                if isinstance(run, Playback) and run.run is not None:
+                    run.run.close()
+            for unwind in self._to_unwind:
+                unwind()
 
-    def _close_all(self) -> None:
-        """The garbage collector must not be the one to unwind a run."""
-        for runner in self._runners.values():
-            runner.halted = True
-            if runner.run is not None:
-                runner.run.close()
-        for run in self._stopped:
-            run.close()
+    def _unwind_later(self, queue: SessionQueue, unwind: Callable[[], None]) -> None:
+        def work() -> None:
+            del self._to_unwind[unwind]
+            unwind()
+
+        self._to_unwind[unwind] = None
+        self._queue.add(queue, work)
+
+    def _move(self, task: AgentTask, place: Place) -> None:
+        """Have the run at this place or beyond."""
+        assert self.pool is not None and self._budget is not None
+        run = self._runs[task]
+        if isinstance(run, Playback):
+            run.halted = True
+            remote = RemoteRun(run, place, self.pool, self._queue, self._on_event, self._move)
+            self._runs[task] = remote
+            self._unwind_later(run.queue, remote.mirror.unwind)
+        elif run.worker.place < place:
+            run.move(place)
+        else:
+            return
+        self._counters["agents_moved"] += 1
+        if place is Place.HEAVY_WORKER:
+            self._budget.remember_heavy(task.start)
+            log.debug("the agent %s of %s moves to a worker", task.start.name, task.start.session)
+
+    # Checks
+
+    async def check_args(self, tenant: str, version: str, agent: str, args: bytes) -> None:
+        program = self._programs[version]
+        check = partial(program.check_args, agent, args)
+        if agent not in program.agent_names():
+            return check()
+
+        def order(place: Place) -> tuple[Worker, wire.Order]:
+            assert self.pool is not None
+            return self.pool.choose(tenant, place), wire.CheckArgs(tenant, version, agent, args)
+
+        if place := self._check_here(tenant, agent, args, check):
+            await self._check_in_worker(place, order)
+
+    async def check_message(self, task: AgentTask, index: int, value: bytes) -> None:
+        def order(place: Place) -> tuple[Worker, wire.Order] | None:
+            if task not in self._runs or self._runs[task].halted:
+                return None
+            self._move(task, place)  # Only the run knows the message's type.
+            remote = self._runs[task]
+            assert isinstance(remote, RemoteRun)
+            return remote.worker, wire.CheckMessage(remote.number, index, value)
+
+        run, place = self._runs.get(task), Place.LIGHT_WORKER
+        if isinstance(run, Playback) and run.run is not None and not run.halted:
+            check = partial(self._programs[task.version].check_message, run.run, index, value)
+            place = self._check_here(task.start.tenant, task.start.name, value, check)
+        elif not isinstance(run, RemoteRun):
+            return
+        if place:
+            await self._check_in_worker(place, order)
+
+    def _check_here(
+        self, tenant: str, agent: str, value: bytes, check: Callable[[], None]
+    ) -> Place:
+        """Make the check on the loop, or say where it has to be made."""
+        budget = self._budget
+        if budget is None:
+            check()
+            return Place.LOOP
+        if place := budget.place_for(tenant, agent, value):
+            return place
+        WATCHDOG.budget_s = budget.step_s()
+        try:
+            return Place.LOOP if check_in_time(check) else Place.HEAVY_WORKER
+        finally:
+            WATCHDOG.budget_s = None
+            if WATCHDOG.charged_s:
+                budget.charge(tenant, agent, WATCHDOG.charged_s)
+
+    async def _check_in_worker(self, place: Place, order: _Order) -> None:
+        assert self.pool is not None
+        for _ in range(LOSSES_MAX + 1):
+            if (chosen := order(place)) is None:
+                return
+            outcome = await RemoteCheck().run(self.pool, *chosen)
+            if isinstance(outcome, wire.Checked):
+                if outcome.error_code:
+                    raise error_for(outcome.error_code, outcome.error)
+                return
+            if outcome is Loss.STUCK and chosen[0].place is Place.HEAVY_WORKER:
+                raise BadRequest("checking the value against its type did not end")
+            if outcome is not Loss.BYSTANDER:
+                place = Place.HEAVY_WORKER
+        raise Unavailable("the worker processes that check large values keep dying")

@@ -1,20 +1,14 @@
-"""Interrupts an agent that blocks, since it would stall every session of its host.
+"""Interrupts an agent that holds its thread for too long.
 
-A step only stores two attributes. One thread looks at them ten times a second, and charges the
-step for CPU time and for being asleep, but not for waiting on a busy or paused machine.
-
-Sessions that block come in crowds, since they share their code. So for a while after one, a step
-that is found asleep on the same line is interrupted at once.
-
-The thread cannot run while C code, such as a regular expression, holds the GIL. A timer of CPU
-time covers that.
+A step only stores two attributes. It is charged for CPU time and for being asleep, but not for
+waiting on a busy or paused machine. A timer of CPU time measures the first, also while C code such
+as a regular expression holds the GIL. A thread looks for the second.
 """
 
 from __future__ import annotations
 
 import asyncio
 import atexit
-import gc
 import inspect
 import os
 import signal
@@ -30,16 +24,17 @@ import psutil
 
 from stoker.workflow.encoding import values
 
-BLOCKING_S_MAX = 0.5
+BLOCKING_S_MAX = 5
 _EXCUSED = ("importlib._bootstrap", "bdb")
 """An import must not be left half done, and a debugger waits for a person."""
-_TICK_S = 0.1
-_ALERT_TICK_S = 0.02
-_EXTENSIONS_MAX = 4
-_ALERT_S = 60.0
-_LOST_S = 0.8
+_CPU_TICK_S = 0.005
+_LATE_S = 0.025
+"""A tick that comes later than this has waited for one long call into C."""
+_CHARGE_S_MAX = 1.0
+"""For one tick, since a paused virtual machine can look like a long call."""
+_SLEEP_TICK_S = 0.025
+_SLEEP_SIGNAL = signal.SIGURG
 _NO_PLACE = "a loop that never waits for a call or a timer"
-_SIGNAL = signal.SIGURG
 
 
 class Blocked(BaseException):
@@ -48,14 +43,11 @@ class Blocked(BaseException):
 
 class Watched(Protocol):
     blocked_at: str | None
+    replaying: bool
 
 
 def _is_ours(frame: FrameType) -> bool:
     return str(frame.f_globals.get("__name__")).startswith("stoker.workflow.")
-
-
-def _stack(frame: FrameType | None) -> list[FrameType]:
-    return [caller for caller, _ in traceback.walk_stack(frame)]
 
 
 def _until(stack: list[FrameType], name: str) -> list[FrameType]:
@@ -80,104 +72,77 @@ def _raise_blocked(frame: FrameType, event: str, argument: Any) -> Any:
 
 
 class Watchdog:
-    """It watches the main thread, which is where hosts run: only that one can be interrupted."""
+    """It watches the main thread, which is where agents run: only that one can be interrupted."""
 
     def __init__(self) -> None:
         self.watched: Watched | None = None
         self.steps = 0
-        self._accused = -1, 0.0
-        self._extended = -1, 0
-        self._known_places: set[str] = set()
-        self._alert_until = 0.0
-        self._pid = 0
-        self._tick = -1, 0.0, 0
-        """The step, this thread's CPU time and the count of full collections, at the last tick."""
-        self._step_cpu_s = 0.0
-        self._stalling_places: set[str] = set()
-        self.verdicts: dict[str, str] = {}
-        """By session: where it blocked, if that is to be said again at its next start."""
+        self.budget_s: float | None = None
+        """In place of `BLOCKING_S_MAX`, set by a caller that has somewhere else to run a step."""
+        self._started = False
+        self._cpu_s = 0.0
+        self._asleep_step = -1
+        self._charged_step = -1
+        self._charged_s = 0.0
 
     def start(self) -> None:
-        if self._pid or threading.current_thread() is not threading.main_thread():
+        if self._started or threading.current_thread() is not threading.main_thread():
             return
-        self._pid = os.getpid()
-        signal.signal(_SIGNAL, self._interrupt)
+        self._started = True
+        signal.signal(_SLEEP_SIGNAL, self._count_sleep)
         os.register_at_fork(after_in_child=self.__init__)  # type: ignore[misc]
-        threading.Thread(target=self._watch, name="stoker-watchdog", daemon=True).start()
-        self._tick = -1, time.thread_time(), gc.get_stats()[2]["collections"]
+        threading.Thread(target=self._look_for_sleep, name="stoker-watchdog", daemon=True).start()
+        self._cpu_s = time.thread_time()
         signal.signal(signal.SIGPROF, self._count_cpu)
         signal.siginterrupt(signal.SIGPROF, False)
-        signal.setitimer(signal.ITIMER_PROF, _TICK_S, _TICK_S)
+        signal.setitimer(signal.ITIMER_PROF, _CPU_TICK_S, _CPU_TICK_S)
         atexit.register(signal.setitimer, signal.ITIMER_PROF, 0)
 
-    def convict(self, session: str, place: str) -> None:
-        """After a call that ignored the interruption, the host may have lost the session before
-        it can record the verdict. Without a copy here, it would stall every host in turn."""
-        step, charged_s = self._accused
-        if step == self.steps and charged_s >= _LOST_S:
-            self.verdicts[session] = place
+    @property
+    def charged_s(self) -> float:
+        """What the latest step is known to have used, which leaves out its first tick."""
+        return self._charged_s if self._charged_step == self.steps else 0.0
 
-    def _watch(self) -> None:
-        process = psutil.Process(self._pid)
-        main = threading.main_thread().ident or 0
-        seen, charged_s, cpu_s = -1, 0.0, 0.0
+    def _look_for_sleep(self) -> None:
+        process, main = psutil.Process(), threading.main_thread().ident or 0
         while True:
-            alert = time.monotonic() < self._alert_until
-            tick_s = _ALERT_TICK_S if alert else _TICK_S
-            time.sleep(tick_s)
-            step, cpu_before_s, cpu_s = self.steps, cpu_s, time.process_time()
-            if self.watched is None or step != seen:
-                seen, charged_s = step, 0.0
-                continue
-            # The cap keeps one long pause, such as a garbage collection, from counting in full.
-            asleep = process.status() == psutil.STATUS_SLEEPING
-            charged_s += tick_s if asleep else min(cpu_s - cpu_before_s, tick_s)
-            if charged_s >= BLOCKING_S_MAX or (alert and asleep):
-                self._accused = step, charged_s
-                signal.pthread_kill(main, _SIGNAL)
+            step = self.steps
+            time.sleep(_SLEEP_TICK_S)
+            lasts = self.watched is not None and step == self.steps
+            if lasts and process.status() == psutil.STATUS_SLEEPING:
+                self._asleep_step = step
+                signal.pthread_kill(main, _SLEEP_SIGNAL)
+
+    def _count_sleep(self, number: int, frame: FrameType | None) -> None:
+        if self._asleep_step == self.steps:
+            self._charge(_SLEEP_TICK_S, frame)
 
     def _count_cpu(self, number: int, frame: FrameType | None) -> None:
-        step, before_s, collections = self._tick
-        self._tick = self.steps, time.thread_time(), gc.get_stats()[2]["collections"]
-        spent_s = self._tick[1] - before_s
-        self._step_cpu_s = self._step_cpu_s + min(spent_s, _TICK_S) if step == self.steps else 0.0
-        if self.watched is None:
-            return
-        # A tick that comes late has waited for one long call.
-        stalled = spent_s > BLOCKING_S_MAX + _TICK_S and collections == self._tick[2]
-        charged_s = spent_s if stalled and self._stalled_before(frame) else self._step_cpu_s
-        if charged_s >= BLOCKING_S_MAX:
-            self._accused = self.steps, charged_s
-            self._interrupt(number, frame)
+        before_s, self._cpu_s = self._cpu_s, time.thread_time()
+        spent_s = min(self._cpu_s - before_s, _CHARGE_S_MAX)
+        if self._charged_step != self.steps:
+            spent_s = max(spent_s - _LATE_S, 0.0)
+        self._charge(spent_s, frame)
 
-    def _stalled_before(self, frame: FrameType | None) -> bool:
-        """A paused virtual machine can look the same, but not twice on one line."""
-        place = _place(_until(_stack(frame), "run_ready"))
-        known = place in self._stalling_places and place != _NO_PLACE
-        self._stalling_places.add(place)
-        return known
-
-    def _interrupt(self, number: int, frame: FrameType | None) -> None:
+    def _charge(self, spent_s: float, frame: FrameType | None) -> None:
         running: object = asyncio._get_running_loop()
-        step, charged_s = self._accused
-        if self.watched is None or self.watched is not running or self.steps != step:
+        if self.watched is None or self.watched is not running:
             return
-        stack = _stack(frame)
-        if any(caller.f_globals.get("__name__") in _EXCUSED for caller in _until(stack, "enter")):
-            self.steps += 1
+        self._charged_s, self._charged_step = self.charged_s + spent_s, self.steps
+        if frame is not None and self._charged_s >= (self.budget_s or BLOCKING_S_MAX):
+            self._interrupt(self.watched, [caller for caller, _ in traceback.walk_stack(frame)])
+
+    def _interrupt(self, watched: Watched, stack: list[FrameType]) -> None:
+        stack = _until(stack, "enter")
+        if any(caller.f_globals.get("__name__") in _EXCUSED for caller in stack):
+            self._charged_s = 0.0
             return
-        place = _place(_until(stack, "run_ready"))
-        if charged_s < BLOCKING_S_MAX and place not in self._known_places:
-            return
-        if any(caller.f_globals is vars(values) for caller in stack) and self._extend():
-            return
-        if place != _NO_PLACE:
-            self._known_places.add(place)
-            self._alert_until = time.monotonic() + _ALERT_S
-        caught_before = self.watched.blocked_at is not None
-        self.watched.blocked_at = self.watched.blocked_at or place
-        # The runtime's own code is never interrupted: its loop stops at the next callback.
-        frames = list(takewhile(lambda caller: not _is_ours(caller), stack))
+        caught_before = watched.blocked_at is not None
+        watched.blocked_at = watched.blocked_at or _place(_until(stack, "run_ready"))
+        watched.replaying = True  # Nothing that follows has any effect, so nothing is logged.
+        # The runtime's own code is left to stop at the loop's next callback. Only reading and
+        # writing values, which changes nothing, may take long enough to need more.
+        frames = list(takewhile(lambda f: not _is_ours(f) or f.f_globals is vars(values), stack))
         if not frames:
             return
         if caught_before:
@@ -186,16 +151,6 @@ class Watchdog:
                 caller.f_trace = _raise_blocked
             sys.settrace(lambda *_: sys.settrace(None))
         raise Blocked
-
-    def _extend(self) -> bool:
-        """Give the step its time again, a few times at most: a value within limits may need it."""
-        step, count = self._extended
-        count = count + 1 if step == self.steps else 1
-        if count > _EXTENSIONS_MAX:
-            return False
-        self.steps += 1
-        self._extended = self.steps, count
-        return True
 
 
 WATCHDOG = Watchdog()

@@ -1,0 +1,202 @@
+"""Agents that are heavy, or seem so. Workers load this module too."""
+
+import asyncio
+import gc
+import importlib
+import itertools
+import os
+import re
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+import stoker
+from stoker.workflow.replay import watchdog
+
+if limit_s := os.environ.get("TEST_BLOCKING_S_MAX"):
+    watchdog.BLOCKING_S_MAX = float(limit_s)
+
+app = stoker.App("heavy")
+model = app.model("m")
+
+
+def on_loop():
+    return os.environ.get("TEST_HOST_PID") == str(os.getpid())
+
+
+def burn(seconds):
+    end_s = time.thread_time() + seconds
+    while time.thread_time() < end_s:
+        pass
+
+
+def spin_on_loop():
+    while on_loop():
+        pass
+
+
+async def spin():
+    for _ in itertools.count():
+        pass
+
+
+async def sleep():
+    time.sleep(600)  # noqa: ASYNC251
+
+
+async def backtrack():
+    re.match(r"(a+)+$", "a" * 64 + "b")
+
+
+async def yield_for_ever():
+    while True:  # noqa: ASYNC110
+        await asyncio.sleep(0)
+
+
+async def swallow():
+    while True:
+        with suppress(BaseException):
+            await spin()
+
+
+async def ignore_signals():
+    sum(range(1 << 60))
+
+
+async def die():
+    os._exit(1)
+
+
+BLOCKERS = {f.__name__: f for f in (spin, sleep, backtrack, yield_for_ever, swallow)}
+WRECKERS = {f.__name__: f for f in (ignore_signals, die)}
+
+
+@app.tool
+async def echo(value: int = 0) -> object:
+    return value
+
+
+@app.stateful
+class Box:
+    def __init__(self, label: str) -> None:
+        self.label = label
+
+    async def bump(self) -> int:
+        return 1
+
+
+@app.agent
+async def blocker(how: str, anywhere: bool = False) -> bool:
+    await echo()
+    if how in WRECKERS:
+        spin_on_loop()
+    if anywhere or on_loop():
+        await (BLOCKERS | WRECKERS)[how]()
+    await echo()
+    return on_loop()
+
+
+@app.agent
+async def thinker(step_s: float, steps: int, asleep: bool = False) -> bool:
+    for _ in range(steps):
+        (time.sleep if asleep else burn)(step_s)
+        await echo()
+    return on_loop()
+
+
+@app.agent
+async def importer(module: str) -> bool:
+    importlib.import_module(module)
+    return await thinker.function(0, 3)
+
+
+@app.agent
+async def fan(count: int) -> int:
+    spin_on_loop()
+    return sum(await asyncio.gather(*map(echo, range(count))))
+
+
+@app.agent
+async def reader(rows: list[list[int]] | str = "") -> tuple[int, int, bool]:
+    return len(rows), len(await echo()), on_loop()
+
+
+@dataclass
+class Picky:
+    text: str
+
+    def __post_init__(self):
+        if self.text == "slow":
+            spin_on_loop()
+            raise ValueError("refused in a worker")
+        while self.text == "endless":
+            pass
+
+
+@app.agent
+async def listener(first: Picky | None = None) -> int:
+    message = await stoker.receive(Picky | list[list[int]])
+    return len(message) if isinstance(message, list) else 0
+
+
+@app.agent
+async def fickle() -> None:
+    calls = [echo() for _ in range(2 if on_loop() else 3)]
+    await calls[0]
+    spin_on_loop()
+
+
+@app.agent
+async def held(gate: str) -> list[bool]:
+    """Stays inside its second step until the file `gate` exists."""
+    spin_on_loop()
+    await echo()
+    replaying = stoker.info().replaying
+    Path(f"{gate}.reached").touch()  # noqa: ASYNC240
+    while not Path(gate).exists():  # noqa: ASYNC240
+        time.sleep(0.01)  # noqa: ASYNC251
+    await echo()
+    return [replaying, stoker.info().replaying]
+
+
+@app.agent
+async def talker(seed: int, move_at: int | None) -> int:
+    """Does random things with chats and objects, many at once."""
+    rng = Random(seed)
+    chats, boxes, pending = [model.chat("first")], [Box("first")], []
+    try:
+        for turn in range(120):
+            chat = rng.choice(chats)
+            match rng.randrange(9):
+                case 0:
+                    chats.append(chat.copy())
+                case 1:
+                    chat.truncate(rng.randrange(1, 5))
+                case 2:
+                    chat.add("x" * rng.choice([10, 70_000]), "y" * 70_000, "z")
+                case 3:
+                    boxes.append(Box(f"box {turn}"))
+                case 4:
+                    pending.append(rng.choice(boxes).bump())
+                case 5:
+                    pending.append(model.ask(f"once {turn}"))
+                case 6 if len(chats) > 1:
+                    chats.remove(chat)
+                case _:
+                    pending.append(chat.ask(f"question {turn}"))
+            if turn == move_at:
+                spin_on_loop()
+            if pending and rng.random() < 0.4:
+                call = pending.pop(rng.randrange(len(pending)))
+                if rng.random() < 0.2:
+                    call.cancel()
+                await asyncio.gather(call, return_exceptions=True)
+        await asyncio.gather(*pending, return_exceptions=True)
+        return seed
+    finally:
+        for chat in chats:
+            chat.add("never sent")
+        del chats, chat, pending
+        gc.collect(0)

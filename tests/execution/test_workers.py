@@ -1,0 +1,295 @@
+"""Agents in real worker processes. The core must not be able to tell."""
+
+import asyncio
+import gc
+import os
+import signal
+import subprocess
+import sys
+from random import Random
+
+import msgspec
+import psutil
+import pytest
+
+from stoker.errors import BadRequest
+from stoker.host.execution import budget, pool
+from stoker.host.execution.executor import WorkerSpec
+from stoker.host.execution.interface import AgentParked
+from stoker.protocol.outcomes import Failure, Status
+from stoker.workflow.calls import Blocking, Kind
+from stoker.workflow.replay import watchdog
+from tests.execution import agents
+from tests.execution.rig import running
+
+SPEC = WorkerSpec((agents.__name__,))
+ROWS = [[1]] * 200_000
+
+
+@pytest.fixture
+async def core(monkeypatch):
+    monkeypatch.setenv("TEST_HOST_PID", str(os.getpid()))
+    gc.disable()  # As on a host.
+    try:
+        async with running(agents.app, SPEC) as core:
+            yield core
+    finally:
+        gc.enable()
+
+
+@pytest.fixture
+def short_limit(monkeypatch):
+    monkeypatch.setenv("TEST_BLOCKING_S_MAX", "0.5")
+    monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", 0.5)
+
+
+async def eventually(condition):
+    while not condition():  # noqa: ASYNC110
+        await asyncio.sleep(0.01)
+
+
+async def result_of(core, name, **args):
+    await core.play(task := core.start(name, **args))
+    return core.result(task)
+
+
+@pytest.mark.parametrize("how", agents.BLOCKERS)
+async def test_a_step_that_holds_the_loop_goes_on_in_a_worker(core, how):
+    journal = await core.play(task := core.start("blocker", how=how))
+    assert core.result(task) is False
+    assert [event.entry for event in core.of[task]] == [None, *journal]
+    assert [call.index for event in core.of[task] for call in event.calls] == [0, 1]
+
+
+@pytest.mark.parametrize("asleep", [False, True])
+async def test_a_run_of_steps_that_each_fit_the_budget_moves_too(core, asleep):
+    assert await result_of(core, "thinker", step_s=0.008, steps=30, asleep=asleep) is False
+
+
+async def test_ordinary_agents_stay_and_start_no_worker_even_after_a_slow_import(
+    core, tmp_path, monkeypatch
+):
+    (tmp_path / "slow_module.py").write_text(f"import {agents.__name__} as a\na.burn(0.4)")
+    monkeypatch.syspath_prepend(tmp_path)
+    assert await result_of(core, "importer", module="slow_module") is True
+    assert await result_of(core, "importer", module="slow_module") is True
+    assert await result_of(core, "thinker", step_s=0, steps=2000) is True
+    assert not core.counters["agent_workers_started"]
+
+
+async def test_a_crowd_of_heavy_runs_does_not_stall_the_loop_once_for_each(core, monkeypatch):
+    stalls, spin = [], agents.spin_on_loop
+    monkeypatch.setattr(agents, "spin_on_loop", lambda: (stalls.append(None), spin()))
+    monkeypatch.setattr(budget, "STALL_SHARE", 1e-6)
+    tasks = [core.start("fan", count=1) for _ in range(100)]
+    for task in tasks:
+        await core.play(task)
+    assert len(stalls) < 10
+    await core.play(core.start("fan", tenant="other", count=1))
+    assert len({worker.tenant for worker in core.executor.pool.workers}) == 2
+
+
+async def test_a_run_known_to_be_heavy_is_not_tried_on_the_loop_again(core, monkeypatch):
+    journal = await core.play(first := core.start("fan", uid="u", count=3))
+    core.stop(first)
+    monkeypatch.setattr(agents, "spin_on_loop", lambda: 1 / 0)
+    await core.settled(again := core.start("fan", journal, uid="u", count=3))
+    assert core.result(again) == 3
+
+
+@pytest.mark.parametrize("value", [ROWS, "x" * 3_000_000], ids=["many parts", "large"])
+async def test_a_costly_argument_or_result_is_never_decoded_on_the_loop(core, value):
+    for args, result in (({"rows": value}, ""), ({}, value)):
+        task = core.start("reader", **args)
+        core.answer(task, (await core.settled(task)).calls[0], result)
+        await core.settled(task)
+        assert core.result(task) == [len(args.get("rows", "")), len(result), False]
+
+
+async def test_costly_arguments_and_messages_are_checked_in_a_worker(core, monkeypatch):
+    monkeypatch.setattr(agents.app, "check_args", lambda *_: 1 / 0)
+    monkeypatch.setattr(agents.app, "check_message", lambda *_: 1 / 0)
+    good, bad = msgspec.json.encode(ROWS), msgspec.json.encode([*ROWS, ["x"]])
+    await core.executor.check_args("a", "1", "reader", b'{"rows":%b}' % good)
+    with pytest.raises(BadRequest, match="`rows` of reader does not fit"):
+        await core.executor.check_args("a", "1", "reader", b'{"rows":%b}' % bad)
+    call = (await core.settled(task := core.start("listener"))).calls[0]
+    with pytest.raises(BadRequest, match="the message does not fit"):
+        await core.executor.check_message(task, call.index, bad)
+    await core.executor.check_message(task, call.index, good)
+    core.answer(task, call, ROWS)
+    await core.settled(task)
+    assert core.result(task) == len(ROWS) and len(core.of[task]) == 2
+
+
+@pytest.mark.parametrize(("text", "words"), [("slow", "in a worker"), ("endless", "took over")])
+async def test_a_slow_validator_does_not_hold_the_loop(core, short_limit, text, words):
+    value = msgspec.json.encode({"text": text})
+    with pytest.raises(BadRequest, match=words):
+        await core.executor.check_args("a", "1", "listener", b'{"first":%b}' % value)
+    call = (await core.settled(task := core.start("listener"))).calls[0]
+    with pytest.raises(BadRequest, match=words):
+        await core.executor.check_message(task, call.index, value)
+
+
+def look(call):
+    """What the core reads when it sends a step."""
+    chat, item = call.chat, call.object
+    if chat is not None:
+        return chat.number, chat.transcript.digests[:], chat.home, chat.home_count
+    return item.number, item.init_args, item.state, item.state_version, item.fence
+
+
+async def converse(core, seed, move_at, kill_at=None):
+    """Answers in a seeded order, as a core does, and returns all that it saw."""
+    rng, seen, unsettled, holders = Random(seed), [], {}, {}
+    task = core.start("talker", seed=seed, move_at=move_at)
+
+    def on_event(event):
+        for call in event.calls:
+            holder = call.chat or call.object
+            assert holders.setdefault((call.kind, holder.number), holder) is holder
+            unsettled[call.index] = call, look(call)
+            seen.append((call.index, call.fingerprint, call.args, look(call)))
+        seen.append((list(event.cancels), event.ended))
+
+    core.then = on_event
+    while (await core.settled(task)).ended is None:
+        gc.collect(0)
+        assert all(look(call) == before for call, before in unsettled.values())
+        call, _ = unsettled.pop(rng.choice(list(unsettled)))
+        if len(seen) >= (kill_at or 1e9) and core.executor.pool.workers:
+            os.kill(core.executor.pool.workers[0].pid, signal.SIGKILL)
+            kill_at = None
+        if rng.random() < 0.15:
+            core.answer(task, call, Failure("Broken", "no"), Status.FAILED)
+        elif call.kind is Kind.MODEL:
+            call.chat.home, call.chat.home_count = f"m{call.index}", len(call.chat.transcript) + 1
+            core.answer(task, call, {"role": "assistant", "content": f"reply {call.index}"})
+        else:
+            call.object.fence = call.index
+            core.answer(task, call, 1, state=b"%d" % call.index, state_version=f"v{call.index}")
+    core.stop(task)
+    return seen
+
+
+async def test_chats_and_objects_are_the_same_wherever_a_run_moves(core, monkeypatch):
+    monkeypatch.setattr(budget, "STALLS_S_MAX", 1e9)
+    for seed in range(16):
+        async with running(agents.app) as plain:
+            expected = await converse(plain, seed, None)
+        kill_at = len(expected) * 3 // 4 if seed % 4 == 0 else None
+        assert await converse(core, seed, seed * 5, kill_at) == expected, seed
+    assert core.counters["agents_moved"] >= 16 and core.counters["agent_workers_lost"] >= 4
+
+
+async def test_a_worker_that_dies_inside_a_fan_out_repeats_and_loses_no_call(core):
+    def kill_once(event):
+        if len(core.events) == 3:
+            os.kill(core.executor.pool.workers[0].pid, signal.SIGKILL)
+
+    core.then = kill_once
+    await core.play(task := core.start("fan", count=9999))
+    assert [call.index for event in core.of[task] for call in event.calls] == list(range(9999))
+    assert core.result(task) == sum(range(9999)) and core.counters["agent_workers_lost"] == 1
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+async def test_a_dead_or_frozen_worker_costs_only_a_replay(core, tmp_path, monkeypatch, number):
+    gate = tmp_path / "gate"
+    playing = asyncio.create_task(core.play(task := core.start("held", gate=str(gate))))
+    await eventually(gate.with_suffix(".reached").exists)
+    with monkeypatch.context() as patch:
+        patch.setattr(watchdog, "BLOCKING_S_MAX", 0.5)
+        os.kill(core.executor.pool.workers[0].pid, number)
+        await eventually(lambda: core.counters["agent_workers_lost"])
+    gate.touch()
+    await playing
+    assert core.result(task) == [False, False] and len(core.of[task]) == 3
+
+
+@pytest.mark.parametrize("how", [*agents.BLOCKERS, *agents.WRECKERS])
+async def test_an_agent_that_blocks_for_good_or_kills_workers_parks_alone(
+    core, short_limit, monkeypatch, how
+):
+    monkeypatch.setattr(pool, "HEAVY_WORKERS_A_TENANT", 1)
+    neighbour = core.start("fan", count=2)
+    await core.settled(neighbour)
+    task = core.start("blocker", how=how, anywhere=True)
+    core.answer(task, (await core.settled(task)).calls[0])
+    assert isinstance((await core.settled(task)).reason, Blocking)
+    await core.play(neighbour)
+    assert core.result(neighbour) == 1
+
+
+async def test_one_long_call_into_c_does_not_delay_another_tenants_heavy_agents(core, monkeypatch):
+    monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", 1e9)
+    monkeypatch.setattr(pool, "HEAVY_WORKERS_A_TENANT", 1)
+    stuck = core.start("blocker", how="ignore_signals", anywhere=True)
+    core.answer(stuck, (await core.settled(stuck)).calls[0])
+    await eventually(lambda: core.counters["agents_moved"])
+    assert await result_of(core, "fan", tenant="b", count=3) == 3
+    assert len(core.of[stuck]) == 1
+
+
+async def test_tenants_share_workers_beyond_the_limit(core, monkeypatch):
+    monkeypatch.setattr(pool, "WORKERS_MAX", 2)
+    for tenant in "abcd":
+        assert await result_of(core, "fan", tenant=tenant, count=3) == 3
+    assert core.counters["agent_workers_started"] == 2
+
+
+async def test_a_run_that_replays_differently_in_its_worker_parks(core):
+    core.answer(task := core.start("fickle"), (await core.settled(task)).calls[0])
+    assert "strayed" in str((await core.settled(task)).reason)
+
+
+@pytest.mark.parametrize(
+    ("source", "words"),
+    [("import stoker\napp = stoker.App('heavy', '2')", "could not load version '1'"),
+     ("raise SystemExit", "no worker process would start")],
+)  # fmt: skip
+async def test_a_run_parks_if_its_code_is_no_longer_on_disk(tmp_path, monkeypatch, source, words):
+    monkeypatch.setenv("TEST_HOST_PID", str(os.getpid()))
+    (path := tmp_path / "changed.py").write_text(source)
+    async with running(agents.app, WorkerSpec((str(path),))) as core:
+        event = await core.settled(core.start("fan", count=1))
+    assert isinstance(event, AgentParked) and type(event.reason) is not Blocking
+    assert words in str(event.reason)
+
+
+async def test_a_worker_has_a_lower_priority_and_ends_when_idle(core, monkeypatch):
+    monkeypatch.setattr(pool, "IDLE_S", 0.25)
+    await core.play(task := core.start("fan", count=1))
+    process = psutil.Process(core.executor.pool.workers[0].pid)
+    assert process.nice() > psutil.Process().nice() or process.nice() == 19
+    core.stop(task)
+    await eventually(lambda: not process.is_running())
+    assert not core.counters["agent_workers_lost"]
+    assert await result_of(core, "fan", count=3) == 3
+
+
+HOST = """
+import asyncio, os
+from tests.execution import agents, rig, test_workers
+async def main():
+    os.environ["TEST_HOST_PID"] = str(os.getpid())
+    async with rig.running(agents.app, test_workers.SPEC) as core:
+        await core.settled(core.start("fan", count=1))
+        task = core.start("blocker", how="ignore_signals", anywhere=True)
+        core.answer(task, (await core.settled(task)).calls[0])
+        await test_workers.eventually(lambda: core.executor.pool.workers[0].busy)
+        print(core.executor.pool.workers[0].pid, flush=True)
+        await asyncio.Event().wait()
+asyncio.run(main())
+"""
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux signals a parent's death")
+def test_a_stuck_worker_dies_with_its_host():
+    with subprocess.Popen([sys.executable, "-c", HOST], stdout=subprocess.PIPE) as host:
+        try:
+            assert psutil.pid_exists(int(host.stdout.readline()))
+        finally:
+            host.kill()
+        assert host.stdout.read() == b""  # The worker holds this pipe for as long as it lives.
