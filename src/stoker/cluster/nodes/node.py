@@ -15,8 +15,9 @@ from stoker.context import NodeContext
 from stoker.control.node import InstanceNode
 from stoker.control.overseer import GlobalNode
 from stoker.engines import open_engine
-from stoker.gateway.agent import app as gateway_app
+from stoker.gateway import agent as gateway_agent
 from stoker.gateway.routes import mount
+from stoker.host.execution.executor import WorkerSpec
 from stoker.host.node import Host
 from stoker.ledger.etcd import EtcdLedger
 from stoker.net.tcp import TcpEndpoint
@@ -75,7 +76,8 @@ def _start(
 ) -> Host | None:
     host = None
     if ctx.node.role == "host":
-        host = Host(ctx, load_app(ctx.cluster.app), gateway_app)
+        workers = WorkerSpec((ctx.cluster.app, gateway_agent.__name__), ctx.node.name)
+        host = Host(ctx, load_app(ctx.cluster.app), gateway_agent.app, workers)
         tasks.create_task(host.run())
     elif ctx.node.role == "global":
         tasks.create_task(GlobalNode(ctx).run())
