@@ -16,7 +16,7 @@ from typing import NamedTuple
 from stoker.bench.harness import run_job
 from stoker.bench.runs import make_job
 from stoker.bench.staging.conductor import Conductor
-from stoker.host.steps.dispatch import Dispatch
+from stoker.host.core.dispatch import Dispatch
 from stoker.protocol.outcomes import Timing
 
 AFTER_S = 15
@@ -35,7 +35,7 @@ def play(job, out):
 
     def finish_answered(self, steps):
         for step in steps if began else ():
-            took_s = self._rt.now() - step.ready_s
+            took_s = self._state.now - step.ready_s
             now_s = asyncio.get_running_loop().time() - began[0]
             rows.append(Row(now_s - took_s, took_s, step.name, step.result.timing))
         finish(self, steps)
