@@ -7,7 +7,7 @@ from pathlib import Path
 import stoker
 from stoker.ledger.binary import find_etcd
 
-_BARRIER = "await self._barrier(steward.shard)"
+_BARRIER = "await self._barrier(steward.shard, request.session)"
 EDITS = {
     "fence": [("host/storage/committer.py", ".txn(guards, writes)", ".txn([], writes)")],
     "early-ack": [

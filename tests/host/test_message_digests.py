@@ -1,4 +1,4 @@
-from stoker.host.storage import chunks, packing
+from stoker.host.storage import packing
 from stoker.host.storage.history import History, message_digest
 from stoker.host.storage.records import Opened, Posted
 
@@ -16,6 +16,8 @@ def test_a_body_that_cannot_be_parsed_has_a_digest_too():
 
 def test_digests_are_stored_with_the_history():
     opened = Opened("s~1", "", "agent", b"{}", "1", 1, 0.0)
-    history = chunks.history_of([opened, Posted("a", b"[1, 2]"), Posted("b", b"3", digest=7)])
+    history = History.begin(opened)
+    history.apply(Posted("a", b"[1, 2]"))
+    history.apply(Posted("b", b"3", digest=7))
     stored = packing.unpack(packing.pack(history), History)
     assert stored.message_ids == {"a": message_digest(b"[1,2]"), "b": 7}

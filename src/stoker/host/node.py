@@ -20,6 +20,7 @@ from stoker.host.serving.service import Service
 from stoker.host.serving.views import session_counts, timeline_with
 from stoker.host.shards.holdings import Holdings
 from stoker.host.shards.ownership import BEAT_S, Ownership
+from stoker.host.shards.space import SpaceMonitor
 from stoker.ledger.directory import Directory, Member
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
@@ -29,7 +30,6 @@ from stoker.protocol.messages import Message
 from stoker.protocol.signals import Summary
 from stoker.workflow.calls import Program
 
-LEDGER_HEALTH_S = 5.0
 RETURNING_S = 60.0
 TICK_MAX_S = 0.1
 _FROM_CONTROLLERS = frozenset(
@@ -66,13 +66,17 @@ class Host:
 
         ours = builtin.versions() if builtin else {}
         self._rt = rt = Runtime(ctx, program.versions() | ours, ours.keys(), workers)
-        self._door = Door(rt)
-        self._holdings = Holdings(ctx, rt, self._spawn, self._draining, self._poke_hosts)
+        self._space = SpaceMonitor(ctx, lambda reasons: rt.handle(events.TenantsPaused(reasons)))
+        self._door = Door(rt, self._space.quotas)
+        self._holdings = Holdings(
+            ctx, rt, self._spawn, self._draining, self._poke_hosts, self._space
+        )
         self._ownership = Ownership(ctx, self._holdings, self._forwarder.on_moved)
+        rt.wall = self._ownership.wall
         self._desk = FrontDesk(
             ctx,
             rt,
-            service=Service(rt, self._door, self._program_for, lambda: self._ownership.confirmed),
+            service=Service(rt, self._door, self._program_for, self._ownership),
             holdings=self._holdings,
             ownership=self._ownership,
             directory=self._directory,
@@ -92,7 +96,7 @@ class Host:
                 self._spawn(self._holdings.rounds.ask())
                 self._spawn(self._holdings.rounds.read())
                 self._spawn(self._directory.keep(self._member))
-                self._spawn(self._watch_ledger_space())
+                self._spawn(self._space.run())
                 self._spawn(self._desk.watch_hosts())
                 self._spawn(self._ownership.run())
                 try:
@@ -237,21 +241,6 @@ class Host:
 
     def _draining(self) -> bool:
         return self._ctx.node.name in self._directory.draining
-
-    async def _watch_ledger_space(self) -> None:
-        while True:
-            with suppress(LedgerUnavailable):
-                healths = [await ledger.health() for ledger in self._ctx.ledgers]
-                self._door.ledger_share_used = max(
-                    (
-                        m.used_bytes / h.quota_bytes
-                        for h in healths
-                        for m in h.members
-                        if h.quota_bytes
-                    ),
-                    default=0.0,
-                )
-            await asyncio.sleep(LEDGER_HEALTH_S)
 
     # Time
 

@@ -35,6 +35,7 @@ class EtcdError(LedgerUnavailable):
     def __init__(self, address: str, cause: str, timed_out: bool = False) -> None:
         super().__init__(f"the ledger member at {address} failed: {cause}")
         self.timed_out = timed_out
+        self.full = "database space exceeded" in cause
 
 
 class _Connection(asyncio.Protocol):

@@ -66,6 +66,9 @@ class Health(NamedTuple):
 class LedgerUnavailable(Unavailable):
     """No answer came in time. A transaction may have committed, or may yet."""
 
+    full = False
+    """It answered, but has no space for the write."""
+
 
 class Ledger(Protocol):
     """Calls give up after a short deadline with `LedgerUnavailable`, and never resend a write."""

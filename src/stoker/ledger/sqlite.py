@@ -68,7 +68,9 @@ class SqliteLedger:
         try:
             return await asyncio.get_running_loop().run_in_executor(self._thread, work)
         except sqlite3.OperationalError as error:
-            raise LedgerUnavailable(f"the ledger {self._path} failed: {error}") from None
+            failure = LedgerUnavailable(f"the ledger {self._path} failed: {error}")
+            failure.full = error.sqlite_errorcode == sqlite3.SQLITE_FULL
+            raise failure from None
 
     def _apply(
         self, guards: Sequence[Guard], writes: Sequence[Write], reads: Sequence[Range]

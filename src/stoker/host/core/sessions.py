@@ -303,7 +303,6 @@ class Sessions:
                 self._turns.end(session, finished=tree is not None and tree.live[ROOT].ending)
                 self._unload(session, for_good=True)
                 session.parked = None
-                session.unfolded = [record]  # the next fold stores the whole history
                 session.shard.live -= 1
                 self._bindings.release(session)
                 self._notify(session)

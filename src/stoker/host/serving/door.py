@@ -4,29 +4,28 @@ import hmac
 
 from stoker.errors import Refused
 from stoker.host.runtime import Runtime
+from stoker.host.storage.quotas import Quotas
 from stoker.limits import RETRY_AFTER_MAX_S
 
 TICKET_LIFE_S = 5 * RETRY_AFTER_MAX_S
-LEDGER_FULL_SHARE = 0.8
-"""New sessions are refused from here on, so that the admitted ones have room to finish."""
 MOMENT_S, WAIT_MAX_S = 0.05, 0.75
 """A request waits here, and is not refused, while the policy says to try again so soon."""
 
 
 class Door:
-    def __init__(self, runtime: Runtime) -> None:
+    def __init__(self, runtime: Runtime, quotas: Quotas) -> None:
         self.secret = b""
-        self.ledger_share_used = 0.0
         self._rt = runtime
+        self._quotas = quotas
 
     def admit(self, session: str, tenant: str, ticket: str, waited_s: float) -> float:
         """0, or a moment to wait before asking again. Raises `Refused`."""
         rt, wall = self._rt, self._rt.wall()
         first_try = min(self._first_try(session, tenant, ticket, wall), wall - waited_s)
-        if self.ledger_share_used > LEDGER_FULL_SHARE:
-            reason, wait_s = "the ledger is nearly full", RETRY_AFTER_MAX_S
+        if reason := self._quotas.refused.get(tenant):
+            wait_s = RETRY_AFTER_MAX_S
         else:
-            reason = "the cluster is at capacity"
+            reason = "the cluster is at capacity, so it opens no new session now"
             wait_s = rt.policy.admit(tenant, wall - first_try, rt.now())
         if 0 < wait_s <= MOMENT_S and waited_s < WAIT_MAX_S:
             return MOMENT_S
@@ -36,7 +35,7 @@ class Door:
         rt.counters["refused"] += 1
         times = f"{first_try:.3f}_{wall + TICKET_LIFE_S:.0f}"
         raise Refused(
-            f"{reason}, so it opens no new session now",
+            reason,
             min(wait_s, RETRY_AFTER_MAX_S / rt.config.speed),
             f"{times}_{self._sign(session, tenant, times)}",
         )

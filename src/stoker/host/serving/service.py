@@ -16,6 +16,7 @@ from stoker.host.core.state import Session
 from stoker.host.runtime import Runtime
 from stoker.host.serving.door import Door
 from stoker.host.serving.views import Listing, status_of, timeline_of
+from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.shard import BARRIER, ENDINGS, Shard
 from stoker.host.shards.steward import Steward
 from stoker.host.storage.history import message_digest
@@ -29,6 +30,7 @@ REPLAY_WAIT_S = 20.0
 """How long a message waits for a replay to show whether the session can take it."""
 STATUS_WAIT_S = 1.0
 """How long any other request does. After that the session is shown as working."""
+DELETE_WAIT_S = 20.0
 COMPARED_BYTES_MAX = 64_000
 """Larger arguments are the same only with their keys in the same order."""
 LIST_WAIT_S = 1.0
@@ -53,11 +55,11 @@ class Service:
         runtime: Runtime,
         door: Door,
         program_for: Callable[[str], Program],
-        confirmed: Callable[[], bool],
+        ownership: Ownership,
     ) -> None:
         self._rt = runtime
         self._door = door
-        self._confirmed = confirmed
+        self._ownership = ownership
         self._program_for = program_for
 
     async def serve(self, steward: Steward, request: rq.SessionRequest) -> rq.Reply:
@@ -66,12 +68,14 @@ class Service:
         except (ShardMoved, Unavailable):
             raise
         except StokerError:
-            await self._barrier(steward.shard)
+            await self._barrier(steward.shard, request.session)
             raise
 
     async def list_sessions(self, query: rq.ListSessions) -> rq.SessionList:
         """Of the shards that prove to be ours, which the reply names."""
-        shards = [s for s in self._rt.shards.values() if self._confirmed() and not s.recovering]
+        shards = [
+            s for s in self._rt.shards.values() if self._ownership.confirmed and not s.recovering
+        ]
         proofs = await asyncio.gather(
             *(shard.wait(BARRIER, LIST_WAIT_S, commit=True) for shard in shards)
         )
@@ -107,9 +111,11 @@ class Service:
                 await self._resume(shard, session)
             case rq.ReadTimeline():
                 await self._await_replay(shard, session)
-        await self._barrier(shard)
+        await self._barrier(shard, session.id)
         if isinstance(request, rq.ReadTimeline):
             return timeline_of(self._rt, session)
+        if isinstance(request, rq.Close) and request.delete:
+            await self._delete(steward, session)
         return self._status(session)
 
     def _status(self, session: Session) -> rq.SessionStatus:
@@ -120,15 +126,16 @@ class Service:
     async def _await_news(self, shard: Shard, id: str, wait_s: float) -> None:
         await shard.wait(id, wait_s)
         _require_owned(shard)
-        if not self._confirmed():
+        if not self._ownership.confirmed:
             raise ShardMoved("this host cannot confirm that it owns the shard")
 
-    async def _barrier(self, shard: Shard) -> None:
-        """Return once all that was proposed is durable, and we were still the owner after now."""
-        in_time = await shard.wait(BARRIER, COMMIT_WAIT_S, commit=True)
+    async def _barrier(self, shard: Shard, id: str) -> None:
+        """Return once all that a session has proposed is durable, and we were still the owner
+        after now."""
+        in_time = await shard.wait(id, COMMIT_WAIT_S, commit=True)
         _require_owned(shard)
         if not in_time:
-            raise Unavailable("the ledger has no majority within reach")
+            raise Unavailable(self._ownership.trouble)
 
     async def _await_replay(
         self, shard: Shard, session: Session, wait_s: float = STATUS_WAIT_S
@@ -157,7 +164,7 @@ class Service:
             _require_owned(shard)
             if not isinstance(found, Session) or found.opened:
                 return found
-            await self._barrier(shard)
+            await self._barrier(shard, id)
 
     async def _look_up(
         self, steward: Steward, request: rq.SessionRequest, load: bool
@@ -205,7 +212,7 @@ class Service:
             raise Conflict(f"the id {request.session!r} belongs to a session opened differently")
         if request.stream:
             rt.handle(events.Listen(session))
-        await self._barrier(steward.shard)
+        await self._barrier(steward.shard, request.session)
         await self._await_replay(steward.shard, session)
         return self._status(session)
 
@@ -240,9 +247,18 @@ class Service:
         if reason := self._rt.state.paused.get(session.tenant):
             raise Unavailable(reason)
 
+    async def _delete(self, steward: Steward, session: Session) -> None:
+        shard, deadline_s = steward.shard, self._rt.now() + DELETE_WAIT_S
+        steward.delete(session)
+        while steward.is_deleting(session):
+            if (left_s := deadline_s - self._rt.now()) <= 0:
+                raise Unavailable(f"session {session.id!r} is closed, and still being deleted")
+            await self._await_news(shard, session.id, left_s)
+        await self._barrier(shard, session.id)
+
     async def _resume(self, shard: Shard, session: Session) -> None:
         while session.parked and session.unsettled:
-            await self._barrier(shard)
+            await self._barrier(shard, session.id)
         _require_resident(shard, session)
         if session.parked:
             self._rt.handle(events.Unpark(session))
@@ -282,7 +298,7 @@ class Service:
             elif shard.log.applied >= fresh_seq and not parking:
                 return page
             else:
-                await self._barrier(shard)
+                await self._barrier(shard, id)
 
     def _add_tokens(self, page: rq.Events, session: Session, request: rq.ReadEvents) -> None:
         if request.tokens_after is None:

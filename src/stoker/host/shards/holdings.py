@@ -10,6 +10,7 @@ from stoker.host.core.events import Unload
 from stoker.host.runtime import Runtime
 from stoker.host.shards.rounds import Rounds
 from stoker.host.shards.shard import Shard
+from stoker.host.shards.space import SpaceMonitor
 from stoker.host.shards.steward import Steward
 from stoker.host.storage.committer import Committer
 from stoker.host.storage.log import ShardLog
@@ -32,6 +33,7 @@ class Holdings:
         spawn: Spawn,
         draining: Callable[[], bool],
         poke_hosts: Callable[[], None],
+        space: SpaceMonitor,
     ) -> None:
         self.stewards: dict[int, Steward] = {}
         self._beat = Beat(ctx.cluster.beat_s)
@@ -46,6 +48,7 @@ class Holdings:
         self._rt = runtime
         self._spawn = spawn
         self._poke_hosts = poke_hosts
+        self._space = space
         self._turns = asyncio.Lock()
         self._logs: dict[int, ShardLog] = {}
         self._unloading: dict[int, Shard] = {}
@@ -78,7 +81,7 @@ class Holdings:
         owned = self._rt.take_shard(log)
         ledger = ledger_of(self._ctx.ledgers, shard)
         steward = Steward(
-            self._rt, owned, ledger, self._spawn, self.rounds.await_claims, self._turns
+            self._rt, owned, ledger, self._spawn, self.rounds.await_claims, self._turns, self._space
         )
         self.stewards[shard] = steward
         self._tasks[shard] = self._spawn(steward.run())

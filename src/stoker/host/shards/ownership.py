@@ -17,8 +17,10 @@ from msgspec import Struct
 from stoker.context import NodeContext
 from stoker.host.core.patience import Patience
 from stoker.host.shards import placement
+from stoker.host.shards.clocks import ClusterClock, Reading
 from stoker.host.storage.records import HEADS, Head, head_key
-from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range, ledger_of
+from stoker.ledger.clocks import CLOCKS
+from stoker.ledger.interface import Guard, Items, LedgerUnavailable, Put, Range, ledger_of
 from stoker.protocol import stored
 
 logger = logging.getLogger(__name__)
@@ -35,6 +37,10 @@ when no shard has changed hands or been replayed, and no host has come or gone, 
 HEADS_CALM_S = 1.0
 """A beat brings the first ledger's heads. Reading the others' costs hosts times ledgers, so that
 is done this seldom while nothing moves. A host that takes or frees a shard pokes the rest."""
+FULL = (
+    "the ledger is out of space and takes no writes. Its members make room by themselves if their "
+    "disks allow. Then delete sessions to free space, or raise `quota_bytes`"
+)
 _BEATS = b"beat/"
 
 
@@ -48,6 +54,8 @@ class Beat(Struct, array_like=True):
     """How many instances of each pool it is sure that it reaches. Empty while it drains."""
     cut_off: bool = False
     recovering: bool = False
+    wall: float = 0.0
+    """Its own clock, right or wrong."""
 
 
 @dataclass(slots=True)
@@ -96,11 +104,23 @@ class Ownership:
         self._whole = True
         """Whether every ledger cluster answered last time."""
         self._poked = asyncio.Event()
+        self._now = asyncio.get_running_loop().time
+        self._clock = ClusterClock(ctx.node.name, self._now(), ctx.wall())
+        self._full = False
+
+    def wall(self) -> float:
+        """The cluster's time of day: this host's, unless other clocks outvote it."""
+        return self._clock.time(self._now(), self._ctx.wall())
+
+    @property
+    def trouble(self) -> str:
+        """Why the ledger takes no writes, if it takes none."""
+        return FULL if self._full else "this host cannot reach a majority of the ledger"
 
     @property
     def silent_s(self) -> float:
         """How long ago the ledger last answered."""
-        return asyncio.get_running_loop().time() - self._confirmed_s
+        return self._now() - self._confirmed_s
 
     @property
     def confirmed(self) -> bool:
@@ -121,8 +141,11 @@ class Ownership:
                 await self._beat()
                 if poked or self._heads_due():
                     await self._read_other_heads()
-                await self._move_shards()
-            except LedgerUnavailable:
+                if self._clock.settled:
+                    await self._move_shards()
+            except LedgerUnavailable as error:
+                # While members restart to make room, the cause is still that it was full.
+                self._set_full(self._full or error.full)
                 # The others are probably stalled too, so their silence means nothing yet.
                 for watch in self._watches.values():
                     watch.silent_s = 0.0
@@ -135,27 +158,54 @@ class Ownership:
     async def _beat(self) -> None:
         ctx, heads = self._ctx, Range.prefix(HEADS)
         able = self._whole and not self._holder.draining()
+        asked_s = self._now()
         reach = self._holder.reach() if able else {}
         behind = any(self._is_better(other, reach) for other in self.hosts.values())
         self._beats_behind = self._beats_behind + 1 if behind else 0
-        fit = able and self._beats_behind < BEATS_BEHIND_MAX
-        proven = self._holder.proven_reach(asyncio.get_running_loop().time()) if able else {}
+        trusted = self._clock.settled or not self._count
+        fit = able and trusted and self._beats_behind < BEATS_BEHIND_MAX
+        proven = self._holder.proven_reach(self._now()) if able else {}
         beat = Beat(ctx.incarnation, ctx.endpoint.address, self._count, fit, self._home, proven)
         beat.cut_off, beat.recovering = self.cut_off, self._holder.recovering()
+        beat.wall = ctx.wall()
         put = Put(_BEATS + ctx.node.name.encode(), stored.encode(beat))
-        beats, found = (await ctx.ledgers[0].txn([], [put], [Range.prefix(_BEATS), heads])).reads
+        reads = [Range.prefix(_BEATS), heads, Range.prefix(CLOCKS)]
+        beats, found, clocks = (await ctx.ledgers[0].txn([], [put], reads)).reads
         self._count += 1  # only now, so that a host which hears no answers looks dead
         self._observe_beats(beats)
-        self._confirmed_s = asyncio.get_running_loop().time()
+        self._confirmed_s = self._now()
         self._observe_heads(found)
+        self._observe_clocks(clocks, asked_s)
+        self._set_full(False)
+
+    def _set_full(self, full: bool) -> None:
+        self._full = full
+        self._warn("ledger full", f"{FULL[0].upper()}{FULL[1:]}." if full else "")
+
+    def _warn(self, topic: str, text: str) -> None:
+        if text:
+            self._ctx.warnings[topic] = text
+        else:
+            self._ctx.warnings.pop(topic, None)
+
+    def _observe_clocks(self, members: Items, asked_s: float) -> None:
+        readings = {
+            key[len(CLOCKS) :].decode(): Reading(stored.decode(value, float), is_host=False)
+            for key, value in members
+        }
+        for key, watch in self._watches.items():
+            if not watch.dead and (beat := watch.beat).incarnation != self._ctx.incarnation:
+                readings[key[len(_BEATS) :].decode()] = Reading(beat.wall, True, beat.count)
+        self._clock.observe(readings, asked_s, self._now(), self._ctx.wall())
+        self._warn("clocks", self._clock.warning)
 
     def _heads_due(self) -> bool:
-        now = asyncio.get_running_loop().time()
+        now = self._now()
         calm = self._whole and all(head.owner in self.hosts for head in self.heads)
         return not (calm and now - self._heads_read_s < HEADS_CALM_S < now - self._moved_s)
 
     async def _read_other_heads(self) -> None:
-        self._heads_read_s, heads = asyncio.get_running_loop().time(), Range.prefix(HEADS)
+        self._heads_read_s, heads = self._now(), Range.prefix(HEADS)
         others = await asyncio.gather(
             *(ledger.read([heads]) for ledger in self._ctx.ledgers[1:]), return_exceptions=True
         )
@@ -180,7 +230,7 @@ class Ownership:
         return placement.outreached(reach, other.reach)
 
     def _observe_beats(self, beats: list[tuple[bytes, bytes]]) -> None:
-        now = asyncio.get_running_loop().time()
+        now = self._now()
         gap_s = self.silent_s
         if self.hosts:
             self._patience.heard_after(gap_s, now)  # what slowed our beat may slow theirs
@@ -211,7 +261,7 @@ class Ownership:
         if (old.epoch, old.owner) != (new.epoch, new.owner):
             if self._holder.held().get(shard, new.epoch) < new.epoch:
                 self._holder.lose(shard)
-            self._moved_s = asyncio.get_running_loop().time()
+            self._moved_s = self._now()
             self._on_moved(shard)
 
     async def _move_shards(self) -> None:
@@ -231,7 +281,7 @@ class Ownership:
 
     def _working_allowed(self, owners: list[str], hosts: dict[str, placement.Candidate]) -> int:
         """How many working shards this host may give up now."""
-        me, now = self._ctx.incarnation, asyncio.get_running_loop().time()
+        me, now = self._ctx.incarnation, self._now()
         if me in hosts and not hosts[me].fit:
             return 1 if self._holder.draining() else len(owners)
         calm = now - self._moved_s > BALANCE_GAP_S * self._patience.limit_s(now) / SUSPECT_S
@@ -240,7 +290,7 @@ class Ownership:
     def _give(self, shards: list[int], working_allowed: int) -> None:
         busy = [shard for shard in shards if self._holder.busy(shard)]
         if busy[:working_allowed]:
-            self._moved_s = asyncio.get_running_loop().time()
+            self._moved_s = self._now()
         for shard in shards:
             if shard not in busy[working_allowed:]:
                 self._holder.give_up(shard)

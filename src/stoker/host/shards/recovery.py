@@ -1,6 +1,7 @@
 """Taking a shard over: reading it, and resuming its sessions one by one."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from itertools import accumulate
@@ -12,15 +13,20 @@ from stoker.host.runtime import Runtime
 from stoker.host.shards.shard import ENDINGS, Shard
 from stoker.host.storage import chunks
 from stoker.host.storage.folding import Folder
+from stoker.host.storage.history import History, weight
 from stoker.host.storage.records import (
     Finished,
     Head,
     Opened,
+    Purged,
+    Record,
     Row,
     head_key,
     log_prefix,
     row_prefix,
 )
+from stoker.host.storage.slicing import Sliced
+from stoker.host.storage.usage import UsageMeter
 from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Range
 from stoker.protocol import stored
 
@@ -34,7 +40,9 @@ REPLAY_WAIT_S = 0.25
 """The next slice waits for the last one's agents to replay, or all would end together and late.
 After so long it goes ahead, and slow agents replay beside it."""
 RECORD_BYTES, SESSION_BYTES = 200, 10_000
-"""What decoding a record of the log counts for, of a slice, and starting a session."""
+"""What decoding a row or a record of the log counts for, of a slice, and starting a session."""
+LOG_BYTES_A_BYTE = 8
+"""Unpacking this many bytes of the log counts for one more."""
 
 
 class Recovery:
@@ -53,14 +61,10 @@ class Recovery:
         found, log = await self._read(
             [Range.prefix(prefix), Range.prefix(log_prefix(shard.number))]
         )
-        rows = {key[len(prefix) :].decode(): stored.decode(row, Row) for key, row in found}
-        folder.inherit(log)
-        active = {id: Stored(row) for id, row in rows.items() if row.wake_at == 0}
-        await self._in_slices(_sort_log(log, rows, active))
-        idle = {id: row for id, row in rows.items() if id not in active}
-        live = sum(row.state not in ENDINGS for row in idle.values())
-        live += sum(map(_is_live, active.values()))
-        self._rt.handle(ShardRead(shard.state, idle, active, live))
+        contents = _Contents()
+        await self._in_slices(contents.sort(len(prefix), found, log, folder.usage))
+        folder.inherit(log, contents.weights)
+        self._rt.handle(ShardRead(shard.state, contents.idle, contents.active, contents.live))
         shard.interrupt_polls()
 
     async def replay(self) -> None:
@@ -112,34 +116,68 @@ class Recovery:
         while backlog.sessions:
             if backlog.sessions[id := backlog.next()].unread:
                 return
-            yield SESSION_BYTES + self._resume(id).history.size
+            yield from self._resume(id)
 
-    def _resume(self, id: str) -> Session:
+    def _resume(self, id: str) -> Iterator[int]:
         shard = self._shard
         found = shard.backlog.sessions[id]
         row = found.row
-        folded = chunks.unpack(shard.number, id, row, found.chunks or []) if row else None
-        history = chunks.history_of(found.tail, folded)
+        history = yield from _rebuild(shard.number, id, found)
         self._rt.handle(Recovered(shard.state, id, history, row, found.tail))
         self._waking.append(shard.sessions[id])
-        return shard.sessions[id]
+        yield SESSION_BYTES + history.size
 
 
-def _sort_log(log: Items, rows: dict[str, Row], active: dict[str, Stored]) -> Iterator[int]:
-    """Give each record that is in no chunk to its session."""
-    for seq, items in chunks.read_log(log):
-        for id, record in items:
-            if (row := rows.get(id)) is not None and seq <= row.through:
-                continue
-            if type(record) is Opened:  # If it has a row, that is of an expired session.
-                active[id] = Stored(None, [record])
-            elif (session := active.get(id)) is not None:
-                session.tail.append(record)
-            elif row is not None:
-                active[id] = Stored(row, [record])
-        yield RECORD_BYTES * (len(items) + 1)
+def _rebuild(shard: int, id: str, found: Stored) -> Sliced[History]:
+    row = found.row
+    folded = (yield from chunks.unpacking(shard, id, row, found.chunks or [])) if row else None
+    return (yield from chunks.applying(found.tail, folded))
 
 
-def _is_live(session: Stored) -> bool:
-    ended = session.row is not None and session.row.state in ENDINGS
-    return not ended and Finished not in map(type, session.tail)
+class _Contents:
+    """A shard's sessions, as its rows and its log describe them."""
+
+    def __init__(self) -> None:
+        self.idle: dict[str, Row] = {}
+        self.active: dict[str, Stored] = {}
+        """Those that must be replayed, each with its records that are in no chunk."""
+        self.live = 0
+        self.weights: Counter[str] = Counter()
+        """Of each tenant's records in the log."""
+
+    def sort(self, prefix_bytes: int, rows: Items, log: Items, usage: UsageMeter) -> Iterator[int]:
+        for key, value in rows:
+            id, row = key[prefix_bytes:].decode(), stored.decode(value, Row)
+            usage.inherit_row(row)
+            if row.wake_at == 0:
+                self.active[id] = Stored(row)
+            else:
+                self.idle[id] = row
+            self.live += row.state not in ENDINGS
+            yield RECORD_BYTES
+        for seq, items in chunks.read_log(log):
+            size = sum(self._add(seq, id, record) for id, record in items)
+            yield RECORD_BYTES * (len(items) + 1) + size // LOG_BYTES_A_BYTE
+
+    def _add(self, seq: int, id: str, record: Record) -> int:
+        session, size = self.active.get(id), weight(record)
+        row = session.row if session else self.idle.get(id)
+        if row is not None and seq <= row.through:
+            self.weights[row.tenant] += size
+            return size
+        if type(record) in (Opened, Purged):  # Whatever had the id before has ended.
+            self.idle.pop(id, None)
+            self.active.pop(id, None)
+            row = session = None
+        if type(record) is Opened:
+            session = self.active[id] = Stored()
+            self.live += 1
+        elif session is None and row is not None:
+            session = self.active[id] = Stored(self.idle.pop(id))
+        if session is not None:
+            session.tail.append(record)
+            owner = row or session.tail[0]
+            assert isinstance(owner, Row | Opened)
+            self.weights[owner.tenant] += size
+            self.live -= type(record) is Finished and not (row and row.state in ENDINGS)
+        return size

@@ -44,9 +44,14 @@ class Shard:
     def recovering(self) -> bool:
         return not self.backlog.known or bool(self.backlog.sessions)
 
+    def tenant_of(self, id: str) -> str | None:
+        found = self.sessions.get(id) or self.rows.get(id)
+        return found.tenant if found else None
+
     async def wait(self, id: str, wait_s: float, commit: bool = False) -> bool:
-        """Wait for news of a session, or with `commit` for a barrier. False if time ran out.
-        The loss of the shard ends the wait too."""
+        """Wait for news of a session, or with `commit` for a commit that is made after now and
+        after the session's waiting records. False if time ran out. The loss of the shard ends the
+        wait too."""
         loop = asyncio.get_running_loop()
         outcome: asyncio.Future[bool] = loop.create_future()
 
@@ -55,7 +60,8 @@ class Shard:
                 outcome.set_result(in_time)
 
         if commit:
-            self.log.barrier(finish)
+            self.log.barrier(finish, id)
+            id = BARRIER
         watchers = self.watchers.setdefault(id, {})
         watchers[finish] = None
         timer = loop.call_later(wait_s, finish, False)

@@ -2,24 +2,33 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine
+from contextlib import suppress
 from functools import partial
+
+from msgspec.structs import replace
 
 from stoker.errors import Unavailable
 from stoker.host.core.events import Close, Deleted, Evict, Loaded, ReleaseSandbox, Wake
 from stoker.host.core.state import SKEW_S, Session
 from stoker.host.runtime import Runtime
+from stoker.host.shards.clocks import Uptime
+from stoker.host.shards.expiry import has_expired, is_idle, seems_idle
 from stoker.host.shards.recovery import RETRY_S, Recovery
-from stoker.host.shards.shard import ENDINGS, Shard
+from stoker.host.shards.shard import Shard
+from stoker.host.shards.space import SpaceMonitor
 from stoker.host.storage import chunks
 from stoker.host.storage.folding import Folder, commit_chores
 from stoker.host.storage.log import Chore
 from stoker.host.storage.records import Row, row_key
+from stoker.host.storage.slicing import drive
 from stoker.ledger.interface import Ledger, Range
 
 logger = logging.getLogger(__name__)
 
 FOLD_EVERY_S = 40.0
+PRESSED_FOLD_S = 2.0
+"""The same, while a tenant is held back for lack of space."""
 EVICT_AFTER_S = 60.0
 SLICE_BYTES = 100_000
 """How much is folded before the event loop gets a turn."""
@@ -27,6 +36,10 @@ SLICE_GAP_S = 0.015
 """Between slices that can wait. Back to back, they would take half of a busy host for a while."""
 EVICTION_BYTES = 30_000
 """What an eviction counts for, of a slice."""
+SLICE_ROWS = 2000
+DELETES_AT_ONCE = 500
+CLOSES_MAX = 1000
+"""Of idle sessions, in one pass. Each stays in memory until the next."""
 
 
 class Steward:
@@ -38,6 +51,7 @@ class Steward:
         spawn: Callable[[Coroutine[None, None, None]], object],
         await_claims: Callable[[Shard], Coroutine[None, None, None]],
         turns: asyncio.Lock,
+        space: SpaceMonitor,
     ) -> None:
         self.shard = shard
         self._rt = runtime
@@ -46,39 +60,80 @@ class Steward:
         self._await_claims = await_claims
         self._recovery = Recovery(runtime, shard, ledger, turns)
         self._sliced_bytes = 0
-        self._folder = Folder(shard)
+        self._space = space
+        self._uptime = Uptime(shard.log.uptime_s, runtime.now(), runtime.wall())
+        self._folder = Folder(shard, self._uptime_s, self._breathe)
+        self._tended_s = runtime.now()
+        self._loading: dict[str, asyncio.Future[Exception | None]] = {}
+        """Each gives why the session could not be read, or None."""
+        self._doomed: dict[str, str] = {}
+        """The uids of the sessions that are to be deleted now, by id."""
+        self._poked = asyncio.Event()
 
     async def run(self) -> None:
         """Cancelled when the shard is abandoned."""
-        await self._recover()
-        while True:
-            due_s = self._rt.now() + FOLD_EVERY_S * self._rt.rng.uniform(0.5, 1.5)
-            while self._rt.now() < due_s and not self._folder.overdue:  # noqa: ASYNC110
-                await asyncio.sleep(1)
-            await self._evict()  # or an ended session that is read now and then would never expire
-            await self._expire()
-            self._rt.counters["folds"] += await self._folder.fold(self._breathe)
-            await self._evict()
+        try:
+            await self._recover()
+            while True:
+                due_s = self._rt.now() + FOLD_EVERY_S * self._rt.rng.uniform(0.5, 1.5)
+                while self._rt.now() < due_s and not self._folder.overdue:
+                    await self._between_folds()
+                await self._tend()
+        finally:
+            self._space.forget(self._folder.usage)
 
     async def load(self, id: str) -> Session | None:
         """The session, read from the ledger if need be. None if there is none.
         It must not be in the backlog."""
         shard = self.shard
-        while (row := shard.rows.get(id)) is not None:
-            (found,) = await self._ledger.read([chunks.chunks_of(shard.number, id)])
-            if shard.rows.get(id) is row:
-                history = chunks.unpack(shard.number, id, row, found)
-                self._rt.handle(Loaded(shard.state, id, history))
+        while shard.owned and (row := shard.rows.get(id)) is not None:
+            if (loading := self._loading.get(id)) is None:
+                loading = self._loading[id] = asyncio.get_running_loop().create_future()
+                self._spawn(self._read_session(id, row, loading))
+            if failure := await asyncio.shield(loading):
+                raise failure
         if (session := shard.sessions.get(id)) is not None:
             session.touched_s = self._rt.now()
         return session
+
+    def delete(self, session: Session) -> None:
+        """Delete an ended session soon, without waiting for it to expire."""
+        shard, id = self.shard, session.id
+        row = shard.rows.get(id)
+        if shard.sessions.get(id) is session or (row is not None and row is session.row):
+            self._doomed[id] = session.uid
+            self._poked.set()
+
+    def is_deleting(self, session: Session) -> bool:
+        return self._doomed.get(session.id) == session.uid
+
+    async def _read_session(
+        self, id: str, row: Row, outcome: asyncio.Future[Exception | None]
+    ) -> None:
+        """One task for all who ask, and it goes on if they give up: a large session takes long."""
+        shard = self.shard
+        failure: Exception | None = Unavailable("this host is stopping")
+        try:
+            (found,) = await self._ledger.read([chunks.chunks_of(shard.number, id)])
+            if shard.rows.get(id) is row:
+                work = chunks.unpacking(shard.number, id, row, found)
+                history = await drive(work, partial(self._breathe, gap_s=0))
+                if shard.owned and shard.rows.get(id) is row:
+                    self._rt.handle(Loaded(shard.state, id, history))
+            failure = None
+        except Exception as error:  # It is raised in each task that waits.
+            failure = error.with_traceback(None) if isinstance(error, Unavailable) else error
+        finally:
+            del self._loading[id]
+            outcome.set_result(failure)
 
     async def _recover(self) -> None:
         began_s = self._rt.now()
         async with asyncio.TaskGroup() as group:
             claims = group.create_task(self._await_claims(self.shard))
             await self._recovery.read(self._folder)
-            for id, row in self.shard.rows.items():
+            self._space.watch(self._folder.usage)
+            async for id, row in self._rows(lambda row: bool(row.wake_at), gap_s=0):
                 self._set_alarm(id, row)
             if not (count := len(self.shard.backlog.sessions)):
                 claims.cancel()
@@ -90,11 +145,56 @@ class Steward:
             self.shard.number, read_s - began_s, count, self._rt.now() - read_s,
         )  # fmt: skip
 
-    async def _breathe(self, size: int) -> None:
+    async def _between_folds(self) -> None:
+        """Wait a second. Space is freed sooner than usual if someone waits for it."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(1):
+                await self._poked.wait()
+        self._poked.clear()
+        self._uptime_s()
+        await self._delete_doomed()
+        if self._space.quotas.refused and self._rt.now() > self._tended_s + PRESSED_FOLD_S:
+            await self._tend(fold=self._is_pressed())
+
+    def _is_pressed(self) -> bool:
+        """A tenant that is held back has records in the log, which count double."""
+        refused = self._space.quotas.refused
+        return bool(refused and refused.keys() & self._folder.usage.read().log.keys())
+
+    async def _tend(self, fold: bool = True) -> None:
+        await self._delete_doomed()
+        await self._evict()
+        if fold:
+            self._rt.counters["folds"] += await self._folder.fold(everything=self._is_pressed())
+            await self._evict()  # or an ended session that is read now and then would never expire
+        await self._expire()
+        self._space.store(self._folder.usage)  # which stores the uptime too
+        self._tended_s = self._rt.now()
+
+    def _uptime_s(self) -> float:
+        self.shard.log.uptime_s = self._uptime.read(self._rt.now(), self._rt.wall())
+        return self.shard.log.uptime_s
+
+    async def _breathe(self, size: int, gap_s: float = SLICE_GAP_S) -> None:
         self._sliced_bytes += size
         if self._sliced_bytes > SLICE_BYTES:
             self._sliced_bytes = 0
-            await asyncio.sleep(0 if self._folder.overdue else SLICE_GAP_S)
+            self._uptime_s()
+            hurry = self._folder.overdue or self._doomed or self._space.quotas.paused
+            await asyncio.sleep(0 if hurry else gap_s)
+
+    async def _rows(
+        self, wanted: Callable[[Row], bool], gap_s: float = SLICE_GAP_S
+    ) -> AsyncIterator[tuple[str, Row]]:
+        """Those of the sessions that are not in memory at the moment when each is given."""
+        rows = self.shard.rows
+        ids = list(rows)
+        for start in range(0, len(ids), SLICE_ROWS):
+            if start:
+                await self._breathe(SLICE_BYTES + 1, gap_s)
+            for id in ids[start : start + SLICE_ROWS]:
+                if (row := rows.get(id)) is not None and wanted(row):
+                    yield id, row
 
     # Leaving memory, and coming back
 
@@ -124,36 +224,69 @@ class Steward:
 
     def _ring(self, id: str) -> None:
         del self.shard.alarms[id]
-        self._spawn(self._with_session(id, lambda session: self._rt.handle(Wake(session))))
+        self._spawn(self._wake(id))
 
-    async def _with_session(self, id: str, action: Callable[[Session], None]) -> None:
+    async def _wake(self, id: str) -> None:
         while self.shard.owned:
             try:
-                if (session := await self.load(id)) is not None:
-                    action(session)
+                if (session := await self.load(id)) is not None and self.shard.owned:
+                    self._rt.handle(Wake(session))
                 return
             except Unavailable:
                 await asyncio.sleep(RETRY_S)
 
+    # Closing and deleting
+
     async def _expire(self) -> None:
         """A session is deleted once the log has none of its records, which would bring it back."""
-        shard, config, wall = self.shard, self._rt.config, self._rt.wall()
-
-        def close_if_idle(session: Session) -> None:
-            still = session.waking or session.state in ("waiting", "parked")
-            if still and session.history.updated_at < idle_before:
-                self._rt.handle(Close(session))
-
+        config, uptime_s, trimmed = self._rt.config, self._uptime_s(), self._folder.trimmed
+        oldest_s = uptime_s - min(config.retention_s, config.idle_expiry_s)
         deletes: list[Chore] = []
-        idle_before, ended_before = wall - config.idle_expiry_s, wall - config.retention_s
-        horizon, trimmed = max(idle_before, ended_before), self._folder.trimmed
-        for id, row in [item for item in shard.rows.items() if item[1].updated_at < horizon]:
-            if row.state in ENDINGS and row.updated_at < ended_before and row.through <= trimmed:
-                keys = [chunks.chunks_of(shard.number, id), Range.key(row_key(shard.number, id))]
-                deletes.append(
-                    Chore([*keys], 0, partial(self._rt.handle, Deleted(shard.state, id)))
-                )
-            elif row.state not in ENDINGS and not row.wake_at and row.updated_at < idle_before:
-                self._spawn(self._with_session(id, close_if_idle))
+        closes = 0
+        async for id, row in self._rows(lambda row: row.since_s < oldest_s):
+            if has_expired(row, uptime_s, config) and row.through <= trimmed:
+                deletes.append(self._deletion(id, row, purge=False))
+            elif seems_idle(row, uptime_s, config) and closes < CLOSES_MAX:
+                closes += 1
+                await self._close_if_idle(id, row)
+            if len(deletes) == DELETES_AT_ONCE:
+                await commit_chores(self.shard.log, deletes)
+                deletes = []
         if deletes:
-            await commit_chores(shard.log, deletes)
+            await commit_chores(self.shard.log, deletes)
+
+    async def _close_if_idle(self, id: str, row: Row) -> None:
+        with suppress(Unavailable):
+            session = await self.load(id)
+            if session is not None and is_idle(session, row):
+                self._rt.handle(Close(session))
+            elif session is not None and session.row is row:
+                session.row = replace(row, since_s=self._uptime_s())  # or each pass would load it
+
+    async def _delete_doomed(self) -> None:
+        """A session that still has a sandbox waits until it has given that up."""
+        deletes: list[Chore] = []
+        for id in self._doomed:
+            if (session := self.shard.sessions.get(id)) is None:
+                deletes.append(self._deletion(id, self.shard.rows[id], purge=True))
+            elif session.unbound:
+                deletes.append(self._deletion(id, session.row, purge=True))
+        if deletes:
+            await commit_chores(self.shard.log, deletes)
+            self._space.store(self._folder.usage)
+
+    def _deletion(self, id: str, row: Row | None, purge: bool) -> Chore:
+        shard = self.shard
+
+        def on_deleted() -> None:
+            if not shard.owned:
+                return
+            self._folder.forget(id, row)
+            self._doomed.pop(id, None)
+            self._rt.handle(Deleted(shard.state, id))
+            if purge:
+                shard.log.purge(id)
+            shard.notify(id)
+
+        keys = [chunks.chunks_of(shard.number, id), Range.key(row_key(shard.number, id))]
+        return Chore([*keys], 0, on_deleted)

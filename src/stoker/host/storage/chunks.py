@@ -5,7 +5,7 @@ from itertools import count
 
 from stoker.errors import Unavailable
 from stoker.host.storage import log, packing, slicing
-from stoker.host.storage.history import History
+from stoker.host.storage.history import RECORD_BYTES, History
 from stoker.host.storage.log import Chore
 from stoker.host.storage.records import (
     Item,
@@ -21,8 +21,8 @@ from stoker.host.storage.slicing import Sliced
 from stoker.ledger.interface import Items, Put, Range
 from stoker.protocol import stored
 
-APPLY_BYTES = 300
-"""Applying a record takes about as long as packing this many bytes."""
+APPLY_RECORDS = 1000
+"""Applying this many takes about as long as a slice of packing."""
 
 
 def pack(
@@ -45,15 +45,11 @@ def applying(records: list[Record], history: History | None = None) -> Sliced[Hi
     if history is None:
         assert isinstance(records[0], Opened)
         history = History.begin(records[0])
-    for run, size in slicing.slices(records, lambda _: APPLY_BYTES):
-        for record in run:
-            history.apply(record)
-        yield size
+    for number, record in enumerate(records, 1):
+        history.apply(record)
+        if number % APPLY_RECORDS == 0:
+            yield packing.SLICE_BYTES
     return history
-
-
-def history_of(records: list[Record], history: History | None = None) -> History:
-    return slicing.finish(applying(records, history))
 
 
 def chunks_of(shard: int, session: str) -> Range:
@@ -73,11 +69,8 @@ def unpacking(shard: int, session: str, row: Row, found: Items) -> Sliced[Histor
     for chunk in row.chunks[1:]:
         records = yield from slicing.decoding_records((yield from expanding(*chunk)))
         yield from applying(records, history)
+        yield len(records) * RECORD_BYTES
     return history
-
-
-def unpack(shard: int, session: str, row: Row, found: Items) -> History:
-    return slicing.finish(unpacking(shard, session, row, found))
 
 
 def read_log(found: Items) -> Iterator[tuple[int, list[Item]]]:

@@ -5,15 +5,16 @@ log keeps as much as the working sessions hold, and only what is still alive aft
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Mapping
 from dataclasses import dataclass, field
-from itertools import pairwise
+from itertools import chain, pairwise
 
 from stoker.host.core.state import Session
 from stoker.host.shards.shard import Shard
 from stoker.host.storage import chunks
 from stoker.host.storage.history import History, may_end_agent, weight
-from stoker.host.storage.log import CHORE_BYTES, Chore, ShardLog
+from stoker.host.storage.log import CHORE_BYTES, KEY_BYTES, Chore, ShardLog
 from stoker.host.storage.records import (
     Record,
     Row,
@@ -24,6 +25,8 @@ from stoker.host.storage.records import (
     log_seq,
     row_key,
 )
+from stoker.host.storage.slicing import Breathe, drive
+from stoker.host.storage.usage import UsageMeter, packed_bytes
 from stoker.ledger.interface import Items, Put, Range, Write
 from stoker.limits import MIB
 from stoker.protocol import stored
@@ -33,6 +36,12 @@ STRETCH_BYTES_MIN = 8 * MIB
 STRETCHES_MAX = 8
 TRIM_KEYS = 200
 CHUNKS_MAX = 64
+CHUNK_BYTES_MIN = 256_000
+"""A session with more than `CHUNKS_MAX` chunks is rewritten only if they are smaller on average."""
+QUEUED_BYTES_MAX = MIB
+"""Of chunks that wait to be committed."""
+RUN_RECORDS, RUN_BYTES = 4000, 100_000
+"""How many records are looked through at a time, and what that counts for, of a slice."""
 
 
 @dataclass(slots=True)
@@ -51,7 +60,15 @@ class _Stretch:
     size: int
     cuts: list[int]
     """Sequence numbers that divide it into deletes of a modest size."""
+    bytes_by_tenant: Counter[str]
     tails: dict[str, _Tail] = field(default_factory=dict)
+
+
+@dataclass(slots=True)
+class _Chunk:
+    whole: bool
+    parts: int = 0
+    size: int = 0
 
 
 def _needed(records: list[Record], history: History) -> list[Record]:
@@ -59,6 +76,14 @@ def _needed(records: list[Record], history: History) -> list[Record]:
     log or a chunk, and whoever reads it forgets that journal."""
     journals = history.journals
     return [r for r in records if type(r) is not Entry or r.agent in journals or r.timing is None]
+
+
+def _is_wasteful(history: History, row: Row, size: int) -> bool:
+    """Whether to rewrite a session whole. That needs room for two copies for a moment, so a large
+    one is rewritten only if that gains much. Above all, closing it must not fill the ledger."""
+    if history.finished and history.size < CHUNK_BYTES_MIN:
+        return True
+    return size > 2 * history.size or len(row.chunks) >= max(CHUNKS_MAX, size / CHUNK_BYTES_MIN)
 
 
 def _row_is_stale(session: Session) -> bool:
@@ -75,22 +100,29 @@ async def commit_chores(log: ShardLog, chores: list[Chore]) -> None:
 
 
 class Folder:
-    def __init__(self, shard: Shard) -> None:
+    def __init__(self, shard: Shard, uptime_s: Callable[[], float], breathe: Breathe) -> None:
         self.trimmed = shard.log.applied
         """The ledger has no log key of this shard up to this sequence number."""
+        self.usage = UsageMeter(shard.log, shard.tenant_of)
         self._shard = shard
+        self._uptime_s = uptime_s
+        self._breathe = breathe
         self._stretches: list[_Stretch] = []
         self._sealed = shard.log.applied
         self._inherited_cuts: list[int] = []
         self._working_bytes = 0
+        self._queued_bytes = 0
 
-    def inherit(self, found: Items) -> None:
-        """The log as earlier owners left it. Its records must join their sessions' `unfolded`.
-        It counts for its compressed size, so a takeover is seldom followed by copying it all."""
+    def inherit(self, found: Items, weights: Mapping[str, int]) -> None:
+        """The log as earlier owners left it, and the weight of each tenant's records in it. They
+        must join their sessions' `unfolded`. The log counts for its compressed size, so a takeover
+        is seldom followed by copying it all."""
         if found:
             self.trimmed = log_seq(found[0][0]) - 1
             self._inherited_cuts = [log_seq(key) for key, _ in found[TRIM_KEYS::TRIM_KEYS]]
-            self._shard.log.grown_bytes += sum(len(value) for _, value in found)
+            size = sum(len(value) for _, value in found)
+            self._shard.log.grown_bytes += size
+            self.usage.inherit_log(size + KEY_BYTES * len(found), weights)
 
     @property
     def overdue(self) -> bool:
@@ -100,29 +132,37 @@ class Folder:
         """Whether its row and chunks say all that there is to say of it."""
         return not (session.unfolded or self._in_log(session) or _row_is_stale(session))
 
-    async def fold(self, breathe: Callable[[int], Awaitable[None]]) -> bool:
-        """One pass, which ends once its writes have committed. Returns whether there were any."""
+    def forget(self, id: str, row: Row | None) -> None:
+        """A session has been deleted, between two passes."""
+        self.usage.delete(row)
+        for stretch in self._stretches:
+            stretch.tails.pop(id, None)
+
+    async def fold(self, everything: bool) -> bool:
+        """One pass, which ends once its writes have committed. Returns whether there were any.
+        With `everything`, the log keeps nothing of what it has now."""
         sessions = [session for session in self._shard.sessions.values() if session.opened]
         self._working_bytes = sum(s.history.size for s in sessions if s.turn is not None)
         self._seal()
-        old = self._stretches[: len(self._stretches) - self._count_young()]
+        old = self._stretches[: len(self._stretches) - (0 if everything else self._count_young())]
         wrote = False
         for session in sessions:
-            size = self._visit(session, old)
+            size = await self._visit(session, old)
             wrote = wrote or size > 0
-            await breathe(3 * size + 2000)
+            await self._breathe(3 * size + 2000)
         del self._stretches[: len(old)]
         trims = [chore for stretch in old for chore in self._trim(stretch)]
         if wrote or trims:
             await commit_chores(self._shard.log, trims)
         if old:
             self.trimmed = old[-1].through
+        self.usage.end_fold([stretch.bytes_by_tenant for stretch in old])
         return wrote or bool(trims)
 
     def _seal(self) -> None:
         log = self._shard.log
         cuts = [*self._inherited_cuts, *range(self._sealed, log.trimmable, TRIM_KEYS)[1:]]
-        self._stretches.append(_Stretch(log.trimmable, log.grown_bytes, cuts))
+        self._stretches.append(_Stretch(log.trimmable, log.grown_bytes, cuts, self.usage.seal()))
         self._sealed, self._inherited_cuts, log.grown_bytes = log.trimmable, [], 0
 
     def _count_young(self) -> int:
@@ -148,59 +188,75 @@ class Folder:
     def _take(self, session: Session, stretches: list[_Stretch]) -> list[_Tail]:
         return [tail for stretch in stretches if (tail := stretch.tails.pop(session.id, None))]
 
-    def _prune(self, session: Session) -> None:
+    async def _runs(self, records: list[Record]) -> AsyncIterator[list[Record]]:
+        for start in range(0, len(records), RUN_RECORDS):
+            if start:
+                await self._breathe(RUN_BYTES)
+            yield records[start : start + RUN_RECORDS]
+
+    async def _prune(self, session: Session) -> None:
         for stretch in self._stretches:
             if (tail := stretch.tails.get(session.id)) is not None:
-                tail.records = _needed(tail.records, session.history)
+                needed = [_needed(run, session.history) async for run in self._runs(tail.records)]
+                tail.records = list(chain.from_iterable(needed))
 
-    def _visit(self, session: Session, old: list[_Stretch]) -> int:
+    async def _visit(self, session: Session, old: list[_Stretch]) -> int:
         """Store what the session has in the old stretches, or everything if it is not working.
-        Returns the bytes written."""
-        id, history, applied = session.id, session.history, self._shard.log.applied
-        if session.unfolded:
-            self._stretches[-1].tails[id] = _Tail(applied, session.unfolded)
-            if any(map(may_end_agent, session.unfolded)):
-                self._prune(session)
-            session.unfolded = []
+        Returns the size of its new row, if any. Later records commit while this goes on."""
+        log, history = self._shard.log, session.history
+        through = log.applied
+        if fresh := session.unfolded:
+            self._stretches[-1].tails[session.id], session.unfolded = _Tail(through, fresh), []
+            if True in [any(map(may_end_agent, run)) async for run in self._runs(fresh)]:
+                await self._prune(session)
         tails = self._take(session, old if session.state == "working" else self._stretches)
-        records = [record for tail in tails for record in tail.records]
+        records = list(chain.from_iterable(tail.records for tail in tails))
         young = self._in_log(session)
         if not records and (young or not _row_is_stale(session)):
             return 0  # A takeover loads any session that has records in the log.
         row = session.row
-        size = (row.stored_bytes if row else 0) + sum(map(weight, records))
-        through = tails[-1].through if young else applied
+        size = sum([sum(map(weight, run)) async for run in self._runs(records)])
+        size += row.stored_bytes if row else 0
+        through = tails[-1].through if young else through
+        value: History | list[Record] = records
         if row is None and young:
-            first = chunks.history_of(records)
-            return self._store(session, through, first, first.size)
-        if row is None or (records and self._wasteful(session, row, size)):
+            value = await drive(chunks.applying(records), self._breathe)
+            size = value.size
+        elif row is None or (records and _is_wasteful(history, row, size)):
             self._take(session, self._stretches)
-            return self._store(session, applied, history, history.size)
-        return self._store(session, through, records, size)
+            value, through, size, session.unfolded = history, log.applied, history.size, []
+        return self._store(session, through, await self._write(session.id, through, value), size)
 
-    @staticmethod
-    def _wasteful(session: Session, row: Row, size: int) -> bool:
-        history = session.history
-        return bool(history.finished) or size > 2 * history.size or len(row.chunks) >= CHUNKS_MAX
+    async def _write(self, id: str, seq: int, value: History | list[Record]) -> _Chunk:
+        log, chunk = self._shard.log, _Chunk(isinstance(value, History))
+        for size, parts in chunks.pack(log.shard, id, seq, value) if value else ():
+            for part in parts:
+                log.add_chore(part)
+                chunk.parts += 1
+                chunk.size += part.size + KEY_BYTES
+                self._queued_bytes += part.size
+            if self._queued_bytes > QUEUED_BYTES_MAX:
+                self._queued_bytes = 0
+                await commit_chores(log, [])
+            await self._breathe(size)
+        return chunk
 
-    def _store(self, session: Session, seq: int, value: History | list[Record], size: int) -> int:
-        """A history replaces the session's chunks, and records are added to them."""
-        number, id, history = self._shard.number, session.id, session.history
-        slices = chunks.pack(number, id, seq, value) if value else ()
-        parts = [part for _, made in slices for part in made]
+    def _store(self, session: Session, seq: int, chunk: _Chunk, size: int) -> int:
+        """Write its row. A whole history replaces its chunks, and records are added to them."""
+        number, id, history, old = self._shard.number, session.id, session.history, session.row
         writes: list[Write] = []
-        kept = session.row.chunks if session.row else ()
-        if isinstance(value, History):
-            kept = ()
+        kept, packed = (old.chunks, packed_bytes(old)) if old and not chunk.whole else ((), 0)
+        if chunk.whole:
             writes.append(Range(chunk_prefix(number, id), chunk_key(number, id, seq, 0)))
         opened = history.opened
         session.row = row = Row(
             opened.tenant, opened.agent, opened.version, session.state, opened.at,
             history.updated_at, history.turns, len(history.events), session.turn_s,
-            session.wake_at(), seq, (*kept, (seq, len(parts))) if parts else kept, size,
+            session.wake_at(), seq, (*kept, (seq, chunk.parts)) if chunk.parts else kept, size,
+            packed + chunk.size, self._uptime_s(),
         )  # fmt: skip
+        self.usage.replace_row(old, row)
         encoded = stored.encode(row)
-        chores = [*parts, Chore([*writes, Put(row_key(number, id), encoded)], len(encoded))]
-        for chore in chores:
-            self._shard.log.add_chore(chore)
-        return sum(chore.size for chore in chores)
+        writes.append(Put(row_key(number, id), encoded))
+        self._shard.log.add_chore(Chore(writes, len(encoded)))
+        return len(encoded)

@@ -1,7 +1,7 @@
 """One shard's queue of writes, cut into transactions that its head guards."""
 
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from math import inf
 from typing import Literal, NamedTuple
@@ -9,7 +9,7 @@ from typing import Literal, NamedTuple
 from stoker.host.storage import packing
 from stoker.host.storage.history import weight
 from stoker.host.storage.queues import LIGHT_BYTES, RecordBatch, RecordQueues
-from stoker.host.storage.records import Head, Item, Piece, Rebound, head_key, log_key
+from stoker.host.storage.records import Head, Item, Piece, Purged, Rebound, head_key, log_key
 from stoker.ledger.interface import Guard, Put, Range, Write
 from stoker.protocol import stored
 from stoker.protocol.bindings import binding_key, revocation_key
@@ -52,6 +52,8 @@ class Commit(NamedTuple):
     bulk: int
     """How much of the transaction's room it has used."""
     batch: RecordBatch
+    sizes: list[float]
+    """About how many of the ledger's bytes each record of the batch takes."""
 
     def fate(self, found: list[bytes | None]) -> Literal["landed", "fenced", "open"]:
         """From the values that the guards' keys now have."""
@@ -79,6 +81,7 @@ class _LargeRecord:
     session: str
     pieces: packing.Pieces
     first_seq: int
+    size: int = 0
 
 
 class ShardLog:
@@ -106,7 +109,7 @@ class ShardLog:
         self._head_value = stored.encode(head)
         self._chores: deque[Chore] = deque()
         self._large: _LargeRecord | None = None
-        self._turn = 0
+        self._turn = self._purges = 0
         self._leaving = False
         self._commit: Commit | None = None
 
@@ -133,6 +136,17 @@ class ShardLog:
     def urgent(self) -> bool:
         """A step waits for a binding, and will need a commit of its own after it."""
         return any(record.change == "bound" for record in self.queues.arrived.bindings)
+
+    def waiting(self) -> Iterator[tuple[str, float]]:
+        """Sessions, and at most how many bytes their records that have not committed will take."""
+        yield from self.queues.waiting()
+        if commit := self._commit:
+            yield from zip((id for id, _ in commit.batch.items), commit.sizes, strict=True)
+
+    def purge(self, session: str) -> None:
+        """Its row is gone, and its records must not bring it back while they are in the log."""
+        self._purges += 1
+        self.append((session, Purged()))
 
     def append(self, item: Item) -> None:
         if self._leaving:
@@ -174,9 +188,15 @@ class ShardLog:
         self.applied = commit.seq
         self.trimmable = self._large.first_seq - 1 if self._large else commit.seq
         self.gone = self.gone or not commit.head.owner
-        if commit.batch.items:
+        if items := commit.batch.items:
             self.grown_bytes += sum(commit.batch.weights)
-            self.on_items(commit.batch.items)
+            written = self.written
+            for item, size in zip(items, commit.sizes, strict=True):
+                written[item[0]] += size
+            if self._purges:
+                items = [item for item in items if type(item[1]) is not Purged]
+                self._purges -= len(commit.sizes) - len(items)
+            self.on_items(items)
         for callback in commit.batch.callbacks:
             callback()
 
@@ -192,10 +212,15 @@ class ShardLog:
         large_first = self._turn % 3 == 1 and self._large is not None
         batch = self.queues.take(0 if chores_first or large_first else max(room, 0))
         writes = [write for record in batch.bindings for write in _binding_writes(record)]
-        pieces = [self._pack(batch)] if batch.items else []
+        pieces: list[Piece] = []
+        sizes: list[float] = []
+        if batch.items:
+            pieces.append(Piece(True, True, packing.pack(batch.items)))
+            ratio = (len(pieces[0].data) + KEY_BYTES) / sum(batch.weights)
+            sizes = [each * ratio for each in batch.weights]
         bulk = max(batch.cost - LIGHT_BYTES, 0)
         may_cut = bulk < room and not chores_first
-        if may_cut and (piece := self._next_piece(batch, self.applied + len(pieces) + 1)):
+        if may_cut and (piece := self._next_piece(batch, sizes, self.applied + len(pieces) + 1)):
             pieces.append(piece)
             bulk += len(piece.data)
         for seq, piece in enumerate(pieces, self.applied + 1):
@@ -212,16 +237,9 @@ class ShardLog:
             head = Head(head.epoch, "" if left else head.owner, seq, self.uptime_s)
             value = stored.encode(head)
             writes.append(Put(guards[0].key, value))
-        return Commit(guards, seq, head, value, writes, size, bulk, batch)
+        return Commit(guards, seq, head, value, writes, size, bulk, batch, sizes)
 
-    def _pack(self, batch: RecordBatch) -> Piece:
-        data, written = packing.pack(batch.items), self.written
-        ratio = (len(data) + KEY_BYTES) / sum(batch.weights)
-        for (id, _), size in zip(batch.items, batch.weights, strict=True):
-            written[id] += size * ratio
-        return Piece(True, True, data)
-
-    def _next_piece(self, batch: RecordBatch, seq: int) -> Piece | None:
+    def _next_piece(self, batch: RecordBatch, sizes: list[float], seq: int) -> Piece | None:
         """With its last piece, the large record joins the batch."""
         if self._large is None:
             if (item := self.queues.next_large()) is None:
@@ -229,10 +247,11 @@ class ShardLog:
             self._large = _LargeRecord(item[0], packing.Pieces([item], PIECE_BYTES), seq)
         large = self._large
         data = large.pieces.take()
-        self.written[large.session] += len(data) + KEY_BYTES
+        large.size += len(data) + KEY_BYTES
         if large.pieces.ended:
             self._large = None
             self.queues.take_large(large.session, batch)
+            sizes.append(large.size)
         return Piece(seq == large.first_seq, large.pieces.ended, data)
 
     def _take_chores(

@@ -72,10 +72,11 @@ class _PartsFile:
 
 
 def expanding(parts: Iterable[bytes]) -> Generator[int, None, bytearray]:
-    """The reverse of `compressing` or `Pieces`. It yields the size of each slice."""
+    """The reverse of `compressing` or `Pieces`. It yields between slices."""
     source: Any = _PartsFile(parts)
     reader, data = zstandard.ZstdDecompressor().stream_reader(source), bytearray()
     while more := reader.read(SLICE_BYTES):
+        if data:
+            yield len(more)
         data += more
-        yield len(more)
     return data

@@ -17,6 +17,7 @@ from stoker.protocol.outcomes import Entry
 Ending = Literal["done", "failed", "cancelled", "closed"]
 
 HEADS = b"head/"
+USAGES = b"usage/"
 
 
 class _Record(Struct, array_like=True, gc=False):
@@ -87,7 +88,13 @@ class Halted(_Record, tag=8):
     reason: str
 
 
-Record = Entry | Opened | Posted | Delivered | Emitted | Restarted | Finished | Rebound | Halted
+class Purged(_Record, tag=9):
+    """The session has been deleted, so a takeover must pass over its earlier records."""
+
+
+Record = (
+    Entry | Opened | Posted | Delivered | Emitted | Restarted | Finished | Rebound | Halted | Purged
+)
 Item = tuple[str, Record]
 """A session's id and one of its records."""
 
@@ -147,6 +154,10 @@ def first_seq(epoch: int) -> int:
 
 def head_key(shard: int) -> bytes:
     return b"%s%04d" % (HEADS, shard)
+
+
+def usage_key(shard: int) -> bytes:
+    return b"%s%04d" % (USAGES, shard)
 
 
 def log_prefix(shard: int) -> bytes:

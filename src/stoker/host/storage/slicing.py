@@ -1,6 +1,6 @@
 """Encoding and decoding a long history a little at a time. The bytes are those of one call."""
 
-from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Generator, Iterable, Iterator, Sequence
 from copy import copy
 from typing import Any, TypeVar
 
@@ -16,19 +16,21 @@ T = TypeVar("T")
 
 Sliced = Generator[int, None, T]
 """Work that yields about how many bytes it has handled each time that it can be interrupted."""
+Breathe = Callable[[int], Awaitable[None]]
+"""Is told of each such size, and gives the event loop a turn when they add up to enough."""
 
 _ARRAY, _MAP = b"\xdd", b"\xdf"
 """MessagePack's markers. A length of 32 bits follows each."""
 
 
-def finish(work: Sliced[T]) -> T:
-    """Do it all at once."""
+async def drive(work: Sliced[T], breathe: Breathe) -> T:
     while True:
         try:
-            next(work)
+            size = next(work)
         except StopIteration as end:
             result: T = end.value
             return result
+        await breathe(size)
 
 
 def slices(values: Iterable[T], weigh: Callable[[T], int]) -> Iterator[tuple[list[T], int]]:

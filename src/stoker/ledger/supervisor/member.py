@@ -9,8 +9,8 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig, split_address
-from stoker.errors import ConfigError
 from stoker.ledger.binary import Version, find_etcd
+from stoker.net.ports import check_free
 
 log = logging.getLogger(__name__)
 
@@ -117,13 +117,7 @@ def coarsen_timers() -> None:
 def check_ports(member: LedgerMember) -> None:
     """Raise unless etcd could listen. This also shows that no earlier etcd still votes here."""
     for address in (member.client, member.peer):
-        try:
-            family, _, _, _, where = socket.getaddrinfo(*split_address(address))[0]
-            socket.create_server(where, family=family).close()
-        except OSError as error:
-            raise ConfigError(
-                f"{member.name} cannot listen on {address}: {error.strerror}"
-            ) from None
+        check_free(member.name, address)
 
 
 def _bindable(address: str) -> str:

@@ -10,6 +10,7 @@ from pathlib import Path
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.errors import ConfigError
 from stoker.ledger.binary import Version, check_flags, check_upgrade, etcd_version, find_etcd
+from stoker.ledger.clocks import keep_telling_time
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.leash import leashed
 from stoker.ledger.supervisor import reports
@@ -187,6 +188,8 @@ class Supervisor:
                 chores = self._tend(membership, upkeep), upkeep.keep_compacting(), self._shred()
                 running = [tasks.create_task(chore) for chore in chores]
                 running.append(tasks.create_task(self._stamp_disk(version, membership)))
+                telling_time = keep_telling_time(membership.ledger, self._member.name)
+                running.append(tasks.create_task(telling_time))
                 if version.series >= (3, 5):
                     running.append(tasks.create_task(_limit_silence(etcd.pid)))
                 code = await etcd.wait()

@@ -1,0 +1,133 @@
+"""Time that no single wrong clock can bend: a shard's uptime, and the cluster's time of day."""
+
+from collections import deque
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from math import inf
+from typing import NamedTuple
+
+from stoker.observe.wording import duration
+
+UPTIME_STEP_MAX_S = 5.0
+"""The most that counts between two readings, so that a leap of both clocks ages nothing."""
+TOLERANCE_S = 2.0
+"""Clocks that differ by less agree. A reading through the ledger can be off by half this."""
+SAMPLES = 3
+FORGET_S = 600.0
+"""How long a clock counts after it was last read, and how long a jump is reported."""
+SETTLE_S = 2.0
+"""A new host has read every running clock by then."""
+
+
+class Uptime:
+    """Counts time that the monotonic clock and the wall clock have both seen pass, from one
+    reading to the next. So an offset or a jump of either adds nothing, and nor does downtime."""
+
+    def __init__(self, seconds: float, now: float, wall: float) -> None:
+        self._seconds, self._now, self._wall = seconds, now, wall
+
+    def read(self, now: float, wall: float) -> float:
+        self._seconds += max(min(now - self._now, wall - self._wall, UPTIME_STEP_MAX_S), 0)
+        self._now, self._wall = now, wall
+        return self._seconds
+
+
+class Reading(NamedTuple):
+    """What a host or a ledger member last wrote of its wall clock."""
+
+    wall: float
+    is_host: bool
+    serial: int = 0
+    """Tells a new reading from an old one even if the clock stands still."""
+
+
+@dataclass(slots=True)
+class _OtherClock:
+    last: Reading
+    origins: deque[float] = field(default_factory=lambda: deque(maxlen=SAMPLES))
+    """What it showed when our monotonic clock showed 0. Delay can only make a sample too low."""
+    sampled_s: float = -inf
+
+
+class ClusterClock:
+    """The wall clocks of the hosts and the ledger's members vote, and their median wins.
+
+    A host that is outvoted counts on from the time that it had, or takes that of the host nearest
+    the median. Members only vote: a host that starts alone has nothing but its own clock to go by.
+    """
+
+    def __init__(self, name: str, now: float, wall: float) -> None:
+        self.warning = ""
+        self.settled = False
+        """Whether it knows enough of the other clocks to be trusted with sessions."""
+        self._name = name
+        self._origin = self._own = wall - now
+        """What the cluster's time, and its own clock, were when the monotonic clock showed 0."""
+        self._others: dict[str, _OtherClock] = {}
+        self._first_s = inf
+        self._asked_s = -inf
+        self._jump = (-inf, 0.0)
+        """When its own clock last jumped, and how far."""
+
+    def time(self, now: float, wall: float) -> float:
+        """A jump of the wall clock has no effect until it has been put to the vote."""
+        expected = self._origin + now
+        return wall if -TOLERANCE_S < wall - expected < TOLERANCE_S else expected
+
+    def observe(
+        self, readings: Mapping[str, Reading], asked_s: float, now: float, wall: float
+    ) -> None:
+        """`readings` are of the members and the other live hosts, from a read sent at `asked_s`."""
+        self._sample(readings, now)
+        self._asked_s, self._first_s = asked_s, min(self._first_s, now)
+        if abs(jump_s := wall - now - self._own) > TOLERANCE_S:
+            self._jump = (now, jump_s)
+        self._own = own = wall - now
+        origins = {self._name: own} | {
+            name: max(other.origins)
+            for name, other in self._others.items()
+            if now - other.sampled_s < FORGET_S
+        }
+        median = self._median(sorted(origins.values()))
+        hosts = [self._name, *(name for name, reading in readings.items() if reading.is_host)]
+        choices = [self._origin, *(origins[name] for name in hosts if name in origins)]
+        best = min(choices, key=lambda origin: abs(origin - median))
+        self._origin = own if abs(own - median) < abs(best - median) + TOLERANCE_S else best
+        agreed = all(abs(readings[name].wall - wall) < TOLERANCE_S for name in hosts[1:])
+        self.settled = self.settled or agreed or now - self._first_s > SETTLE_S
+        # One host speaks for all, so that an operator is told once.
+        off = {name: origin - median for name, origin in origins.items()}
+        self.warning = self._describe(off if self._name == min(hosts) else {}, now)
+
+    def _sample(self, readings: Mapping[str, Reading], now: float) -> None:
+        """A reading that has changed was written since the read before, which dates it."""
+        prompt, before = now - self._asked_s < TOLERANCE_S / 2, self._others
+        self._others = {}
+        for name, reading in readings.items():
+            other = self._others[name] = before.get(name) or _OtherClock(reading)
+            if prompt and reading != other.last:
+                other.origins.append(reading.wall - now)
+                other.sampled_s = now
+            other.last = reading
+
+    def _median(self, origins: list[float]) -> float:
+        """A tie changes as little as it can."""
+        middle = (origins[(len(origins) - 1) // 2], origins[len(origins) // 2])
+        return min(middle, key=lambda origin: abs(origin - self._origin))
+
+    def _describe(self, off: dict[str, float], now: float) -> str:
+        wrong = {name: by_s for name, by_s in sorted(off.items()) if abs(by_s) > TOLERANCE_S}
+        right = ", ".join(sorted(off.keys() - wrong.keys()))
+        sentences = [
+            f"The clock of {name} is {duration(abs(by_s))} {'ahead of' if by_s > 0 else 'behind'} "
+            f"that of {right}."
+            for name, by_s in wrong.items()
+        ]
+        jumped_s, by_s = self._jump
+        if now - jumped_s < FORGET_S:
+            way = "forward" if by_s > 0 else "back"
+            sentences.append(
+                f"The clock of {self._name} has jumped {way} by {duration(abs(by_s))}."
+            )
+        advice = "Clock skew deletes nothing, but it can shift timers: check time synchronisation."
+        return " ".join([*sentences, advice]) if sentences else ""
