@@ -120,13 +120,16 @@ async def test_a_session_that_is_polled_still_expires(c):
 
 
 @simulated(retention_s=100, idle_expiry_s=300)
-async def test_a_parked_session_that_nobody_resumes_expires(c):
+async def test_a_parked_session_is_kept_until_someone_closes_it(c):
     s = await c.user.open("fickle", {})
     await reach_state(s, "waiting")
     c.runs["mood"] += 1
     await crash_hosts(c)
     await reach_state(s, "parked")
-    await reach(lambda: not stored(c), within_s=900)
+    await asyncio.sleep(900)
+    assert (await s.status()).state == "parked"
+    await s.close()
+    await reach(lambda: not stored(c), within_s=300)
 
 
 @simulated()

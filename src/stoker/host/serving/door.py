@@ -22,7 +22,7 @@ class Door:
         """0, or a moment to wait before asking again. Raises `Refused`."""
         rt, wall = self._rt, self._rt.wall()
         first_try = min(self._first_try(session, tenant, ticket, wall), wall - waited_s)
-        if reason := self._quotas.refused.get(tenant):
+        if reason := self._quotas.refusal(tenant):
             wait_s = RETRY_AFTER_MAX_S
         else:
             reason = "the cluster is at capacity, so it opens no new session now"

@@ -99,7 +99,7 @@ class SpaceMonitor:
                 self._review()
             await asyncio.sleep(GAP_S)
             with suppress(TimeoutError):
-                async with asyncio.timeout(PRESSED_S if self.quotas.refused else CALM_S):
+                async with asyncio.timeout(PRESSED_S if self.quotas.pressed else CALM_S):
                     await stale.wait()
 
     async def _read_usage(self, position: int) -> None:

@@ -19,7 +19,7 @@ from stoker.host.shards.shard import Shard
 from stoker.host.shards.space import SpaceMonitor
 from stoker.host.storage import chunks
 from stoker.host.storage.folding import Folder, commit_chores
-from stoker.host.storage.log import Chore
+from stoker.host.storage.log import Chore, ShardLog
 from stoker.host.storage.records import Row, row_key
 from stoker.host.storage.slicing import drive
 from stoker.ledger.interface import Ledger, Range
@@ -42,6 +42,11 @@ CLOSES_MAX = 1000
 """Of idle sessions, in one pass. Each stays in memory until the next."""
 
 
+def _read_uptime(uptime: Uptime, runtime: Runtime, log: ShardLog) -> float:
+    log.uptime_s = uptime.read(runtime.now(), runtime.wall())
+    return log.uptime_s
+
+
 class Steward:
     def __init__(
         self,
@@ -61,8 +66,9 @@ class Steward:
         self._recovery = Recovery(runtime, shard, ledger, turns)
         self._sliced_bytes = 0
         self._space = space
-        self._uptime = Uptime(shard.log.uptime_s, runtime.now(), runtime.wall())
-        self._folder = Folder(shard, self._uptime_s, self._breathe)
+        uptime = Uptime(shard.log.uptime_s, runtime.now(), runtime.wall())
+        self._uptime_s = partial(_read_uptime, uptime, runtime, shard.log)
+        self._folder = Folder(shard, self._uptime_s)
         self._tended_s = runtime.now()
         self._loading: dict[str, asyncio.Future[Exception | None]] = {}
         """Each gives why the session could not be read, or None."""
@@ -153,7 +159,7 @@ class Steward:
         self._poked.clear()
         self._uptime_s()
         await self._delete_doomed()
-        if self._space.quotas.refused and self._rt.now() > self._tended_s + PRESSED_FOLD_S:
+        if self._space.quotas.pressed and self._rt.now() > self._tended_s + PRESSED_FOLD_S:
             await self._tend(fold=self._is_pressed())
 
     def _is_pressed(self) -> bool:
@@ -165,15 +171,12 @@ class Steward:
         await self._delete_doomed()
         await self._evict()
         if fold:
-            self._rt.counters["folds"] += await self._folder.fold(everything=self._is_pressed())
+            wrote = await self._folder.fold(self._breathe, everything=self._is_pressed())
+            self._rt.counters["folds"] += wrote
             await self._evict()  # or an ended session that is read now and then would never expire
         await self._expire()
         self._space.store(self._folder.usage)  # which stores the uptime too
         self._tended_s = self._rt.now()
-
-    def _uptime_s(self) -> float:
-        self.shard.log.uptime_s = self._uptime.read(self._rt.now(), self._rt.wall())
-        return self.shard.log.uptime_s
 
     async def _breathe(self, size: int, gap_s: float = SLICE_GAP_S) -> None:
         self._sliced_bytes += size

@@ -78,6 +78,13 @@ def _needed(records: list[Record], history: History) -> list[Record]:
     return [r for r in records if type(r) is not Entry or r.agent in journals or r.timing is None]
 
 
+async def _runs(records: list[Record], breathe: Breathe) -> AsyncIterator[list[Record]]:
+    for start in range(0, len(records), RUN_RECORDS):
+        if start:
+            await breathe(RUN_BYTES)
+        yield records[start : start + RUN_RECORDS]
+
+
 def _is_wasteful(history: History, row: Row, size: int) -> bool:
     """Whether to rewrite a session whole. That needs room for two copies for a moment, so a large
     one is rewritten only if that gains much. Above all, closing it must not fill the ledger."""
@@ -100,13 +107,12 @@ async def commit_chores(log: ShardLog, chores: list[Chore]) -> None:
 
 
 class Folder:
-    def __init__(self, shard: Shard, uptime_s: Callable[[], float], breathe: Breathe) -> None:
+    def __init__(self, shard: Shard, uptime_s: Callable[[], float]) -> None:
         self.trimmed = shard.log.applied
         """The ledger has no log key of this shard up to this sequence number."""
         self.usage = UsageMeter(shard.log, shard.tenant_of)
         self._shard = shard
         self._uptime_s = uptime_s
-        self._breathe = breathe
         self._stretches: list[_Stretch] = []
         self._sealed = shard.log.applied
         self._inherited_cuts: list[int] = []
@@ -138,7 +144,7 @@ class Folder:
         for stretch in self._stretches:
             stretch.tails.pop(id, None)
 
-    async def fold(self, everything: bool) -> bool:
+    async def fold(self, breathe: Breathe, everything: bool) -> bool:
         """One pass, which ends once its writes have committed. Returns whether there were any.
         With `everything`, the log keeps nothing of what it has now."""
         sessions = [session for session in self._shard.sessions.values() if session.opened]
@@ -147,9 +153,9 @@ class Folder:
         old = self._stretches[: len(self._stretches) - (0 if everything else self._count_young())]
         wrote = False
         for session in sessions:
-            size = await self._visit(session, old)
+            size = await self._visit(session, old, breathe)
             wrote = wrote or size > 0
-            await self._breathe(3 * size + 2000)
+            await breathe(3 * size + 2000)
         del self._stretches[: len(old)]
         trims = [chore for stretch in old for chore in self._trim(stretch)]
         if wrote or trims:
@@ -188,46 +194,45 @@ class Folder:
     def _take(self, session: Session, stretches: list[_Stretch]) -> list[_Tail]:
         return [tail for stretch in stretches if (tail := stretch.tails.pop(session.id, None))]
 
-    async def _runs(self, records: list[Record]) -> AsyncIterator[list[Record]]:
-        for start in range(0, len(records), RUN_RECORDS):
-            if start:
-                await self._breathe(RUN_BYTES)
-            yield records[start : start + RUN_RECORDS]
-
-    async def _prune(self, session: Session) -> None:
+    async def _prune(self, session: Session, breathe: Breathe) -> None:
         for stretch in self._stretches:
             if (tail := stretch.tails.get(session.id)) is not None:
-                needed = [_needed(run, session.history) async for run in self._runs(tail.records)]
+                needed = [
+                    _needed(run, session.history) async for run in _runs(tail.records, breathe)
+                ]
                 tail.records = list(chain.from_iterable(needed))
 
-    async def _visit(self, session: Session, old: list[_Stretch]) -> int:
+    async def _visit(self, session: Session, old: list[_Stretch], breathe: Breathe) -> int:
         """Store what the session has in the old stretches, or everything if it is not working.
         Returns the size of its new row, if any. Later records commit while this goes on."""
         log, history = self._shard.log, session.history
         through = log.applied
         if fresh := session.unfolded:
             self._stretches[-1].tails[session.id], session.unfolded = _Tail(through, fresh), []
-            if True in [any(map(may_end_agent, run)) async for run in self._runs(fresh)]:
-                await self._prune(session)
+            if True in [any(map(may_end_agent, run)) async for run in _runs(fresh, breathe)]:
+                await self._prune(session, breathe)
         tails = self._take(session, old if session.state == "working" else self._stretches)
         records = list(chain.from_iterable(tail.records for tail in tails))
         young = self._in_log(session)
         if not records and (young or not _row_is_stale(session)):
             return 0  # A takeover loads any session that has records in the log.
         row = session.row
-        size = sum([sum(map(weight, run)) async for run in self._runs(records)])
+        size = sum([sum(map(weight, run)) async for run in _runs(records, breathe)])
         size += row.stored_bytes if row else 0
         through = tails[-1].through if young else through
         value: History | list[Record] = records
         if row is None and young:
-            value = await drive(chunks.applying(records), self._breathe)
+            value = await drive(chunks.applying(records), breathe)
             size = value.size
         elif row is None or (records and _is_wasteful(history, row, size)):
             self._take(session, self._stretches)
             value, through, size, session.unfolded = history, log.applied, history.size, []
-        return self._store(session, through, await self._write(session.id, through, value), size)
+        chunk = await self._write(session.id, through, value, breathe)
+        return self._store(session, through, chunk, size)
 
-    async def _write(self, id: str, seq: int, value: History | list[Record]) -> _Chunk:
+    async def _write(
+        self, id: str, seq: int, value: History | list[Record], breathe: Breathe
+    ) -> _Chunk:
         log, chunk = self._shard.log, _Chunk(isinstance(value, History))
         for size, parts in chunks.pack(log.shard, id, seq, value) if value else ():
             for part in parts:
@@ -238,7 +243,7 @@ class Folder:
             if self._queued_bytes > QUEUED_BYTES_MAX:
                 self._queued_bytes = 0
                 await commit_chores(log, [])
-            await self._breathe(size)
+            await breathe(size)
         return chunk
 
     def _store(self, session: Session, seq: int, chunk: _Chunk, size: int) -> int:

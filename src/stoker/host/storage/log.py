@@ -203,6 +203,7 @@ class ShardLog:
     def lost(self) -> None:
         if not self.gone:
             self.gone = True
+            self._chores.clear()
             self.on_lost()
 
     def _build(self, room: int) -> Commit:

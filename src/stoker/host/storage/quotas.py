@@ -57,21 +57,32 @@ class LedgerUsage(NamedTuple):
 
 class Quotas:
     def __init__(self, tenants: Collection[str]) -> None:
-        """`tenants` are those that are configured. With none, all sessions belong to `""`."""
+        """`tenants` are those that are configured. A cluster with none has one, of any name."""
         self.refused: dict[str, str] = {}
         """The tenants that may open no session, and why. It includes the paused ones."""
         self.paused: dict[str, str] = {}
-        self._tenants = list(tenants) or [""]
+        self._tenants = tenants
+        self._all_refused = ""
+
+    @property
+    def pressed(self) -> bool:
+        return bool(self.refused or self._all_refused)
+
+    def refusal(self, tenant: str) -> str:
+        """Why the tenant may open no session, or nothing."""
+        return self.refused.get(tenant, self._all_refused)
 
     @property
     def warning(self) -> str:
-        reasons = dict.fromkeys(reason.partition(". ")[0] for reason in self.refused.values())
+        causes = self.refused.values() if self.refused else filter(None, [self._all_refused])
+        reasons = dict.fromkeys(reason.partition(". ")[0] for reason in causes)
         sentences = [*(reason[0].upper() + reason[1:] for reason in reasons), _ADVICE]
         return ". ".join(sentences) + "." if reasons else ""
 
     def review(self, ledgers: Iterable[LedgerUsage]) -> None:
         refused: dict[str, str] = {}
         paused: dict[str, str] = {}
+        self._all_refused = ""
         for ledger in ledgers:
             self._review_one(ledger, refused, paused)
         self.refused, self.paused = refused | paused, paused
@@ -82,7 +93,9 @@ class Quotas:
         quota, used, charges = ledger.quota_bytes, ledger.used_bytes, ledger.charges()
         tenants = dict.fromkeys([*self._tenants, *charges])
         limits = SHARED if len(tenants) > 1 else ALONE
-        free, reserved = quota - max(used, charges.total()), RESERVE * quota / len(tenants)
+        free, reserved = quota - max(used, charges.total()), RESERVE * quota / (len(tenants) or 1)
+        if crowded := used > limits.refuse_all * quota:
+            self._all_refused = _refused("")
         for tenant in tenants:
             charge, slack = charges[tenant], RESUME if tenant in self.paused else 1.0
             who = f"tenant {tenant!r}" if limits is SHARED else ""
@@ -92,7 +105,7 @@ class Quotas:
                 paused[tenant] = _paused(who)
             elif charge > max(limits.refuse * free, RESUME * reserved):
                 refused[tenant] = _refused(who)
-            elif used > limits.refuse_all * quota:
+            elif crowded:
                 refused[tenant] = _refused("")
 
 

@@ -1,0 +1,204 @@
+"""A tenant that fills its share of the ledger stops only itself, and can free the space."""
+
+import asyncio
+from contextlib import suppress
+
+import pytest
+
+import stoker
+from stoker.config import TenantConfig
+from stoker.host.storage.quotas import LedgerUsage, Quotas
+from stoker.host.storage.usage import Usage
+from stoker.ledger.interface import LedgerUnavailable
+from stoker.limits import MIB
+from stoker.protocol import requests as rq
+from tests.host.rig import crash_hosts, noise, reach, reach_state, simulated, stored, turn
+
+QUOTA = 12 * MIB
+TENANTS = {name: TenantConfig() for name in ("noisy", "quiet")}
+
+
+async def limit_ledger(c):
+    """Returns a list whose one number is the most that the ledger has held."""
+    store, peak = c.ledgers[0].store, [0]
+    apply, store.quota_bytes = store.apply, QUOTA
+
+    def measuring(*arguments):
+        outcome = apply(*arguments)
+        peak[0] = max(peak[0], store.used_bytes)
+        return outcome
+
+    @c.app.agent
+    async def loud(size: int, at_once: int) -> None:
+        for start in range(0, 10_000, at_once):
+            await asyncio.gather(*(stoker.emit(noise(start + n, size)) for n in range(at_once)))
+
+    store.apply = measuring
+    await crash_hosts(c)
+    return peak
+
+
+async def settle(c):
+    """Wait until the ledger has stopped growing."""
+    sizes = []
+    while len(sizes) < 10 or sizes[-1] != sizes[-10]:
+        await asyncio.sleep(1)
+        sizes.append(c.ledgers[0].store.used_bytes // 10_000)
+
+
+async def refusal(c, tenant):
+    with suppress(stoker.Refused):
+        await c.sessions()[0].ask(rq.Open("new", tenant, "mirror", b"{}"))
+        return None
+    with pytest.raises(stoker.Refused) as refused:
+        await c.sessions()[1].ask(rq.Open("new", tenant, "mirror", b"{}"))
+    return str(refused.value)
+
+
+def warnings(c):
+    return " ".join(text for host in c.hosts.values() for text in host.stats().warnings)
+
+
+@pytest.mark.parametrize(
+    ("agent", "args", "count"),
+    [
+        ("hoarder", {"size": 100_000}, 4),
+        ("loud", {"size": 500_000, "at_once": 1}, 2),
+        ("loud", {"size": 50_000, "at_once": 500}, 1),
+    ],
+)
+@simulated(tenants=TENANTS)
+async def test_a_tenant_that_fills_its_share_stops_only_itself(c, agent, args, count):
+    peak = await limit_ledger(c)
+    quiet = await c.user.open("mirror", {}, tenant="quiet")
+    opens = (c.user.open(agent, args, tenant="noisy") for _ in range(count))
+    noisy = await asyncio.gather(*opens)
+    for n in range(20):
+        async with asyncio.timeout(0.5):
+            assert await turn(quiet, n) == n
+        await asyncio.sleep(1)
+    await settle(c)
+    assert 0.6 * QUOTA < c.ledgers[0].store.used_bytes < 0.8 * QUOTA
+
+    await crash_hosts(c)
+    await asyncio.sleep(100)
+    assert c.ledgers[0].store.used_bytes < 0.8 * QUOTA
+    cause = "enant 'noisy' has filled its share of the ledger's space"
+    assert cause in await refusal(c, "noisy") and cause in warnings(c)
+    assert cause in (await noisy[0].status()).error.message
+    with pytest.raises(stoker.Unavailable, match=cause):
+        await noisy[0].send(1)
+    assert await refusal(c, "quiet") is None and await turn(quiet, "on") == "on"
+
+    for session in noisy:
+        assert (await session.close()).state == "closed"
+    await asyncio.sleep(100)
+    for session in noisy:
+        await session.delete()
+    await reach(lambda: not warnings(c), within_s=10)
+    assert await (await c.user.open("once", {}, tenant="noisy")).result()
+    assert c.ledgers[0].store.used_bytes < 0.01 * QUOTA and peak[0] < QUOTA
+
+
+@simulated(tenants=TENANTS)
+async def test_a_paused_session_can_be_cancelled_and_the_others_then_go_on(c):
+    await limit_ledger(c)
+    first, second = [await c.user.open("hoarder", {"size": 100_000}, tenant="noisy") for _ in "12"]
+    await settle(c)
+    steps = c.runs["began hoard"]
+    await first.cancel()
+    await reach_state(first, "cancelled", within_s=2)
+    await reach(lambda: c.runs["began hoard"] > steps + 10, within_s=10)
+    await second.close()
+
+
+@simulated()
+async def test_a_lone_tenant_can_use_most_of_the_ledger(c):
+    peak = await limit_ledger(c)
+    session = await c.user.open("loud", {"size": 200_000, "at_once": 1})
+    await settle(c)
+    assert 0.8 * QUOTA < c.ledgers[0].store.used_bytes <= peak[0] < 1.15 * QUOTA
+    assert "the ledger is" in await refusal(c, None)
+    assert (await session.close()).state == "closed"
+
+
+@simulated(tenants=TENANTS, retention_s=10)
+async def test_closing_frees_the_space_once_its_retention_is_over(c):
+    await limit_ledger(c)
+    session = await c.user.open("loud", {"size": 200_000, "at_once": 1}, tenant="noisy")
+    await settle(c)
+    await session.close()
+    await reach(lambda: c.ledgers[0].store.used_bytes < 0.01 * QUOTA, within_s=20)
+
+
+@pytest.mark.parametrize("age_s", [0, 30, 200])
+@pytest.mark.parametrize("agent", ["mirror", "counter"])
+@simulated(shards=1)
+async def test_a_deleted_session_stays_deleted_and_its_id_is_free(c, agent, age_s):
+    session = await c.user.open(agent, {}, id="s")
+    await turn(session, 5)
+    await asyncio.sleep(age_s)
+    await turn(session, 5)
+    async with asyncio.timeout(3):
+        await session.delete()
+    await crash_hosts(c)
+    with pytest.raises(stoker.NotFound):
+        await session.status()
+    for text in ("second", "third"):
+        session = await c.user.open("talker", {}, id="s")
+        assert await turn(session, text) == f"2:{text}@1"
+        await crash_hosts(c)
+        assert (await session.status()).events == 1
+        await session.delete()
+    await reach(lambda: not stored(c), within_s=100)
+    assert not sum(shard.live for h in c.hosts.values() for shard in h._rt.shards.values())
+
+
+@simulated()
+async def test_a_ledger_that_is_out_of_space_is_not_said_to_have_lost_its_majority(c):
+    session = await c.user.open("mirror", {})
+    ledger, call = c.ledgers[0], c.ledgers[0].call
+
+    async def full():
+        await asyncio.sleep(0.001)
+        error = LedgerUnavailable("database space exceeded")
+        error.full = True
+        raise error
+
+    ledger.call = lambda name, operation, writes: full() if writes else call(name, operation, False)
+    with pytest.raises(stoker.Unavailable, match="out of space"):
+        await session.send(1)
+    assert "The ledger is out of space" in warnings(c)
+    ledger.call = call
+    await reach(lambda: "space" not in warnings(c))
+
+
+def judged(held, used=None, tenants=("a", "b", "c"), quotas=None):
+    quotas = quotas or Quotas(tenants)
+    quotas.review([LedgerUsage(1000, used or sum(held.values()), [Usage(held, {})])])
+    return sorted(quotas.refused.keys() - quotas.paused.keys()), sorted(quotas.paused)
+
+
+@pytest.mark.parametrize(
+    ("held", "used", "refused", "paused"),
+    [
+        ({"a": 660}, None, [], []),
+        ({"a": 670}, None, ["a"], []),
+        ({"a": 755}, None, [], ["a"]),
+        ({"a": 755, "b": 150}, None, [], ["a"]),
+        ({"a": 755, "b": 190, "c": 10}, None, [], ["a", "b"]),
+        ({"a": 430, "b": 430}, None, [], ["a", "b"]),
+        ({"a": 500, "b": 10}, 850, [], ["a"]),
+        ({"a": 900, "b": 10}, 1010, ["b", "c"], ["a"]),
+        ({"a": 900, "b": 10}, 1160, [], ["a", "b", "c"]),
+        ({"a": 3000}, 500, [], []),
+    ],
+)
+def test_who_is_held_back(held, used, refused, paused):
+    assert judged(held, used) == (refused, paused)
+
+
+def test_a_pause_does_not_flap_at_its_threshold():
+    quotas = Quotas("ab")
+    paused = [judged({"a": size}, quotas=quotas)[1] for size in (745, 755, 745, 720)]
+    assert paused == [[], ["a"], ["a"], []]
