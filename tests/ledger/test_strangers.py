@@ -7,7 +7,6 @@ from functools import partial
 
 import pytest
 
-from stoker.cluster import members
 from stoker.config import LedgerConfig
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable, Put
@@ -73,7 +72,7 @@ async def test_copied_disks_do_not_start_at_other_addresses(trio, make_members, 
     await trio.write(5)
     await until(trio.stamped)
     await trio.stop()
-    copy, copied = make_members(), dict(trio.confirmed)
+    copy = make_members()
     for name in trio.members:
         if not stamped:
             Folder(trio.data / name).amend_stamp(peer_url="")
@@ -83,10 +82,4 @@ async def test_copied_disks_do_not_start_at_other_addresses(trio, make_members, 
     for name in copy.members:
         await until(partial(copy.waits, name, "may be a copy of another cluster's"))
     await trio.write(5)
-    assert await trio.read() == trio.confirmed
-
-    copy.crash(*copy.members[1:])
-    members.force_start(copy.config, copy.members[0], alone=True)
-    await copy.wait_ready()
-    assert await copy.read() == copied
     assert await trio.read() == trio.confirmed

@@ -2,6 +2,7 @@
 
 import errno
 import mmap
+import re
 import shutil
 import tempfile
 import time
@@ -19,6 +20,7 @@ from stoker.ledger.supervisor.wal import read_log
 from stoker.protocol import stored
 
 OVERRIDE_S = 600
+_PEER_URL = re.compile(rb'"peerURLs":\["(https?://[\w.:\[\]-]+)"')
 
 
 class Stamp(Struct, frozen=True):
@@ -66,16 +68,19 @@ class Folder:
         that the disk names, and take the original's place among them."""
         if stamped := self.read_stamp().peer_url:
             return stamped != peer_url
-        # Release 0.3.0 stamped no address, but etcd's own file lists the members as JSON.
+        listed = self.listed_peers()  # Release 0.3.0 stamped no address.
+        return bool(listed) and peer_url not in listed
+
+    def listed_peers(self) -> set[str]:
+        """The members' URLs, which etcd's own file holds as JSON. It may have former ones too."""
         try:
             with (
                 (self.data / "member/snap/db").open("rb") as file,
                 mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as db,
             ):
-                listed = b'"peerURLs":["'
-                return db.find(listed + f'{peer_url}"'.encode()) < 0 <= db.find(listed)
+                return {url.decode() for url in _PEER_URL.findall(db)}
         except (OSError, ValueError):  # There is no file, or an empty one.
-            return False
+            return set()
 
     def amend_stamp(self, **facts: object) -> Stamp:
         before = self.read_stamp()

@@ -146,7 +146,8 @@ class Supervisor:
         if self._short_of_space:
             return Wait(f"{self._folder.path} has under {FREE_BYTES_MIN >> 20} MiB free")
         start = self._folder.take_override() if self._log else None
-        if start and (start is Start.ALONE or not self._moved):  # Alone, it calls no other member.
+        # `force-start --alone` has made sure that the members which a moved disk names are down.
+        if start and (start is Start.ALONE or not self._moved):
             log.warning("starting on an operator's word: confirmed writes may be lost")
             return start
         with contextlib.suppress(LedgerUnavailable):
