@@ -45,6 +45,10 @@ A member is ours if most of the voters that it lists are in our file. That holds
 no majority to be up. The first version compared peer addresses alone. That shut out a disk that an operator forces to start
 alone on another machine, which keeps its old peer address, so a matching name and client address count too.
 
+We guessed that such a forced member calls nobody, and let it start beside its original. A test then failed now and then, with
+`tocommit is out of range`: as etcd replays its log it adds the old members before it removes them, and the original's leader had
+sent it a heartbeat. `force-start` now refuses a moved disk while any member that the disk names is listening.
+
 A member that holds no identity is passed over, and does not stop the node. It may only be catching up. And a node that exited
 at an empty ledger would be restarted, and would found a new cluster there before the restore could run.
 

@@ -1,14 +1,16 @@
 """What an operator does to the ledger's members. Each function returns the text to show."""
 
-from contextlib import aclosing
+import socket
+from contextlib import aclosing, suppress
 from pathlib import Path
 
-from stoker.config import ClusterConfig, LedgerConfig, LedgerMember
+from stoker.config import ClusterConfig, LedgerConfig, LedgerMember, split_address
 from stoker.errors import ConfigError
 from stoker.ledger.retry import patiently
 from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.admission import Report, Start
 from stoker.ledger.supervisor.folder import OVERRIDE_S, Folder
+from stoker.ledger.supervisor.member import url
 from stoker.ledger.supervisor.membership import Membership
 
 
@@ -49,11 +51,29 @@ async def replace(config: ClusterConfig, name: str) -> str:
     return f"{done} Once {name} is started, it catches up and then votes."
 
 
+def _check_no_original(folder: Folder, alone: bool) -> None:
+    """As it replays its log, even an etcd that is to stand alone calls the members it names."""
+    moved = f"{folder.data} served at another address"
+    if not alone:
+        raise ConfigError(f"{moved}, so it can start only with --alone")
+    for peer in sorted(folder.listed_peers()):
+        with (
+            suppress(OSError),
+            socket.create_connection(split_address(peer.partition("://")[2]), 2),
+        ):
+            raise ConfigError(
+                f"{moved}, and its member at {peer} is running. Stop that cluster first, or to "
+                "run a copy beside it, back it up and restore it"
+            )
+
+
 def force_start(config: ClusterConfig, name: str, alone: bool) -> str:
-    find_member(config, name)
+    _, member = find_member(config, name)
     folder = Folder(Path(config.data) / name)
     if folder.read_log() is None:
         raise ConfigError(f"{folder.data} holds no log. Run this on the machine that has {name}")
+    if folder.moved_from_elsewhere(url(member.peer, config.tls)):
+        _check_no_original(folder, alone)
     folder.leave_override(Start.ALONE if alone else Start.RESUME)
     return (
         f"If {name} is waiting, it starts now; if not, start it within {OVERRIDE_S // 60} minutes."
