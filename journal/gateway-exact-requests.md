@@ -52,8 +52,8 @@ such bodies back to back. Each is one run of about 9 s, on four cores of a machi
 Noise hides any gain, and the large calls clearly slow down, so I kept the first row. Before a tenant's long requests went one at a time,
 the worst run was 508 ms against 147 ms alone.
 
-The search for repeated keys doubled the time to read an 800 KB chat, from 4.4 to 7.6 ms. Nearly all of such a chat has been searched in
-earlier requests, so its earlier messages are searched only when they must be sent on.
+The new search for repeated keys raised the time to read an 800 KB chat from 4.4 to 7.6 ms, and the check of its depth was most of the
+rest. Nearly all of such a chat has been checked in earlier requests, so its earlier messages are checked only when they must be sent on.
 
 ## Stored sessions
 

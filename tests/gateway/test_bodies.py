@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 
 from stoker.api.checks import check_name
 from stoker.errors import StokerError
-from stoker.gateway.bodies import read_request
+from stoker.gateway.bodies import check_earlier, read_request
 from stoker.gateway.ids import Identity, session_id
 
 VALUES = st.recursive(
@@ -32,6 +32,18 @@ def test_any_body_is_read_or_refused(body):
         lines = (chat.earlier + chat.reply + chat.latest).split(b"\n")[:-1]
         assert list(map(json.loads, lines)) == json.loads(body)["messages"]
         assert list(chat.digests) == sorted({0, chat.earlier_count, len(lines)})
+
+
+@settings(deadline=None)
+@given(st.integers(0, 140), st.binary(max_size=3), st.booleans())
+def test_a_damaged_chat_is_refused_or_is_still_text(at, damage, keyed):
+    chat = [{"role": role, "content": ["é"]} for role in ("user", "assistant", "user")]
+    body = json.dumps({"messages": chat, "model": "m"}, ensure_ascii=False).encode()
+    with suppress(StokerError):
+        chat = read_request(body[:at] + damage + body[at:], ["m"], keyed, shared=True)
+        check_earlier(chat.earlier)
+        for line in (chat.earlier + chat.reply + chat.latest).decode().split("\n")[:-1]:
+            assert json.loads(line)["role"]
 
 
 NAMES = st.text("ab:/ é", min_size=1, max_size=4) | st.just("a" * 200)

@@ -79,13 +79,19 @@ async def test_each_field_is_passed_on_or_refused_by_name(gateway):
 @pytest.mark.parametrize("session", ["s", ""])
 async def test_json_that_parsers_would_change_is_refused_wherever_it_is(gateway, session):
     async with mocked() as mock, gateway(mock.url) as cluster:
-        for bad, cause in ('1, "x": 2', "twice"), ("1e999", "out of range"):
+        for bad, cause in (
+            ('1, "x": 2', "twice"),
+            ("1e999", "out of range"),
+            ("[" * 62 + "]" * 62, "nested"),
+            ("[" * 5000 + "]" * 5000, "nested"),
+            (r'"\ud83d"', "surrogate"),
+        ):
             chat = [user("a"), said()["choices"][0]["message"], user("b")]
             bodies = []
             for at in range(3):
                 bodies.append({"messages": [*chat[:at], chat[at] | {"x": "HERE"}, *chat[at + 1 :]]})
             for body in (*bodies, {"messages": chat, "tools": [{"x": "HERE"}]}):
-                with pytest.raises(openai.BadRequestError, match=cause):
+                with pytest.raises(openai.APIStatusError, match=cause):
                     await post(cluster.client(session), body, here=bad)
     assert not mock.chats
 
@@ -135,7 +141,7 @@ async def test_long_requests_are_stored_in_parts_and_arrive_whole(
 
 
 async def test_a_body_of_many_small_values_is_read_by_another_process(gateway, monkeypatch):
-    monkeypatch.setattr("stoker.gateway.bodies.compacted", None)
+    monkeypatch.setattr("stoker.gateway.bodies.check_value", None)
     rows = [{"id": n, "tags": [[], [n]]} for n in range(50_000)]
     chat = [user(rows), *[user("x")] * 20_000]
     async with mocked() as mock, gateway(mock.url) as cluster:

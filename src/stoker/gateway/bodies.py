@@ -3,17 +3,19 @@ client's JSON as it was sent, and what a host must know about it."""
 
 import re
 from collections.abc import Collection
+from contextlib import suppress
 from typing import Annotated, Any
 
 import msgspec
 from msgspec import Meta, Raw, Struct
 from xxhash import xxh3_64_hexdigest, xxh3_128
 
-from stoker.api.checks import check_unambiguous, compacted, decode_body
+from stoker.api.checks import check_value, compacted, decode_body
 from stoker.errors import BadRequest, NotFound, TooLarge
 from stoker.gateway import echoes
 from stoker.gateway.fields import PASSED_ON_BY_0_3, options_of
 from stoker.gateway.orders import chain, digest_of
+from stoker.limits import VALUE_BYTES_MAX
 
 MESSAGES_MAX = 50_000
 """Each costs its host about a microsecond, in one stretch."""
@@ -98,7 +100,7 @@ def read_request(
 ) -> ChatRequest:
     """`shared`: the cluster has several tenants. The result's `earlier` must pass `check_earlier`
     before it is sent on."""
-    body = compacted(_WHAT, body)
+    body = compacted(_WHAT, body) if keyed else _without_spaces(body)
     known = decode_body(body, _Known)
     check_model(known.model, pools)
     options = options_of(decode_body(body, dict[str, Raw]))
@@ -108,8 +110,7 @@ def read_request(
     earlier_count = _find_last_reply(messages)
     if shared and _MAY_SAY_UUID.search(body):
         _refuse_media_ids(messages)
-    skipped = b",".join(messages[:earlier_count])
-    check_unambiguous(_WHAT, body.replace(skipped, b"", 1))
+    check_value(_WHAT, _without(body, b",".join([*messages[:earlier_count], b""])))
     latest_from = earlier_count and earlier_count + 1
     earlier, reply, latest = (
         b"\n".join([*some, b""])
@@ -151,8 +152,22 @@ def read_request(
 
 
 def check_earlier(earlier: bytes) -> None:
-    """Left until the agent lacks them, since it would double the cost of reading most requests."""
-    check_unambiguous(_WHAT, earlier)
+    """Left until the agent lacks them, since it would triple the cost of reading most requests."""
+    check_value(_WHAT, b'{"messages":[%b]}' % earlier[:-1].replace(b"\n", b","))
+
+
+def _without_spaces(body: bytes) -> bytes:
+    """As `compacted`, which names what is wrong, but leaves the depth and UTF-8 unchecked."""
+    if len(body) <= VALUE_BYTES_MAX:
+        with suppress(msgspec.DecodeError, RecursionError):
+            return msgspec.json.format(body, indent=-1)
+    return compacted(_WHAT, body)
+
+
+def _without(body: bytes, first_messages: bytes) -> bytes:
+    """The body without its first messages, or all of it if they are not quickly found."""
+    head, opening, rest = body.partition(b'"messages":[')
+    return head + opening + rest.removeprefix(first_messages)
 
 
 _decode_message = msgspec.json.Decoder(_Message).decode
@@ -166,6 +181,8 @@ def _find_last_reply(messages: list[Raw]) -> int:
             role = _decode_message(message).role
         except msgspec.ValidationError:
             role = ""
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            role = decode_body(bytes(message), _Message).role  # Which names what is wrong.
         if role not in _ROLES:
             raise BadRequest(f"the role of messages[{number}] must be one of {', '.join(_ROLES)}")
         if role == "assistant":
