@@ -89,6 +89,23 @@ class TimeShare:
         finally:
             handler.close()
 
+    def try_call(self, tenant: str, work: Callable[[], None]) -> bool:
+        """Do it now, if the tenant has credit and nobody queues."""
+        account = self._accounts[tenant]
+        if may := account.credit_s > 0 and not account.queue:
+            self._call(account, work)
+        return may
+
+    def call_later(self, tenant: str, work: Callable[[], None]) -> None:
+        turn, account = Turn(), self._accounts[tenant]
+        turn.add_done_callback(lambda _: self._call(account, work))
+        self.wake(tenant, [turn])
+
+    def _call(self, account: _Account, work: Callable[[], None]) -> None:
+        began_s = self._clock() - REQUEST_S
+        work()
+        self._charge(account, self._clock() - began_s)
+
     def wake(self, tenant: str, turns: Iterable[Turn]) -> None:
         """Resolve these a few at a time, since even waking thousands at once makes a turn long."""
         account = self._accounts[tenant]

@@ -77,11 +77,12 @@ def huge(tenant, id="m"):
     return rq.Send("s", tenant, id, bytes(HUGE_BYTES + 1))
 
 
-async def test_a_reply_crosses_only_if_there_is_room_for_it(pair):
-    pair.reply.set_result(status(b"x" * 1000))
-    asked = [pair.ask(rq.Describe("s", "ann", reply_bytes_max=n)) for n in (999, 1000, None)]
+@pytest.mark.parametrize("size", [1000, HUGE_BYTES // 2])
+async def test_a_reply_crosses_only_if_there_is_room_for_it(pair, size):
+    pair.reply.set_result(status(b"x" * size))
+    asked = [pair.ask(rq.Describe("s", "ann", reply_bytes_max=n)) for n in (size - 1, size, None)]
     await pair.deliver()
-    assert [each.result() for each in asked] == [rq.Oversize(1000), *[pair.reply.result()] * 2]
+    assert [each.result() for each in asked] == [rq.Oversize(size), *[pair.reply.result()] * 2]
 
 
 async def test_a_tenants_huge_requests_cross_one_at_a_time_and_hold_up_nothing_else(pair):

@@ -1,19 +1,21 @@
-"""What a connection may cost outside a handler, where nobody knows its tenant yet.
+"""What a connection may cost outside a handler: reading a request's head, and closing.
 
-aiohttp has no option for any of this, so its protocol is extended, protected attributes and all.
+aiohttp has no option for most of this, so its protocol is extended, protected attributes and all.
 """
 
 import asyncio
-from typing import Any
+from functools import partial
+from typing import Any, cast
 
 from aiohttp import StreamReader, web
 
-from stoker.timeshare import TimeShare, Turn
+from stoker.timeshare import TimeShare
 
 HEAD_BYTES_MAX = 32 << 10
 """Of a request's line and headers, while they are unfinished."""
 READ_AHEAD_BYTES = 32 << 10
 """aiohttp stops reading a body that waits once it holds twice this, or 2,048 chunks."""
+READ_BYTES = 2 * READ_AHEAD_BYTES
 PIPELINED_MAX = 2
 """Nothing more is read while this many requests wait behind the one in progress."""
 
@@ -23,8 +25,10 @@ _TOO_LARGE = (
 ) % (HEAD_BYTES_MAX >> 10)
 
 
-class Connection(web.RequestHandler):
-    def __init__(self, server: web.Server, timeshare: TimeShare, **options: Any) -> None:
+class Requests(web.RequestHandler):
+    """The requests of one connection."""
+
+    def __init__(self, server: web.Server, **options: Any) -> None:
         super().__init__(
             server,
             loop=asyncio.get_running_loop(),
@@ -35,16 +39,22 @@ class Connection(web.RequestHandler):
             **options,
         )
         self._max_msg_queue_size, self._msg_queue_resume_size = PIPELINED_MAX, PIPELINED_MAX - 1
-        self._timeshare = timeshare
         self._last_body: StreamReader | None = None
         self._head_bytes = 0
+        self.tenant = ""
+        """Whose the last request was."""
+
+    @property
+    def awaits_head(self) -> bool:
+        in_body = self._last_body is not None and not self._last_body.is_eof()
+        return not in_body and len(self._messages) < PIPELINED_MAX
 
     def data_received(self, data: bytes) -> None:
-        requests, in_head = self._request_count, not self._last_body or self._last_body.is_eof()
+        requests, awaited_head = self._request_count, self.awaits_head
         super().data_received(data)
         if self._request_count != requests:
             self._last_body, self._head_bytes = self._messages[-1][1], 0
-        elif in_head and len(self._messages) < PIPELINED_MAX:
+        elif awaited_head:
             self._head_bytes += len(data)
             if self._head_bytes > HEAD_BYTES_MAX and self.transport:
                 if not self._request_in_progress:
@@ -52,8 +62,59 @@ class Connection(web.RequestHandler):
                 self.force_close()
 
     def connection_lost(self, exc: BaseException | None) -> None:
-        """A client that dies with thousands of streams open loses them all at once."""
-        lost, turn = super().connection_lost, Turn()
-        self._last_body = None
-        turn.add_done_callback(lambda _: lost(exc))
-        self._timeshare.wake("/closing", [turn])
+        self._last_body = None  # It refers back to this.
+        super().connection_lost(exc)
+
+
+class Connection(asyncio.BufferedProtocol):
+    """Reads in small pieces. When thousands of connections send or close at once, it passes them
+    on a few in each turn of the loop."""
+
+    def __init__(
+        self, server: web.Server, timeshare: TimeShare, buffer: memoryview, **options: Any
+    ) -> None:
+        """All of a server's connections share one `buffer`, of `READ_BYTES`."""
+        self._buffer = buffer
+        self._requests = Requests(server, **options)
+        self._timeshare = timeshare
+        self._held = b""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._requests.connection_made(transport)
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._buffer[: HEAD_BYTES_MAX // 2] if self._requests.awaits_head else self._buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        requests, data = self._requests, bytes(self._buffer[:nbytes])
+        if not self._held:
+            if not requests.awaits_head:
+                requests.data_received(data)
+                return
+            if self._timeshare.try_call(self._queue, partial(requests.data_received, data)):
+                return
+            self._timeshare.call_later(self._queue, self._release)
+        self._held += data
+        self._transport.pause_reading()
+
+    def _release(self) -> None:
+        data, self._held = self._held, b""
+        if not self._transport.is_closing():
+            self._transport.resume_reading()
+            self._requests.data_received(data)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        lost = partial(self._requests.connection_lost, exc)
+        if not self._timeshare.try_call("/closing", lost):
+            self._timeshare.call_later("/closing", lost)
+
+    def pause_writing(self) -> None:
+        self._requests.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._requests.resume_writing()
+
+    @property
+    def _queue(self) -> str:
+        return f"{self._requests.tenant}/heads"

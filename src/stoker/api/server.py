@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, closing, suppress
 from functools import cache, partial
 from importlib.resources import files
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, cast
 
 import msgspec
 from aiohttp import web
@@ -21,7 +21,7 @@ from aiohttp.typedefs import Handler
 from stoker.api import openapi
 from stoker.api.access import CALLER, Access
 from stoker.api.budget import Budget
-from stoker.api.connections import Connection
+from stoker.api.connections import READ_BYTES, Connection, Requests
 from stoker.api.exchange import (
     PARSERS,
     ROOM,
@@ -96,6 +96,7 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
     with suppress(StokerError):
         caller = request[CALLER] = request.app[_ACCESS].identify(request)
         tenant = f"{caller.tenant}/probes" if request.path in _OPEN_TO_ALL else caller.tenant
+    cast(Requests, request.protocol).tenant = tenant
     request[ROOM] = request.app[_BUDGET].room(tenant)
     return await request.app[_TIMESHARE].run(tenant, _handle(request, handler))
 
@@ -272,6 +273,7 @@ async def _listen(ctx: NodeContext, runner: web.AppRunner) -> asyncio.Server:
         Connection,
         runner.server,
         runner.app[_TIMESHARE],
+        memoryview(bytearray(READ_BYTES)),
         logger=log,
         access_log=None,
         keepalive_timeout=IDLE_CONNECTION_S,

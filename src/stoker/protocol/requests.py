@@ -262,6 +262,8 @@ class Told(Wire):
     message: str = ""
     retry_after_s: float = 0.0
     ticket: str = ""
+    large: SessionStatus | Events | None = None
+    """In place of `reply`, which would cost each end one more copy of it."""
 
 
 class Chase(Wire):

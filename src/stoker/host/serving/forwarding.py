@@ -29,6 +29,7 @@ HUGE_BYTES = 2 * MIB
 LARGE_IN_FLIGHT_MAX = 16
 """A tenant may have this many large requests out at one host, and one that is huge. Large messages
 cross a connection one after another, so more would only delay other tenants' and fill memory."""
+REST_MAX_S = 0.5
 CHASED_BYTES = 2 * MIB
 """A chase overtakes a large message, so one is lost only if it is still missing after one more
 chase for each of these."""
@@ -44,6 +45,12 @@ class _Asked:
     shard: int | None
     answer: asyncio.Future[Told]
     misses_allowed: int
+
+
+@dataclass
+class _Window:
+    places: asyncio.Semaphore
+    last_took_s: float = 0.0
 
 
 @dataclass(slots=True)
@@ -80,7 +87,7 @@ class Forwarder:
         self._serving: set[int] = set()
         self._polls: defaultdict[str, dict[int, asyncio.Timeout]] = defaultdict(dict)
         """The long polls being served, by their asker's address and their id."""
-        self._windows: WeakValueDictionary[Hashable, asyncio.Semaphore] = WeakValueDictionary()
+        self._windows: WeakValueDictionary[Hashable, _Window] = WeakValueDictionary()
         # The loop's clock stands still within a turn, but keeps a simulation repeatable.
         self._timeshare = TimeShare(asyncio.get_running_loop().time, least_s=STRETCH_S)
         self._moves = Counter[int | None]()
@@ -90,12 +97,20 @@ class Forwarder:
             return await self._ask(address, request, shard, 0)
         assert isinstance(request, rq.SessionRequest)
         huge = size > HUGE_BYTES
-        window = asyncio.Semaphore(1 if huge else LARGE_IN_FLIGHT_MAX)
-        moves = self._moves[shard]
-        async with self._windows.setdefault((address, request.tenant, huge), window):
+        window = _Window(asyncio.Semaphore(1 if huge else LARGE_IN_FLIGHT_MAX))
+        window = self._windows.setdefault((address, request.tenant, huge), window)
+        moves, now = self._moves[shard], asyncio.get_running_loop().time
+        async with window.places:
+            if huge and window.last_took_s:
+                # Copying it stops both hosts, so one that had to queue lets them catch up first.
+                await asyncio.sleep(min(window.last_took_s, REST_MAX_S))
             if self._moves[shard] != moves:
                 raise ShardMoved(f"shard {shard} has moved")
-            return await self._ask(address, request, shard, 1 + size // CHASED_BYTES)
+            began_s = now()
+            try:
+                return await self._ask(address, request, shard, 1 + size // CHASED_BYTES)
+            finally:
+                window.last_took_s = now() - began_s
 
     async def _ask(
         self, address: str, request: Request, shard: int | None, misses_allowed: int
@@ -115,7 +130,7 @@ class Forwarder:
             raise Refused(told.message, told.retry_after_s, told.ticket)
         if told.code:
             raise error_for(told.code, told.message)
-        reply: Reply = _decode_reply(told.reply)
+        reply: Reply = told.large or _decode_reply(told.reply)
         return reply
 
     def chase(self, beats: Mapping[str, int], stalled: bool) -> int:
@@ -179,7 +194,7 @@ class Forwarder:
     async def _answer(self, address: str, ask: Ask, serve: Serve) -> None:
         id = ask.id
         try:
-            told = Told(id, msgspec.msgpack.encode(await self._serve(address, ask, serve)))
+            told = _told(ask, await self._serve(address, ask, serve))
         except Refused as refusal:
             told = Told(id, b"", refusal.code, str(refusal), refusal.retry_after_s, refusal.ticket)
         except StokerError as error:
@@ -192,20 +207,27 @@ class Forwarder:
 
     async def _serve(self, address: str, ask: Ask, serve: Serve) -> Reply:
         request = ask.request
-        if isinstance(request, rq.Describe | rq.ReadEvents) and request.wait_s:
-            try:
-                async with asyncio.timeout(None) as self._polls[address][ask.id]:
-                    reply = await serve(request)
-            except TimeoutError:
-                raise ShardMoved("the poll was given up") from None
-            finally:
-                self._polls[address].pop(ask.id, None)
-        else:
-            reply = await serve(request)
-        limit = request.reply_bytes_max if isinstance(request, rq.SessionRequest) else None
-        if limit is not None and (size := rq.value_bytes(reply)) > limit:
-            return rq.Oversize(size)
-        return reply
+        if not isinstance(request, rq.Describe | rq.ReadEvents) or not request.wait_s:
+            return await serve(request)
+        try:
+            async with asyncio.timeout(None) as self._polls[address][ask.id]:
+                return await serve(request)
+        except TimeoutError:
+            raise ShardMoved("the poll was given up") from None
+        finally:
+            self._polls[address].pop(ask.id, None)
+
+
+def _told(ask: Ask, reply: Reply) -> Told:
+    if isinstance(ask.request, rq.SessionRequest) and isinstance(
+        reply, rq.SessionStatus | rq.Events
+    ):
+        size, limit = rq.value_bytes(reply), ask.request.reply_bytes_max
+        if limit is not None and size > limit:
+            reply = rq.Oversize(size)
+        elif size > LARGE_BYTES:
+            return Told(ask.id, b"", large=reply)
+    return Told(ask.id, msgspec.msgpack.encode(reply))
 
 
 def _bytes_moved(request: Request) -> int:
