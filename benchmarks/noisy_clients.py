@@ -150,7 +150,7 @@ def make_noise(case, urls):
 
 async def measure(cluster, clients, sessions, case, seconds):
     took_ms, peak_mb = [], 0
-    hosts = [psutil.Process(pid) for pid in cluster.pids("host-0", "host-1")]
+    hosts = [psutil.Process(cluster.pids(name)[0]) for name in ("host-0", "host-1")]
 
     async def takeovers():
         return sum(h.counters.get("takeovers", 0) for h in (await clients["ops"].stats()).hosts)
