@@ -8,7 +8,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stoker.api.checks import QUICK_MARKS_MAX, check_value
+from stoker.api.checks import ITEM_BYTES, QUICK_BYTES_MAX, check_value
 from stoker.client import AsyncClient
 from stoker.errors import BadRequest, Conflict
 
@@ -28,7 +28,7 @@ REFUSED = {
 }
 
 
-@pytest.mark.parametrize("padding", [0, QUICK_MARKS_MAX + 1])
+@pytest.mark.parametrize("padding", [0, QUICK_BYTES_MAX // ITEM_BYTES])
 async def test_what_a_parser_would_change_is_refused_with_its_cause(http, padding):
     await http.put("/v1/sessions/s", json={"agent": "echo"})
     for value, cause in REFUSED.items():

@@ -171,7 +171,7 @@ async def test_a_poll_ends_on_time_behind_a_longer_one(rig, http, until):
 SLOW_TO_PARSE = {
     "rows": [{"id": n, "tags": ["a"]} for n in range(5000)],
     "lists": [[[[]]]] * 5000,
-    "text": "é" * 300_000,
+    "text": "é" * MIB,
 }
 
 

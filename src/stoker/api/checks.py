@@ -14,9 +14,10 @@ PAGE_SESSIONS_MAX = 5000
 WAIT_MAX_S = 60.0
 NAME_PATTERN = rf"[A-Za-z0-9._:@-]{{1,{NAME_CHARS_MAX}}}"
 
-QUICK_BYTES_MAX = 512 << 10
-QUICK_MARKS_MAX = 8192
-"""Commas, brackets and escapes. Within both, JSON takes a few milliseconds at most to parse."""
+QUICK_BYTES_MAX = 2 * MIB
+"""Plain text of this length takes about 5 ms to check."""
+ESCAPE_BYTES, ITEM_BYTES = 8, 256
+"""An escape, and a comma or a bracket, take about as long as this much plain text."""
 
 _NAME = re.compile(NAME_PATTERN)
 _ALL_BUT_STRUCTURE = bytes(set(range(256)) - set(b'"[]{}'))
@@ -54,7 +55,8 @@ def too_large(what: str) -> TooLarge:
 def is_quick_to_parse(json: bytes) -> bool:
     if len(json) > QUICK_BYTES_MAX:
         return False
-    return len(json) - len(json.translate(None, b",[{\\")) <= QUICK_MARKS_MAX
+    items = len(json) - len(json.translate(None, b",[{"))
+    return len(json) + ESCAPE_BYTES * json.count(b"\\") + ITEM_BYTES * items <= QUICK_BYTES_MAX
 
 
 def check_message(body: bytes) -> bytes:

@@ -25,7 +25,7 @@ from stoker.limits import MIB
 
 WORKERS_MAX = 4
 """A tenant uses one at a time, so it takes this many tenants to make another wait."""
-IDLE_S = 60.0
+IDLE_S = 600.0
 """An unused worker ends after this long."""
 
 _LENGTH = struct.Struct("!I")
