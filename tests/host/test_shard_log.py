@@ -1,15 +1,22 @@
 """The log's commits, applied to a ledger, read back as exactly the records that were confirmed."""
 
+import asyncio
+from collections import Counter
+from functools import partial
+from itertools import pairwise
 from random import Random
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stoker.host.storage import chunks
-from stoker.host.storage.log import PIECE_BYTES, Chore, ShardLog
+from stoker.host.storage.committer import Committer
+from stoker.host.storage.log import BULK_BYTES, PIECE_BYTES, Chore, ShardLog
 from stoker.host.storage.records import Head, Posted, Rebound, head_key, log_key, log_prefix
 from stoker.ledger.interface import Put, Range
 from stoker.ledger.memory import MemoryLedger
+from stoker.net.beat import Beat
 from stoker.protocol import stored
 from stoker.protocol.bindings import Binding, binding_key
 
@@ -92,3 +99,90 @@ def test_a_late_copy_does_nothing_even_once_its_log_key_is_trimmed():
     commit(ledger, log)
     assert not ledger.scan(Range.key(log_key(0, late.seq)))
     assert not ledger.apply(late.guards, late.writes, []).ok
+
+
+def large(seed, pieces):
+    return Posted("large", Random(seed).randbytes(pieces * PIECE_BYTES))
+
+
+BACKLOGS = {
+    "large": lambda: [large(0, 20)],
+    "medium": lambda: [Posted("m", Random(n).randbytes(PIECE_BYTES // 2)) for n in range(40)],
+    "tiny": lambda: [Posted(str(n), b"") for n in range(5000)],
+}
+
+
+@pytest.mark.parametrize("sessions", [1, 5])
+@pytest.mark.parametrize("kind", BACKLOGS)
+def test_a_light_session_is_in_the_next_commit_whatever_others_have_waiting(kind, sessions):
+    ledger, confirmed, passed = MemoryLedger(), [], []
+    log, backlog = take(ledger, Head(1, "a", 1), confirmed), BACKLOGS[kind]()
+    for number in range(sessions):
+        for record in backlog:
+            log.append((f"heavy{number}", record))
+    for number in range(10):
+        log.append(item := ("light", Posted(str(number), b"1")))
+        log.barrier(lambda: passed.append(True), "light")
+        assert log.next_commit().size < 3 * PIECE_BYTES
+        assert len(log.next_commit().batch.items) < 256
+        commit(ledger, log)
+        assert item in confirmed and len(passed) == number + 1 and log.pending
+    while log.pending:
+        commit(ledger, log)
+    assert [record for id, record in confirmed if id == "heavy0"] == backlog
+
+
+@settings(max_examples=150, deadline=None, derandomize=True)
+@given(st.lists(st.tuples(st.sampled_from("abc"), ACTIONS, st.booleans()), max_size=40))
+def test_each_session_keeps_its_order_and_its_barriers(actions):
+    ledger, confirmed, sent, waiting = MemoryLedger(), [], [], []
+    log = take(ledger, Head(1, "a", 1), confirmed)
+
+    def of(id, items):
+        return [item for item in items if item[0] == id]
+
+    def check(id, count):
+        waiting.pop()
+        assert len(of(id, confirmed)) >= count
+
+    for number, (id, action, has_room) in enumerate(actions):
+        if action == "barrier":
+            waiting.append(id)
+            log.barrier(partial(check, id, len(of(id, sent))), id)
+        elif isinstance(action, str):
+            log.next_commit(BULK_BYTES * has_room)
+            commit(ledger, log)
+            # What is left after any trim that the folder may make now must still be whole.
+            ledger.apply([], [Range(log_prefix(0), log_key(0, log.trimmable + 1))])
+        else:
+            sent.append((id, Posted(str(number), Random(0).randbytes(action))))
+            log.append(sent[-1])
+    trimmed = len(confirmed)
+    while log.pending:
+        commit(ledger, log)
+    assert not waiting and all(of(id, confirmed) == of(id, sent) for id in "abc")
+    found = ledger.scan(Range.prefix(log_prefix(0)))
+    read = [item for _, items in chunks.read_log(found) for item in items]
+    assert len(read) >= len(confirmed) - trimmed and read == confirmed[len(confirmed) - len(read) :]
+
+
+async def test_shards_take_turns_with_a_transactions_room_for_bulk():
+    ledger, confirmed, sizes, done = MemoryLedger(), [], [], asyncio.Event()
+
+    def after_commit():
+        sizes.append(ledger.used_bytes)
+        for log in logs[2:]:
+            log.append(("chatty", Posted("m", b"1")))
+        if sum(id == "heavy" for id, _ in confirmed) == len(logs):
+            done.set()
+
+    committer, logs = Committer(ledger, Counter(), Beat(0.01), lambda: 0, after_commit), []
+    for shard in range(4):
+        ledger.apply([], [Put(head_key(shard), stored.encode(Head(1, "a", 1)))])
+        logs.append(ShardLog(shard, Head(1, "a", 1), committer.wake))
+        logs[-1].on_items = confirmed.extend
+        logs[-1].append(("heavy", large(shard, 5)))
+    running = asyncio.create_task(committer.run())
+    await done.wait()
+    running.cancel()
+    assert len(sizes) < 30 and max(b - a for a, b in pairwise(sizes)) < 2.1 * PIECE_BYTES

@@ -277,6 +277,28 @@ async def test_a_ledger_full_of_live_data_gets_a_larger_quota_one_member_at_a_ti
     await until(a_client_with_the_old_file_knows)
 
 
+@pytest.mark.parametrize("count", [1, 3])
+async def test_a_ledger_full_of_live_data_says_so_and_makes_room_for_deleting(
+    make_members, until, count
+):
+    group = make_members(count, quota_bytes=16 << 20)
+    await group.bring_up()
+    await group.write(5)
+
+    async def full_for_good():
+        try:
+            await group.client.txn([], [Put(b"live/" + os.urandom(8), bytes(900_000))])
+        except LedgerUnavailable as error:
+            sizes = [each.db_size_in_use for each in await group.client.statuses() if each]
+            return error.full and max(sizes, default=0) > 19 << 20
+
+    await until(full_for_good, 120)
+    deletion = [Range.prefix(b"live/"), Put(b"head", b"as every write of a host has")]
+    await patiently(lambda: group.client.txn([], deletion), 120)
+    await group.write(5)
+    assert await group.read() == group.confirmed
+
+
 async def test_members_speak_only_to_holders_of_a_certificate(make_members):
     trio = make_members(3, credentials.secure)
     await trio.bring_up()

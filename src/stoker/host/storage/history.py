@@ -1,6 +1,8 @@
 """A session's durable state: what its committed records add up to."""
 
 from contextlib import suppress
+from itertools import chain
+from operator import attrgetter
 
 import msgspec
 from msgspec import Struct
@@ -22,6 +24,9 @@ from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Status
 
 RECORD_BYTES = 96
 """What a record is taken to weigh besides its values."""
+LONG_JOURNAL = 50_000
+"""Emptying more entries would hold the event loop, so their memory waits for the next fold."""
+_VALUE, _STATE = attrgetter("value"), attrgetter("state")
 
 
 def weight(record: Record) -> int:
@@ -132,9 +137,13 @@ class History(Struct):
 
     def _forget(self, agent: str) -> list[Entry]:
         journal = self.journals.pop(agent, [])
-        for entry in journal:
-            self.size -= weight(entry)
-            entry.value, entry.state = b"", None  # The log's tail may name it for minutes yet.
+        if len(journal) > LONG_JOURNAL:
+            values = chain(map(_VALUE, journal), filter(None, map(_STATE, journal)))
+            self.size -= RECORD_BYTES * len(journal) + sum(map(len, values))
+        else:
+            for entry in journal:
+                self.size -= weight(entry)
+                entry.value, entry.state = b"", None  # The log's tail may name it for minutes yet.
         if restart := self.restarts.pop(agent, None):
             self.size -= weight(restart)
         return journal

@@ -102,9 +102,10 @@ def _history_fields(fields: dict[str, Any]) -> Iterator[bytes]:
     yield _members(fields | {"size": size + sum(weight(record) for record in ends if record)})
 
 
-def _decoding(members: list[Raw], kind: Any) -> Sliced[list[Any]]:
+def _decoding(array: bytearray | Raw, kind: Any) -> Sliced[list[Any]]:
+    """Finding where the members begin is not sliced. It takes about 0.1 s for a million."""
     values: list[Any] = []
-    for run, size in slices(members, _weigh_bytes):
+    for run, size in slices(packing.decode(array, list[Raw]), _weigh_bytes):
         values += packing.decode(packing.encode(run), list[kind])
         yield size
     return values
@@ -113,7 +114,7 @@ def _decoding(members: list[Raw], kind: Any) -> Sliced[list[Any]]:
 def decoding_records(data: bytearray) -> Sliced[list[Record]]:
     if len(data) <= packing.SLICE_BYTES:
         return packing.decode(data, list[Record])
-    return (yield from _decoding(packing.decode(data, list[Raw]), Record))
+    return (yield from _decoding(data, Record))
 
 
 def decoding_history(data: bytearray) -> Sliced[History]:
@@ -123,8 +124,10 @@ def decoding_history(data: bytearray) -> Sliced[History]:
     journals, events, inbox = (fields.pop(name) for name in ("journals", "events", "inbox"))
     yield packing.SLICE_BYTES
     history = packing.decode(packing.encode(fields), History)
-    for agent, journal in packing.decode(journals, dict[str, Raw]).items():
-        history.journals[agent] = yield from _decoding(packing.decode(journal, list[Raw]), Entry)
-    history.events = yield from _decoding(packing.decode(events, list[Raw]), tuple[float, bytes])
-    history.inbox = yield from _decoding(packing.decode(inbox, list[Raw]), bytes)
+    by_agent = packing.decode(journals, dict[str, Raw])
+    yield packing.SLICE_BYTES
+    for agent, journal in by_agent.items():
+        history.journals[agent] = yield from _decoding(journal, Entry)
+    history.events = yield from _decoding(events, tuple[float, bytes])
+    history.inbox = yield from _decoding(inbox, bytes)
     return history

@@ -39,9 +39,11 @@ _GO = {
 }
 
 
-def hard_quota_bytes(ledger: LedgerConfig) -> int:
-    """etcd refuses even our deletes at its quota, so it gets more than hosts are told of."""
-    return ledger.quota_bytes * 5 // 4
+def hard_quota_bytes(ledger: LedgerConfig, data: Path) -> int:
+    """etcd refuses even our deletes at its quota. So it gets more than hosts are told of, and more
+    than its file holds as it starts."""
+    file = data / "member/snap/db"
+    return max(ledger.quota_bytes, file.stat().st_size if file.exists() else 0) * 5 // 4
 
 
 def url(address: str, tls: TlsConfig | None) -> str:
@@ -69,7 +71,7 @@ def etcd_command(
         f"--initial-advertise-peer-urls={url(member.peer, tls)}",
         f"--initial-cluster={','.join(f'{name}={peer}' for name, peer in peers.items())}",
         f"--initial-cluster-state={'existing' if joining else 'new'}",
-        f"--quota-backend-bytes={hard_quota_bytes(ledger)}",
+        f"--quota-backend-bytes={hard_quota_bytes(ledger, data)}",
         f"--log-level={'info' if log.isEnabledFor(logging.DEBUG) else 'error'}",
         *_TUNING,
     ]

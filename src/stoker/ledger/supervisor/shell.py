@@ -186,7 +186,8 @@ class Supervisor:
         try:
             async with asyncio.TaskGroup() as tasks:
                 upkeep = Upkeep(self._ledger, membership.ledger, membership.own, self._folder.data)
-                chores = self._tend(membership, upkeep), upkeep.keep_compacting(), self._shred()
+                tending = self._tend(membership, upkeep, etcd)
+                chores = tending, upkeep.keep_compacting(), self._shred()
                 running = [tasks.create_task(chore) for chore in chores]
                 running.append(tasks.create_task(self._stamp_disk(version, membership)))
                 telling_time = keep_telling_time(membership.ledger, self._member.name)
@@ -220,7 +221,9 @@ class Supervisor:
                 shredder.step()
                 await asyncio.sleep(_UPKEEP_S)
 
-    async def _tend(self, membership: Membership, upkeep: Upkeep) -> None:
+    async def _tend(
+        self, membership: Membership, upkeep: Upkeep, etcd: asyncio.subprocess.Process
+    ) -> None:
         while True:
             # etcd answers only once it has committed its own arrival.
             status = await membership.own.status()
@@ -240,6 +243,9 @@ class Supervisor:
                 await membership.record(index)
             except LedgerUnavailable as error:
                 log.debug("upkeep failed", extra={"cause": str(error)})
+            if await upkeep.needs_restart(self._ledger.members.index(self._member)):
+                log.warning("the ledger is full: restarting etcd with room to delete")
+                return await _stop(etcd)
             await asyncio.sleep(_UPKEEP_S)
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import shutil
 from pathlib import Path
 
 from stoker.config import LedgerConfig
@@ -21,6 +22,8 @@ _HOLD_S = 30.0
 _TIMEOUT_S = 5.0
 _CHORE_TIMEOUT_S = 600.0
 _PADDING_AT_ONCE = 64
+_STUCK_STEPS = 5
+"""How long compaction gets to make room, and how far apart members then restart."""
 
 
 class Padding:
@@ -56,13 +59,14 @@ class Upkeep:
 
     def __init__(self, config: LedgerConfig, ledger: EtcdLedger, own: Channel, data: Path) -> None:
         self._quota_bytes = config.quota_bytes
-        self._roomy_bytes = hard_quota_bytes(config) * 19 // 20
+        self._roomy_bytes = hard_quota_bytes(config, data) * 19 // 20
         self._ledger = ledger
         self._own = own
         self._data = data
         self._padding = Padding()
         self._leading = self._tight = self._full = False
         self._hold = (0, 0.0)
+        self._stuck_steps = 0
         self._used_bytes = self._compacted_bytes = 0
 
     async def step(self, status: pb.StatusResponse) -> None:
@@ -74,6 +78,9 @@ class Upkeep:
         # While the file is being copied to a member, what a pass frees still counts as in use.
         self._compacted_bytes = min(self._compacted_bytes, self._used_bytes)
         self._tight = full or status.db_size_in_use > self._quota_bytes * 2 // 3
+        # The alarm comes and goes once some members have more room than others.
+        stuck = (full or self._stuck_steps) and status.db_size_in_use >= self._roomy_bytes
+        self._stuck_steps = self._stuck_steps + 1 if stuck else 0
         # Freed pages are reused, so this is worth its pause only when writes have stopped anyway.
         if full and status.db_size_in_use < self._roomy_bytes <= status.db_size:
             log.warning("the ledger is full: defragmenting", extra={"bytes": status.db_size})
@@ -85,6 +92,15 @@ class Upkeep:
             await self._pad()
         if leading and await self._own.look_up(QUOTA_KEY, 0) != self._quota_bytes:
             await self._ledger.txn([], [Put(QUOTA_KEY, stored.encode(self._quota_bytes))])
+
+    async def needs_restart(self, position: int) -> bool:
+        """Whether live data has filled this member's file, so that nothing can even be deleted
+        until it starts again with a higher limit. `position` is its place among the members."""
+        if self._stuck_steps < _STUCK_STEPS * (position + 1):
+            return False
+        has_space = shutil.disk_usage(self._data).free > self._used_bytes // 2
+        statuses = await self._ledger.statuses()
+        return has_space and all(status and not status.is_learner for status in statuses)
 
     async def _pad(self) -> None:
         nothing = pb.DeleteRequest(key=NO_WRITE.start)
@@ -123,7 +139,8 @@ class Upkeep:
         sizes = [status.db_size for status in await self._ledger.statuses() if status]
         if max(sizes, default=0) >= self._roomy_bytes:
             log.error(
-                "the ledger is full. If this lasts, raise quota_bytes and restart each member"
+                "the ledger is full. Its members will restart with more room, if all are up and "
+                "have the disk space. Then delete sessions, or raise quota_bytes"
             )
             await self._recount()
             return

@@ -1,0 +1,69 @@
+"""Format 1's long histories and records in pieces open whole, and its rows age from the upgrade.
+
+Release 0.3.0 wrote `long-1.json` by running this file, with small pieces to keep it short.
+"""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+import stoker
+from stoker import sim
+from tests.formats.app import app
+from tests.formats.test_old_ledgers import cluster, record, restarted
+from tests.host.rig import reach, turn
+
+TEXTS = [f"{n} " + "a long message " * 10_000 for n in range(4)]
+
+
+async def fill(client):
+    talker = await client.open("talker", id="long")
+    await (await client.open("patient", {"seconds": 0}, id="done")).result()
+    for text, pause_s in zip(TEXTS, (0, 100, 100, 0), strict=True):
+        await turn(talker, text)
+        await asyncio.sleep(pause_s)
+
+
+async def talk_on():
+    async with restarted("long-1.json", app) as client:
+        talker = client.session("long")
+        await talker.send("more")
+        await talker.send("bye")
+        said = enumerate([*TEXTS, "more"], 1)
+        expected = [[0, n + 1, f"{2 * n}:{text[:20]}"] for n, text in said]
+        assert [event.value async for event in talker.events()] == expected
+
+
+async def expire():
+    """The rows are dated over 200 s ago, and are kept for 200 s more."""
+
+    def brief(served, seed):
+        c = cluster(served, seed)
+        c.config.retention_s = c.config.idle_expiry_s = 200
+        return c
+
+    async def gone():
+        return "done" not in [status.id for status in await client.list()]
+
+    with patch("tests.formats.test_old_ledgers.cluster", brief):
+        async with restarted("long-1.json", app) as client:
+            await asyncio.sleep(190)
+            states = {status.id: status.state for status in await client.list()}
+            assert states == {"done": "done", "long": "waiting"}
+            await reach(gone, within_s=100)
+            with pytest.raises(stoker.NotFound):
+                await client.session("done").status()
+
+
+@pytest.mark.parametrize("story", [talk_on, expire])
+def test_what_format_1_stored(story):
+    sim.run(story())
+
+
+if __name__ == "__main__":
+    with (
+        patch("stoker.host.storage.log.PIECE_BYTES", 150),
+        patch("stoker.host.storage.chunks.PIECE_BYTES", 150),
+    ):
+        sim.run(record("long-1.json", app, fill))
