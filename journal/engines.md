@@ -114,6 +114,8 @@ stopped by `ptrace`, `/health` went on saying "ok". The adapter called the serve
 
 ### Left
 
+`whole-replies.md` and `hung-requests.md` have since replaced the two designs above, and dealt with the last two of these.
+
 - A paused engine costs its requests about 6 s: 1 s of silence, and the probe's 5 s. A shorter probe would give up every request of a
   server whose front is merely busy.
 - An engine's `Retry-After` is not read. Each refused step tries again about once a second.

@@ -1,0 +1,62 @@
+# Servers and requests that hang
+
+## The problem
+
+With the default adapter, a server that hung behind a working `/v1/models` held its calls for ever, and `status` said nothing. With the others it held
+them for two minutes. One request that hung in a working server was never noticed, and two of them stopped a pool of two slots.
+
+The difficulty is that an unstreamed reply of ten minutes is as silent as a hang. 0.3.0 waited two minutes because its verdict aborted
+every request on the server, and a wrong verdict was that costly.
+
+## Copy, or abort
+
+If acting on a guess does no harm, the guess can come early. So a silent request is left running and copied. Both ways were built with the same
+timers, and `experiments/hung_requests/abort.py` has the loser. These are simulated seconds on one server that has no history:
+
+| The request | copy | abort and send again |
+|---|---|---|
+| needs 0.3 s, and hangs once | 21 | 21 |
+| needs 45 s, and hangs once | 105 | 105 |
+| needs 45 s | 45 | 105 |
+| needs 150 s | 150 | 290 |
+| needs 600 s | 600 | 1,220 |
+
+Copies cost about as many requests as aborts (2, 4 and 5 against 3, 4 and 6 in the last three rows), and delay nothing. Each server then waits three times as long as
+its longest recent reply, so only a record is copied.
+
+| Other option | Why not |
+|---|---|
+| A default timeout | Any value fails some honest request, or is too long to help |
+| Stream every request, to see its progress | The adapter's CPU for an 80 KB call is about 280 us streamed and 80 us whole. vLLM also hides aborts in streams, and queues and hidden reasoning are silent anyway |
+| A new message that asks the host for a second attempt | Not needed. The host already takes the first success of any attempt and ignores a stale attempt's failure, so a copy is offered to a peer as a stale attempt |
+
+## The server as a whole
+
+Copies are limited, so they cannot empty a hung server's queue. A server that gives no sign of work therefore stops reporting its load, and hosts
+send its steps elsewhere. Its requests keep running, and their replies count. `engines.md` rejected a one-token request as the sign, because it queues behind full
+slots. That mattered while a false verdict aborted work, and it is the only sign that the standard API has.
+
+Each of these rules answers a case in `tests/control/test_stalls.py`:
+
+| Case | Rule |
+|---|---|
+| The only server is busy with one long reply | The last server never leaves, or new sessions would be refused |
+| A new fleet is full of long replies, so every server is silent | A server leaves only for a peer that has no queue |
+| The server gives signs, and hangs every real request | Two requests lost to copies, with no reply between, take it out for 30 s |
+| The hung request holds the server's only real slot, so copies wait behind it | Abort after five minutes with no sign, and double that each time |
+| The server answers no probe while it generates | 0.3.0 aborted each long request after 6 s, for ever. Now only the first such probe aborts |
+| A request hangs on every attempt | It gives up its slot at its second copy |
+
+## Wrong guesses
+
+- Copies first went to a peer and to the same server by turns. With two hung servers of three, both giving signs, the slowest call took 140 simulated seconds.
+  Trying each peer first brought it under 75.
+- A rate-limited server was first going to stop reporting, as a stuck one does. Hosts would then have recalled its running requests, and a hosted API would bill
+  them twice. It now reports `refusing`.
+- Each refused step made the controller probe the server, up to ten times a second during its `Retry-After`. Probes now wait too.
+
+## Left
+
+- A request that hangs on every attempt never fails by itself. No limit was found that a slow CPU server could not honestly pass.
+- Waits are learned for each server and not for each kind of request, so one long reply slows the detection of a hung short one for 10 to 20 minutes.
+- A gateway stream that hangs after some text ends with an error if its copy says something else.
