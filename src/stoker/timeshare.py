@@ -33,7 +33,7 @@ class Turn(asyncio.Future[None]):
 
 @dataclass(slots=True, eq=False)
 class _Account:
-    credit_s: float = SLICE_S
+    credit_s: float
     mean_stretch_s: float = REQUEST_S
     queue: deque[Turn] = field(default_factory=deque)
 
@@ -47,11 +47,17 @@ class _Account:
 
 
 class TimeShare:
-    def __init__(self, clock: Callable[[], float] = perf_counter, least_s: float = 1e-6) -> None:
+    def __init__(
+        self,
+        clock: Callable[[], float] = perf_counter,
+        slice_s: float = SLICE_S,
+        least_s: float = 1e-6,
+    ) -> None:
         """No stretch is charged less than `least_s`, which matters if `clock` is coarse."""
         self._clock = clock
+        self._slice_s = slice_s
         self._least_s = least_s
-        self._accounts = defaultdict[str, _Account](_Account)
+        self._accounts = defaultdict[str, _Account](lambda: _Account(slice_s))
         self._busy: dict[_Account, None] = {}
         """Those with a debt or a queue. While there are any, `_tick` runs in every turn."""
         self._turn_began_s = 0.0
@@ -81,7 +87,7 @@ class TimeShare:
                     return result
                 finally:
                     error, extra_s = None, 0.0
-                    self._charge(account, max(clock() - began_s, self._least_s))
+                    self._charge(account, clock() - began_s)
                 try:
                     yield awaited
                 except (Exception, asyncio.CancelledError) as thrown:
@@ -121,8 +127,10 @@ class TimeShare:
         return turn
 
     def _charge(self, account: _Account, took_s: float) -> None:
+        if took_s < self._least_s:
+            took_s = self._least_s
         self._charged_s += took_s
-        account.mean_stretch_s += (min(took_s, SLICE_S) - account.mean_stretch_s) / 8
+        account.mean_stretch_s += (took_s - account.mean_stretch_s) / 8
         account.credit_s -= took_s
         if account.credit_s <= 0:
             account.credit_s = max(account.credit_s, -DEBT_MAX_S)
@@ -138,7 +146,7 @@ class TimeShare:
         now = self._clock()
         other_work_s = now - self._turn_began_s - self._charged_s
         self._turn_began_s, self._charged_s = now, 0.0
-        slice_s = min(max(SHARE_OF_OTHER_WORK * other_work_s, SLICE_S), SLICE_MAX_S)
+        slice_s = min(max(SHARE_OF_OTHER_WORK * other_work_s, self._slice_s), SLICE_MAX_S)
         slice_s /= len(self._busy)
         for account in self._busy:
             account.credit_s = min(account.credit_s, 0.0) + slice_s

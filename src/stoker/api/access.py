@@ -1,6 +1,7 @@
 """Who is calling, and whether a browser was tricked into it."""
 
 from collections.abc import Mapping
+from functools import lru_cache
 from hashlib import sha256
 from typing import NamedTuple
 
@@ -34,6 +35,14 @@ CALLER = web.RequestKey("caller", Caller)
 """Set on every request that reaches a handler, unless that is open to all."""
 
 
+@lru_cache(maxsize=64)
+def _names_loopback(authority: str) -> bool:
+    try:
+        return is_loopback(URL.build(scheme="http", authority=authority).host or "")
+    except ValueError:
+        raise BadRequest("the Host header is malformed") from None
+
+
 class Access:
     """With no tokens the API is for this machine alone, and whoever reaches it is an operator."""
 
@@ -56,11 +65,7 @@ class Access:
         """
         if self.has_tokens:
             return
-        try:
-            host = URL.build(scheme="http", authority=request.host).host or ""
-        except ValueError:
-            raise BadRequest("the Host header is malformed") from None
-        if not is_loopback(host):
+        if not _names_loopback(request.host):
             raise Forbidden(
                 "without tokens, the Host header must be localhost or a loopback address"
             )

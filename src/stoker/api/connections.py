@@ -92,9 +92,9 @@ class Connection(asyncio.BufferedProtocol):
             if not requests.awaits_head:
                 requests.data_received(data)
                 return
-            if self._timeshare.try_call(self._queue, partial(requests.data_received, data)):
+            if self._timeshare.try_call(requests.tenant, partial(requests.data_received, data)):
                 return
-            self._timeshare.call_later(self._queue, self._release)
+            self._timeshare.call_later(requests.tenant, self._release)
         self._held += data
         self._transport.pause_reading()
 
@@ -114,7 +114,3 @@ class Connection(asyncio.BufferedProtocol):
 
     def resume_writing(self) -> None:
         self._requests.resume_writing()
-
-    @property
-    def _queue(self) -> str:
-        return f"{self._requests.tenant}/heads"

@@ -142,9 +142,13 @@ async def parse(request: web.Request, function: Callable[..., T], body: bytes, *
 
 async def write(request: web.Request, response: web.StreamResponse, *parts: bytes) -> None:
     """Write to a prepared response. Raises `ConnectionError` if the reader is gone or stalls."""
+    size, transport = sum(map(len, parts)), request.transport
+    if size <= FREE_BYTES // 2 and transport and not transport.get_write_buffer_size():
+        await response.write(b"".join(parts))  # This cannot wait, so it needs no timer.
+        return
     room = request[ROOM]
     held = room.size
-    room.hold(max(sum(map(len, parts)), held))
+    room.hold(max(size, held))
     try:
         for number, piece in enumerate(_recut(parts)):
             if number:
@@ -152,8 +156,8 @@ async def write(request: web.Request, response: web.StreamResponse, *parts: byte
             async with room.transferring():
                 await response.write(piece)
     except TimeoutError:
-        if request.transport is not None:
-            request.transport.abort()
+        if transport is not None:
+            transport.abort()
         raise ConnectionResetError("the reader is too slow") from None
     room.hold(held)
 

@@ -192,6 +192,8 @@ async def stream_events(request: web.Request, query: queries.Following) -> web.S
         await response.prepare(request)
         await write(request, response, *bodies.attach_values(encode_frames(batch), values))
         request[ROOM].hold(0)
+        if len(batch) > 1 or values:
+            await asyncio.sleep(0)  # Catching up on an ended session need not wait for anything.
         return following
 
     # Until something is sent, an error can have its own status.

@@ -41,7 +41,7 @@ from stoker.errors import BadRequest, ConfigError, NotFound, StokerError, Unavai
 from stoker.observe import metrics
 from stoker.observe.watch import Watch
 from stoker.protocol.requests import Sessions, Timeline
-from stoker.timeshare import TimeShare
+from stoker.timeshare import SLICE_S, TimeShare
 
 if TYPE_CHECKING:
     from stoker.observe.traces import Traces
@@ -56,6 +56,10 @@ log = logging.getLogger(__name__)
 log.addFilter(_is_our_fault)
 
 IDLE_CONNECTION_S = 75.0
+SLICE_ALONE_S = 0.02
+"""Without tokens there is one caller, and longer turns of the loop cost it less."""
+SLICE_CONNECTIONS_S = 0.003
+"""For requests' heads and for closing. Only a burst should have to wait."""
 
 Mount = Callable[[web.Application, NodeContext, Sessions], None]
 
@@ -92,13 +96,13 @@ _OPEN_TO_ALL = frozenset({"/health", "/ready", "/openapi.json", *_PAGE})
 async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
     """Handle a request on its tenant's share of the host. Strangers have one share between them.
     A tenant's probes have another, so that its own load does not make the host seem dead."""
-    tenant = ""
+    app, tenant = request.app, ""
     with suppress(StokerError):
-        caller = request[CALLER] = request.app[_ACCESS].identify(request)
+        caller = request[CALLER] = app[_ACCESS].identify(request)
         tenant = f"{caller.tenant}/probes" if request.path in _OPEN_TO_ALL else caller.tenant
     cast(Requests, request.protocol).tenant = tenant
-    request[ROOM] = request.app[_BUDGET].room(tenant)
-    return await request.app[_TIMESHARE].run(tenant, _handle(request, handler))
+    request[ROOM] = app[_BUDGET].room(tenant)
+    return await app[_TIMESHARE].run(tenant, _handle(request, handler))
 
 
 async def _handle(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -121,7 +125,7 @@ async def _respond(request: web.Request, handler: Handler) -> web.StreamResponse
         access.check_origin(request)
         if request.path in _OPEN_TO_ALL:
             return await handler(request)
-        caller = request.get(CALLER) or access.identify(request)
+        caller = request[CALLER] if CALLER in request else access.identify(request)
         occupancy = request.app[_OCCUPANCY]
         try:
             occupancy.enter(caller)
@@ -199,10 +203,10 @@ async def _page(request: web.Request) -> web.Response:
 
 def _build(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount]) -> web.Application:
     app = web.Application(middlewares=[_guard])
-    app[_BUDGET] = Budget(ctx.warnings)
-    app[_TIMESHARE] = TimeShare()
-    app[PARSERS] = Parsers()
     app[_ACCESS] = Access(ctx.cluster.tenants)
+    app[_BUDGET] = Budget(ctx.warnings)
+    app[_TIMESHARE] = TimeShare(slice_s=SLICE_S if app[_ACCESS].has_tokens else SLICE_ALONE_S)
+    app[PARSERS] = Parsers()
     app[_OCCUPANCY] = Occupancy(resource.getrlimit(resource.RLIMIT_NOFILE)[0])
     app[_METRICS] = metrics.NodeMetrics(ctx, sessions)
     app.router.add_get("/health", _health)
@@ -272,7 +276,7 @@ async def _listen(ctx: NodeContext, runner: web.AppRunner) -> asyncio.Server:
     accept = partial(
         Connection,
         runner.server,
-        runner.app[_TIMESHARE],
+        TimeShare(slice_s=SLICE_CONNECTIONS_S if runner.app[_ACCESS].has_tokens else SLICE_ALONE_S),
         memoryview(bytearray(READ_BYTES)),
         logger=log,
         access_log=None,
