@@ -16,6 +16,7 @@ from contextlib import suppress
 from functools import partial
 from hashlib import sha256
 from itertools import cycle
+from random import randrange
 from statistics import median, quantiles
 from typing import Any
 
@@ -30,6 +31,7 @@ from stoker.config import ClusterConfig, InstanceConfig, TenantConfig, split_add
 
 app = stoker.App("noisy-clients")
 SIZE = 16_000_000
+NESTED, ROW = b"[" * 50 + b"]" * 50, b'{"id":1,"tags":["a"],"xy":[1,2]}'
 SEND = "PUT /v1/sessions/none/messages/m"
 
 
@@ -59,6 +61,12 @@ async def echo() -> None:
 
 
 @app.agent
+async def sink(value: Any = None) -> None:
+    while True:
+        await stoker.receive(Any)
+
+
+@app.agent
 async def large() -> None:
     await stoker.emit(text(SIZE))
 
@@ -85,7 +93,7 @@ async def repeat(address, request):
         with suppress(OSError, EOFError):
             reader, writer = await asyncio.open_connection(*address, limit=1 << 20)
             while True:
-                writer.write(request)
+                writer.write(request.replace(b"UNIQUE", b"%06d" % randrange(10**6), 1))
                 head = await reader.readuntil(b"\r\n\r\n")
                 await reader.readexactly(int(head.partition(b"Content-Length: ")[2].split()[0]))
 
@@ -102,8 +110,14 @@ async def stall(address, request, leave_after_s=None):
             await asyncio.sleep(leave_after_s or 3600)
 
 
-def opening(value):
-    return message("PUT /v1/sessions/new", b'{"agent":"none","args":{"a":%b}}' % value)
+def opening(value, agent=b"none"):
+    return message(
+        "PUT /v1/sessions/UNIQUE", b'{"agent":"%b","args":{"value":%b}}' % (agent, value)
+    )
+
+
+def sending(value):
+    return message("PUT /v1/sessions/sink/messages/UNIQUE", value)
 
 
 leave = partial(stall, leave_after_s=0.02)
@@ -112,8 +126,8 @@ CASES = {
     "status": lambda: (repeat, 1000, message("GET /v1/sessions/echo")),
     "pipelined": lambda: (repeat, 100, message("GET /nowhere") * 100),
     "stranger": lambda: (repeat, 1000, message("GET /openapi.json", token="unknown")),
-    "nested": lambda: (repeat, 8, message(SEND, filled(b"[" * 50 + b"]" * 50))),
-    "rows": lambda: (repeat, 8, opening(filled(b'{"id":1,"tags":["a"],"xy":[1,2]}'))),
+    "nested": lambda: (repeat, 8, message(SEND, filled(NESTED))),
+    "rows": lambda: (repeat, 8, opening(filled(ROW))),
     "numbers": lambda: (repeat, 8, message(SEND, filled(b"9" * 4000))),
     "small-rows": lambda: (repeat, 200, message(SEND, b"[%b0]" % (b'{"a":1},' * 4000))),
     "text": lambda: (repeat, 32, message(SEND, b'"%b"' % (b"x" * SIZE))),
@@ -135,6 +149,9 @@ CASES = {
     "pollers": lambda: (stall, 8000, message("GET /v1/sessions/echo?wait_s=60")),
     "leavers": lambda: (leave, 200, message("GET /v1/sessions/echo/events?after=9999&wait_s=60")),
     "timelines": lambda: (repeat, 32, message("GET /v1/sessions/wide/timeline")),
+    "sends": lambda: (repeat, 500, sending(b"0")),
+    "nested-sent": lambda: (repeat, 2, sending(filled(NESTED))),
+    "rows-opened": lambda: (repeat, 2, opening(filled(ROW), b"sink")),
     "listings": lambda: (repeat, 200, message("GET /v1/sessions?limit=5000&order=slowest")),
 }
 
@@ -200,13 +217,14 @@ async def main(options):
             clients = {name: stoker.AsyncClient(cluster.urls, token=name) for name in tenants}
             noisy, cases = clients["noisy"], options.cases or list(CASES)
             await noisy.open("echo", id="echo")
+            await noisy.open("sink", id="sink")
             for agent in ("large", "wide"):
                 await (await noisy.open(agent, id=agent)).result()
-            for _ in range(50 if "listings" in cases else 0):
-                await asyncio.gather(*(noisy.open("echo") for _ in range(200)))
             sessions = [await clients["victim"].open("turns") for _ in range(12)]
             print("case            turns  p50 ms  p99 ms  max ms  host MB  takeovers")
             for case in cases:
+                for _ in range(50 if case == "listings" else 0):
+                    await asyncio.gather(*(noisy.open("echo") for _ in range(200)))
                 await measure(cluster, clients, sessions, case, options.seconds)
             for client in clients.values():
                 await client.close()

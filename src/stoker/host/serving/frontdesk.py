@@ -122,7 +122,7 @@ class FrontDesk:
 
     def _require_ledger(self) -> None:
         if not self._ownership.confirmed:
-            raise Unavailable("this host cannot reach a majority of the ledger")
+            raise Unavailable(self._ownership.trouble)
 
     async def _list(self, query: rq.ListSessions) -> rq.SessionList:
         """A long page takes several rounds. Asked at once, every host would send a whole one."""
