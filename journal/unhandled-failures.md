@@ -46,6 +46,8 @@ CPU time for each entry, driving one agent by hand, best of 7 runs, three times 
   the second row was 158 to 301 µs. The gap now counts the failures too.
 - I failed the agent with no search once it had no task left. But `gather(return_exceptions=True)` reads its futures only when the last
   ends, so an ignored failure failed an agent that had returned.
+- The walk first skipped whatever the collector does not track. A collection stops tracking a tuple that holds only a `gc=False` struct,
+  so the answer did depend on it. A run on Python 3.14, which does that sooner, showed this.
 
 ## Left
 

@@ -201,13 +201,14 @@ def test_a_class_attribute_survives_a_move_into_a_shared_process():
     "code",
     [
         source("", "it = itertools.count()", "return next(self.it)"),
+        source("", "it = itertools.cycle('ab')", "return next(self.it)"),
         source("", "it = (n for n in range(9))", "return next(self.it)"),
         source("", "it = random.Random(1)", "return self.it.random()"),
         source("", "it = queue.Queue()", "self.it.put(x)"),
         source(ITEM, "it = []", "self.it.append(Item(x))"),
         source("class Store: ...", "it = Store()", "self.it.last = x"),
         source("", "it = None", "It.it = lambda: x"),
-        source("", "it = functools.partial(list.append, [])", "self.it(x)"),
+        source("", "it = functools.partial(list.append, [])", "It.it(x)"),
         source("class Other: ...", "", "self.__class__ = Other"),
     ],
 )

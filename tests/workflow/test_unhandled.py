@@ -240,6 +240,7 @@ def in_a_queue(future):
 def test_an_agent_may_hold_a_failure_while_it_waits_for_a_message(hold):
     async def main():
         take = hold(bad())
+        gc.collect()
         await stoker.receive()
         try:
             await take()

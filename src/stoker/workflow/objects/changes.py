@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import asyncio
+import gc
 import io
 import queue
+import re
 import site
 import sys
 import sysconfig
@@ -43,8 +45,8 @@ def is_data(value: Any) -> bool:
     kind: Any = type(value)
     if issubclass(kind, io.IOBase):
         return kind in (io.StringIO, io.BytesIO)
-    if kind in (partial, partialmethod):
-        return True
+    if kind in (partial, partialmethod, re.Pattern):
+        return kind is not re.Pattern
     if callable(value):
         return is_a_record(kind)
     if kind in _IMMUTABLE or issubclass(kind, (Enum, Iterator, Random, *_QUEUES)):
@@ -63,6 +65,8 @@ def _parts(value: Any) -> list[Any]:
         return [value.gi_frame.f_lasti, *value.gi_frame.f_locals.values()] if value.gi_frame else []
     if isinstance(value, _QUEUES):
         return [value.qsize()]
+    if kind.__module__ == "itertools":  # These cannot be copied.
+        return [repr(value), *gc.get_referents(value)]
     try:
         reduced = value.__reduce_ex__(4)  # As `copy` takes an object apart.
         _, arguments, state, *items = (*reduced, None) if len(reduced) == 2 else reduced

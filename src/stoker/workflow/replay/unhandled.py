@@ -15,7 +15,7 @@ from collections.abc import Collection, Iterable
 from types import CodeType, FrameType, FunctionType, ModuleType, TracebackType
 from typing import Any, cast
 
-from msgspec import Struct, structs
+from msgspec import Struct
 
 from stoker.workflow.calls import Kind
 from stoker.workflow.replay.futures import Future, Owner, Work
@@ -23,6 +23,7 @@ from stoker.workflow.replay.loop import AgentLoop, _Future
 
 _ENTRIES_BETWEEN_SEARCHES = 16
 _RECENT_HEIRS = 64
+_SCALARS = frozenset({str, bytes, int, float, bool, type(None)})
 _NOT_THE_AGENTS = (
     type, ModuleType, CodeType, FrameType, TracebackType, asyncio.AbstractEventLoop, logging.Logger,
 )  # fmt: skip
@@ -150,11 +151,7 @@ def _out_of_reach(failures: list[_Failure], roots: list[Any]) -> list[_Failure]:
     seen: dict[int, Any] = {}
     level = roots
     while level:
-        fresh = {
-            id(item): item
-            for item in level
-            if (gc.is_tracked(item) or issubclass(type(item), Struct)) and id(item) not in seen
-        }
+        fresh = {id(it): it for it in level if type(it) not in _SCALARS and id(it) not in seen}
         seen |= fresh
         for key in numbers.keys() & fresh.keys():
             missing.pop(numbers[key], None)
@@ -168,10 +165,10 @@ def _referents(items: Iterable[Any]) -> list[Any]:
         kind = type(item)
         if kind is FunctionType:  # Its globals are not the agent's.
             found += item.__closure__, item.__defaults__, item.__kwdefaults__, item.__dict__
-        elif issubclass(kind, Struct) and not gc.is_tracked(item):
-            found += structs.astuple(item)
         elif not issubclass(kind, _NOT_THE_AGENTS):
             found += gc.get_referents(item)
+            if issubclass(kind, Struct):  # One with `gc=False` does not report its fields.
+                found += (getattr(item, name, None) for name in kind.__struct_fields__)
     return found
 
 
