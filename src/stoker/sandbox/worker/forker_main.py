@@ -110,7 +110,8 @@ class _Forker:
         else:
             if pid == 0:
                 # The node tethers the group as soon as it has the pid, so the group comes first.
-                os.setsid()
+                # Linux shares the CPU between sessions first, so solo workers all stay in ours.
+                os.setsid() if request == FORK_SHARED else os.setpgid(0, 0)
                 os.write(fate, b"pid %d\n" % os.getpid())
                 os.close(fate)
                 return request == FORK_SHARED, given
