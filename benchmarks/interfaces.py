@@ -12,6 +12,7 @@ import statistics
 import sys
 import tempfile
 import time
+from contextlib import suppress
 from subprocess import DEVNULL
 from typing import Any
 
@@ -50,11 +51,15 @@ async def steps(count: int, width: int) -> None:
 class Bench:
     def __init__(self, cluster, client, options):
         self.cluster, self.client, self.options = cluster, client, options
-        pids = cluster.pids(*(f"host-{n}" for n in range(HOSTS)))
-        self.hosts = [psutil.Process(pid) for pid in pids]
+        self.hosts = [psutil.Process(cluster.pids(f"host-{n}")[0]) for n in range(HOSTS)]
 
     def cpu_s(self):
-        return time.process_time(), sum(sum(host.cpu_times()[:2]) for host in self.hosts)
+        """The client's, and the hosts' with that of their workers, live or ended."""
+        hosts_s = 0.0
+        for process in (each for host in self.hosts for each in (host, *host.children())):
+            with suppress(psutil.NoSuchProcess):
+                hosts_s += sum(process.cpu_times()[:4])
+        return time.process_time(), hosts_s
 
     async def time(self, name, action, times, at_once=1):
         """Print the latency of `action(n)`, and what it costs the client and the hosts."""
@@ -66,7 +71,7 @@ class Bench:
                 await action(number)
                 took_ms.append(1e3 * (time.perf_counter() - began))
 
-        began, before = time.perf_counter(), self.cpu_s()
+        before, began = self.cpu_s(), time.perf_counter()
         await asyncio.gather(*(lane() for _ in range(at_once)))
         per_s = times / (time.perf_counter() - began)
         client_ms, hosts_ms = (
