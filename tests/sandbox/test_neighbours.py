@@ -1,6 +1,7 @@
 """By default no call harms another session's, and a node keeps only the workers that it can."""
 
 import asyncio
+import os
 from pathlib import Path
 
 import pytest
@@ -43,6 +44,13 @@ async def test_a_session_that_keeps_crashing_leaves_the_warm_workers_to_others()
             assert failure(await rig.call("crash", {"how": "exit"})).kind == "Crashed"
         assert len(warm) >= crew.SPARES
         assert warm <= set(rig.boxes._runner._solo[False].workers)
+
+
+async def test_workers_share_one_session_and_so_one_part_of_the_cpu(started):
+    async with sandboxes() as rig:
+        for name in "ab":
+            rig.call("doze", {"started": started}, session=name)
+        assert len({os.getsid(pid) for pid in await pids_in(started, 2)} - {os.getsid(0)}) == 1
 
 
 async def test_many_more_objects_than_slots_keep_their_workers():

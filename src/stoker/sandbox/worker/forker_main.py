@@ -91,7 +91,7 @@ class _Forker:
             self._resume_stopped()
             if self._node.fileno() in ready and (worker := self._take_request()):
                 signal.set_wakeup_fd(-1)
-                signal.signal(signal.SIGCHLD, on_child)
+                signal.signal(signal.SIGCHLD, on_child or signal.SIG_DFL)
                 for descriptor in (self._node.detach(), woken, wake, *self._fates.values()):
                     os.close(descriptor)
                 return worker
@@ -110,8 +110,12 @@ class _Forker:
         else:
             if pid == 0:
                 # The node tethers the group as soon as it has the pid, so the group comes first.
-                # Linux shares the CPU between sessions first, so solo workers all stay in ours.
-                os.setsid() if request == FORK_SHARED else os.setpgid(0, 0)
+                if request == FORK_SHARED:
+                    os.setsid()
+                else:
+                    # Linux can share the CPU between sessions first. With a session each, a few
+                    # spinning tools would outweigh all the nodes on the machine.
+                    os.setpgid(0, 0)
                 os.write(fate, b"pid %d\n" % os.getpid())
                 os.close(fate)
                 return request == FORK_SHARED, given

@@ -26,7 +26,10 @@ class Hazards:
 
     def find(self) -> str | None:
         """Names one thing that a fork would lose or share."""
-        return next(self._all(), None)
+        try:
+            return next(self._all(), None)
+        except OSError as error:
+            return f"something that cannot be examined ({error})"
 
     def find_after_collecting(self) -> str | None:
         """A file may be open only because it is garbage."""
