@@ -8,26 +8,17 @@ new `calls.LOOP_RULES`. See journal/unhandled-failures.md.
 from __future__ import annotations
 
 import asyncio
-import gc
-import logging
 import sys
-from collections.abc import Collection, Iterable
-from types import CodeType, FrameType, FunctionType, ModuleType, TracebackType
+from collections.abc import Collection
 from typing import Any, cast
-
-from msgspec import Struct
 
 from stoker.workflow.calls import Kind
 from stoker.workflow.replay.futures import Future, Owner, Work
 from stoker.workflow.replay.loop import AgentLoop, _Future
+from stoker.workflow.replay.reach import out_of_reach
 
 _ENTRIES_BETWEEN_SEARCHES = 16
 _RECENT_HEIRS = 64
-_SCALARS = frozenset({str, bytes, int, float, bool, type(None)})
-_NOT_THE_AGENTS = (
-    type, ModuleType, CodeType, FrameType, TracebackType, asyncio.AbstractEventLoop, logging.Logger,
-)  # fmt: skip
-"""These lead to the rest of the process, which differs from one replay to the next."""
 
 _Failure = list[asyncio.Future[Any]]
 """A future that failed or was cancelled, then those of the calls that failed because of it."""
@@ -111,7 +102,7 @@ class Unhandled:
             # A search takes time for each call and failure, so many of them make it rarer.
             gap = (len(calls) + len(self.pending)) // 2
             self._search_at = fed + max(_ENTRIES_BETWEEN_SEARCHES, gap)
-            failures = _out_of_reach(failures, [*run.tasks, *run._timers, *calls])
+            failures = out_of_reach(failures, [*run.tasks, *run._timers, *calls])
         if not failures:
             return None
         error = failures[0][0].exception()
@@ -142,34 +133,6 @@ def _handled(failure: _Failure) -> bool:
 def _passed_on(future: asyncio.Future[Any]) -> bool:
     """Its consumer answers for it, even one that was cancelled or failed for another reason."""
     return isinstance(future, Future) and future._consumers is not None
-
-
-def _out_of_reach(failures: list[_Failure], roots: list[Any]) -> list[_Failure]:
-    """Those that no chain of references leads to. Whether garbage was collected plays no part."""
-    missing = dict(enumerate(failures))
-    numbers = {id(future): number for number, failure in missing.items() for future in failure}
-    seen: dict[int, Any] = {}
-    level = roots
-    while level:
-        fresh = {id(it): it for it in level if type(it) not in _SCALARS and id(it) not in seen}
-        seen |= fresh
-        for key in numbers.keys() & fresh.keys():
-            missing.pop(numbers[key], None)
-        level = _referents(fresh.values()) if missing else []
-    return list(missing.values())
-
-
-def _referents(items: Iterable[Any]) -> list[Any]:
-    found: list[Any] = []
-    for item in items:
-        kind = type(item)
-        if kind is FunctionType:  # Its globals are not the agent's.
-            found += item.__closure__, item.__defaults__, item.__kwdefaults__, item.__dict__
-        elif not issubclass(kind, _NOT_THE_AGENTS):
-            found += gc.get_referents(item)
-            if issubclass(kind, Struct):  # One with `gc=False` does not report its fields.
-                found += (getattr(item, name, None) for name in kind.__struct_fields__)
-    return found
 
 
 def _set_exception(future: asyncio.Future[Any], error: Any) -> None:
