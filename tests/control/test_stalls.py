@@ -38,6 +38,8 @@ class Server:
         self.takes, self.sign_s, self.lane = float, 0.0, nullcontext()
         self.refuses, self.one_thread, self.unresponsive = None, False, False
         self.signs = self.running = 0
+        self.lost = None
+        """How many of its requests its scheduler lacks. None: it has no count."""
 
     async def describe(self):
         self.unresponsive = self.one_thread and self.running > 0
@@ -76,6 +78,11 @@ class Server:
         async with self.lane:
             await self.generate(self.sign_s)
         return True
+
+    async def active_requests(self):
+        if self.lost is not None:
+            await asyncio.sleep(1)
+            return self.running - self.lost
 
     def hang(self, sign_s=inf):
         self.takes, self.sign_s = lambda _: inf, sign_s
@@ -262,6 +269,24 @@ def test_a_long_queue_and_a_long_stream_raise_no_alarm():
         assert (len(fleet.requests), fleet[0].signs, await fleet.warnings()) == (31, 0, "")
 
     on_fleet(1, main, slots=32)
+
+
+@pytest.mark.parametrize(
+    ("seconds", "lost", "requests", "within_s"),
+    [(400, 0, 1, 402), (inf, 1, 2, 26), (inf, 0, 2, 602)],
+)
+def test_a_request_is_left_alone_while_its_engine_accounts_for_it(
+    seconds, lost, requests, within_s
+):
+    async def main(fleet):
+        fleet[0].lost = lost
+        fleet[0].takes = lambda _: seconds if len(fleet.requests) == 1 else 0.3
+        asking = asyncio.create_task(fleet.ask())
+        assert bool(await fleet.warnings(after_s=50)) == bool(lost)
+        result, took = await asking
+        assert (result, len(fleet.requests)) == ("ok", requests) and took < within_s
+
+    on_fleet(1, main)
 
 
 def test_a_burst_of_long_requests_is_not_doubled():

@@ -7,7 +7,7 @@ from itertools import count
 import pytest
 from aiohttp import web
 
-from stoker.engines import vllm
+from stoker.engines import generic
 from stoker.engines.backoff import WAIT_MAX_S, Backoff, retry_after_s
 from stoker.engines.failures import from_status
 from stoker.protocol.outcomes import Retry, Status
@@ -174,7 +174,7 @@ def moving(name):
     ],
 )
 async def test_an_engines_own_sign_of_work_costs_no_token(kind, pages, works, monkeypatch):
-    monkeypatch.setattr(vllm, "PROGRESS_S", 0.0)
+    monkeypatch.setattr(generic, "PROGRESS_S", 0.0)
     async with engine_on(kind=kind, pages=pages) as (engine, mock):
         assert await engine.shows_work() is works and not mock.chats
 
@@ -190,10 +190,43 @@ async def test_an_engines_own_sign_of_work_costs_no_token(kind, pages, works, mo
     ],
 )
 async def test_any_other_server_must_answer_a_request_for_a_token(kind, pages, monkeypatch, until):
-    monkeypatch.setattr(vllm, "PROGRESS_S", 0.0)
+    monkeypatch.setattr(generic, "PROGRESS_S", 0.0)
     async with engine_on(never, said(), (400, "no"), kind=kind, pages=pages) as (engine, mock):
         hung = asyncio.create_task(engine.shows_work())
         await until(lambda: mock.chats)
         assert [await engine.shows_work() for _ in range(2)] == [True, True]
         assert not hung.done() and mock.chats[0]["max_tokens"] == 1
         hung.cancel()
+
+
+ACTIVITY = {
+    "vllm": (
+        "/metrics",
+        'vllm:generation_tokens_total{engine="0"} %d\n'
+        'vllm:num_requests_running{engine="0"} 1.0\n'
+        'vllm:num_requests_waiting{engine="0"} 1.0\n'
+        'vllm:num_requests_waiting_by_reason{engine="0"} 1.0\n',
+    ),
+    "sglang": (
+        "/get_load",
+        '[{"num_reqs": 1, "num_tokens": %d}, {"num_reqs": 1, "num_tokens": 5}]',
+    ),
+    "llamacpp": (
+        "/slots",
+        '[{"is_processing": true, "n_decoded": %d}, {"is_processing": true}, {"id": 2}]',
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", ACTIVITY)
+async def test_an_engine_counts_its_requests_only_while_it_makes_progress(kind, monkeypatch):
+    monkeypatch.setattr(generic, "PROGRESS_S", 0.0)
+    (path, text), numbers = ACTIVITY[kind], iter([1, 2, 2, 2])
+
+    async def page(request):
+        return web.Response(text=text % next(numbers))
+
+    async with engine_on(kind=kind) as (engine, mock):
+        assert await engine.active_requests() is None
+        mock.pages[path] = page
+        assert [await engine.active_requests() for _ in range(2)] == [2, None]

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import re
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from math import inf
 
@@ -31,6 +32,7 @@ FAILURE_PROBE_S = 0.1
 WARM_TIMEOUT_S = 120.0
 IDLE_SIGN_S = 60.0
 """How long a stuck server that has no requests left may take over a sign of work."""
+COUNTS, COUNT_TIMEOUT_S = 3, 6.0
 COPIES_MIN, SLOTS_PER_COPY = 2, 8
 """These limit new copies, so that a burst of long requests does not double the load."""
 STAY_S = (2.0, 6.0)
@@ -57,6 +59,11 @@ class _Request(Struct, gc=False):
     @property
     def may_be_copied(self) -> bool:
         return self.suspicion.crashes < SUSPECT_CRASHES
+
+    @property
+    def sent(self) -> int:
+        """How many times it is in the engine now."""
+        return (self.sent_s < inf) + (self.copy is not None and not self.copy.done())
 
     def cancel(self) -> None:
         self.reply.cancel()
@@ -96,6 +103,7 @@ class EngineDriver:
         self._doubted = asyncio.Event()
         self._stalls = StallDetector()
         self._sign: asyncio.Task[None] | None = None
+        self._count: asyncio.Task[None] | None = None
         self._up = False
         self._probed_s = self._stays_until_s = self._hung_s = -inf
 
@@ -311,7 +319,10 @@ class EngineDriver:
         if stalls.gives_up(oldest.began_s, now):
             self._give_up_requests()
         patience_s = stalls.patience_s(now)
-        overdue = [each for each in requests.values() if now - each.silence.since_s >= patience_s]
+        late = [each for each in requests.values() if now - each.silence.since_s >= patience_s]
+        if self._count is None and any(stalls.wants_count(each.silence, now) for each in late):
+            self._count = self._tasks.create_task(self._count_requests(remote))
+        overdue = [each for each in late if stalls.overdue(each.silence, now)]
         if controller.serving:
             most = max(COPIES_MIN, controller.instance.slots // SLOTS_PER_COPY)
             fresh = sum(now - each.silence.copied_s < patience_s for each in overdue)
@@ -333,6 +344,19 @@ class EngineDriver:
             self._stalls.on_sign(self._now())
         finally:
             self._sign = None
+
+    async def _count_requests(self, remote: RemoteEngine) -> None:
+        """A count can be short by a request that is on its way, so one good count is enough."""
+        all_held = False
+        with suppress(TimeoutError):
+            async with asyncio.timeout(COUNT_TIMEOUT_S):
+                for _ in range(COUNTS):
+                    held = await remote.active_requests()
+                    sent = sum(each.sent for each in self._requests.values())
+                    if all_held := held is not None and held >= sent:
+                        break
+        self._stalls.on_count(all_held, self._now())
+        self._count = None
 
     def _copy(self, request: _Request, controller: Controller, now: float) -> None:
         """To each peer once, since the server may be to blame, and then to this server."""

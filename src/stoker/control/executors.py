@@ -51,6 +51,9 @@ class RemoteEngine(Protocol):
     async def shows_work(self) -> bool:
         """Ask what it can answer only by working. False, or no answer: it may be stuck."""
 
+    async def active_requests(self) -> int | None:
+        """How many its scheduler holds. None: it does not say, or is not seen to make progress."""
+
     def shunned(self, now: float) -> bool:
         """Whether it has asked to be left alone, keeps refusing requests, or has no quota."""
 

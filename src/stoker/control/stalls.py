@@ -15,8 +15,11 @@ STUCK_S = 10.0
 """The least time that it has to give one."""
 OVERDUE_S = 20.0
 """The least silence after which a request is copied."""
+ACCOUNTED_S = 600.0
+"""The same, while the engine makes progress and holds as many requests as it was sent."""
+RECOUNT_S = 10.0
 MARGIN = 3.0
-"""Those two limits rise to this many times the longest wait that has lately ended well."""
+"""These limits rise to this many times the longest wait that has lately ended well."""
 MEMORY_S = 600.0
 GIVE_UP_S = 300.0
 """A stuck server's requests are aborted after this, since one of them may be what blocks it."""
@@ -59,6 +62,7 @@ class StallDetector:
         """Since when it has owed a sign of work."""
         self._give_up_s = GIVE_UP_S
         self._unresponsive_s = -inf
+        self._counted_s, self._all_held = -inf, False
         self._losses = 0
         self._benched_until_s, self._bench_s = -inf, BENCH_S
 
@@ -141,6 +145,22 @@ class StallDetector:
 
     def patience_s(self, now: float) -> float:
         return max(OVERDUE_S, MARGIN * self._replies.get(now))
+
+    def wants_count(self, silence: Silence, now: float) -> bool:
+        """Asked while the request has outlasted `patience_s`."""
+        late_s = silence.since_s + self.patience_s(now)
+        return now - self._counted_s >= RECOUNT_S or (
+            self._counted_s < late_s and not self._all_held
+        )
+
+    def on_count(self, all_held: bool, now: float) -> None:
+        self._counted_s, self._all_held = now, all_held
+
+    def overdue(self, silence: Silence, now: float) -> bool:
+        """Of a request that has outlasted `patience_s`: whether nothing excuses that."""
+        if silence.copies or now - silence.since_s >= ACCOUNTED_S:
+            return True
+        return not self._all_held and self._counted_s >= silence.since_s + self.patience_s(now)
 
     def due(self, silence: Silence, now: float) -> bool:
         """Whether to copy the request. Each copy gets twice as long as the one before."""

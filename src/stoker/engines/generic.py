@@ -24,6 +24,7 @@ from stoker.protocol.signals import Instance
 
 PROBE_TIMEOUT_S = 5.0
 DEATH_CHECK_S = 2.0
+PROGRESS_S = 1.0
 _ONE_TOKEN = {"messages": [{"role": "user", "content": "hi"}], "max_tokens": 1, "stream": False}
 
 T = TypeVar("T")
@@ -35,6 +36,15 @@ class Cache(NamedTuple):
     tokens: int = 0
     block_tokens: int = 0
     hints: bool = False
+
+
+class Activity(NamedTuple):
+    """What an engine says of its scheduler."""
+
+    progress: object
+    """Anything that changes while it works."""
+    requests: int
+    """Running or waiting."""
 
 
 class OpenAIEngine:
@@ -146,6 +156,14 @@ class OpenAIEngine:
             return False
         return True
 
+    async def active_requests(self) -> int | None:
+        with suppress(EngineError, ReplyTooLarge, OSError):
+            if before := await self._read_activity():
+                await asyncio.sleep(PROGRESS_S)
+                if (after := await self._read_activity()) and after.progress != before.progress:
+                    return after.requests
+        return None
+
     async def has_died(self) -> bool:
         """Whatever the adapter, the server may be a vLLM, whose list of models outlives it."""
         try:
@@ -177,6 +195,9 @@ class OpenAIEngine:
 
     async def _works(self) -> bool | None:
         """Whether its scheduler runs, as the engine's own pages tell. None: they do not."""
+        return None
+
+    async def _read_activity(self) -> Activity | None:
         return None
 
     async def _read_cache(self) -> Cache:

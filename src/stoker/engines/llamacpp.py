@@ -1,9 +1,11 @@
 """llama.cpp's server: its cache is one context for each of its slots."""
 
+from typing import Any
+
 from msgspec import Struct
 
 from stoker.control.executors import Completion
-from stoker.engines.generic import Cache, OpenAIEngine
+from stoker.engines.generic import Activity, Cache, OpenAIEngine
 
 
 class _Settings(Struct):
@@ -23,6 +25,11 @@ class LlamaCppEngine(OpenAIEngine):
         """Unlike `/health`, this page is made by the loop that generates."""
         await self._call("slots")
         return True
+
+    async def _read_activity(self) -> Activity | None:
+        """A slot's entry counts the tokens that it has made."""
+        slots = await self._ask("slots", list[dict[str, Any]]) or []
+        return Activity(slots, sum(bool(slot.get("is_processing")) for slot in slots))
 
     async def _read_cache(self) -> Cache:
         props = await self._ask("props", _Props)

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
-from stoker.engines.generic import Cache, OpenAIEngine, at_least, int32
+from stoker.engines.generic import Activity, Cache, OpenAIEngine, at_least, int32
 from stoker.engines.outbox import Orders, Outbox
 from stoker.policy.interface import Evict, Rank
 
@@ -21,6 +21,11 @@ class _ServerInfo(Struct):
     enable_priority_scheduling: bool = False
     schedule_low_priority_values_first: bool = False
     enable_session_radix_cache: bool = False
+
+
+class _RankLoad(Struct):
+    num_reqs: int
+    num_tokens: int
 
 
 class SGLangEngine(OpenAIEngine):
@@ -46,6 +51,12 @@ class SGLangEngine(OpenAIEngine):
     async def _works(self) -> bool | None:
         """It answers once its scheduler has made a token for anyone, and says 503 after 20 s."""
         return {200: True, 503: False}.get((await self._http.request(b"health_generate")).status)
+
+    async def _read_activity(self) -> Activity | None:
+        ranks = await self._ask("get_load", list[_RankLoad])
+        if not ranks:
+            return None
+        return Activity([rank.num_tokens for rank in ranks], sum(rank.num_reqs for rank in ranks))
 
     async def _read_cache(self) -> Cache:
         self._info = (

@@ -1,13 +1,11 @@
 """vLLM: priority, a cache salt, and the cache's size from its metrics."""
 
-import asyncio
-
 from msgspec import Struct
 from prometheus_client.parser import text_string_to_metric_families
 
 from stoker.control.executors import Completion
 from stoker.engines.failures import EngineError
-from stoker.engines.generic import Cache, OpenAIEngine, at_least, int32
+from stoker.engines.generic import Activity, Cache, OpenAIEngine, at_least, int32
 
 _CACHE_INFO = "vllm:cache_config_info"
 _PROGRESS = (
@@ -16,9 +14,9 @@ _PROGRESS = (
     "vllm:gpu_cache_usage_perc",
 )
 """In a long prefill only the cache's use changes."""
+_REQUESTS = ("vllm:num_requests_running", "vllm:num_requests_waiting")
 _NO_PRIORITY = "priority scheduling"
 """Some versions reject a priority unless started with `--scheduling-policy priority`."""
-PROGRESS_S = 1.0
 _SALTS_SINCE = (0, 9, 0)
 
 
@@ -35,10 +33,18 @@ class VllmEngine(OpenAIEngine):
         await self._call("health")
 
     async def _works(self) -> bool | None:
-        before = await self._metrics(*_PROGRESS)
-        if before:
-            await asyncio.sleep(PROGRESS_S)
-        return True if before and await self._metrics(*_PROGRESS) != before else None
+        return None if await self.active_requests() is None else True
+
+    async def _read_activity(self) -> Activity | None:
+        lines = await self._metrics(*_PROGRESS, *_REQUESTS)
+        try:
+            families = text_string_to_metric_families("\n".join(lines))
+            samples = [sample for family in families for sample in family.samples]
+            requests = int(sum(sample.value for sample in samples if sample.name in _REQUESTS))
+        except (ValueError, OverflowError):
+            return None
+        progress = [sample.value for sample in samples if sample.name in _PROGRESS]
+        return Activity(progress, requests) if progress else None
 
     async def _metrics(self, *names: str) -> tuple[str, ...]:
         lines = (await self._call("metrics")).decode(errors="replace").splitlines()

@@ -48,6 +48,12 @@ class Request:
         self.reserved = 0
         self.arrived_s = self.started_s = self.decoding_s = self.ended_s = 0.0
 
+    def decoded_tokens(self, now: float) -> int:
+        """While it is decoding."""
+        if now >= self.ended_s:
+            return self.reply_tokens
+        return int(self.reply_tokens * (now - self.decoding_s) / (self.ended_s - self.decoding_s))
+
     def prompt_blocks(self, block_tokens: int) -> int:
         return self.prompt_tokens // block_tokens
 
@@ -73,10 +79,15 @@ class ModelServer:
         self._queue: list[tuple[float, int, Request]] = []
         self._due: list[tuple[float, int, Request]] = []
         self._count = 0
+        self._ended_tokens = 0
 
     @property
     def wake_s(self) -> float | None:
         return self._due[0][0] if self._due else None
+
+    def generated_tokens(self, now: float) -> int:
+        decoding = (request for _, _, request in self._due if request.phase is Phase.DECODING)
+        return self._ended_tokens + sum(request.decoded_tokens(now) for request in decoding)
 
     def fits(self, request: Request) -> bool:
         """Whether it could ever run. One that does not must not be submitted."""
@@ -169,6 +180,8 @@ class ModelServer:
     def _end(self, request: Request, phase: Phase, keep: Block, now: float) -> None:
         self.cache.finish(request.tip, request.reserved, self._context(request), keep)
         self.running -= 1
+        if request.phase is Phase.DECODING:
+            self._ended_tokens += request.decoded_tokens(now)
         request.ended_s = now
         self._enter(request, phase)
 

@@ -156,6 +156,7 @@ class Routes:
             "num_requests_running": core.running,
             "num_requests_waiting": core.waiting,
             "kv_cache_usage_perc": core.cache.in_use / core.cache.capacity,
+            "generation_tokens_total": runner.generated_tokens,
             "prefix_cache_queries_total": runner.prompt_tokens,
             "prefix_cache_hits_total": runner.cached_tokens,
         }

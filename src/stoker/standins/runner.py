@@ -45,6 +45,10 @@ class Runner:
         self._round_up_s = 0.0 if wall else _TIMER_GRAIN_S / 2
         """A real timer that rounds down rings twice."""
 
+    @property
+    def generated_tokens(self) -> int:
+        return self.core.generated_tokens(self._clock())
+
     def refusal(self, generation: Generation) -> str | None:
         """Why it can never run, in vLLM's words."""
         if self.core.fits(generation):
