@@ -54,6 +54,19 @@ the worst run was 508 ms against 147 ms alone.
 
 The new search for repeated keys raised the time to read an 800 KB chat from 4.4 to 7.6 ms, and the check of its depth was most of the
 rest. Nearly all of such a chat has been checked in earlier requests, so its earlier messages are checked only when they must be sent on.
+Reading it now takes 2.3 ms.
+
+`python benchmarks/gateway_calls.py`, in ms: the median and range of five runs of each, taken in turn on the same busy machine. The
+ranges overlap, so this shows neither a gain nor a loss.
+
+| chat | 0.3.0 | now |
+|---|---|---|
+| 2 KB, no session | 17.5 (13.0 to 20.6) | 16.5 (14.1 to 23.6) |
+| 2 KB and growing | 13.3 (9.8 to 18.9) | 15.9 (11.8 to 18.0) |
+| 80 KB | 13.2 (10.6 to 19.6) | 15.6 (14.0 to 21.4) |
+| 80 KB, rewritten | 24.6 (20.7 to 27.8) | 28.0 (23.9 to 35.8) |
+| 800 KB | 23.6 (22.1 to 26.1) | 23.0 (16.3 to 30.4) |
+| 800 KB, rewritten | 71.4 (55.3 to 78.2) | 71.2 (68.6 to 91.6) |
 
 ## Stored sessions
 
