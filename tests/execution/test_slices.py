@@ -187,3 +187,14 @@ async def test_arguments_and_messages_are_checked(core):
     await core.executor.check_message(task, index, b"1")
     with pytest.raises(BadRequest):
         await core.executor.check_message(task, index, b"[]")
+
+
+@simulated
+async def test_the_slice_after_a_commit_does_not_wait_for_a_replay(core):
+    journal = await core.play(core.start("steps", count=1000))
+    replay = core.start("steps", journal, count=1000)
+    await core.until(lambda: len(core.of[replay]) > 100)
+    core.events.clear()
+    others = [core.start("steps", tenant=tenant, count=0) for tenant in "ab"]
+    core.executor.run_slice()
+    assert {event.task for event in core.events} == set(others)

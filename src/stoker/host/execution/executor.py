@@ -29,7 +29,10 @@ __all__ = ["AgentExecutor", "WorkerSpec"]
 
 log = logging.getLogger(__name__)
 
-_BETWEEN_SLICES_S = 0.0004
+_TURNS_BETWEEN_SLICES = 6
+"""A request or a result takes several turns of the loop, and should wait for one slice at most."""
+_BETWEEN_SLICES_S_MAX = 0.002
+_TURN_S = 0.0001
 """uvloop takes this for one turn of the loop. On a virtual clock it lets time pass."""
 
 _Order = Callable[[Place], tuple[Worker, wire.Order] | None]
@@ -54,7 +57,7 @@ class AgentExecutor:
         self._to_unwind: dict[Callable[[], None], None] = {}
         self._has_work = asyncio.Event()
         # A simulation may read no clock but its loop's, and uvloop's is too coarse for a slice.
-        clock = time.perf_counter if workers else asyncio.get_running_loop().time
+        self._clock = clock = time.perf_counter if workers else asyncio.get_running_loop().time
         self._queue = FairQueue(clock, self._has_work.set)
         self._budget = LoopBudget(clock) if workers else None
         self.pool = WorkerPool(workers, counters) if workers else None
@@ -95,9 +98,12 @@ class AgentExecutor:
         self._queue.release(queue)
 
     def run_slice(self) -> None:
+        self._run_slice(bulk=False)
+
+    def _run_slice(self, bulk: bool) -> None:
         WATCHDOG.budget_s = self._budget.step_s() if self._budget else None
         try:
-            self._queue.run_slice()
+            self._queue.run_slice(bulk)
         finally:
             WATCHDOG.budget_s = None
 
@@ -108,10 +114,10 @@ class AgentExecutor:
                     group.create_task(self.pool.run())
                 while await self._has_work.wait():
                     self.run_slice()
-                    if self._queue:
-                        await asyncio.sleep(_BETWEEN_SLICES_S)
-                    else:
-                        self._has_work.clear()
+                    while self._queue:
+                        await self._let_the_loop_turn()
+                        self._run_slice(bulk=True)
+                    self._has_work.clear()
         finally:
             # The garbage collector must not be the one to unwind a run.
             for run in self._runs.values():
@@ -120,6 +126,13 @@ class AgentExecutor:
                     run.run.close()
             for unwind in self._to_unwind:
                 unwind()
+
+    async def _let_the_loop_turn(self) -> None:
+        until_s = self._clock() + _BETWEEN_SLICES_S_MAX
+        for _ in range(_TURNS_BETWEEN_SLICES):
+            await asyncio.sleep(_TURN_S)
+            if self._clock() > until_s:
+                return
 
     def _unwind_later(self, queue: SessionQueue, unwind: Callable[[], None]) -> None:
         def work() -> None:

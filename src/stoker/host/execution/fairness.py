@@ -103,28 +103,30 @@ class FairQueue:
             heappush(self._waiting, (tenant.used_s, next(self._order), tenant))
             self._wake()
 
-    def run_slice(self) -> None:
-        """Work until nothing waits, or until it is time to let the thread do something else."""
-        waiting = self._waiting
+    def run_slice(self, bulk: bool = True) -> None:
+        """Work until nothing waits, or until it is time to let the thread do something else.
+        Without `bulk`, those sessions get only the turns that keep them from starving."""
+        waiting, passed_over = self._waiting, []
         left_s = SLICE_S if len(self._tenants) == 1 else SHARED_SLICE_S
-        bulk_s = 0.0
         while waiting and left_s > 0:
-            tenant = waiting[0][2]
-            bulk = not tenant.quick or tenant.quick_s >= _BULK_EVERY_S
-            if bulk and not tenant.quick and bulk_s >= QUANTUM_S:
-                return
-            self._floor_s = heappop(waiting)[0]
-            if bulk:
-                spent_s = self._serve_bulk(tenant)
-                bulk_s += spent_s
-            else:
+            used_s, _, tenant = turn = heappop(waiting)
+            if not tenant.quick and not bulk:
+                passed_over.append(turn)
+                continue
+            if not passed_over:
+                self._floor_s = used_s
+            if tenant.quick and tenant.quick_s < _BULK_EVERY_S:
                 spent_s = self._serve_quick(tenant)
+            else:
+                spent_s, bulk = self._serve_bulk(tenant), False
             left_s -= spent_s
             tenant.used_s += spent_s
             if tenant.quick or tenant.bulk:
                 heappush(waiting, (tenant.used_s, next(self._order), tenant))
             else:
                 tenant.queued = False
+        for turn in passed_over:
+            heappush(waiting, turn)
 
     def _serve_quick(self, tenant: _Tenant) -> float:
         quick, clock = tenant.quick, self._clock

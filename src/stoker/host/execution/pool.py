@@ -29,7 +29,8 @@ from stoker.workflow.replay import watchdog
 
 log = logging.getLogger(__name__)
 
-HEAVY_WORKERS_A_TENANT = min(max((os.cpu_count() or 1) // 2, 2), 4)
+_CORES = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+HEAVY_WORKERS_A_TENANT = min(max(_CORES // 2, 2), 4)
 WORKERS_MAX = 16
 """Beyond this, tenants share workers."""
 IDLE_S = 30.0

@@ -29,6 +29,7 @@ from stoker.workflow.replay import watchdog
 from stoker.workflow.replay.watchdog import WATCHDOG
 
 NICENESS = 5
+"""Added at the start, and again once a heavy worker has loaded the app."""
 IDLE_PULSE_S = 0.2
 _YOUNG_OBJECTS_MAX = 50_000
 
@@ -176,6 +177,8 @@ class Worker:
         if load.light:
             self.budget = Budget()
             WATCHDOG.budget_s = self.budget.step_s()
+        else:
+            os.nice(NICENESS)
         gc.freeze()
         gc.set_threshold(_YOUNG_OBJECTS_MAX)
 
