@@ -22,7 +22,8 @@ from typing import Any, Protocol
 
 import psutil
 
-from stoker.workflow.encoding import values
+from stoker.workflow.encoding import models, values
+from stoker.workflow.replay import reach
 
 BLOCKING_S_MAX = 5
 _EXCUSED = ("importlib._bootstrap", "bdb")
@@ -63,6 +64,10 @@ def _place(stack: list[FrameType]) -> str:
     path = theirs[-1].f_code.co_filename
     line = next(frame.f_lineno for frame in theirs if frame.f_code.co_filename == path)
     return f"{path}, line {line}"
+
+
+def _changes_nothing(frame: FrameType) -> bool:
+    return any(frame.f_globals is vars(module) for module in (values, models, reach))
 
 
 def _raise_blocked(frame: FrameType, event: str, argument: Any) -> Any:
@@ -142,7 +147,7 @@ class Watchdog:
         watched.replaying = True  # Nothing that follows has any effect, so nothing is logged.
         # The runtime's own code is left to stop at the loop's next callback. Only reading and
         # writing values, which changes nothing, may take long enough to need more.
-        frames = list(takewhile(lambda f: not _is_ours(f) or f.f_globals is vars(values), stack))
+        frames = list(takewhile(lambda f: not _is_ours(f) or _changes_nothing(f), stack))
         if not frames:
             return
         if caught_before:
