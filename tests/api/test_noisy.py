@@ -242,3 +242,25 @@ async def test_pipelined_requests_are_all_answered_in_order(rig, http):
     async with AsyncClient(rig.url) as client:
         session = client.session("s")
         assert [(await session.next_event()).value for _ in values] == list(map(json.loads, values))
+
+
+async def test_idle_connections_make_way_and_those_of_whoever_has_most(rig, connect, monkeypatch):
+    monkeypatch.setattr("stoker.api.occupancy.REQUESTS_MAX", 8)
+    url = await rig.front(tenants=TENANTS)
+    kept = await connect(url, head("GET /v1/sessions", tenant="bob"))
+    assert b" 200 " in await first_bytes(kept)
+    idle = [await connect(url, b"") for _ in range(30)]
+    assert [await first_bytes(each) for each in idle[:15]] == [b""] * 15
+    await asyncio.get_running_loop().sock_sendall(kept, head("GET /v1/sessions", tenant="bob"))
+    assert b" 200 " in await first_bytes(kept)
+    await round_trip(url, "ann", "small")
+
+
+async def test_deleting_answers_once_without_a_large_result(rig, http):
+    async with AsyncClient(rig.url) as client:
+        session = await client.open("same", {"value": "x" * MIB}, id="s")
+        await session.result()
+        status = await (await http.delete("/v1/sessions/s")).json()
+        assert (status["state"], status["result"]) == ("done", None)
+        assert (await http.get("/v1/sessions/s")).status == 404
+        await session.delete()

@@ -4,6 +4,8 @@ aiohttp has no option for most of this, so its protocol is extended, protected a
 """
 
 import asyncio
+from collections import OrderedDict, defaultdict
+from collections.abc import Callable
 from functools import partial
 from typing import Any, cast
 
@@ -19,16 +21,43 @@ READ_BYTES = 2 * READ_AHEAD_BYTES
 PIPELINED_MAX = 2
 """Nothing more is read while this many requests wait behind the one in progress."""
 
+_SEARCHED_MAX = 256
 _TOO_LARGE = (
     b"HTTP/1.1 431 Request Header Fields Too Large\r\nContent-Type: text/plain\r\n"
     b"Connection: close\r\n\r\nA request's headers are over the limit of %d KiB.\n"
 ) % (HEAD_BYTES_MAX >> 10)
 
 
+class Census:
+    """The open connections, by whose request each had last. At the limit, a new one takes the place
+    of an idle one of whoever has most, since a host with no sockets left cannot do its work."""
+
+    def __init__(self, connections_max: float) -> None:
+        self._max = connections_max
+        self._by_tenant = defaultdict[str, OrderedDict["Requests", None]](OrderedDict)
+
+    def add(self, connection: "Requests") -> None:
+        if sum(map(len, self._by_tenant.values())) >= self._max:
+            self._close_an_idle_one()
+        self._by_tenant[connection.tenant][connection] = None
+
+    def remove(self, connection: "Requests") -> None:
+        self._by_tenant[connection.tenant].pop(connection, None)
+
+    def _close_an_idle_one(self) -> None:
+        for connections in sorted(self._by_tenant.values(), key=len, reverse=True):
+            for _ in range(min(len(connections), _SEARCHED_MAX)):
+                if not (oldest := next(iter(connections))).busy:
+                    del connections[oldest]
+                    oldest.force_close()
+                    return
+                connections.move_to_end(oldest)
+
+
 class Requests(web.RequestHandler):
     """The requests of one connection."""
 
-    def __init__(self, server: web.Server, **options: Any) -> None:
+    def __init__(self, server: web.Server, census: Census, **options: Any) -> None:
         super().__init__(
             server,
             loop=asyncio.get_running_loop(),
@@ -41,8 +70,23 @@ class Requests(web.RequestHandler):
         self._max_msg_queue_size, self._msg_queue_resume_size = PIPELINED_MAX, PIPELINED_MAX - 1
         self._last_body: StreamReader | None = None
         self._head_bytes = 0
+        self._census = census
         self.tenant = ""
-        """Whose the last request was."""
+        """Whose the last request was. Empty for a stranger's, or before the first."""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._census.add(self)
+
+    def belong_to(self, tenant: str) -> None:
+        if tenant != self.tenant and self.connected:
+            self._census.remove(self)
+            self.tenant = tenant
+            self._census.add(self)
+
+    @property
+    def busy(self) -> bool:
+        return self._request_in_progress
 
     @property
     def awaits_head(self) -> bool:
@@ -62,6 +106,7 @@ class Requests(web.RequestHandler):
                 self.force_close()
 
     def connection_lost(self, exc: BaseException | None) -> None:
+        self._census.remove(self)
         self._last_body = None  # It refers back to this.
         super().connection_lost(exc)
 
@@ -71,11 +116,11 @@ class Connection(asyncio.BufferedProtocol):
     on a few in each turn of the loop."""
 
     def __init__(
-        self, server: web.Server, timeshare: TimeShare, buffer: memoryview, **options: Any
+        self, make_requests: Callable[[], Requests], timeshare: TimeShare, buffer: memoryview
     ) -> None:
         """All of a server's connections share one `buffer`, of `READ_BYTES`."""
         self._buffer = buffer
-        self._requests = Requests(server, **options)
+        self._requests = make_requests()
         self._timeshare = timeshare
         self._held = b""
 

@@ -7,6 +7,8 @@ from stoker.api.access import Caller
 from stoker.errors import Unavailable
 
 FILES_SHARE = 0.8
+CONNECTIONS_A_REQUEST = 9 / 8
+"""The limit on connections is this much higher, so at that limit some are always idle."""
 REQUESTS_MAX = 200_000
 TENANT_SHARE = 0.75
 
@@ -15,6 +17,7 @@ class Occupancy:
     def __init__(self, open_files_max: int) -> None:
         unlimited = open_files_max < 0
         self._max = REQUESTS_MAX if unlimited else min(FILES_SHARE * open_files_max, REQUESTS_MAX)
+        self.connections_max = CONNECTIONS_A_REQUEST * self._max + 2
         self._by_tenant = Counter[str]()
         self.total = 0
 

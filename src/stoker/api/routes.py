@@ -140,7 +140,7 @@ async def _encode(request: web.Request, answer: requests.Reply) -> bytes:
     return msgspec.json.encode(bodies.present(answer))
 
 
-async def _operate(request: web.Request, question: requests.Request) -> web.StreamResponse:
+async def _ask_once(request: web.Request, question: requests.Request) -> web.StreamResponse:
     return await reply(request, bodies.present(await request.app[SESSIONS].ask(question)))
 
 
@@ -231,8 +231,9 @@ async def get_timeline(request: web.Request, query: queries.Scoped) -> web.Strea
 
 @_route("DELETE /v1/sessions/{id}", queries.Scoped, bodies.Status)
 async def delete_session(request: web.Request, query: queries.Scoped) -> web.StreamResponse:
-    """Close the session if it has not ended, and delete it now with its events and result."""
-    return await _answer(request, requests.Close(*_session(request, query), delete=True))
+    """Close the session if it has not ended, and delete it now with its events and result.
+    The reply is its last status, without the result."""
+    return await _ask_once(request, requests.Close(*_session(request, query), delete=True))
 
 
 @_route("GET /v1/sessions", queries.Listing, bodies.SessionPage)
@@ -252,16 +253,16 @@ async def get_overview(request: web.Request, query: queries.Query) -> web.Stream
 @_route("GET /v1/stats", queries.Query, requests.ClusterStats, for_operators=True)
 async def get_stats(request: web.Request, query: queries.Query) -> web.StreamResponse:
     """Get every host's and instance's raw figures. Their shape follows the policy's signals."""
-    return await _operate(request, requests.ReadStats())
+    return await _ask_once(request, requests.ReadStats())
 
 
 @_route("PUT /v1/drains/{name}", queries.Query, requests.Drained, for_operators=True)
 async def start_drain(request: web.Request, query: queries.Query) -> web.StreamResponse:
     """Stop giving work to a node or an instance. Repeat it until `remaining` is 0."""
-    return await _operate(request, requests.Drain(request.match_info["name"]))
+    return await _ask_once(request, requests.Drain(request.match_info["name"]))
 
 
 @_route("DELETE /v1/drains/{name}", queries.Query, requests.Drained, for_operators=True)
 async def end_drain(request: web.Request, query: queries.Query) -> web.StreamResponse:
     """Give work to a node or an instance again."""
-    return await _operate(request, requests.Drain(request.match_info["name"], undo=True))
+    return await _ask_once(request, requests.Drain(request.match_info["name"], undo=True))

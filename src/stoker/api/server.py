@@ -21,7 +21,7 @@ from aiohttp.typedefs import Handler
 from stoker.api import openapi
 from stoker.api.access import CALLER, Access
 from stoker.api.budget import Budget
-from stoker.api.connections import READ_BYTES, Connection, Requests
+from stoker.api.connections import READ_BYTES, Census, Connection, Requests
 from stoker.api.exchange import (
     PARSERS,
     ROOM,
@@ -100,7 +100,7 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
     with suppress(StokerError):
         caller = request[CALLER] = app[_ACCESS].identify(request)
         tenant = f"{caller.tenant}/probes" if request.path in _OPEN_TO_ALL else caller.tenant
-    cast(Requests, request.protocol).tenant = tenant
+    cast(Requests, request.protocol).belong_to(tenant)
     request[ROOM] = app[_BUDGET].room(tenant)
     return await app[_TIMESHARE].run(tenant, _handle(request, handler))
 
@@ -273,15 +273,17 @@ def _open_traces(ctx: NodeContext) -> Traces | None:
 
 async def _listen(ctx: NodeContext, runner: web.AppRunner) -> asyncio.Server:
     assert runner.server
-    accept = partial(
-        Connection,
+    make_requests = partial(
+        Requests,
         runner.server,
-        TimeShare(slice_s=SLICE_CONNECTIONS_S if runner.app[_ACCESS].has_tokens else SLICE_ALONE_S),
-        memoryview(bytearray(READ_BYTES)),
+        Census(runner.app[_OCCUPANCY].connections_max),
         logger=log,
         access_log=None,
         keepalive_timeout=IDLE_CONNECTION_S,
     )
+    slice_s = SLICE_CONNECTIONS_S if runner.app[_ACCESS].has_tokens else SLICE_ALONE_S
+    buffer = memoryview(bytearray(READ_BYTES))
+    accept = partial(Connection, make_requests, TimeShare(slice_s=slice_s), buffer)
     try:
         server = await asyncio.get_running_loop().create_server(
             accept,

@@ -8,11 +8,12 @@ from urllib.parse import quote, urlencode
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 from yarl import URL
 
 from stoker.api import bodies, streams
 from stoker.api.bodies import Body, StreamItem
-from stoker.api.checks import DEFAULT_TENANT, check_value
+from stoker.api.checks import DEFAULT_TENANT, check_message, check_value
 from stoker.client.errors import Unreachable
 from stoker.errors import ConfigError, Refused, StokerError, Unavailable, error_for
 from stoker.observe.overview import Overview
@@ -59,10 +60,10 @@ class DirectLink:
 
     async def ask(self, request: Request) -> Body:
         if isinstance(request, requests.Open):
-            check_value("`args`", request.args)
-            request = msgspec.structs.replace(request, tenant=request.tenant or DEFAULT_TENANT)
+            args = check_value("`args`", request.args)
+            request = replace(request, tenant=request.tenant or DEFAULT_TENANT, args=args)
         elif isinstance(request, requests.Send):
-            check_value("the message", request.value)
+            request = replace(request, value=check_message(request.value))
         return bodies.present(await self._sessions.ask(request))
 
     def follow(self, request: ReadEvents) -> AsyncGenerator[list[StreamItem]]:

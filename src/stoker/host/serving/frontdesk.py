@@ -100,6 +100,8 @@ class FrontDesk:
             raise ShardMoved("this host does not serve the session's shard now")
         reply = await self._service.serve(steward, request)
         self._require_ledger()
+        if isinstance(request, rq.Close) and request.delete and isinstance(reply, rq.SessionStatus):
+            reply.result = None  # A large reply may have to be asked for again, and this cannot.
         return reply
 
     async def watch_hosts(self) -> None:
