@@ -6,6 +6,7 @@ import importlib
 import itertools
 import os
 import re
+import signal
 import time
 from contextlib import suppress
 from dataclasses import dataclass
@@ -96,6 +97,14 @@ async def blocker(how: str, anywhere: bool = False) -> bool:
         await (BLOCKERS | WRECKERS)[how]()
     await echo()
     return on_loop()
+
+
+@app.agent
+async def poison(how: str) -> None:
+    """Nothing can save the process that runs this, not even a host."""
+    if how == "crash":
+        os.kill(os.getpid(), signal.SIGSEGV)
+    await ignore_signals()
 
 
 @app.agent

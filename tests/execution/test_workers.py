@@ -293,3 +293,37 @@ def test_a_stuck_worker_dies_with_its_host():
         finally:
             host.kill()
         assert host.stdout.read() == b""  # The worker holds this pipe for as long as it lives.
+
+
+POISONED = """
+import asyncio, pathlib, resource, sys
+from stoker.host.execution import crashes, executor
+from tests.execution import agents, rig
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+crashes.SLICE_CPU_S_MAX = 0.5
+async def main(folder, how):
+    spec = executor.WorkerSpec((agents.__name__,), folder=pathlib.Path(folder))
+    async with rig.running(agents.app, spec) as core:
+        ordinary, poison = core.start("thinker", step_s=0, steps=3), core.start("poison", how=how)
+        await core.play(ordinary)
+        print(type((await core.settled(poison)).reason).__name__)
+asyncio.run(main(*sys.argv[1:]))
+"""
+
+
+@pytest.mark.parametrize("how", ["crash", "stick"])
+def test_an_agent_that_kills_its_host_parks_when_the_host_is_started_again(
+    tmp_path, short_limit, how
+):
+    command = [sys.executable, "-c", POISONED, str(tmp_path), how]
+    first, second = (subprocess.run(command, capture_output=True, timeout=120) for _ in range(2))
+    assert first.returncode == -(signal.SIGSEGV if how == "crash" else signal.SIGVTALRM)
+    assert (second.returncode, second.stdout) == (0, b"Blocking\n")
+    assert b"in poison" in second.stderr
+    assert not (tmp_path / "crash.txt").read_text()
+
+
+async def test_a_host_whose_folder_cannot_be_written_still_runs_agents(tmp_path):
+    (tmp_path / "file").touch()
+    async with running(agents.app, WorkerSpec(SPEC.apps, folder=tmp_path / "file/host")) as core:
+        await core.play(core.start("thinker", step_s=0, steps=3))

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import secrets
 from collections.abc import Callable
+from pathlib import Path
 
 from stoker.api.server import serve
 from stoker.cluster.data.joining import join
@@ -76,7 +77,8 @@ def _start(
 ) -> Host | None:
     host = None
     if ctx.node.role == "host":
-        workers = WorkerSpec((ctx.cluster.app, gateway_agent.__name__), ctx.node.name)
+        name, apps = ctx.node.name, (ctx.cluster.app, gateway_agent.__name__)
+        workers = WorkerSpec(apps, name, Path(ctx.cluster.data) / name)
         host = Host(ctx, load_app(ctx.cluster.app), gateway_agent.app, workers)
         tasks.create_task(host.run())
     elif ctx.node.role == "global":

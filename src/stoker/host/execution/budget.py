@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from enum import IntEnum
+from math import inf
 
 from stoker.limits import MIB
 from stoker.workflow.calls import Start
@@ -24,6 +25,9 @@ STALL_SHARE = 0.02
 UNSTOPPABLE_S = 0.25
 UNSTOPPABLE_BAN_S = 3600.0
 """A stall of `UNSTOPPABLE_S` was a call that ignores signals. The next one could be far longer."""
+AFTER_CRASH_S = 120.0
+"""No agent runs on the loop for this long after a crash, so that its cause parks in a worker."""
+_EVERY_AGENT = ("", "")
 
 
 class Place(IntEnum):
@@ -81,9 +85,12 @@ class LoopBudget(Budget):
     def place_for(self, tenant: str, agent: str, value: bytes) -> Place:
         if _has_many_parts(value[:LARGE_BYTES]):
             return Place.HEAVY_WORKER
-        paid_at = self.paid_at.get((tenant, agent))
-        spent = paid_at is not None and paid_at - self._clock() > STALLS_S_MAX / STALL_SHARE
+        paid_at = max(self.paid_at.get(key, -inf) for key in ((tenant, agent), _EVERY_AGENT))
+        spent = paid_at - self._clock() > STALLS_S_MAX / STALL_SHARE
         return Place.LIGHT_WORKER if spent or len(value) > LARGE_BYTES else Place.LOOP
+
+    def distrust_all(self) -> None:
+        self.paid_at[_EVERY_AGENT] = self._clock() + AFTER_CRASH_S + STALLS_S_MAX / STALL_SHARE
 
     def remember_heavy(self, start: Start) -> None:
         """So that the run goes straight to a worker when its session wakes or comes back."""

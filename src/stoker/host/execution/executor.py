@@ -5,11 +5,14 @@ import logging
 import time
 from collections import Counter
 from collections.abc import Callable, Mapping
+from contextlib import nullcontext
 from functools import partial
+from typing import TypeVar
 
 from stoker.errors import BadRequest, Unavailable, error_for
 from stoker.host.execution import wire
 from stoker.host.execution.budget import LoopBudget, Place
+from stoker.host.execution.crashes import CrashGuard
 from stoker.host.execution.fairness import FairQueue, SessionQueue
 from stoker.host.execution.interface import (
     AgentParked,
@@ -28,6 +31,9 @@ from stoker.workflow.replay.watchdog import WATCHDOG
 __all__ = ["AgentExecutor", "WorkerSpec"]
 
 log = logging.getLogger(__name__)
+
+A = TypeVar("A")
+R = TypeVar("R")
 
 _TURNS_BETWEEN_SLICES = 6
 """A request or a result takes several turns of the loop, and should wait for one slice at most."""
@@ -61,6 +67,9 @@ class AgentExecutor:
         self._queue = FairQueue(clock, self._has_work.set)
         self._budget = LoopBudget(clock) if workers else None
         self.pool = WorkerPool(workers, counters) if workers else None
+        self._guard = CrashGuard.open(workers.folder) if workers and workers.folder else None
+        if self._budget and self._guard and self._guard.last_crash:
+            self._budget.distrust_all()
 
     def start(self, order: StartAgent) -> None:
         task, budget = order.task, self._budget
@@ -98,16 +107,26 @@ class AgentExecutor:
         self._queue.release(queue)
 
     def run_slice(self) -> None:
-        self._run_slice(bulk=False)
+        if self._queue:
+            self._watched(self._queue.run_slice, False)
 
-    def _run_slice(self, bulk: bool) -> None:
+    def _watched(self, work: Callable[[A], R], argument: A) -> R:
+        """Do work that runs users' code on the loop."""
         WATCHDOG.budget_s = self._budget.step_s() if self._budget else None
+        if self._guard is not None:
+            self._guard.arm()
         try:
-            self._queue.run_slice(bulk)
+            return work(argument)
         finally:
             WATCHDOG.budget_s = None
+            if self._guard is not None:
+                self._guard.disarm()
 
     async def run(self) -> None:
+        with self._guard.installed() if self._guard else nullcontext():
+            await self._run()
+
+    async def _run(self) -> None:
         try:
             async with asyncio.TaskGroup() as group:
                 if self.pool is not None:
@@ -116,7 +135,7 @@ class AgentExecutor:
                     self.run_slice()
                     while self._queue:
                         await self._let_the_loop_turn()
-                        self._run_slice(bulk=True)
+                        self._watched(self._queue.run_slice, True)
                     self._has_work.clear()
         finally:
             # The garbage collector must not be the one to unwind a run.
@@ -203,11 +222,9 @@ class AgentExecutor:
             return Place.LOOP
         if place := budget.place_for(tenant, agent, value):
             return place
-        WATCHDOG.budget_s = budget.step_s()
         try:
-            return Place.LOOP if check_in_time(check) else Place.HEAVY_WORKER
+            return Place.LOOP if self._watched(check_in_time, check) else Place.HEAVY_WORKER
         finally:
-            WATCHDOG.budget_s = None
             if WATCHDOG.charged_s:
                 budget.charge(tenant, agent, WATCHDOG.charged_s)
 

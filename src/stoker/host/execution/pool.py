@@ -18,6 +18,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from enum import Enum, auto
 from itertools import count
+from pathlib import Path
 from typing import Protocol
 
 import psutil
@@ -50,6 +51,8 @@ class WorkerSpec:
     """As `load_app` takes them: the user's app, and Stoker's own."""
     node: str = "host"
     """The name in their logs."""
+    folder: Path | None = None
+    """The host's own, where it notes a crash. Without one, a stuck host is never ended."""
 
 
 class Loss(Enum):
