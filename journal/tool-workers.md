@@ -1,5 +1,7 @@
 # Where tools run
 
+The default and the way that workers start have changed since: see [A process for each object and each call](own-processes.md).
+
 ## The problem
 
 At peak a node has up to 36,000 tools in flight, nearly all asleep, and a no-op step may cost 250 us across the whole

@@ -17,6 +17,7 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
+from stoker.sandbox.killing.memory import shared_memory
 from stoker.sandbox.killing.timer import fuse_clock
 
 _PACKAGE = Path(__file__).parent
@@ -29,8 +30,7 @@ class Fuse:
         self._changed = changed
         self._socket, deadlines = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._requests, requests = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        self._memory = os.memfd_create("stoker-lease")
-        os.ftruncate(self._memory, 8)
+        self._memory = shared_memory(8)
         self._published = memoryview(mmap.mmap(self._memory, 0)).cast("d")
         with deadlines, requests:
             given = (requests.fileno(), self._memory)

@@ -6,7 +6,6 @@ import os
 import signal
 import socket
 import sys
-import tempfile
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -14,17 +13,11 @@ from functools import partial
 from stoker.protocol.outcomes import Result
 from stoker.sandbox.jobs import Job
 from stoker.sandbox.killing.fuse import Fuse
+from stoker.sandbox.killing.memory import shared_memory
 from stoker.sandbox.killing.tether import Tether
 from stoker.sandbox.killing.trees import children_of, kill_tree
 from stoker.sandbox.pipe import SLOT_BYTES, FromWorker, Pipe
 from stoker.sandbox.pool.forker import Forker
-
-
-def _shared_file() -> int:
-    if hasattr(os, "memfd_create"):
-        return os.memfd_create("stoker-slot")
-    with tempfile.TemporaryFile() as file:
-        return os.dup(file.fileno())
 
 
 class Worker:
@@ -64,9 +57,8 @@ class Worker:
             given = [their_fate.fileno(), their_pipe.fileno()]
             self._slot: mmap.mmap | bytes = bytes(SLOT_BYTES)
             if shared:
-                given.append(slot := _shared_file())
+                given.append(slot := shared_memory(SLOT_BYTES))
                 theirs.callback(os.close, slot)
-                os.ftruncate(slot, SLOT_BYTES)
                 self._slot = mmap.mmap(slot, SLOT_BYTES)
             forker.fork(shared, [*given, *(fuse.for_workers if fuse else ())])
         self.pipe: Pipe[FromWorker] = Pipe(

@@ -11,6 +11,7 @@ import inspect
 import os
 import signal
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -117,7 +118,8 @@ def _environment(pid: int) -> dict[str, str] | None:
 def living() -> dict[int, str | None]:
     """This worker's children, its own and adopted, each with its mark."""
     try:
-        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        if sys.platform == "linux":  # The quickest way to learn that there are none.
+            os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
     except ChildProcessError:
         return {}
     found = {}

@@ -9,7 +9,6 @@ import concurrent.futures.thread
 import os
 import signal
 import threading
-from collections.abc import Iterator
 from typing import Any
 
 import psutil
@@ -76,9 +75,20 @@ class Baseline:
 
 
 def _has_work(scope: Scope, stateful: bool) -> bool:
-    if scope.work or UNOWNED.work or any(_timers(scope)):
+    """A stateless call may leave a connection open for the next, if it only waits for its peer."""
+    if scope.work or UNOWNED.work or _timers(scope):
         return True
-    return any(_is_of(scope, handle) for handle in _callbacks(connections=stateful))
+    loop: Any = asyncio.get_running_loop()
+    for handle in (*loop._ready, *loop._signal_handlers.values()):
+        if _is_of(scope, handle):
+            return True
+    for descriptor, key in loop._selector._fd_to_key.items():
+        reader, writer = key.data
+        if writer and _is_of(scope, writer):
+            return True
+        if reader and _is_of(scope, reader) and (stateful or descriptor not in loop._transports):
+            return True
+    return False
 
 
 def _has_strays(scope: Scope) -> bool:
@@ -108,18 +118,5 @@ def _timers(scope: Scope) -> list[asyncio.Handle]:
     return [timer for timer in loop._scheduled if _is_of(scope, timer)] if scope.timed else []
 
 
-def _callbacks(connections: bool) -> Iterator[asyncio.Handle]:
-    """Without `connections`, an open one that only waits for its peer is taken to be idle."""
-    loop: Any = asyncio.get_running_loop()
-    yield from list(loop._ready)
-    yield from loop._signal_handlers.values()
-    for key in loop._selector.get_map().values():
-        reader, writer = key.data
-        if reader and (connections or key.fd not in loop._transports):
-            yield reader
-        if writer:
-            yield writer
-
-
 def _is_of(scope: Scope, handle: Any) -> bool:
-    return not handle.cancelled() and handle._context.get(CURRENT) is scope
+    return handle._context.get(CURRENT) is scope and not handle.cancelled()

@@ -1,0 +1,101 @@
+# A process for each object and each call
+
+## The problem
+
+In 0.3.0 async tools and async stateful classes shared workers ([Where tools run](tool-workers.md)). Probes on default settings showed three faults.
+
+- Stopping an object ended its tasks and its `subprocess` children, and nothing else. A thread, a `call_later` chain, `os.system("... &")`,
+  `multiprocessing` and the app's own thread pool all kept writing after the next holder had begun.
+- A tool that blocked made other sessions' calls time out or run twice, and one that crashed starved them.
+- A class-level list showed one user's data to another.
+
+Each is a list of things to catch inside one process, and such a list is never complete. The kernel can end a process whole. The obstacle was
+cost, since each worker imported the app by itself.
+
+All figures are from a 32-core machine that other work kept at a load of 10 to 30, on six of its cores or fewer.
+
+## Forking after the import
+
+`python -m experiments.worker_start.objects` starts twelve objects. The heavy app imports `agents` and `numpy`.
+
+| app | workers import the app | workers are forked after it |
+|---|---|---|
+| light | 0.07 s, 5.8 MB each | 0.06 s, 5.1 MB each |
+| heavy | 3.47 s, 62.7 MB each | 0.11 s, 9.4 MB each |
+| heavy, and opens a socket | 3.78 s, 62.6 MB each | 0.15 s, 15.2 MB each |
+
+Memory is the proportional set size. A thousand objects of the heavy app start in 6.5 s and take 5.9 MB each.
+
+We had rejected this before, because forks share what the import opened: of 16 workers, one read its own data. They also lose its threads, so a
+thread pool that has run once takes work and never does it. These were the ways out:
+
+| way | why not, or why |
+|---|---|
+| Document it | Apps that worked would give wrong answers |
+| Refuse such apps | They are ordinary apps |
+| Let each worker import all of such an app | It is right, but one connection at import brings back the left-hand column |
+| Import the app's libraries first, and the app in each worker | It changes the order. An app may set the environment or `sys.path` before it imports a library |
+| **Fork in the middle of the import** | Each worker is exactly a process that has run the whole import, in order |
+
+So the forker imports the app and looks at itself for threads, children, descriptors and shared mappings, after an import statement at most every
+20 ms, and at the end. If it finds one at the end, it executes itself again and forks at the last statement where it found none. That costs such an app a
+second import when the node starts: ready in 3.3 s against 1.6 s. OpenBLAS has threads after `import numpy`, but ends them before a fork, so a native thread
+counts only if it survives a trial fork.
+
+Generators with no seed are seeded again in each worker. A value such as a `uuid4()` made at import cannot be told from a constant, and is the same in all.
+
+## Stateless tools
+
+`python benchmarks/tool_calls.py`, in CPU for each no-op call, on the node and the worker together:
+
+| design | one at a time | many at once | memory for a sleeping call | a bad call harms others |
+|---|---|---|---|---|
+| shared worker | 204 us | 29 us | kilobytes | yes |
+| **warm worker, one call at a time** | 218 us | 198 us | 4.5 MB | no |
+| a fork for each call, measured as a new object | about 6,000 us | the same | 4.5 MB | no |
+
+A warm worker costs about what a shared one does until calls are dense enough to batch. Reuse has one hole: what a call leaves running can crash or
+block the next session's call. Killing every such worker would end the daemons that tools may leave, and cost a fork for each call of a tool with a
+background thread. So the worker is kept for that session alone. The check takes about 8 us.
+
+Sharing stays as an opt-in because of memory. `peak --scale 0.02 --speed 10`, cut short, took 151 MB and 0.37 cores for its sandboxes with it, and
+4,899 MB and 1.21 cores without. Slowdown at p99 was 1.14 and 1.16, and every answer was right in both.
+
+## What the neighbours see
+
+Twelve sessions of one tenant ran turns of three 20 ms calls, on a cluster that had four cores in all. Alone, a turn took about 88 ms at the median, and
+92 to 232 ms at p99. The table has the median and p99, in ms, for 10 s beside another tenant's sessions.
+
+| beside | a session for each worker | all workers in one session | and without the rule on spares | and with lower priority for hogs |
+|---|---|---|---|---|
+| 8 that spin | 399, 1,516 | 138, 266 | | 145, 286 |
+| 16 that spin | | 150, 250 | | 105, 175 |
+| 4 that crash in a loop | 121, 175 | 116, 183 | 155, 219 | |
+| 16 that crash in a loop | 287, 402 | 176, 281; and 228, 322 | 301, 432 | |
+| 8 that block | 95, 131 | | | |
+| 8 that leave a timer that crashes | 174, 263 | | | |
+
+The rule on spares is that a session whose last call cost a worker waits for a new one. Lowering the priority of a worker that computes
+(`experiments/worker_start/lower_priority.patch`) gained nothing that we could tell from noise, and an ordinary user cannot raise it again. It was dropped.
+
+## Showing a shared worker quiet
+
+Tasks, pooled work and loop callbacks carry their call's context, so they can be traced to an object. Threads and unmarked processes cannot, and any
+call can hand work to a thread through a queue. So any of those makes the worker not quiet, whoever started it. That kills more workers than it must, but only
+once for each class on a node, which then gets workers of its own. Timers are searched only for an object that has set one other than by sleeping, so dropping a
+quiet object does not depend on how many calls sleep beside it.
+
+## Idle objects
+
+The old limit of one worker for each slot would have restored an object on nearly every call once a node had more live objects than slots, which is
+the usual case, and killed its servers each time. The limit is now 1,024 idle workers or the slots, and free memory.
+
+## Wrong guesses
+
+- **That separate processes were enough against a tool that spins.** Each worker called `setsid`, and Linux's autogroups give each session an equal
+  share. Eight spinning tools outweighed the whole cluster eight to one.
+- **That a stopped call is over when its result arrives.** A call that blocks past its timeout can return before it reads the order to stop, and leave a
+  thread. The worker now answers each such order, even for a call that has ended.
+- **That catching `GeneratorExit` around the tool was enough.** If it comes from an awaited task, Python closes every inner coroutine and raises it in the outermost.
+- **That a paused worker could be killed only by its own timer in the test of a suspended machine.** Its alarm could ring first, which made that test fail on
+  busy machines. The test now disarms the alarms, and checks that the worker is still alive before it wakes it.
