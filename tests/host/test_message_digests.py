@@ -10,7 +10,7 @@ def test_only_the_whitespace_between_tokens_is_ignored():
 
 
 def test_a_body_that_cannot_be_parsed_has_a_digest_too():
-    deep = b"[ " * 100_000
+    deep = b"[ " * 30_000
     assert len({message_digest(body) for body in (b"no json", b"nor this", deep)}) == 3
 
 

@@ -25,6 +25,9 @@ UNSEEN_SHARE = 1 / 32
 """Of a quota: what all its shards together may grow by before that is stored and judged."""
 NOTICE_BYTES_FIRST = MIB
 """The same for one shard, until the quota is known."""
+UNSEEN_HOSTS_MAX = 4
+"""A tenant's large results can reach every host in the same moment. So each host counts the records
+that it has yet to commit as if the others had as many, up to this many times."""
 
 
 class SpaceMonitor:
@@ -114,7 +117,9 @@ class SpaceMonitor:
 
     def _review(self) -> None:
         quotas, count, was_paused = self.quotas, len(self._healths), self.quotas.paused
-        shards = self._stored | {number: meter.read() for number, meter in self._meters.items()}
+        hosts = sum(node.role == "host" for node in self._ctx.cluster.nodes)
+        times = min(hosts, UNSEEN_HOSTS_MAX)
+        shards = self._stored | {n: meter.read(times) for n, meter in self._meters.items()}
         quotas.review(
             LedgerUsage(
                 health.quota_bytes,

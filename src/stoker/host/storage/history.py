@@ -26,6 +26,7 @@ RECORD_BYTES = 96
 """What a record is taken to weigh besides its values."""
 LONG_JOURNAL = 50_000
 """Emptying more entries would hold the event loop, so their memory waits for the next fold."""
+_REFORMAT_BYTES_MAX = 64_000
 _VALUE, _STATE = attrgetter("value"), attrgetter("state")
 
 
@@ -41,8 +42,8 @@ def weight(record: Record) -> int:
 
 def message_digest(value: bytes) -> int:
     """64 bits that tell one JSON body from another, whatever the whitespace between its tokens.
-    For 16 MiB it takes 3 ms, or up to 150 ms if there is whitespace among millions of values."""
-    if any(space in value for space in b" \n\r\t"):
+    A large body is taken as it is: the API has stripped it already, off the event loop."""
+    if len(value) <= _REFORMAT_BYTES_MAX:
         with suppress(msgspec.DecodeError, RecursionError):
             value = msgspec.json.format(value, indent=-1)
     return xxh3_64_intdigest(value)

@@ -20,7 +20,7 @@ class Thresholds(NamedTuple):
     """No tenant opens one once this share of the quota is in use."""
 
 
-SHARED = Thresholds(refuse=2, pause=3, refuse_all=1.0)
+SHARED = Thresholds(refuse=2, pause=3, refuse_all=1.1)
 """One large tenant is refused at 67% of the quota, and paused at 75%."""
 ALONE = Thresholds(refuse=4, pause=9, refuse_all=0.8)
 """80% and 90%."""

@@ -38,12 +38,13 @@ class UsageMeter:
         self._sealed: Counter[str] = Counter()
         self._unsealed: Counter[str] = Counter()
 
-    def read(self) -> Usage:
+    def read(self, waiting_times: int = 1) -> Usage:
+        """Records that have yet to commit count `waiting_times`."""
         self._collect()
         log = self._sealed + self._unsealed
         for id, size in self.log.waiting():
             if (tenant := self._tenant_of(id)) is not None:
-                log[tenant] += round(size)
+                log[tenant] += waiting_times * round(size)
         return Usage(dict(+self._chunks), dict(log))
 
     def inherit_row(self, row: Row) -> None:
