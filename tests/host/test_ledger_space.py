@@ -28,6 +28,21 @@ async def limit_ledger(c):
         peak[0] = max(peak[0], store.used_bytes)
         return outcome
 
+    @c.app.tool
+    async def make(seed: str, size: int) -> str:
+        c.runs["made"] += 1
+        return noise(seed, size)
+
+    @c.app.agent
+    async def keeper(size: int, tidy: bool = False) -> None:
+        await asyncio.sleep(1)  # until all have opened
+        try:
+            for n in range(10_000):
+                await make(f"{stoker.uuid()}{n}", size)
+        finally:
+            if tidy:
+                stoker.emit(await make("tidy", 10))
+
     @c.app.agent
     async def loud(size: int, at_once: int) -> None:
         for start in range(0, 10_000, at_once):
@@ -62,8 +77,8 @@ def warnings(c):
 @pytest.mark.parametrize(
     ("agent", "args", "count"),
     [
-        ("hoarder", {"size": 100_000}, 4),
-        ("hoarder", {"size": 2_000_000}, 12),
+        ("keeper", {"size": 100_000}, 4),
+        ("keeper", {"size": 1_000_000}, 24),
         ("loud", {"size": 500_000, "at_once": 1}, 2),
         ("loud", {"size": 50_000, "at_once": 500}, 1),
     ],
@@ -104,12 +119,12 @@ async def test_a_tenant_that_fills_its_share_stops_only_itself(c, agent, args, c
 @simulated(tenants=TENANTS)
 async def test_a_paused_session_can_be_cancelled_and_the_others_then_go_on(c):
     await limit_ledger(c)
-    first, second = [await c.user.open("hoarder", {"size": 100_000}, tenant="noisy") for _ in "12"]
+    first, second = [await c.user.open("keeper", {"size": 100_000}, tenant="noisy") for _ in "12"]
     await settle(c)
-    steps = c.runs["began hoard"]
+    steps = c.runs["made"]
     await first.cancel()
     await reach_state(first, "cancelled", within_s=2)
-    await reach(lambda: c.runs["began hoard"] > steps + 10, within_s=10)
+    await reach(lambda: c.runs["made"] > steps + 10, within_s=10)
     await second.close()
 
 
