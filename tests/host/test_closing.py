@@ -52,7 +52,7 @@ def endless_replays(monkeypatch):
 
     def starting(self, order):
         start(self, order)
-        self._runners[order.task].halted = bool(slow and order.journal)
+        self._runs[order.task].halted = bool(slow and order.journal)
 
     monkeypatch.setattr(AgentExecutor, "start", starting)
     return slow
