@@ -49,11 +49,19 @@ Each of these rules answers a case in `tests/control/test_stalls.py`:
 
 ## Wrong guesses
 
+- Learned waits alone were expected to keep the benchmark quiet, and `smoke` was. But `peak`'s replies have a long tail: a run of 270 s at `--scale 0.03 --speed 3`
+  logged 11 false warnings. So an engine is now asked how many requests it holds, and one that makes progress and has lost none is believed for ten minutes.
+  The stand-ins got vLLM's count of generated tokens for that. A run of 260 s then logged none. The `openai` adapter has no such count, and still copies those replies.
 - Copies first went to a peer and to the same server by turns. With two hung servers of three, both giving signs, the slowest call took 140 simulated seconds.
   Trying each peer first brought it under 75.
 - A rate-limited server was first going to stop reporting, as a stuck one does. Hosts would then have recalled its running requests, and a hosted API would bill
   them twice. It now reports `refusing`.
 - Each refused step made the controller probe the server, up to ten times a second during its `Retry-After`. Probes now wait too.
+
+## On real llama.cpp
+
+With one slot and an unstreamed reply that was still going after 200 s, in one run each: the `llamacpp` adapter made no copy and gave no warning. The `openai` adapter's
+one-token request waited behind the reply, so it warned, and left the reply running. vLLM's and SGLang's counts were tested only against mocks.
 
 ## Left
 
