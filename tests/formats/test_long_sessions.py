@@ -4,14 +4,19 @@ Release 0.3.0 wrote `long-1.json` by running this file, with small pieces to kee
 """
 
 import asyncio
+import json
 from unittest.mock import patch
 
 import pytest
 
 import stoker
 from stoker import sim
+from stoker.control.overseer import TERM_KEY
+from stoker.host.storage.records import Head
+from stoker.ledger.interface import Put
+from stoker.protocol import stored
 from tests.formats.app import app
-from tests.formats.test_old_ledgers import cluster, record, restarted
+from tests.formats.test_old_ledgers import FOLDER, RECORDED_BY_S, cluster, record, restarted
 from tests.host.rig import reach, turn
 
 TEXTS = [f"{n} " + "a long message " * 10_000 for n in range(4)]
@@ -59,6 +64,25 @@ async def expire():
 @pytest.mark.parametrize("story", [talk_on, expire])
 def test_what_format_1_stored(story):
     sim.run(story())
+
+
+def test_a_global_controller_is_elected_over_the_term_that_format_1_stored():
+    async def story():
+        await asyncio.sleep(RECORDED_BY_S)
+        c = cluster(app, seed=2)
+        for key, value in json.loads((FOLDER / "long-1.json").read_text()).items():
+            c.ledgers[0].store.apply([], [Put(key.encode(), bytes.fromhex(value))])
+        before = c.ledgers[0].store.items[TERM_KEY]
+        async with c:
+            await reach(lambda: c.ledgers[0].store.items[TERM_KEY] != before)
+
+    sim.run(story())
+
+
+def test_values_that_have_not_changed_are_stored_as_before():
+    """An older supervisor reads them while the ledger's members are upgraded one at a time."""
+    assert stored.encode(7) == b"\x01\x07"
+    assert stored.encode(Head(1, "a", 1))[0] == 2
 
 
 if __name__ == "__main__":

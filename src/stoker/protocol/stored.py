@@ -7,14 +7,15 @@ import msgspec
 from stoker.errors import ConfigError
 
 FORMAT = 2
-"""What is written. The types also read every earlier format, whose values lack later fields."""
-_STAMP = bytes([FORMAT])
+"""The newest. The types also read every earlier format, whose values lack later fields."""
 
 T = TypeVar("T")
 
 
 def encode(value: object) -> bytes:
-    return _STAMP + msgspec.msgpack.encode(value)
+    """A value has format 1 unless its type gives the `stored_format` in which it last changed. So
+    its bytes stay the same across releases: guards compare them, and members upgrade one by one."""
+    return getattr(value, "stored_format", 1).to_bytes() + msgspec.msgpack.encode(value)
 
 
 def decode(data: bytes, kind: type[T]) -> T:

@@ -7,7 +7,7 @@ chunk/SHARD/SESSION/SEQ.PART     compressed: a whole `History`, or the records s
 usage/SHARD                      the bytes that each tenant holds in the shard
 """
 
-from typing import Literal
+from typing import ClassVar, Literal
 
 from msgspec import Struct
 
@@ -100,6 +100,7 @@ Item = tuple[str, Record]
 
 
 class Head(Struct, array_like=True, frozen=True):
+    stored_format: ClassVar[int] = 2
     epoch: int
     owner: str
     """A host's incarnation, or empty once it has let the shard go."""
@@ -117,6 +118,7 @@ class Piece(Struct, array_like=True):
     """A value in the log. Joined from a `first` to a `last`, pieces are a compressed list
     of `Item`. A piece that is both may come between those of a longer list."""
 
+    stored_format: ClassVar[int] = 2
     first: bool
     last: bool
     data: bytes
@@ -125,6 +127,7 @@ class Piece(Struct, array_like=True):
 class Row(Struct, array_like=True, gc=False):
     """Enough of a session to list it and to know when to load it."""
 
+    stored_format: ClassVar[int] = 2
     tenant: str
     agent: str
     version: str
