@@ -85,12 +85,28 @@ ENDS = Layout(
         "at": "d",
     },
 )
-"""A step's body finished, or was aborted. `waited_s`: its time in the model server's queue."""
+"""A step's body finished, or was aborted. `waited_s`: its time at a model server, less service."""
+
+WORK = Layout(
+    "work",
+    {
+        "step": "q",
+        "instance": "i",
+        "prefilled_tokens": "i",
+        "loaded_tokens": "i",
+        "busy_s": "f",
+        "slot_s": "f",
+        "started_at": "d",
+        "at": "d",
+    },
+)
+"""What a request that started cost its model server, as in the stand-ins' `Record`. `step` is 0
+for one that only warmed a cache. `slot_s` runs from its start to its end."""
 
 VISITS = Layout("visits", {"step": "q", "value": "q", "event": "i", "at": "d"})
 """What a client saw. `step` names a turn's opening call."""
 
-LAYOUTS = DELIVERIES, STARTS, ENDS, VISITS
+LAYOUTS = DELIVERIES, STARTS, ENDS, WORK, VISITS
 
 
 class Seen(IntEnum):
@@ -104,6 +120,10 @@ class Seen(IntEnum):
     """A session or an answer that had been confirmed is gone."""
     REREAD = 7
     """An earlier answer was read again."""
+    ADMITTED = 8
+    """The request that opens the session was accepted."""
+    LET_IN = 9
+    """`--cap` let the turn through."""
 
 
 class Table:
@@ -138,4 +158,5 @@ class Recorder:
         self.deliveries = Table(Path(folder), DELIVERIES)
         self.starts = Table(Path(folder), STARTS)
         self.ends = Table(Path(folder), ENDS)
+        self.work = Table(Path(folder), WORK)
         self.visits = Table(Path(folder), VISITS)
