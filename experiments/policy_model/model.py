@@ -18,8 +18,8 @@ from stoker.policy.registry import load_policy
 from stoker.protocol.outcomes import Result, Status, Timing
 from stoker.protocol.signals import Instance
 from stoker.protocol.transcript import Transcript
-from stoker.standins.core import ModelServer, Phase, Request
-from stoker.standins.spec import ModelSpec
+from stoker.standins.core import Phase, Request
+from stoker.standins.lane import LaneServer
 
 TICK_S, COMMIT_S, PEERS = 0.4, 0.008, 8
 MESSAGE_BYTES = 30
@@ -114,10 +114,7 @@ class Sandbox(Node):
 class Server(Node):
     def boot(self):
         super().boot()
-        m = self.world.scenario.models
-        keys = set(ModelSpec.__struct_fields__) - {"time_factor"}
-        spec = ModelSpec(**{key: getattr(m, key) for key in keys}, time_factor=self.factor)
-        self.engine = ModelServer(spec)
+        self.engine = LaneServer(self.world.scenario.models.spec(self.factor))
 
     def wake_s(self):
         now = self.world.now
@@ -207,7 +204,7 @@ class World:
         self.admitted = Counter()
         self.planner = self.policy.planner(self.setting("global"))
         m, s = scenario.models, scenario.sandboxes
-        shape = ("model", m.slots, m.cache_tokens, m.block_tokens, m.retention_hints)
+        shape = ("model", m.slots, m.cache_tokens, m.block_tokens, m.spec().takes_hints)
         self.servers = [
             Server(self, Instance(f"m{n}", *shape), factor)
             for n, factor in enumerate(self.plan.model_factors())

@@ -18,7 +18,8 @@ from stoker.policy.registry import load_policy
 from stoker.protocol.outcomes import Result, Status, Timing
 from stoker.protocol.signals import Advice, Hint, Instance
 from stoker.protocol.transcript import Transcript
-from stoker.standins.core import ModelServer, Phase, Request
+from stoker.standins.core import Phase, Request
+from stoker.standins.lane import LaneServer
 from stoker.standins.spec import ModelSpec
 
 AWARE = load_policy("aware")
@@ -109,7 +110,7 @@ class Server:
         spec = ModelSpec(slots=slots, cache_tokens=cache_tokens, retention_hints=hints)
         instance = Instance("m", "model", slots, cache_tokens * told, 512 * told, hints)
         self.scheduler = AWARE.scheduler(instance, setting(**options))
-        self.engine = ModelServer(spec)
+        self.engine = LaneServer(spec)
         self.told = told
         self.now = 0.0
         self.peers = {}

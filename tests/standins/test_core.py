@@ -2,7 +2,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stoker.standins.core import ModelServer, Phase, Request
+from stoker.standins.core import Phase, Request
+from stoker.standins.lane import LaneServer
 from stoker.standins.spec import ModelSpec
 
 BLOCK = 10
@@ -10,7 +11,7 @@ BLOCK = 10
 
 def server(blocks=100, **spec):
     times = {"prefill_tokens_per_s": 10, "decode_ms_per_token": 1000}
-    return ModelServer(ModelSpec(cache_tokens=blocks * BLOCK, block_tokens=BLOCK, **times | spec))
+    return LaneServer(ModelSpec(cache_tokens=blocks * BLOCK, block_tokens=BLOCK, **times | spec))
 
 
 def request(path, reply=0, **rest):
@@ -165,3 +166,14 @@ def test_blocks_are_conserved_whatever_happens(actions):
     model.drop_cache()
     assert all(each.phase in (Phase.FINISHED, Phase.ABORTED) for each in asked)
     assert (model.running, model.waiting, model.cache.in_use, model.cache.blocks) == (0, 0, 0, {})
+
+
+def test_tokens_are_counted_as_they_are_decoded():
+    model, first, second = server(), request("abc", 10), request("xyz", 10)
+    model.submit(first, 0)
+    model.submit(second, 0)
+    model.advance(7)
+    assert model.generated_tokens(7) == 5 + 3
+    model.abort(second, 7)
+    model.advance(100)
+    assert model.generated_tokens(100) == 10 + 3

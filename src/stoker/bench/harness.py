@@ -15,7 +15,7 @@ from stoker.bench.analysis.summary import passed
 from stoker.bench.kit import collecting_seldom
 from stoker.bench.planning.layout import Layout, lay_out, usable_cores
 from stoker.bench.planning.plan import Plan
-from stoker.bench.runs import Course, Job
+from stoker.bench.runs import POOLED, Course, Job
 from stoker.bench.staging.conductor import Say
 from stoker.cluster.nodes.runtime import raise_file_limit
 from stoker.errors import ConfigError
@@ -55,8 +55,10 @@ def run_job(job: Job, out: Path, say: Say, keep: bool = False) -> Figures:
 def _check(job: Job) -> None:
     if job.sim and any(fault.do == "fill-disk" for fault in job.scenario.faults):
         raise ConfigError("`fill-disk` needs real disks: run without --sim")
+    if job.policy == POOLED and not job.sim:
+        raise ConfigError("`pooled` is a yardstick that no real fleet can match: add --sim")
     if not job.peer:
-        load_policy(job.policy)
+        load_policy(job.runtime_policy)
         return
     from stoker.bench.peers import NAMES
 

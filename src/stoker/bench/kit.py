@@ -90,25 +90,35 @@ class Kit:
 
     def record_model(self, record: Record) -> None:
         """For stand-in model servers. Requests that only warm a cache have no tag."""
-        if not record.tag:
-            return
-        step, instance = int(record.tag, 16), instance_index(record.instance)
+        step, instance = int(record.tag or "0", 16), instance_index(record.instance)
         if record.event == "started":
-            self.recorder.starts.add(step, instance, 0, record.started_at)
+            if record.tag:
+                self.recorder.starts.add(step, instance, 0, record.started_at)
             return
-        self.recorder.ends.add(
+        self.recorder.work.add(
             step,
             instance,
-            0,
-            record.event == "finished",
-            record.prompt_tokens,
-            record.cached_tokens,
-            record.started_at - record.arrived_at,
+            record.prefilled_tokens,
+            record.loaded_tokens,
+            record.busy_s,
             record.at - record.started_at,
-            record.lag_s,
             record.started_at,
             record.at,
         )
+        if record.tag:
+            self.recorder.ends.add(
+                step,
+                instance,
+                0,
+                record.event == "finished",
+                record.prompt_tokens,
+                record.cached_tokens,
+                record.started_at - record.arrived_at + record.paused_s,
+                record.at - record.started_at - record.paused_s,
+                record.lag_s,
+                record.started_at,
+                record.at,
+            )
 
 
 def _restamp_if_alive(kit: ref[Kit]) -> None:

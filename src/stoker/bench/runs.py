@@ -8,6 +8,9 @@ from msgspec import Struct
 from stoker.bench.planning.scenario import Scenario, read_scenario, scale_scenario, scaled
 from stoker.errors import ConfigError
 
+POOLED = "pooled"
+"""Not a policy but a yardstick: `blind`, on servers that share every block for ever, at no cost."""
+
 
 class Job(Struct, kw_only=True):
     """`scenario` and `cap` are already scaled."""
@@ -21,6 +24,10 @@ class Job(Struct, kw_only=True):
     sim: bool = False
     asked: dict[str, Any] = {}
     """The sessions and the cap before scaling, and the other overrides."""
+
+    @property
+    def runtime_policy(self) -> str:
+        return "blind" if self.policy == POOLED else self.policy
 
 
 def make_job(

@@ -65,16 +65,22 @@ class BlockCache:
                 high = middle - 1
         return self.blocks[names[low - 1]] if low else self.root
 
-    def acquire(self, tip: Block, more: int, context: str | None) -> bool:
-        """Pin a cached prefix and reserve `more` blocks after it, if there is room."""
+    def acquire(self, tip: Block, more: int, context: str | None, spare: int = 0) -> bool:
+        """Pin a cached prefix and reserve `more` blocks after it, if that leaves `spare` ones."""
         self._pin(tip)
-        if self.in_use + more > self.capacity:
+        if self.in_use + more + spare > self.capacity:
             self._unpin(tip)
             return False
         tip.holders += 1
-        self.reserved += more
         if context is not None:
             self._supersede(context, tip)
+        return self.reserve(more)
+
+    def reserve(self, more: int) -> bool:
+        """Evict idle blocks to make room, unless running requests leave too little."""
+        if self.in_use + more > self.capacity:
+            return False
+        self.reserved += more
         while len(self.blocks) + self.reserved > self.capacity:
             self._trim_worst(len(self.blocks) + self.reserved - self.capacity)
         return True

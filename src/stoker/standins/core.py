@@ -1,21 +1,25 @@
-"""A model server as a queueing system: block names and time in, starts and finishes out.
+"""What both kinds of model server share: requests, their queue, and the blocks that they compute.
 
-The first waiting request starts once the prefill lane, a slot and its blocks are all free; until
-then it holds nothing. Only whole blocks are reused. A last, partial block takes memory while its
-request runs, and is computed again by the next.
+A server is a queueing system: block names and time go in, and starts and finishes come out. Only
+whole blocks are reused. A last, partial block takes memory while its request runs, and is computed
+again by the next.
 """
 
 from __future__ import annotations
 
 import heapq
+from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from enum import Enum
 
 from stoker.standins.blocks import RELEASED, Block, BlockCache
 from stoker.standins.spec import ModelSpec
+from stoker.standins.tiers import HostTier, Tier
 
 
 class Phase(Enum):
+    """The furthest that a request has come. Pre-emption does not set it back."""
+
     WAITING = "waiting"
     PREFILLING = "prefilling"
     DECODING = "decoding"
@@ -26,9 +30,29 @@ class Phase(Enum):
 class Request:
     """`names` are the chained hashes of the whole blocks of the prompt and then the reply."""
 
+    order: tuple[float, int]
+    """Its place in the queue: by priority, and then by arrival."""
     hit: Block
+    """The last block that it first found in the server's own cache."""
     tip: Block
+    """The last whole block that it holds."""
+    reserved = 0
+    """The blocks that it holds after `tip`."""
     states: Sequence[int]
+    """Those of the last so many blocks of `names`."""
+
+    arrived_s = started_s = decoding_s = ended_s = service_s = busy_s = 0.0
+    cached_tokens = prefilled_tokens = loaded_tokens = preemptions = 0
+
+    # Only a batched server uses the rest. They count tokens.
+    length = 0
+    """The prompt, and the part of the reply that it had when it was last pre-empted."""
+    computed = 0
+    """Those in its blocks. While it decodes, they are `offset` plus the server's count of steps."""
+    offset = 0
+    reached = 0
+    """The most that it had computed before a pre-emption."""
+    loading_tokens = 0
 
     def __init__(
         self,
@@ -41,81 +65,122 @@ class Request:
         self.names = names
         self.prompt_tokens = prompt_tokens
         self.reply_tokens = reply_tokens
+        self.total_tokens = prompt_tokens + reply_tokens
         self.priority = priority
         self.context = context
         self.phase = Phase.WAITING
-        self.cached_tokens = 0
-        self.reserved = 0
-        self.arrived_s = self.started_s = self.decoding_s = self.ended_s = 0.0
-
-    def decoded_tokens(self, now: float) -> int:
-        """While it is decoding."""
-        if now >= self.ended_s:
-            return self.reply_tokens
-        return int(self.reply_tokens * (now - self.decoding_s) / (self.ended_s - self.decoding_s))
 
     def prompt_blocks(self, block_tokens: int) -> int:
         return self.prompt_tokens // block_tokens
 
-    def compute(self, cached: Block) -> Sequence[int]:
-        """Called at the start. Returns the state of each block in `names` after the cached ones.
-        A request with real text works out its reply here, and only now names the reply's blocks."""
-        return [0] * (len(self.names) - cached.depth)
+    def compute(self, depth: int, state: int) -> Sequence[int]:
+        """Called at the start, with the number of blocks that were found and the last one's state.
+        Returns the state of each later block in `names`. A request with real text works out its
+        reply here, and only now names the reply's blocks."""
+        return [0] * (len(self.names) - depth)
+
+    def remember_states(self) -> None:
+        """Its text is gone, so one that may compute its first blocks again keeps their states."""
+        block, earlier = self.hit, list[int]()
+        while block.parent and len(earlier) + len(self.states) < len(self.names):
+            earlier.append(block.state)
+            block = block.parent
+        self.states = [*reversed(earlier), *self.states]
 
 
-class ModelServer:
+class Queue:
+    """Waiting requests in their `order`. One that was removed may not be pushed again."""
+
+    def __init__(self) -> None:
+        self._heap: list[tuple[tuple[float, int], Request]] = []
+        self._members: set[Request] = set()
+
+    def __len__(self) -> int:
+        return len(self._members)
+
+    def __contains__(self, request: Request) -> bool:
+        return request in self._members
+
+    @property
+    def first(self) -> Request:
+        return self._heap[0][1]
+
+    def push(self, request: Request) -> None:
+        self._members.add(request)
+        heapq.heappush(self._heap, (request.order, request))
+
+    def remove(self, request: Request) -> None:
+        self._members.remove(request)
+        while self._heap and self.first not in self._members:
+            heapq.heappop(self._heap)
+
+
+class Server(ABC):
     """Call `advance` at `wake_s` and after each other method, then drain `changes`.
 
     It keeps its own exact timeline, so a late call delays what is reported and nothing else.
+    `shared` is a tier that other servers use too, in place of a host tier of its own.
     """
 
-    def __init__(self, spec: ModelSpec) -> None:
+    def __init__(self, spec: ModelSpec, shared: Tier | None = None) -> None:
         self.spec = spec
         self.cache = BlockCache(spec.cache_tokens // spec.block_tokens)
+        self._own_tier = HostTier(spec.host_blocks)
+        self.tier = shared or (self._own_tier if spec.host_blocks else None)
         self.changes: list[tuple[Phase, Request]] = []
-        self.waiting = 0
-        self.running = 0
-        self._lane: Request | None = None
-        self._queue: list[tuple[float, int, Request]] = []
-        self._due: list[tuple[float, int, Request]] = []
-        self._count = 0
-        self._ended_tokens = 0
+        self.preemptions = 0
+        self._queue = Queue()
+        self._arrivals = 0
 
     @property
-    def wake_s(self) -> float | None:
-        return self._due[0][0] if self._due else None
+    @abstractmethod
+    def wake_s(self) -> float | None: ...
 
-    def generated_tokens(self, now: float) -> int:
-        decoding = (request for _, _, request in self._due if request.phase is Phase.DECODING)
-        return self._ended_tokens + sum(request.decoded_tokens(now) for request in decoding)
+    @property
+    @abstractmethod
+    def running(self) -> int: ...
+
+    @property
+    def waiting(self) -> int:
+        return len(self._queue)
+
+    @abstractmethod
+    def generated_tokens(self, now: float) -> int: ...
+
+    @abstractmethod
+    def decoded_s(self, request: Request, share: float, now: float) -> float:
+        """The earliest that this share of a decoding request's reply can be out."""
+
+    @abstractmethod
+    def advance(self, now: float) -> None: ...
 
     def fits(self, request: Request) -> bool:
         """Whether it could ever run. One that does not must not be submitted."""
-        return self._blocks_for(request) <= self.cache.capacity
+        return self.spec.blocks_in(request.total_tokens) <= self.cache.capacity
 
     def submit(self, request: Request, now: float) -> None:
         assert self.fits(request)
         self.advance(now)
-        request.arrived_s = now
-        self.waiting += 1
-        self._push(self._queue, request.priority, request)
-        self._start_next(now)
+        self._arrivals += 1
+        request.arrived_s, request.order = now, (request.priority, self._arrivals)
+        self._queue.push(request)
+        self._schedule(now)
 
     def abort(self, request: Request, now: float) -> None:
         self.advance(now)
+        if request in self._queue:
+            self._queue.remove(request)
+        elif request.phase in (Phase.PREFILLING, Phase.DECODING):
+            self._stop(request, now)
         if request.phase is Phase.WAITING:
-            self.waiting -= 1
             request.phase = Phase.ABORTED
-        elif request.phase is Phase.PREFILLING:
-            self._lane = None
-            self._end(request, Phase.ABORTED, request.hit, now)
-        elif request.phase is Phase.DECODING:
-            self._end(request, Phase.ABORTED, request.tip, now)
-        self._start_next(now)
+        elif request.phase in (Phase.PREFILLING, Phase.DECODING):
+            self._end(request, Phase.ABORTED, now)
+        self._schedule(now)
 
     def rank(self, context: str, rank: float) -> None:
         """Lower ranks are evicted first. A context that was never ranked goes after all others."""
-        if self.spec.retention_hints:
+        if self.spec.takes_hints:
             self.cache.rank(context, rank)
 
     def release(self, context: str) -> None:
@@ -124,77 +189,45 @@ class ModelServer:
 
     def drop_cache(self) -> None:
         self.cache.drop_idle()
+        self._own_tier.blocks.clear()
 
-    def advance(self, now: float) -> None:
-        while self._due and self._due[0][0] <= now:
-            at, _, request = heapq.heappop(self._due)
-            if request.phase is Phase.PREFILLING:
-                self._decode(request, at)
-            elif request.phase is Phase.DECODING:
-                self._extend(request, len(request.names))
-                self._end(request, Phase.FINISHED, request.tip, at)
-            self._start_next(at)
+    @abstractmethod
+    def _schedule(self, now: float) -> None:
+        """Start what can start."""
 
-    def _start_next(self, now: float) -> None:
-        while self._queue and self._queue[0][2].phase is Phase.ABORTED:
-            heapq.heappop(self._queue)
-        if not self._queue or self._lane or self.running >= self.spec.slots:
-            return
-        spec, request = self.spec, self._queue[0][2]
-        prompt_blocks = request.prompt_blocks(spec.block_tokens)
-        hit = self.cache.longest_prefix(request.names, prompt_blocks)
-        more = self._blocks_for(request) - hit.depth
-        if not self.cache.acquire(hit, more, self._context(request)):
-            return
-        heapq.heappop(self._queue)
-        self.waiting -= 1
-        self.running += 1
-        self._lane = request
-        request.hit = request.tip = hit
-        request.reserved = more
-        request.cached_tokens = hit.depth * spec.block_tokens
-        request.states = request.compute(hit)
-        self._extend(request, prompt_blocks)
-        request.started_s = now
-        prefill_s = (request.prompt_tokens - request.cached_tokens) / spec.prefill_tokens_per_s
-        self._push(self._due, now + prefill_s * spec.time_factor, request)
-        self._enter(request, Phase.PREFILLING)
+    @abstractmethod
+    def _stop(self, request: Request, now: float) -> None:
+        """Take its slot and its blocks."""
 
-    def _decode(self, request: Request, now: float) -> None:
-        spec = self.spec
-        self._lane = None
-        token_ms = spec.decode_ms_per_token + spec.decode_ms_per_running * (self.running - 1)
-        request.decoding_s = now
-        request.ended_s = now + request.reply_tokens * token_ms / 1000 * spec.time_factor
-        self._push(self._due, request.ended_s, request)
-        self._enter(request, Phase.DECODING)
+    def _admit(self, request: Request, hit: Block, reusable: int, now: float) -> int:
+        """Take it from the queue, with the blocks up to `hit`. Returns how many more of its first
+        `reusable` blocks the tier has."""
+        self._queue.remove(request)
+        request.tip = hit
+        found = self.tier.read(request.names[:reusable], hit.depth) if self.tier else []
+        if request.phase is Phase.WAITING:
+            depth = hit.depth + len(found)
+            request.hit, request.started_s = hit, now
+            request.cached_tokens = depth * self.spec.block_tokens
+            request.states = [*found, *request.compute(depth, found[-1] if found else hit.state)]
+            self._enter(request, Phase.PREFILLING)
+        return len(found)
 
     def _extend(self, request: Request, depth: int) -> None:
-        have, skipped = request.tip.depth, request.hit.depth
+        """Its first `depth` blocks are computed."""
+        have, skipped = request.tip.depth, len(request.names) - len(request.states)
         if depth > have:
+            names = request.names[have:depth]
             states = request.states[have - skipped : depth - skipped]
-            computed = zip(request.names[have:depth], states, strict=True)
-            request.tip = self.cache.extend(request.tip, computed)
+            request.tip = self.cache.extend(request.tip, zip(names, states, strict=True))
             request.reserved -= depth - have
+            if self.tier:
+                self.tier.write(names, states)
 
-    def _end(self, request: Request, phase: Phase, keep: Block, now: float) -> None:
-        self.cache.finish(request.tip, request.reserved, self._context(request), keep)
-        self.running -= 1
-        if request.phase is Phase.DECODING:
-            self._ended_tokens += request.decoded_tokens(now)
+    def _end(self, request: Request, phase: Phase, now: float) -> None:
         request.ended_s = now
         self._enter(request, phase)
 
     def _enter(self, request: Request, phase: Phase) -> None:
         request.phase = phase
         self.changes.append((phase, request))
-
-    def _context(self, request: Request) -> str | None:
-        return request.context if self.spec.retention_hints else None
-
-    def _blocks_for(self, request: Request) -> int:
-        return -(-(request.prompt_tokens + request.reply_tokens) // self.spec.block_tokens)
-
-    def _push(self, heap: list[tuple[float, int, Request]], key: float, request: Request) -> None:
-        self._count += 1
-        heapq.heappush(heap, (key, self._count, request))

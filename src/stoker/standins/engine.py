@@ -17,6 +17,7 @@ from stoker.protocol.signals import Instance
 from stoker.standins.generation import Generation, Message, Options, Prompt, name_blocks, salt_of
 from stoker.standins.runner import Runner
 from stoker.standins.spec import ModelSpec, Record
+from stoker.standins.tiers import Tier
 
 CHATS_MAX = 512
 
@@ -42,10 +43,11 @@ class StandinEngine:
         spec: ModelSpec,
         wall: Callable[[], float],
         record: Callable[[Record], None] | None = None,
+        shared: Tier | None = None,
     ) -> None:
         self._config = config
         self._spec = spec
-        self._runner = Runner(config.name, spec, _loop_time, wall, record)
+        self._runner = Runner(config.name, spec, _loop_time, wall, record, shared)
         self._seen: OrderedDict[str, _Seen] = OrderedDict()
 
     async def describe(self) -> Instance:
@@ -57,7 +59,7 @@ class StandinEngine:
             config.slots,
             cache_tokens,
             spec.block_tokens,
-            spec.retention_hints,
+            spec.takes_hints,
         )
 
     async def complete(self, completion: Completion) -> Result:

@@ -6,7 +6,6 @@ from typing import Any, NamedTuple
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
-from stoker.standins.blocks import Block
 from stoker.standins.core import Request
 from stoker.standins.samples import sample_json
 from stoker.standins.spec import ModelSpec
@@ -86,13 +85,11 @@ class Generation(Request):
     def prompt_blocks(self, block_tokens: int) -> int:
         return self._prompt.size // self._spec.block_bytes
 
-    def compute(self, cached: Block) -> Sequence[int]:
+    def compute(self, depth: int, state: int) -> Sequence[int]:
         """The cached text is never read, so a wrong block makes a wrong reply."""
         spec, size = self._spec, self._spec.block_bytes
         states: list[int] = []
-        state, tail = _absorb_blocks(
-            cached.state, self._prompt.read(cached.depth * size), size, states
-        )
+        state, tail = _absorb_blocks(state, self._prompt.read(depth * size), size, states)
         if self._sample is None:
             self.reply = reply_from(absorb(state, tail), self.reply_tokens, spec.bytes_per_token)
         else:

@@ -1,4 +1,4 @@
-"""One stand-in's HTTP face: the OpenAI chat API in vLLM's dialect, and retention hints."""
+"""One stand-in's HTTP face: the OpenAI chat API in vLLM's dialect, and a lane's retention hints."""
 
 import asyncio
 import logging
@@ -19,6 +19,8 @@ from stoker.standins.runner import Runner
 log = logging.getLogger(__name__)
 
 MODEL = "standin"
+VLLM_VERSION = "0.36.0"
+"""The release whose scheduler a batched server follows."""
 
 Ranks = dict[str, float | None]
 """A rank for each context. `null` releases it."""
@@ -57,7 +59,7 @@ def _usage(generation: Generation) -> dict[str, Any]:
     return {
         "prompt_tokens": generation.prompt_tokens,
         "completion_tokens": generation.reply_tokens,
-        "total_tokens": generation.prompt_tokens + generation.reply_tokens,
+        "total_tokens": generation.total_tokens,
         "prompt_tokens_details": {"cached_tokens": generation.cached_tokens},
     }
 
@@ -78,9 +80,12 @@ class Routes:
             b"GET /health": self._health,
             b"GET /metrics": self._metrics,
             b"POST /tokenize": self._tokenize,
-            b"POST /ranks": self._ranks,
             b"POST /reset_prefix_cache": self._reset,
         }
+        if runner.spec.engine == "lane":
+            self._handlers[b"POST /ranks"] = self._ranks
+        else:
+            self._handlers[b"GET /version"] = self._version
 
     def handle(self, client: Connection, route: bytes, body: bytes) -> None:
         if (handler := self._handlers.get(route)) is None:
@@ -142,9 +147,13 @@ class Routes:
             "created": 0,
             "owned_by": "stoker",
             "max_model_len": spec.cache_tokens,
-            "retention_hints": spec.retention_hints,
         }
+        if spec.engine == "lane":
+            model["retention_hints"] = spec.retention_hints
         client.reply(_encode({"object": "list", "data": [model]}))
+
+    def _version(self, client: Connection, body: bytes) -> None:
+        client.reply(_encode({"version": VLLM_VERSION}))
 
     def _health(self, client: Connection, body: bytes) -> None:
         client.reply()
@@ -160,11 +169,17 @@ class Routes:
             "prefix_cache_queries_total": runner.prompt_tokens,
             "prefix_cache_hits_total": runner.cached_tokens,
         }
+        if runner.spec.engine == "batched":
+            values["num_preemptions_total"] = core.preemptions
         labels = f'engine="0",model_name="{MODEL}"'
         lines = [f"vllm:{name}{{{labels}}} {float(value)}" for name, value in values.items()]
         sizes = f'block_size="{runner.spec.block_tokens}",num_gpu_blocks="{core.cache.capacity}"'
-        lines.append(f'vllm:cache_config_info{{engine="0",{sizes}}} 1.0\n')
-        client.reply("\n".join(lines).encode(), kind=TEXT)
+        lines.append(f'vllm:cache_config_info{{engine="0",{sizes}}} 1.0')
+        if blocks := runner.spec.host_blocks:
+            tokens = blocks * runner.spec.block_tokens
+            sizes = f'cpu_num_chunks="{blocks}",cpu_kv_cache_size_tokens="{tokens}"'
+            lines.append(f'vllm:kv_offload_config_info{{engine="0",{sizes}}} 1.0')
+        client.reply("\n".join([*lines, ""]).encode(), kind=TEXT)
 
     def _tokenize(self, client: Connection, body: bytes) -> None:
         """A token's id is its bytes, read as a number."""

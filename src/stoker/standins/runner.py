@@ -5,9 +5,12 @@ from collections.abc import AsyncGenerator, Callable, Iterator
 from contextlib import contextmanager
 from typing import Literal
 
-from stoker.standins.core import ModelServer, Phase
+from stoker.standins.batched import BatchedServer
+from stoker.standins.core import Phase, Server
 from stoker.standins.generation import Generation
+from stoker.standins.lane import LaneServer
 from stoker.standins.spec import ModelSpec, Record
+from stoker.standins.tiers import Tier
 
 STREAM_PIECES_MAX = 20
 _TIMER_GRAIN_S = 0.001
@@ -30,10 +33,11 @@ class Runner:
         clock: Callable[[], float],
         wall: Callable[[], float] | None,
         record: Callable[[Record], None] | None,
+        shared: Tier | None = None,
     ) -> None:
         self.name = name
         self.spec = spec
-        self.core = ModelServer(spec)
+        self.core: Server = (LaneServer if spec.engine == "lane" else BatchedServer)(spec, shared)
         self.prompt_tokens = 0
         self.cached_tokens = 0
         self._clock = clock
@@ -55,7 +59,7 @@ class Runner:
             return None
         return (
             f"This model's maximum context length is {self.spec.cache_tokens} tokens. However, "
-            f"you requested {generation.prompt_tokens + generation.reply_tokens} tokens."
+            f"you requested {generation.total_tokens} tokens."
         )
 
     def submit(self, generation: Generation) -> None:
@@ -81,11 +85,10 @@ class Runner:
         """The reply in pieces, as it is decoded. Closing the iterator aborts the request."""
         with self._serving(generation):
             await self._until(generation, Phase.DECODING)
-            reply, decode_s = generation.reply, generation.ended_s - generation.decoding_s
+            reply = generation.reply
             pieces, sent = min(generation.reply_tokens, STREAM_PIECES_MAX), 0
             for piece in range(1, pieces):
-                due_s = generation.decoding_s + decode_s * piece / pieces
-                await asyncio.sleep(due_s - self._clock())
+                await self._until_decoded(generation, piece / pieces)
                 end = len(reply) * piece // pieces
                 yield reply[sent:end]
                 sent = end
@@ -105,6 +108,15 @@ class Runner:
             reached = asyncio.Event()
             self.watch(generation, phase, reached.set)
             await reached.wait()
+
+    async def _until_decoded(self, generation: Generation, share: float) -> None:
+        def left_s() -> float:
+            now = self._clock()
+            return self.core.decoded_s(generation, share, now) - now
+
+        await asyncio.sleep(left_s())
+        while (wait_s := left_s()) > _TIMER_GRAIN_S:  # noqa: ASYNC110
+            await asyncio.sleep(wait_s)
 
     def _wake(self) -> None:
         self._timer = None
@@ -150,5 +162,9 @@ class Runner:
                     generation.prompt_tokens,
                     generation.cached_tokens,
                     generation.reply_tokens,
+                    max(due_s - generation.started_s - generation.service_s, 0.0),
+                    generation.busy_s,
+                    generation.prefilled_tokens,
+                    generation.loaded_tokens,
                 )
             )

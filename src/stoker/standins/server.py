@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import AsyncIterator, Callable
-from contextlib import ExitStack, asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager, closing
 from functools import partial
 
 from msgspec import Struct
@@ -11,6 +11,7 @@ from msgspec import Struct
 from stoker.standins.http import Connection
 from stoker.standins.routes import Routes
 from stoker.standins.runner import Runner
+from stoker.standins.sharing import RemoteTier
 from stoker.standins.spec import ModelSpec, Record
 from stoker.standins.text import text
 
@@ -26,6 +27,8 @@ class Served(Struct, forbid_unknown_fields=True):
 class Fleet(Struct, forbid_unknown_fields=True):
     servers: list[Served]
     host: str = "127.0.0.1"
+    tier: str | None = None
+    """The address of a host tier that they share with others. See `sharing`."""
 
 
 @asynccontextmanager
@@ -39,9 +42,10 @@ async def serving(
     text(0, 1)  # Builds the corpus now, so that the first request does not wait for it.
     loop, urls, connections = asyncio.get_running_loop(), {}, set[Connection]()
     with ExitStack() as stack:
+        shared = stack.enter_context(closing(RemoteTier(fleet.tier))) if fleet.tier else None
         stack.callback(_hang_up, connections)
         for served in fleet.servers:
-            routes = Routes(Runner(served.name, served.spec, time.time, None, record))
+            routes = Routes(Runner(served.name, served.spec, time.time, None, record, shared))
             accept = partial(Connection, routes.handle, connections)
             server = await loop.create_server(accept, fleet.host, served.port, backlog=_BACKLOG)
             stack.callback(server.close)

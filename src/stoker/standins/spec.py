@@ -8,8 +8,9 @@ from stoker.standins.text import BYTES_PER_TOKEN
 
 
 class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The fields mean what a scenario's `models` keys mean."""
+    """The fields mean what a scenario's `models` keys mean. Each kind of engine reads its own."""
 
+    engine: Literal["lane", "batched"] = "lane"
     slots: int = 64
     cache_tokens: int = 1_310_720
     block_tokens: int = 512
@@ -18,6 +19,13 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     decode_ms_per_running: float = 0.0
     bytes_per_token: int = BYTES_PER_TOKEN
     retention_hints: bool = True
+    step_ms: float = 5.5
+    decode_ms_per_k_context: float = 0.0114
+    prefill_ms_per_k: float = 9.3
+    prefill_ms_per_k_per_k: float = 0.59
+    step_tokens: int = 8192
+    host_cache_tokens: int = 0
+    host_load_tokens_per_s: float = 500_000.0
     time_factor: float = 1.0
     """Multiplies every duration: a slow server's factor, over the run's speed."""
 
@@ -25,8 +33,49 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def block_bytes(self) -> int:
         return self.block_tokens * self.bytes_per_token
 
+    @property
+    def host_blocks(self) -> int:
+        return self.host_cache_tokens // self.block_tokens
+
+    @property
+    def takes_hints(self) -> bool:
+        return self.retention_hints and self.engine == "lane"
+
     def tokens_in(self, size: int) -> int:
         return -(-size // self.bytes_per_token)
+
+    def blocks_in(self, tokens: int) -> int:
+        return -(-tokens // self.block_tokens)
+
+    def prefill_ms(self, start: int, end: int) -> float:
+        """What these positions of a prompt add to batched steps, however they are chunked."""
+        middle_k = (start + end) / 2000
+        return (
+            (end - start) / 1000 * (self.prefill_ms_per_k + self.prefill_ms_per_k_per_k * middle_k)
+        )
+
+    def decode_ms(self, decoders: int, contexts: int) -> float:
+        """What decoders add to one batched step. `contexts` is the sum of their tokens."""
+        return (
+            self.decode_ms_per_running * decoders + self.decode_ms_per_k_context * contexts / 1000
+        )
+
+    def decoding_ms(self, start: int, end: int) -> float:
+        """What one request adds to the batched steps that feed it these positions of its reply."""
+        return self.decode_ms(end - start, (end - start) * (start + end + 1) // 2)
+
+    def work_ms(self, prompt_tokens: int, new_tokens: int, reply_tokens: int) -> float:
+        """What a whole request adds to batched steps, if only `new_tokens` are prefilled."""
+        prefill_ms = self.prefill_ms(prompt_tokens - new_tokens, prompt_tokens)
+        return prefill_ms + self.decoding_ms(prompt_tokens, prompt_tokens + reply_tokens - 1)
+
+    def alone_s(self, prompt_tokens: int, new_tokens: int, reply_tokens: int) -> float:
+        """A request's time alone on a healthy server, which has all but `new_tokens` cached."""
+        if self.engine == "lane":
+            prefill_s = new_tokens * (1 / self.prefill_tokens_per_s)
+            return prefill_s + reply_tokens * (self.decode_ms_per_token / 1000)
+        steps = max(1, -(-new_tokens // self.step_tokens)) + reply_tokens - 1
+        return (steps * self.step_ms + self.work_ms(prompt_tokens, new_tokens, reply_tokens)) / 1000
 
 
 class Record(Struct, array_like=True, gc=False):
@@ -39,9 +88,17 @@ class Record(Struct, array_like=True, gc=False):
     arrived_at: float
     started_at: float
     at: float
-    """When the event was due. Less `started_at`, it is the service time."""
+    """When the event was due."""
     lag_s: float
     """How much later than `at` the server got round to it."""
     prompt_tokens: int
     cached_tokens: int
     reply_tokens: int
+    paused_s: float
+    """The time since its start that was not service: waits, and recomputing after pre-emption."""
+    busy_s: float
+    """Its time in the prefill lane, or what it added to batched steps."""
+    prefilled_tokens: int
+    """Those that it recomputed count again."""
+    loaded_tokens: int
+    """From the host tier."""

@@ -208,12 +208,12 @@ class VllmProgram(_VllmRouter):
             "max_acting_ttl_seconds": 600 / speed,
             "prefill_cost_model": {
                 "intercept_seconds": 0.0,
-                "linear_seconds_per_1k_tokens": 1000 / models.prefill_tokens_per_s / speed,
+                "linear_seconds_per_1k_tokens": 1000 / models.spec().prefill_tokens_per_s / speed,
                 "quadratic_seconds_per_1k_tokens_squared": 0.0,
                 "decode_throughput_alpha": 0.15,
             },
             "decode_throughput_model": {
-                "fixed_step_seconds": max(models.decode_ms_per_token, 0.001) / 1000 / speed,
+                "fixed_step_seconds": max(models.spec().decode_ms_per_token, 0.001) / 1000 / speed,
                 "batch_step_seconds_per_request": models.decode_ms_per_running / 1000 / speed,
                 "context_step_seconds_per_token": 0.0,
             },

@@ -81,7 +81,7 @@ class Layout:
         """Fields of the cluster's configuration."""
         chosen = job.scenario.cluster
         return {
-            "policy": job.policy,
+            "policy": job.runtime_policy,
             "speed": job.speed,
             "policy_options": chosen.policy_options,
             "shards": chosen.shards or shards_for(self.hosts),
@@ -96,7 +96,7 @@ class Layout:
                 pool=MODEL_POOL,
                 slots=models.slots,
                 url=urls[n],
-                engine="standin",
+                engine="standin" if models.engine == "lane" else "vllm",
             )
 
         def sandbox(n: int) -> InstanceConfig:
@@ -129,9 +129,7 @@ def role_of(name: str, config: ClusterConfig) -> str:
 
 
 def model_specs(plan: Plan, speed: float) -> list[ModelSpec]:
-    models = plan.scenario.models
-    shared = {key: getattr(models, key) for key in ModelSpec.__struct_fields__[:-1]}
-    return [ModelSpec(**shared, time_factor=factor / speed) for factor in plan.model_factors()]
+    return [plan.scenario.models.spec(factor / speed) for factor in plan.model_factors()]
 
 
 def setup_for(plan: Plan, speed: float, records: str) -> Setup:

@@ -18,6 +18,7 @@ class Plan:
     def __init__(self, scenario: Scenario) -> None:
         load = scenario.load
         self.scenario = scenario
+        self._spec = scenario.models.spec()
         self._trace = Trace(load.trace, load.trace_token_scale) if load.trace else None
         self._kinds = [_KindSampler(kind) for kind in scenario.kinds]
         self._choose_kind = chooser([kind.share for kind in scenario.kinds] or [1.0])
@@ -49,6 +50,8 @@ class Plan:
             return self._traced(self._trace, number, tenant, starting, rng)
         sampled = self._kinds[self._choose_kind(rng)]
         kind, turns = sampled.kind, self._turns(rng)
+        if kind.own_tenant:
+            tenant = load.tenants + self.kinds().index(kind.name)
         factors = {name: rng.lognormvariate(0, t.session_sigma) for name, t in kind.tools.items()}
         think_s = self._think(rng) if starting else None
         session = Session(
@@ -89,7 +92,7 @@ class Plan:
     def _priced(self, session: Session, turns: Iterator[Turn]) -> Iterator[Turn]:
         shared, context = session.system_tokens + session.tenant_tokens, 0
         for turn in turns:
-            context = price(turn, shared, context, self.scenario.models)
+            context = price(turn, shared, context, self._spec)
             yield turn
 
     def _drawn(

@@ -16,6 +16,7 @@ from stoker.bench.planning.distributions import TOKENS_MAX, Distribution, check
 from stoker.bench.records import AGENTS_MAX, BIRTH, TURNS_MAX
 from stoker.cluster.configuration.tomlfile import convert, naming, read_toml
 from stoker.errors import ConfigError
+from stoker.standins.spec import ModelSpec
 
 MODEL = "model"
 LEDGER_MEMBERS = 3
@@ -43,6 +44,7 @@ class Run(_Table, kw_only=True):
     warmup_s: Amount
     measure_s: Positive
     drain_s: Amount
+    slowdown_limit: Positive = 1.2
 
     @property
     def window_end_s(self) -> float:
@@ -55,20 +57,60 @@ class Slow(_Table, kw_only=True):
 
 
 class Models(_Table, kw_only=True):
+    """A key that only one kind of engine takes is None if it is left out. `spec` has defaults."""
+
+    engine: Literal["lane", "batched"] = "lane"
     instances: Crowded
     slots: Count
     cache_tokens: Count
     block_tokens: Count
-    prefill_tokens_per_s: Positive
-    decode_ms_per_token: Amount
     decode_ms_per_running: Amount = 0.0
     bytes_per_token: Count = 4
-    retention_hints: bool = True
     slow: Slow | None = None
+
+    prefill_tokens_per_s: Positive | None = None
+    decode_ms_per_token: Amount | None = None
+    retention_hints: bool | None = None
+
+    step_ms: Amount | None = None
+    decode_ms_per_k_context: Amount | None = None
+    prefill_ms_per_k: Amount | None = None
+    prefill_ms_per_k_per_k: Amount | None = None
+    step_tokens: Count | None = None
+    host_cache_tokens: Annotated[int, Meta(ge=0)] | None = None
+    host_load_tokens_per_s: Positive | None = None
+    host_cache_shared: bool | None = None
 
     def __post_init__(self) -> None:
         if self.block_tokens > self.cache_tokens:
             raise ValueError("`block_tokens` is above `cache_tokens`")
+        for engine, keys in _REQUIRED.items():
+            for key in (*keys, *_OPTIONAL[engine]):
+                if engine != self.engine and getattr(self, key) is not None:
+                    raise ValueError(f"`{key}` is for the engine `{engine}`, not `{self.engine}`")
+        for key in _REQUIRED[self.engine]:
+            if getattr(self, key) is None:
+                raise ValueError(f"the engine `{self.engine}` needs `{key}`")
+
+    def spec(self, time_factor: float = 1.0) -> ModelSpec:
+        given = {key: getattr(self, key, None) for key in ModelSpec.__struct_fields__}
+        chosen: dict[str, Any] = {key: value for key, value in given.items() if value is not None}
+        return ModelSpec(**chosen, time_factor=time_factor)
+
+    @property
+    def shared_host_blocks(self) -> int:
+        """The size of the one host tier of all the servers. 0 if there is no such tier."""
+        return self.instances * self.spec().host_blocks if self.host_cache_shared else 0
+
+
+_REQUIRED = {
+    "lane": ("prefill_tokens_per_s", "decode_ms_per_token"),
+    "batched": ("step_ms", "decode_ms_per_k_context", "prefill_ms_per_k", "prefill_ms_per_k_per_k"),
+}
+_OPTIONAL = {
+    "lane": ("retention_hints",),
+    "batched": ("step_tokens", "host_cache_tokens", "host_load_tokens_per_s", "host_cache_shared"),
+}
 
 
 class Sandboxes(_Table, kw_only=True):
@@ -116,6 +158,7 @@ class Tool(_Table, kw_only=True):
 class Kind(_Table, kw_only=True):
     name: str
     share: Amount
+    own_tenant: bool = False
     system_tokens: Tokens
     tenant_tokens: Tokens = 0
     brief_tokens: Distribution

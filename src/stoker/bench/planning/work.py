@@ -4,7 +4,8 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from stoker.bench.planning.scenario import MODEL, Models
+from stoker.bench.planning.scenario import MODEL
+from stoker.standins.spec import ModelSpec
 
 HEAD_TOKENS = 100
 """How much of an agent's last value its consumers read."""
@@ -59,7 +60,7 @@ class Session(Struct, array_like=True, gc=False):
     """The pause before the first turn of a session that is opened before the run. Else None."""
 
 
-def price(turn: Turn, shared_tokens: int, planner_tokens: int, models: Models) -> int:
+def price(turn: Turn, shared_tokens: int, planner_tokens: int, spec: ModelSpec) -> int:
     """Fill in prompt sizes, warm times and the floor. Returns the planner's context after it.
 
     `shared_tokens` are those of the kind and the tenant. `planner_tokens` is 0 in a first turn.
@@ -67,7 +68,7 @@ def price(turn: Turn, shared_tokens: int, planner_tokens: int, models: Models) -
     planner, *children = turn.agents
     ends = [0.0] * len(turn.agents)
     heads = [min(HEAD_TOKENS, agent.steps[-1].tokens) for agent in turn.agents]
-    chat = _Chat(models, shared_tokens, planner_tokens, turn.brief_tokens)
+    chat = _Chat(spec, shared_tokens, planner_tokens, turn.brief_tokens)
     now = 0.0
     for position, step in enumerate(planner.steps):
         now = called = now + chat.take([step])
@@ -77,7 +78,7 @@ def price(turn: Turn, shared_tokens: int, planner_tokens: int, models: Models) -
             begins, joined = called, 0
             if child.depends_on is not None:
                 begins, joined = ends[child.depends_on], heads[child.depends_on]
-            own = _Chat(models, shared_tokens + turn.brief_tokens, 0, joined)
+            own = _Chat(spec, shared_tokens + turn.brief_tokens, 0, joined)
             ends[index] = begins + own.take(child.steps)
             now = max(now, ends[index])
             if reads_heads(planner, position):
@@ -94,15 +95,13 @@ def reads_heads(planner: Agent, position: int) -> bool:
 class _Chat:
     """The token counts of one chat as its steps go by."""
 
-    def __init__(self, models: Models, shared: int, known: int, joined: int) -> None:
-        self.models = models
+    def __init__(self, spec: ModelSpec, shared: int, known: int, joined: int) -> None:
+        self.spec = spec
         self.shared = shared
         self.known = known
         self.joined = joined
 
     def take(self, steps: Sequence[Step]) -> float:
-        prefill_s = 1 / self.models.prefill_tokens_per_s
-        decode_s = self.models.decode_ms_per_token / 1000
         total_s = 0.0
         for step in steps:
             if step.name == MODEL:
@@ -111,7 +110,7 @@ class _Chat:
                 step.known_tokens = self.known
                 step.new_tokens = self.joined + step.fresh_tokens
                 step.prompt_tokens = (self.known or self.shared) + step.new_tokens
-                step.warm_s = step.new_tokens * prefill_s + step.tokens * decode_s
+                step.warm_s = self.spec.alone_s(step.prompt_tokens, step.new_tokens, step.tokens)
                 self.known, self.joined = step.prompt_tokens + step.tokens, 0
             else:
                 self.joined += step.tokens + step.fresh_tokens

@@ -11,7 +11,7 @@ from msgspec import Struct, structs
 
 from stoker.bench.planning.layout import Layout, lay_out, model_specs, setup_for
 from stoker.bench.planning.plan import Plan
-from stoker.bench.runs import Job
+from stoker.bench.runs import POOLED, Job
 from stoker.bench.staging.standins import place_standins
 from stoker.bench.users.generator import Charge
 from stoker.cluster.configuration.credentials import (
@@ -66,6 +66,8 @@ def write_charter(
     """
     if not (ledger and others):
         raise ConfigError("name at least one machine for the ledger, and one for the rest")
+    if job.policy == POOLED or job.scenario.models.shared_host_blocks:
+        raise ConfigError("stand-ins on many machines cannot share blocks: use `stoker bench`")
     if folder.exists() and any(folder.iterdir()):
         raise ConfigError(f"{folder} is not empty")
     job = _sized(job, len(others), len(load))

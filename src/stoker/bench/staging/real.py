@@ -20,6 +20,8 @@ from stoker.bench.staging.usage import Meter, Scraper
 from stoker.bench.users.generator import Charge, Generators, Spawned, generating
 from stoker.bench.users.load import Progress
 from stoker.cluster.machine.local import LocalCluster
+from stoker.standins.sharing import sharing
+from stoker.standins.tiers import HostTier
 
 
 def write_app(setup: Setup, path: Path) -> None:
@@ -52,6 +54,10 @@ class Rig:
             await stack.enter_async_context(injector)
             specs = model_specs(self._plan, job.speed)
             fleets, self._urls = place_standins(self._layout.standin_groups, specs, injector.ip_of)
+            if blocks := job.scenario.models.shared_host_blocks:
+                address = stack.enter_context(sharing(HostTier(blocks)))
+                for fleet in fleets.values():
+                    fleet.tier = address
             self._standins = Standins(fleets, self._setup, self._folder, injector.launch)
             stack.callback(self._standins.stop)
             for name in fleets:

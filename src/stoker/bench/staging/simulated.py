@@ -8,13 +8,14 @@ from stoker import sim
 from stoker.bench.kit import Kit, instance_index
 from stoker.bench.planning.layout import Layout, Strike, generator_name, model_specs, setup_for
 from stoker.bench.planning.plan import Plan
-from stoker.bench.runs import Course, Job
+from stoker.bench.runs import POOLED, Course, Job
 from stoker.bench.staging.conductor import Conductor, Say
 from stoker.bench.users.load import Users
 from stoker.bench.users.service import StokerService
 from stoker.bench.workload.app import Workload
 from stoker.config import InstanceConfig, LedgerConfig
 from stoker.standins.engine import StandinEngine
+from stoker.standins.tiers import HostTier, Pool, Tier
 
 _FOR_EVER_S = 1e9
 
@@ -23,10 +24,11 @@ async def simulate(job: Job, plan: Plan, layout: Layout, records: Path, say: Say
     scenario, specs = job.scenario, model_specs(plan, job.speed)
     kit = Kit(setup_for(plan, job.speed, str(records)), life=sim.current_node)
     engines: dict[int, StandinEngine] = {}
+    shared = _shared_tier(job)
 
     def open_engine(instance: InstanceConfig) -> StandinEngine:
         index = instance_index(instance.name)
-        engines[index] = StandinEngine(instance, specs[index], kit.wall, kit.record_model)
+        engines[index] = StandinEngine(instance, specs[index], kit.wall, kit.record_model, shared)
         return engines[index]
 
     async def strike(strike: Strike, for_s: float | None) -> list[str]:
@@ -73,3 +75,10 @@ async def simulate(job: Job, plan: Plan, layout: Layout, records: Path, say: Say
             await users.audit()
         course.extras["events"] = dict(sorted(cluster.counters().items()))
     return course
+
+
+def _shared_tier(job: Job) -> Tier | None:
+    if job.policy == POOLED:
+        return Pool()
+    blocks = job.scenario.models.shared_host_blocks
+    return HostTier(blocks) if blocks else None
