@@ -10,6 +10,7 @@ import signal
 import time
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 from random import Random
 
@@ -113,6 +114,17 @@ async def thinker(step_s: float, steps: int, asleep: bool = False) -> bool:
         (time.sleep if asleep else burn)(step_s)
         await echo()
     return on_loop()
+
+
+@cache
+def vocabulary():
+    burn(0.15)
+
+
+@app.agent
+async def cacher() -> int:
+    vocabulary()
+    return os.getpid()
 
 
 @app.agent

@@ -89,6 +89,15 @@ async def test_a_crowd_of_heavy_runs_does_not_stall_the_loop_once_for_each(core,
     assert len({worker.tenant for worker in core.executor.pool.workers}) == 2
 
 
+async def test_runs_that_only_seemed_heavy_do_not_wait_behind_heavy_ones(core, monkeypatch):
+    monkeypatch.setattr(budget, "STALL_SHARE", 1e-6)
+    monkeypatch.setattr(budget, "STALLS_S_MAX", 0.0)
+    first, *later = [await result_of(core, "cacher") for _ in range(5)]
+    places = {worker.pid: worker.place for worker in core.executor.pool.workers}
+    assert places[first] is budget.Place.HEAVY_WORKER
+    assert {places[pid] for pid in later} == {budget.Place.LIGHT_WORKER}
+
+
 async def test_a_run_known_to_be_heavy_is_not_tried_on_the_loop_again(core, monkeypatch):
     journal = await core.play(first := core.start("fan", uid="u", count=3))
     core.stop(first)

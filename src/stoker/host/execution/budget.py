@@ -3,14 +3,17 @@
 from collections.abc import Callable
 from enum import IntEnum
 from math import inf
+from typing import Protocol
 
 from stoker.limits import MIB
 from stoker.workflow.calls import Start
 
 STEP_S = 0.05
-"""A step that has run for this long is interrupted. It leaves room for filling a cache."""
+"""A step that has run for this long is interrupted."""
 WARY_STEP_S = 0.015
 """The same, for as long as recent stalls are remembered."""
+FIRST_STALL_S = 0.5
+"""In a light worker, each agent's first long step gets this much. It may be filling a cache."""
 FREE_STEP_S = 0.002
 """What a run may use for each of its steps, on average."""
 DEBT_S_MAX = 0.06
@@ -39,34 +42,48 @@ class Place(IntEnum):
     HEAVY_WORKER = 2
 
 
-class Budget:
+class Budget(Protocol):
+    """What the agents on one thread may use of it."""
+
+    place: Place
+    paid_at: dict[tuple[str, str], float]
+    """By tenant and agent: when its stalls will be forgotten. If it is empty, any small value may
+    be decoded here."""
+
+    def charge(self, tenant: str, agent: str, stall_s: float) -> None: ...
+
+    def place_for(self, tenant: str, agent: str, value: bytes) -> Place:
+        """Where the agent may decode this value. That is one call, which nothing interrupts."""
+
+
+class LightBudget:
     """For a light worker, which passes a run on only for what that run itself does."""
 
     place = Place.LIGHT_WORKER
 
     def __init__(self) -> None:
         self.paid_at: dict[tuple[str, str], float] = {}
-        """By tenant and agent: when its stalls will be forgotten."""
+        self._stalled: set[str] = set()
 
-    def step_s(self) -> float:
-        return STEP_S
+    def step_s(self, agent: str) -> float:
+        return STEP_S if agent in self._stalled else FIRST_STALL_S
 
     def charge(self, tenant: str, agent: str, stall_s: float) -> None:
-        pass
+        if stall_s >= STEP_S:
+            self._stalled.add(agent)
 
     def place_for(self, tenant: str, agent: str, value: bytes) -> Place:
-        """Where the agent may decode this value. That is one call, which nothing interrupts."""
         return Place.HEAVY_WORKER if _has_many_parts(value) else self.place
 
 
-class LoopBudget(Budget):
+class LoopBudget:
     """For the host's loop, which also learns from one run what to expect of others like it."""
 
     place = Place.LOOP
     _HEAVY_RUNS_MAX = 10_000
 
     def __init__(self, clock: Callable[[], float]) -> None:
-        super().__init__()
+        self.paid_at: dict[tuple[str, str], float] = {}
         self._clock = clock
         self._heavy: dict[tuple[str, str, int], None] = {}
         self._swept_at = 0.0

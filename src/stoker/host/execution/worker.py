@@ -17,7 +17,7 @@ from functools import partial
 
 from stoker.errors import BadRequest, StokerError, Unavailable
 from stoker.host.execution import wire
-from stoker.host.execution.budget import Budget, Place
+from stoker.host.execution.budget import STEP_S, LightBudget, Place
 from stoker.host.execution.fairness import FairQueue, SessionQueue
 from stoker.host.execution.interface import AgentParked, AgentRan, AgentTask, StartAgent
 from stoker.host.execution.mirror import Reporter
@@ -48,6 +48,8 @@ class _Job:
 
     def advance(self) -> bool:
         self._worker.pulse(self._number, self.playback.fed)
+        if (budget := self._worker.budget) is not None:
+            WATCHDOG.budget_s = budget.step_s(self._begin.start.name)
         return self.playback.advance()
 
     def close(self) -> None:
@@ -84,7 +86,7 @@ class _Job:
 class Worker:
     def __init__(self, connection: socket.socket, slot: mmap.mmap) -> None:
         self.queue = FairQueue(time.perf_counter, lambda: None)
-        self.budget: Budget | None = None
+        self.budget: LightBudget | None = None
         self._connection, self._slot = connection, slot
         self._programs: dict[str, Program] = {}
         self._load_error = "its files have changed"
@@ -175,8 +177,7 @@ class Worker:
             except StokerError as error:
                 self._load_error = str(error)
         if load.light:
-            self.budget = Budget()
-            WATCHDOG.budget_s = self.budget.step_s()
+            self.budget = LightBudget()
         else:
             os.nice(NICENESS)
         gc.freeze()
@@ -218,6 +219,7 @@ class Worker:
         budget = self.budget
         if budget is not None and budget.place_for("", "", value) is not budget.place:
             return wire.TooHeavy()
+        WATCHDOG.budget_s = None if budget is None else STEP_S
         try:
             if check_in_time(check):
                 return wire.Checked()
