@@ -117,14 +117,17 @@ async def test_a_tenant_that_fills_its_share_stops_only_itself(c, agent, args, c
     assert c.ledgers[0].store.used_bytes < 0.01 * QUOTA and peak[0] < 1.1 * QUOTA
 
 
+@pytest.mark.parametrize("tidy", [False, True])
 @simulated(tenants=TENANTS)
-async def test_a_paused_session_can_be_cancelled_and_the_others_then_go_on(c):
+async def test_a_paused_session_can_be_cancelled_and_the_others_then_go_on(c, tidy):
     await limit_ledger(c)
-    first, second = [await c.user.open("keeper", {"size": 100_000}, tenant="noisy") for _ in "12"]
+    args = {"size": 100_000, "tidy": tidy}
+    first, second = [await c.user.open("keeper", args, tenant="noisy") for _ in "12"]
     await settle(c)
     steps = c.runs["made"]
     await first.cancel()
     await reach_state(first, "cancelled", within_s=2)
+    assert (await first.status()).events == tidy
     await reach(lambda: c.runs["made"] > steps + 10, within_s=10)
     await second.close()
 

@@ -253,7 +253,10 @@ class Dispatch:
             if step.phase is SETTLED:
                 return
         if result.status is OK:
-            if step.session.tenant not in self._state.paused:  # Or the controller repeats it later.
+            session = step.session
+            if session.tenant not in self._state.paused or session.may_clean_up(
+                len(result.value) + len(result.state or b"")
+            ):  # Or the controller repeats it later.
                 self._accept(step, done, result)
         elif self.current(done.key, done.attempt):
             self._on_failure(step, done, result)

@@ -40,11 +40,13 @@ class Proposals:
             self.propose(session, record)
 
     def release_withheld(self, session: Session, tree: Tree) -> None:
-        if session.tenant not in self._state.paused:
-            while tree.withheld and session.unsettled_bytes < UNSETTLED_BYTES_MAX:
-                record = tree.withheld.popleft()
-                record.at = self.wall(session)
-                self.propose(session, record)
+        paused = session.tenant in self._state.paused
+        while tree.withheld and session.unsettled_bytes < UNSETTLED_BYTES_MAX:
+            if paused and not session.may_clean_up(weight(tree.withheld[0])):
+                return
+            record = tree.withheld.popleft()
+            record.at = self.wall(session)
+            self.propose(session, record)
 
     def append(self, session: Session, record: Record) -> None:
         if session.shard.owned:

@@ -35,8 +35,18 @@ LONG_SLEEP_S = 30.0
 """A session that only sleeps, for longer than this, has ended its turn."""
 CALLS_AT_ONCE = 32
 """How many of a session's calls one event acts on. The rest wait for its tenant's next turn."""
+CLEAN_UP_BYTES = 256_000
+"""What a cancelled session may still store while its tenant is paused."""
 PROVISIONAL_MAX = 4096
 _AGENT = Kind.AGENT
+
+
+def _is_clean_up(session: Session, tree: Tree, future: Future) -> bool:
+    """Whether a call goes ahead in a pause. Events and receives must keep their order."""
+    kind, held = future.call.kind, tree.held.get(PAUSED, ())
+    if not session.may_clean_up(len(future.call.args)):
+        return False
+    return kind not in (Kind.EMIT, Kind.RECEIVE) or all(each.call.kind is not kind for each in held)
 
 
 class Sessions:
@@ -184,7 +194,7 @@ class Sessions:
         if future.unwanted:
             if tree.held:
                 self._calls.unhold(tree, future)
-        elif session.tenant in self._state.paused:
+        elif session.tenant in self._state.paused and not _is_clean_up(session, tree, future):
             self._calls.hold(tree, future, PAUSED)
             return
         if future.call.kind is _AGENT:
@@ -237,6 +247,8 @@ class Sessions:
         self.wake(session)
         if session.tree is not None and not session.finishing:
             self._agents.cancel(session.tree.live[ROOT])
+            size = session.history.size + session.unsettled_bytes
+            session.clean_up_limit = session.clean_up_limit or size + CLEAN_UP_BYTES
         else:
             self.close(session, "cancelled")
 

@@ -141,6 +141,8 @@ class Session:
     """The digests of the messages that are on the way to the ledger, by id."""
     finishing: bool = False
     """Its end has been proposed, so nothing more may be."""
+    clean_up_limit: int = 0
+    """Once it is cancelled: the size to which it may grow although its tenant is paused."""
     parked: Failure | None = None
     doom: bytes | None = None
     """A failure that it must end with, whatever its agents do."""
@@ -164,6 +166,9 @@ class Session:
             return "parked"
         working = self.turn is not None or self.unsettled or (self.tree and self.tree.busy)
         return "working" if working else "waiting"
+
+    def may_clean_up(self, size: int) -> bool:
+        return self.history.size + self.unsettled_bytes + size < self.clean_up_limit
 
     @property
     def unbound(self) -> bool:

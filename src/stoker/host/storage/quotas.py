@@ -35,7 +35,7 @@ _ADVICE = (
     "To free space now, delete sessions with `DELETE /v1/sessions/ID` or `session.delete()`. "
     "A closed session's events are kept for `retention_s`. An operator can raise `quota_bytes`"
 )
-_STILL_WORKS = "They can be closed or cancelled, though a cancelled agent's clean-up calls wait"
+_STILL_WORKS = "They can be closed, or cancelled if they have little left to store"
 
 
 class LedgerUsage(NamedTuple):
