@@ -21,3 +21,17 @@ def test_digests_are_stored_with_the_history():
     history.apply(Posted("b", b"3", digest=7))
     stored = packing.unpack(packing.pack(history), History)
     assert stored.message_ids == {"a": message_digest(b"[1,2]"), "b": 7}
+
+
+def test_a_digest_is_of_the_value_and_tells_apart_what_python_calls_equal():
+    assert message_digest(rb'{"b":"\u0061","a":1}') == message_digest(b'{"a":1,"b":"a"}')
+    close = [
+        b"1",
+        b"true",
+        b"1.0",
+        b"1.00000000000000000001",
+        b'"1"',
+        b"1e999",
+        b"1e99999999999999999999",
+    ]
+    assert len(set(map(message_digest, close))) == len(close)

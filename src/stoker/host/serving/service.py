@@ -8,8 +8,6 @@ import asyncio
 from collections.abc import Callable
 from itertools import islice
 
-import msgspec
-
 from stoker.errors import Conflict, NotFound, StokerError, TooLarge, Unavailable
 from stoker.host.core import events
 from stoker.host.core.state import Session
@@ -31,8 +29,6 @@ REPLAY_WAIT_S = 20.0
 STATUS_WAIT_S = 1.0
 """How long any other request does. After that the session is shown as working."""
 DELETE_WAIT_S = 20.0
-COMPARED_BYTES_MAX = 64_000
-"""Larger arguments are the same only with their keys in the same order."""
 LIST_WAIT_S = 1.0
 LIST_SLICE = 1000
 """How many sessions a listing looks at before the event loop gets a turn."""
@@ -333,12 +329,7 @@ def _is_repeat(session: Session, message_id: str, digest: int) -> bool:
 
 
 def _same(one: bytes, other: bytes) -> bool:
-    if max(len(one), len(other)) > COMPARED_BYTES_MAX:
-        return one == other or message_digest(one) == message_digest(other)
-    try:
-        return one == other or bool(msgspec.json.decode(one) == msgspec.json.decode(other))
-    except (msgspec.DecodeError, RecursionError):
-        return False
+    return one == other or message_digest(one) == message_digest(other)
 
 
 def _check_size(value: bytes) -> None:

@@ -1,6 +1,7 @@
 """A session's durable state: what its committed records add up to."""
 
 from contextlib import suppress
+from decimal import Decimal
 from itertools import chain
 from operator import attrgetter
 
@@ -27,6 +28,8 @@ RECORD_BYTES = 96
 LONG_JOURNAL = 50_000
 """Emptying more entries would hold the event loop, so their memory waits for the next fold."""
 _REFORMAT_BYTES_MAX = 64_000
+_decode_exactly = msgspec.json.Decoder(float_hook=Decimal).decode
+_encode_sorted = msgspec.json.Encoder(order="sorted", decimal_format="number").encode
 _VALUE, _STATE = attrgetter("value"), attrgetter("state")
 
 
@@ -41,11 +44,11 @@ def weight(record: Record) -> int:
 
 
 def message_digest(value: bytes) -> int:
-    """64 bits that tell one JSON body from another, whatever the whitespace between its tokens.
-    A large body is taken as it is: the API has stripped it already, off the event loop."""
+    """64 bits that tell one JSON value from another, whatever its spaces, escapes and order of
+    keys. A large one is taken as it is spelt: the API has only stripped it, off the event loop."""
     if len(value) <= _REFORMAT_BYTES_MAX:
-        with suppress(msgspec.DecodeError, RecursionError):
-            value = msgspec.json.format(value, indent=-1)
+        with suppress(ValueError, ArithmeticError, RecursionError):
+            value = _encode_sorted(_decode_exactly(value))
     return xxh3_64_intdigest(value)
 
 
