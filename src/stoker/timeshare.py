@@ -21,6 +21,10 @@ SHARE_OF_OTHER_WORK = 0.5
 """On a busy host the slice grows with the rest of the turn, or requests would starve."""
 DEBT_MAX_S = 0.02
 """A longer stretch was probably a pause of the whole process, and not the tenant's doing."""
+CROWD = 4
+"""A tenant with this many waiting repays a long stretch with as long a rest. Idle turns are so
+quick that others' requests would otherwise meet one of its stretches at every step."""
+_IDLE_TURN_S = 0.00001
 REQUEST_S = 0.00005
 """Charged for what is done for a request before and after its handler."""
 
@@ -149,7 +153,10 @@ class TimeShare:
         slice_s = min(max(SHARE_OF_OTHER_WORK * other_work_s, self._slice_s), SLICE_MAX_S)
         slice_s /= len(self._busy)
         for account in self._busy:
-            account.credit_s = min(account.credit_s, 0.0) + slice_s
+            earned_s = slice_s
+            if account.credit_s < -slice_s and len(account.queue) >= CROWD:
+                earned_s = min(max(other_work_s, _IDLE_TURN_S), slice_s)
+            account.credit_s = min(account.credit_s, 0.0) + earned_s
         self._busy = {each: None for each in self._busy if each.credit_s <= 0 or each.queue}
         if self._busy:
             # In this order, those who are released run straight after the next tick, on its credit.

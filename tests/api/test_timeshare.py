@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from itertools import pairwise
 
 import pytest
 
@@ -106,3 +107,11 @@ async def test_thousands_are_woken_a_few_at_a_time(loop):
     loop.share.wake("one", turns)
     await asyncio.gather(*turns)
     assert max(woken.values()) < 50
+
+
+async def test_a_crowd_of_long_stretches_leaves_the_loop_free_between_them(loop):
+    crowd = [loop.start("noisy", 4e-3, 5) for _ in range(50)]
+    await crowd[0]
+    turns = sorted(loop.used)[2:]
+    assert min(later - earlier for earlier, later in pairwise(turns)) > 100
+    await asyncio.gather(*crowd)
