@@ -148,14 +148,15 @@ class TimeShare:
 
     def _tick(self) -> None:
         now = self._clock()
-        other_work_s = now - self._turn_began_s - self._charged_s
+        turn_s = now - self._turn_began_s
+        other_work_s = turn_s - self._charged_s
         self._turn_began_s, self._charged_s = now, 0.0
         slice_s = min(max(SHARE_OF_OTHER_WORK * other_work_s, self._slice_s), SLICE_MAX_S)
         slice_s /= len(self._busy)
         for account in self._busy:
             earned_s = slice_s
             if account.credit_s < -slice_s and len(account.queue) >= CROWD:
-                earned_s = min(max(other_work_s, _IDLE_TURN_S), slice_s)
+                earned_s = min(max(turn_s, _IDLE_TURN_S), slice_s)
             account.credit_s = min(account.credit_s, 0.0) + earned_s
         self._busy = {each: None for each in self._busy if each.credit_s <= 0 or each.queue}
         if self._busy:
