@@ -56,7 +56,9 @@ Generators with no seed are seeded again in each worker. A value such as a `uuid
 
 A warm worker costs about what a shared one does until calls are dense enough to batch. Reuse has one hole: what a call leaves running can crash or
 block the next session's call. Killing every such worker would end the daemons that tools may leave, and cost a fork for each call of a tool with a
-background thread. So the worker is kept for that session alone. The check takes about 8 us.
+background thread. So the worker is kept for that session alone. We first looked only for what runs. An audit then showed a tool that ignored `SIGCHLD`
+making the next session read every exit status as 0, so the settings of the process are compared too. The checks take 5 and 19 us, and the
+table is from before the second.
 
 Sharing stays as an opt-in because of memory. `peak --scale 0.02 --speed 10`, cut short, took 151 MB and 0.37 cores for its sandboxes with it, and
 4,899 MB and 1.21 cores without. Slowdown at p99 was 1.14 and 1.16, and every answer was right in both.

@@ -5,10 +5,12 @@ import asyncio
 import multiprocessing
 import os
 import queue
+import resource
 import shlex
 import signal
 import socket
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -100,6 +102,24 @@ WAYS = {
 }
 
 
+CHANGES = {
+    "alarm": lambda: signal.alarm(600),
+    "chdir": lambda: os.chdir("/"),
+    "environment": lambda: os.environ.update(SECRET="mine"),
+    "rlimit": lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 30, 1 << 30)),
+    "handler": lambda: signal.signal(signal.SIGCHLD, signal.SIG_IGN),
+    "mask": lambda: signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1]),
+    "umask": lambda: os.umask(0o777),
+    "closed stream": lambda: sys.stdout.close(),
+    "detached stream": lambda: sys.stdout.detach(),
+    "closed descriptor": lambda: os.close(1),
+    "recursion": lambda: sys.setrecursionlimit(200),
+    "trace": lambda: sys.settrace(lambda *_: None),
+    "socket timeout": lambda: socket.setdefaulttimeout(0.001),
+    "executor": lambda: loop().set_default_executor(ThreadPoolExecutor(1)),
+}
+
+
 async def leave(how: str, path: str, then: str = "return") -> int:
     WAYS[how](path)
     if then == "raise":
@@ -117,10 +137,8 @@ async def behave(how: str) -> int:
         async with asyncio.timeout(600):
             await asyncio.gather(asyncio.to_thread(int), loop().run_in_executor(POOL, int))
             await (await asyncio.create_subprocess_exec("true")).wait()
-    elif how == "alarm":
-        signal.alarm(600)
-    elif how == "chdir":
-        os.chdir("/")
+    elif how in CHANGES:
+        CHANGES[how]()
     elif how == "fork and return" and (child := os.fork()):
         os.waitpid(child, 0)  # noqa: ASYNC222
     return os.getpid()
@@ -158,6 +176,11 @@ for function in (leave, behave, throw, clean_up_when_cancelled):
     app.tool(function)
     app.tool(name=f"shared_{function.__name__}", shared=True)(function)
 app.tool(name="isolated_clean_up_when_cancelled", isolated=True)(clean_up_when_cancelled)
+
+
+@app.tool
+def sync_behave(how: str) -> int:
+    return asyncio.run(behave(how))
 
 
 @app.tool

@@ -10,7 +10,7 @@ from stoker.protocol.outcomes import Retry
 from stoker.protocol.steps import Discard, Release
 from stoker.sandbox.node import inline_sandboxes
 from tests.sandbox import rig as rigs
-from tests.sandbox.leaky_app import WAYS, app
+from tests.sandbox.leaky_app import CHANGES, WAYS, app
 from tests.sandbox.rig import BOX, alive, doomed, failure, on, pids_in, step, until, value
 
 every_way = pytest.mark.parametrize("how", [how for how in WAYS if how != "nothing"])
@@ -136,7 +136,7 @@ async def test_a_class_that_cost_a_shared_worker_shares_none_again_and_operators
         assert "SharedBox" in " ".join(rig.ctx.warnings.values())
 
 
-@pytest.mark.parametrize("how", [*(how for how in WAYS if how != "nothing"), "alarm", "chdir"])
+@pytest.mark.parametrize("how", [*(how for how in WAYS if how != "nothing"), *CHANGES])
 async def test_a_worker_in_which_a_call_left_something_serves_only_that_session(how, effects):
     async with sandboxes() as rig:
         tool, args = ("leave", {"path": effects}) if how in WAYS else ("behave", {})
@@ -146,12 +146,14 @@ async def test_a_worker_in_which_a_call_left_something_serves_only_that_session(
         assert value(await rig.call("behave", {"how": ""}, session="untidy")) == worker
 
 
-@pytest.mark.parametrize("how", ["", "fork and return"])
-async def test_a_worker_that_is_left_as_it_was_found_serves_the_next_session(how):
+@pytest.mark.parametrize(
+    ("tool", "how"), [("behave", ""), ("behave", "fork and return"), ("sync_behave", "")]
+)
+async def test_a_worker_that_is_left_as_it_was_found_serves_the_next_session(tool, how):
     async with sandboxes() as rig:
-        await rig.call("behave", {"how": how})
+        await rig.call(tool, {"how": how})
         await rig.until_no_worker_is_starting()
-        pids = [value(await rig.call("behave", {"how": how}, session=name)) for name in "abc"]
+        pids = [value(await rig.call(tool, {"how": how}, session=name)) for name in "abc"]
         assert len(set(pids)) == 1
 
 

@@ -39,6 +39,7 @@ from stoker.sandbox.worker.cycles import Collector
 from stoker.sandbox.worker.offloop import OffLoop
 from stoker.sandbox.worker.pace import PacedLoop
 from stoker.sandbox.worker.scopes import UNOWNED, Scope, Watched
+from stoker.sandbox.worker.settings import Settings
 from stoker.workflow.app import App
 from stoker.workflow.objects.lifecycle import claim_process
 
@@ -70,6 +71,7 @@ class _Worker:
         self._chores: set[asyncio.Task[None]] = set()
         self.pipe: Pipe[ToWorker] = Pipe(link.node, ToWorker, self._receive, _die)
         scopes.install(self._slot)
+        self._settings = Settings()
 
     async def pulse(self) -> NoReturn:
         collector = Collector()
@@ -119,6 +121,8 @@ class _Worker:
             scope.cancellable = False
             if self._only:
                 left = await self._leftovers(scope)
+                if not (left or self._of_objects) and (setting := self._settings.changed()):
+                    left = f"a changed {setting}"
         self._finish(begin.number, scope)
         if scope.stopping:
             return

@@ -6,7 +6,6 @@ Python has no public way to list a loop's callbacks or a pool's threads, so this
 import _thread
 import asyncio
 import concurrent.futures.thread
-import os
 import signal
 import threading
 from typing import Any
@@ -59,7 +58,6 @@ class Baseline:
     def __init__(self) -> None:
         self._threads = set(threading.enumerate())
         self._children = set(children.living())
-        self._folder = os.stat(".")
 
     def excess(self, scope: Scope) -> str:
         """Names something that the calls of the worker's only scope have left, if they have."""
@@ -69,9 +67,7 @@ class Baseline:
             return "a thread"
         if children.living().keys() - self._children:
             return "a process"
-        if signal.getitimer(signal.ITIMER_REAL)[0]:
-            return "an alarm"
-        return "" if os.path.samestat(os.stat("."), self._folder) else "another working directory"
+        return "an alarm" if signal.getitimer(signal.ITIMER_REAL)[0] else ""
 
 
 def _has_work(scope: Scope, stateful: bool) -> bool:
