@@ -37,7 +37,7 @@ read is at most 0.2 s old, which gives an offset to the reader's monotonic clock
 and none is taken from a slow read. The median wins, and a tie changes nothing. Between beats a host ignores a jump of its own clock, or one
 fifth of a second would be enough to give every busy session the wrong year.
 
-Two hosts cannot outvote each other, which is why the members vote. I first let an outvoted host take the members' time. But then moving the
+Two hosts cannot outvote each other, which is why the members vote. I first meant to let an outvoted host take the members' time. But then moving the
 only host's clock, which is how a user tests a 45-day sleep, would do nothing. So a host takes only another host's time, or keeps what it had.
 Seniority among hosts was the other candidate for breaking ties. It spreads a wrong clock if that host happens to start first.
 
@@ -45,4 +45,4 @@ What is left: a host that starts with no other host running uses its own clock f
 jump because a laptop's sleep looks the same. Both are reported where there is anything to compare with, and neither deletes anything.
 
 `tests/host/test_wrong_clocks.py` has each case. The corrected clock costs two more calls for each event of the core. `benchmarks/host_cost.py no-op` could not tell it
-from noise on a shared machine: medians of 116 and 117 µs a step over six runs each, with the space accounting included.
+from noise on a shared machine: a median of 116 µs a step against 117 before, over six runs each, with the space accounting included.

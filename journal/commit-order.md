@@ -2,7 +2,7 @@
 
 ## The problem
 
-A shard's log was one queue, and a request waited for all of it. A 16 MiB result took 40 commits in which nothing else of that shard moved, and each
+A shard's log was one queue, and a request waited for all of it. A 16 MiB result took up to 40 commits in which nothing else of that shard moved, and each
 shard could add 400 KB or 256 records to a transaction that every session of the host waited for. Folding or loading a session of 256 MiB held the loop for over half a second.
 
 ## What changed
@@ -29,7 +29,7 @@ busy machine. These are turns in ms, p50 / p99, from single runs of 12 to 17 s. 
 | 8 sessions that emit 5,000 tiny events at a time | 353 / 6,827 | 167 / 522 |
 | 4 sessions that emit 1,000 events of 50 KB at a time | 92 / 969 | 109 / 251 |
 
-Three more runs of the tiny events had p99s of 216, 335 and 203. They committed about 40% fewer events than 0.3.0 did. With 600 KB of room instead of 200, their median turn was 169 and 192
+Three more runs of the tiny events had p99s of 216, 335 and 203. They committed a little over half as many events a second as 0.3.0 did. With 600 KB of room instead of 200, their median turn was 169 and 192
 against 150 and 150, and the runs with 500 KB events differed more among themselves than between the settings. I kept the smaller room.
 
 In isolation the log costs 4.5 µs more for each commit and 0.3 µs more for each record.
