@@ -13,6 +13,7 @@ import psutil
 import pytest
 
 from stoker.api import checks
+from stoker.api.access import Access
 from stoker.api.budget import FREE_BYTES
 from stoker.client import AsyncClient
 from stoker.config import split_address
@@ -264,3 +265,9 @@ async def test_deleting_answers_once_without_a_large_result(rig, http):
         assert (status["state"], status["result"]) == ("done", None)
         assert (await http.get("/v1/sessions/s")).status == 404
         await session.delete()
+
+
+def test_a_new_connection_queues_with_the_tenant_whose_token_it_brings():
+    access = Access(TENANTS)
+    assert access.tenant_named_in(head("GET /v1/sessions", tenant="bob")) == "bob"
+    assert access.tenant_named_in(b"GET / HTTP/1.1\r\nAuthorization: Bearer bob\r\n\r\n") == ""

@@ -1,5 +1,6 @@
 """Who is calling, and whether a browser was tricked into it."""
 
+import re
 from collections.abc import Mapping
 from functools import lru_cache
 from hashlib import sha256
@@ -11,6 +12,8 @@ from yarl import URL
 from stoker.api.checks import DEFAULT_TENANT, check_name
 from stoker.config import TenantConfig, is_loopback
 from stoker.errors import BadRequest, Forbidden, Unauthorized
+
+_BEARER = re.compile(rb"\nauthorization: *bearer +(\S+)", re.IGNORECASE)
 
 
 class Caller(NamedTuple):
@@ -72,6 +75,12 @@ class Access:
         own = f"{request.scheme}://{request.host}"
         if request.headers.get("Origin", own) != own:
             raise Forbidden("a page on another origin may not call this cluster")
+
+    def tenant_named_in(self, head: bytes) -> str:
+        """From a request that is not parsed yet. It only chooses a queue, and allows nothing."""
+        found = _BEARER.search(head)
+        caller = found and self._by_digest.get(sha256(found[1]).hexdigest())
+        return caller.tenant if caller else ""
 
     def identify(self, request: web.Request) -> Caller:
         if not self.has_tokens:

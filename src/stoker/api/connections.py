@@ -116,10 +116,15 @@ class Connection(asyncio.BufferedProtocol):
     on a few in each turn of the loop."""
 
     def __init__(
-        self, make_requests: Callable[[], Requests], timeshare: TimeShare, buffer: memoryview
+        self,
+        make_requests: Callable[[], Requests],
+        timeshare: TimeShare,
+        buffer: memoryview,
+        tenant_named_in: Callable[[bytes], str],
     ) -> None:
         """All of a server's connections share one `buffer`, of `READ_BYTES`."""
         self._buffer = buffer
+        self._tenant_named_in = tenant_named_in
         self._requests = make_requests()
         self._timeshare = timeshare
         self._held = b""
@@ -137,9 +142,10 @@ class Connection(asyncio.BufferedProtocol):
             if not requests.awaits_head:
                 requests.data_received(data)
                 return
-            if self._timeshare.try_call(requests.tenant, partial(requests.data_received, data)):
+            tenant = requests.tenant or self._tenant_named_in(data)
+            if self._timeshare.try_call(tenant, partial(requests.data_received, data)):
                 return
-            self._timeshare.call_later(requests.tenant, self._release)
+            self._timeshare.call_later(tenant, self._release)
         self._held += data
         self._transport.pause_reading()
 

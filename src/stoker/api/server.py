@@ -6,9 +6,10 @@ import asyncio
 import logging
 import os
 import resource
+import socket
 import ssl
 from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager, closing, suppress
+from contextlib import ExitStack, asynccontextmanager, suppress
 from functools import cache, partial
 from importlib.resources import files
 from typing import TYPE_CHECKING, cast
@@ -56,6 +57,9 @@ log = logging.getLogger(__name__)
 log.addFilter(_is_our_fault)
 
 IDLE_CONNECTION_S = 75.0
+ACCEPTS_A_TURN = 16
+"""uvloop accepts one connection for each listening socket in a turn of the loop. With only one, a
+busy host would keep a new client waiting for seconds behind another's thousands."""
 SLICE_ALONE_S = 0.02
 """Without tokens there is one caller, and longer turns of the loop cost it less."""
 SLICE_CONNECTIONS_S = 0.003
@@ -271,7 +275,7 @@ def _open_traces(ctx: NodeContext) -> Traces | None:
     return Traces(ctx)
 
 
-async def _listen(ctx: NodeContext, runner: web.AppRunner) -> asyncio.Server:
+async def _listen(ctx: NodeContext, runner: web.AppRunner, servers: ExitStack) -> None:
     assert runner.server
     make_requests = partial(
         Requests,
@@ -283,21 +287,26 @@ async def _listen(ctx: NodeContext, runner: web.AppRunner) -> asyncio.Server:
     )
     slice_s = SLICE_CONNECTIONS_S if runner.app[_ACCESS].has_tokens else SLICE_ALONE_S
     buffer = memoryview(bytearray(READ_BYTES))
-    accept = partial(Connection, make_requests, TimeShare(slice_s=slice_s), buffer)
+    accept = partial(
+        Connection,
+        make_requests,
+        TimeShare(slice_s=slice_s),
+        buffer,
+        runner.app[_ACCESS].tenant_named_in,
+    )
     try:
-        server = await asyncio.get_running_loop().create_server(
-            accept,
-            *split_address(ctx.node.http),
-            ssl=_https(ctx.cluster.tls),
-            backlog=4096,
-            start_serving=False,
-        )
+        loop, https = asyncio.get_running_loop(), _https(ctx.cluster.tls)
+        create_server = partial(loop.create_server, accept, ssl=https, backlog=4096)
+        server = await create_server(*split_address(ctx.node.http), start_serving=False)
+        servers.callback(server.close)
         for listener in server.sockets:
             drop_stalled_readers(listener)
+            for _ in range(ACCEPTS_A_TURN - 1):
+                copy = socket.socket(fileno=os.dup(listener.fileno()))
+                servers.callback((await create_server(sock=copy)).close)
         await server.start_serving()
     except OSError as error:
         raise ConfigError(f"{ctx.node.name} cannot serve {ctx.node.http}: {error}") from None
-    return server
 
 
 async def serve(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount] = ()) -> None:
@@ -313,7 +322,8 @@ async def serve(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mo
     await runner.setup()
     try:
         async with _observing_turns(ctx, sessions, app[_METRICS]):
-            with closing(await _listen(ctx, runner)):
+            with ExitStack() as servers:
+                await _listen(ctx, runner, servers)
                 await app[_METRICS].pauses.run()
     finally:
         await runner.cleanup()
