@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import inspect
 import json
 import os
 import random
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, ClassVar
 
 import stoker
 from audit.kin import Family
@@ -18,10 +19,55 @@ from audit.witness import Talk, Witness
 Values = list[str]
 
 
+_LINES: list[str] = []
+"""The state of a `Diary`."""
+
+
+async def _write(lines, label, inputs, seconds, fail, leave):
+    """It changes the state first, so that a failed or cancelled call could leave a trace."""
+    attempt = Attempt(label, inputs, lines)
+    lines.append(attempt.value)
+    attempt.leave(leave)
+    await attempt.wait(seconds)
+    return attempt.end(fail=fail)
+
+
+def _sharing(app):
+    """A release from before this option shares its workers unasked."""
+    return {"shared": True} if "shared" in inspect.signature(app.tool).parameters else {}
+
+
+def _add_objects(app, shared):
+    class Notes:
+        def __init__(self) -> None:
+            self.lines: list[str] = []
+
+        async def write(
+            self, label: str, inputs: Values, seconds: float, fail: bool, leave: str
+        ) -> str:
+            return await _write(self.lines, label, inputs, seconds, fail, leave)
+
+    class Board:
+        """Its state is a class attribute."""
+
+        lines: ClassVar[list[str]] = []
+
+        async def write(
+            self, label: str, inputs: Values, seconds: float, fail: bool, leave: str
+        ) -> str:
+            return await _write(self.lines, label, inputs, seconds, fail, leave)
+
+    for cls in (Notes, Board):
+        cls.__name__ = cls.__qualname__ = "Shared" * shared + cls.__name__
+    return [app.stateful(**_sharing(app) if shared else {})(cls) for cls in (Notes, Board)]
+
+
 def _add_steps(app):
-    @app.tool
-    async def work(label: str, inputs: Values, seconds: float, size: int, fail: float) -> str:
+    async def work(
+        label: str, inputs: Values, seconds: float, size: int, fail: float, leave: str = ""
+    ) -> str:
         attempt = Attempt(label, inputs)
+        attempt.leave(leave)
         await attempt.wait(seconds)
         return attempt.end(size, random.random() < fail)
 
@@ -32,28 +78,25 @@ def _add_steps(app):
         return attempt.end(size, random.random() < fail)
 
     @app.stateful
-    class Notes:
-        """It changes its state first, so that a failed or cancelled call could leave a trace."""
+    class Diary:
+        """Its state is a global."""
 
-        def __init__(self) -> None:
-            self.lines: list[str] = []
-
-        async def write(self, label: str, inputs: Values, seconds: float, fail: bool) -> str:
-            attempt = Attempt(label, inputs, self.lines)
-            self.lines.append(attempt.value)
-            await attempt.wait(seconds)
-            return attempt.end(fail=fail)
+        async def write(
+            self, label: str, inputs: Values, seconds: float, fail: bool, leave: str
+        ) -> str:
+            return await _write(_LINES, label, inputs, seconds, fail, leave)
 
     @app.stateful
     class Folder:
-        """The same, with its own worker, its own snapshots and a child process."""
+        """It is not async, and has its own snapshots and a child process."""
 
         def __init__(self) -> None:
             self.lines: list[str] = []
 
-        def write(self, label: str, inputs: Values, seconds: float, fail: bool) -> str:
+        def write(self, label: str, inputs: Values, seconds: float, fail: bool, leave: str) -> str:
             attempt = Attempt(label, inputs, self.lines)
             self.lines.append(attempt.value)
+            attempt.leave("" if leave in ("timer", "task") else leave)
             attempt.delegate(seconds)
             return attempt.end(fail=fail)
 
@@ -63,7 +106,14 @@ def _add_steps(app):
         def restore(self, saved: bytes) -> None:
             self.lines = json.loads(saved)
 
-    return SimpleNamespace(work=work, grind=grind, Notes=Notes, Folder=Folder)
+    notes, boards = zip(_add_objects(app, False), _add_objects(app, True), strict=True)
+    return SimpleNamespace(
+        work=app.tool(work),
+        shared_work=app.tool(name="shared_work", **_sharing(app))(work),
+        grind=grind,
+        classes=[*notes, Folder],
+        outward_classes=[*boards, Diary],
+    )
 
 
 def build(version, previous=()):

@@ -12,11 +12,13 @@ from audit.record import note
 DEPTH_MAX = 24
 WIDE = 130
 """More than a host launches at once."""
-FATES = {"return": 6, "fail": 2, "restart": 2, "hang": 2, "linger": 1, "nap": 0.02}
-"""One that hangs waits to be cancelled. One that lingers catches that, and works on."""
+FATES = {"return": 6, "fail": 2, "restart": 2, "hang": 2, "linger": 1, "careless": 1, "nap": 0.02}
+"""One that hangs waits to be cancelled. One that lingers catches that, and works on. One that is
+careless returns without awaiting a call that fails."""
 NAP_S = 35
 """Long enough to end the turn, so that the session may leave memory with its family alive."""
 _ENDLESS = ("hang", "linger")
+_FAILING = ("fail", "careless")
 
 
 class Family:
@@ -35,7 +37,8 @@ class Family:
         """With `abandon` it waits only a moment, and the caller must then raise."""
         given = self.moves.tool(may=["Cancelled"] * abandon, seconds=0)
         grouped = self.dice.random() < 0.3
-        fates = self.dice.choices([*FATES], [*FATES.values()], k=width)
+        weights = FATES if self.moves.modern else FATES | {"careless": 0}
+        fates = self.dice.choices([*weights], [*weights.values()], k=width)
         patience_s = self.dice.choice([0, 0.01, 0.1, 0.5, 2])
         hasty = abandon or grouped or self.dice.random() < 0.15
         children = [self._bear(given, fate, depth - 1, width, hasty) for fate in fates]
@@ -53,7 +56,7 @@ class Family:
 
     def _bear(self, given, fate, depth, width, hasty):
         label = self.me.label()
-        may = ["Cancelled"] * (hasty or fate in _ENDLESS) + ["ValueError"] * (fate == "fail")
+        may = ["Cancelled"] * (hasty or fate in _ENDLESS) + ["ValueError"] * (fate in _FAILING)
         child = self.moves.parts.kin(label, given, fate, depth, width)
         return self.me.watch(label, child, [given], may)
 
@@ -75,7 +78,9 @@ class Family:
         if fate == "restart" and life < 2:
             stoker.restart(name, moves.tool(seconds=0), fate, depth // 2, width, life + 1)
         value = f"{name}#{stoker.uuid().hex[:10]}"
-        note("made", value=value, fail=fate == "fail", own=True)
+        note("made", value=value, fail=fate in _FAILING, own=True)
+        if fate == "careless":
+            moves.parts.work(self.me.label(), [], moves.seconds() % 1, 0, 1.0)
         if fate == "fail":
             raise ValueError(value)
         return value

@@ -12,6 +12,8 @@ from aiohttp import web
 from audit.record import VALUE, digest, fresh, note
 
 BREAK_SHARE = 0.01
+HANG_SHARE = 0.01
+"""Only in the profile `engines`, where replies also break five times as often."""
 TROUBLES = {
     "busy": (429, "{}"),
     "null": (200, "null"),
@@ -47,25 +49,32 @@ async def complete(request):
             os._exit(1)
         status, text = TROUBLES[trouble[0]]
         return web.Response(status=status, text=text, content_type="application/json")
-    luck = 1 if trouble else random.random()
+    unwell = label.startswith("engines")
+    luck = 1 if trouble else random.random() / (5 if unwell else 1)
+    hang_s = 3600 * (unwell and random.random() < HANG_SHARE)
+    aborts = 2 * BREAK_SHARE < luck < 3 * BREAK_SHARE
     if luck < BREAK_SHARE:
         return web.json_response({"error": {"message": "busy"}}, status=503)
     if not body.get("stream"):
-        await asyncio.sleep(float(seconds))
+        await asyncio.sleep(float(seconds) + hang_s)
+        if aborts:
+            return _whole(value[:-5], "abort")
         note("made", value=value, fail=False)
         return _whole(value)
     response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
     await response.prepare(request)
     await response.write(_chunk(value[:-5]))
-    await asyncio.sleep(float(seconds))
-    if luck > 2 * BREAK_SHARE:
+    await asyncio.sleep(float(seconds) + hang_s)
+    if aborts:
+        await response.write(_chunk("", "abort") + b"data: [DONE]\n\n")
+    elif luck > 2 * BREAK_SHARE:
         note("made", value=value, fail=False)
         await response.write(_chunk(value[-5:], "stop") + b"data: [DONE]\n\n")
     return response
 
 
-def _whole(content):
-    choice = {"message": {"role": "assistant", "content": content}, "finish_reason": "stop"}
+def _whole(content, finish="stop"):
+    choice = {"message": {"role": "assistant", "content": content}, "finish_reason": finish}
     return web.json_response({"choices": [choice]})
 
 

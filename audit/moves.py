@@ -3,9 +3,12 @@
 import asyncio
 import contextlib
 import re
+import time
 
 import stoker
 from audit.kin import Family
+from audit.plan import UPGRADES
+from audit.steps import LEFTOVERS
 from audit.witness import Talk
 
 CANCEL = ("Cancelled",)
@@ -13,6 +16,10 @@ SYSTEM = "You answer with one word. " * 40
 LARGE = 1_500_000
 FERTILITY = {"families": 20, "marathon": 1, "upgrade": 1, "staged": 1, "rolling": 1}
 """By profile, the weight of the move that starts a deep or wide family."""
+THOUGHT_S = 0.07
+"""More than a host lets an agent compute on its loop."""
+SWARM = 400
+"""More than the pool has slots, and than a host sends on beyond them."""
 
 
 class Moves:
@@ -22,12 +29,14 @@ class Moves:
         self.talk = talk or Talk(me, parts.model.chat(system=SYSTEM), system)
         self.depth = me.name.count("/")
         self._boxes = {}
-        self._bulky, self._clinging = (
-            me.name.startswith("bulk"),
-            me.name.startswith(("sandboxes", "holders")),
-        )
-        self._fertility = FERTILITY.get(re.match("[a-z]*", me.name)[0], 0)
+        self._profile = re.match("[a-z]*", me.name)[0]
         """A session is named after its run's profile."""
+        self._bulky = self._profile == "bulk"
+        self._clinging = self._profile in ("sandboxes", "holders", "leftovers")
+        self._fertility = FERTILITY.get(self._profile, 0)
+        self.modern = self._profile not in UPGRADES
+        """An earlier release promised nothing of leftovers, globals or unawaited failures."""
+        self._untidy = 0.4 if self._profile == "leftovers" else 0.02 * self.modern
 
     async def turn(self):
         moves = {
@@ -42,6 +51,9 @@ class Moves:
             self.workshop: min(self._fertility, 4),
             self.chance: 1,
             self.heavy: 3 if self._bulky else 0.15,
+            self.think: 5 if self._profile == "thinkers" else 0.1,
+            self.swarm: 0.5 * (self._profile == "swarms" and self.depth == 1),
+            self.litter: 5 * self._untidy,
         }
         outcomes = []
         for move in self.dice.choices([*moves], [*moves.values()], k=self.dice.randint(1, 3)):
@@ -51,12 +63,14 @@ class Moves:
     def seconds(self):
         return self.dice.choices([0, 0.05, 0.3, 1.0, 7.0], [30, 30, 20, 8, 1])[0]
 
-    def tool(self, after=(), may=(), seconds=None, size=0, fail=0.0, **options):
-        label, parts = self.me.label(), self.parts
-        tool = parts.grind if self.dice.random() < 0.05 else parts.work
+    def tool(self, after=(), may=(), seconds=None, size=0, fail=0.0, leave="", **options):
+        label, parts, more = self.me.label(), self.parts, [leave] if leave else []
+        tools = [parts.work, parts.shared_work, parts.grind]
+        tool = self.dice.choices(tools, [13, 6, not leave])[0]
         seconds = self.seconds() if seconds is None else seconds
         tool = tool.options(**options) if options else tool
-        return self.me.watch(label, tool(label, list(after), seconds, size, fail), after, may)
+        call = tool(label, list(after), seconds, size, fail, *more)
+        return self.me.watch(label, call, after, may)
 
     async def diamond(self):
         top = self.tool()
@@ -84,7 +98,7 @@ class Moves:
 
     async def state(self):
         parts, dice = self.parts, self.dice
-        kind = dice.choices([parts.Notes, parts.Folder], [3 if self._clinging else 12, 1])[0]
+        kind = dice.choice(parts.classes + parts.outward_classes * self.modern)
         if kind not in self._boxes:
             self._boxes[kind] = kind(), []
         box, earlier = self._boxes[kind]
@@ -93,7 +107,8 @@ class Moves:
             label, fail, timed = self.me.label(), dice.random() < 0.2, dice.random() < 0.1
             write = box.write.options(timeout=0.3) if timed else box.write
             seconds = 9 if self._clinging and dice.random() < 0.15 else self.seconds()
-            call = write(label, inputs, seconds, fail)
+            leave = dice.choice(LEFTOVERS) if dice.random() < self._untidy else ""
+            call = write(label, inputs, seconds, fail, leave)
             may = ["ValueError"] * fail + ["Timeout"] * timed
             if doomed is None and dice.random() < 0.2:
                 doomed, may = call, [*may, *CANCEL]
@@ -168,6 +183,31 @@ class Moves:
         if self.dice.random() < 0.3:
             self.me.emit(bulk=big)
         return await self.me.settle([big, self.tool([big])])
+
+    async def think(self):
+        """Computes while calls of each kind run, so that the agent moves to a worker with them."""
+        moves = self.dice.sample([self.state, self.chat, self.race, self.deadline], 2)
+        tasks = [asyncio.create_task(move()) for move in moves]
+        await asyncio.wait([self.tool(seconds=0)])
+        end = time.thread_time() + THOUGHT_S
+        while time.thread_time() < end:
+            pass
+        return [value for values in await asyncio.gather(*tasks) for value in values]
+
+    async def swarm(self):
+        """Some are cancelled before the host has sent them anywhere."""
+        calls = [self.tool(may=CANCEL, seconds=0.05) for _ in range(SWARM)]
+        await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
+        for call in self.dice.sample(calls, SWARM // 3):
+            call.cancel()
+        return await self.me.settle(calls)
+
+    async def litter(self):
+        """Each attempt leaves something running, and times out or fails."""
+        how, may = self.dice.choice(LEFTOVERS), ("Timeout", "ValueError")
+        seconds = self.dice.choice([0.1, 5])
+        call = self.tool([], may, seconds, fail=1.0, leave=how, timeout=0.5, retries=1)
+        return await self.me.settle([call])
 
     async def _within(self, seconds, future):
         with contextlib.suppress(TimeoutError, stoker.CallFailed):

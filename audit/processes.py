@@ -17,6 +17,7 @@ from audit.record import note, now
 ROOT = Path(__file__).parents[1]
 STOP_S = 30
 SKEW_S = 8
+CALENDAR_SKEW_S = 90 * 86_400
 
 
 def environment(source=""):
@@ -33,6 +34,8 @@ class Node:
         self.name, self.role = place.name, place.role
         self.version = "1"
         self.skew = str(SKEW_S) if plan.profile == "clocks" else ""
+        if plan.profile == "calendar" and self.name == plan.names("host")[plan.seed % 3]:
+            self.skew = str(CALENDAR_SKEW_S)
         self.source = plan.older if plan.profile in UPGRADES else ""
         self.disk = plan.folder / "data" / place.name
         self._old_disk = plan.folder / "data" / f"{place.name}.old"

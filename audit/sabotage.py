@@ -11,7 +11,11 @@ _BARRIER = "await self._barrier(steward.shard, request.session)"
 EDITS = {
     "fence": [("host/storage/committer.py", ".txn(guards, writes)", ".txn([], writes)")],
     "early-ack": [
-        ("host/serving/service.py", f"{_BARRIER}\n        if isinstance", "if isinstance")
+        (
+            "host/serving/service.py",
+            "await self._barrier(shard, session.id)\n        if isinstance",
+            "if isinstance",
+        )
     ],
     "early-refusal": [("host/serving/service.py", f"{_BARRIER}\n            raise\n", "raise\n")],
     "early-page": [("host/serving/service.py", "shard.log.applied >= fresh_seq and ", "")],
@@ -29,13 +33,18 @@ EDITS = {
         )
     ],
     "early-end": [("workflow/replay/run.py", "== 2 and not book.open and not", "== 2 and not")],
-    "late-cancel": [("host/sessions/agents.py", "and agent.caller.unwanted:", "and False:")],
+    "late-cancel": [("host/core/agents.py", "        if future.unwanted:", "        if False:")],
+    "unhandled": [("workflow/calls.py", "\nLOOP_RULES = ", "\nLOOP_RULES = 1  # ")],
+    "whole-replies": [
+        ("engines/endings.py", "if meaning in _KEPT:", "if meaning in (*_KEPT, ABORT):")
+    ],
+    "class-state": [("workflow/objects/variables.py", "return changed\n", "return {}\n")],
     "tenants": [("host/serving/service.py", " or request.tenant not in (None, found.tenant)", "")],
     "supervisor": [
         (
             "ledger/supervisor/shell.py",
-            "if self._log and (start := self._folder.take_override()):",
-            "if self._log and (start := Start.RESUME):",
+            "start = self._folder.take_override() if self._log else None",
+            "start = Start.RESUME if self._log else None",
         )
     ],
 }
@@ -44,8 +53,12 @@ _THRESHOLDS = {
     "host/shards/recovery.py": {"SLICE_BYTES": 10_000, "SLICE_GAP_S": 0.05, "READ_SESSIONS": 1},
     "host/storage/folding.py": {"TRIM_KEYS": 10, "CHUNKS_MAX": 4},
     "host/shards/holdings.py": {"PACED_SESSIONS_MIN": 2, "UNLOAD_SESSIONS": 1, "UNLOAD_GAP_S": 0.3},
-    "host/storage/log.py": {"PIECE_RECORDS_MAX": 4},
-    "host/steps/rounds.py": {"STEPS_A_SYNC": 8, "SLICE_KEYS": 2},
+    "host/storage/queues.py": {"RECORD_COST_MIN": 16_000},
+    "host/core/sessions.py": {"CALLS_AT_ONCE": 2},
+    "host/core/agents.py": {"LAUNCHES_MAX": 2},
+    "host/core/calls.py": {"STEPS_BEYOND_SLOTS": 2},
+    "host/core/proposals.py": {"UNSETTLED_BYTES_MAX": 4000},
+    "host/shards/rounds.py": {"STEPS_A_SYNC": 8, "SLICE_KEYS": 2},
     "sandbox/worker/pace.py": {"CROWD": 2},
 }
 HURRY = [

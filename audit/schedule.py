@@ -19,6 +19,11 @@ PROFILES = {
     "marathon": "mostly on hosts, with long sessions and long journals",
     "families": "mostly on hosts, with deep and wide families that fail, restart and are cancelled",
     "sandboxes": "mostly on sandboxes",
+    "leftovers": "the same, with calls that leave threads, timers, tasks and processes running",
+    "thinkers": "mostly on hosts and their workers, with agents that compute a lot",
+    "swarms": "a storm, with fan-outs that are wider than the pool",
+    "engines": "a storm, with model replies that are aborted, broken or never end",
+    "closes": "as `deposed`, with short sessions whose `close` is tried once before it is repeated",
     "deploy": "a storm, during a rolling deploy of a new version",
     "bulk": "mostly on hosts, with many values of 1.5 MB",
     "deposed": "hosts lose the ledger but not their clients, and the door refuses by chance",
@@ -26,6 +31,7 @@ PROFILES = {
     "staged": "the same, but the ledger's members follow the nodes, one at a time",
     "rolling": "the same, but every node goes alone",
     "clocks": "a storm, with each node's wall clock up to 8 s wrong, and jumping",
+    "calendar": "a storm, with one host's wall clock up to 90 days wrong, and perhaps jumping",
     "overload": "a storm, with three slots an instance",
     "tangle": "many links cut for good, one way or both, around a core that is whole",
     "crowd": "three slots an instance, and no fault but the last blackout",
@@ -50,8 +56,8 @@ class Drawing:
         self.ledgers = [(each, self.dice.sample(each, len(each) // 2)) for each in plan.ledgers]
         self.members, self.fragile = self.ledgers[0]
         self.weights = {"ledger": 3, "host": 5, "global": 1, "sandbox": 4, "models": 2, "mock": 1}
-        focuses = {"ledger": "ledger", "sandboxes": "sandbox"}
-        focuses |= dict.fromkeys(["hosts", "bulk", "marathon", "families"], "host")
+        focuses = {"ledger": "ledger", "sandboxes": "sandbox", "leftovers": "sandbox"}
+        focuses |= dict.fromkeys(["hosts", "bulk", "marathon", "families", "thinkers"], "host")
         if focus := focuses.get(plan.profile):
             self.weights[focus] = 40
 
@@ -61,13 +67,14 @@ class Drawing:
             return []
         if plan.profile == "tangle":
             return self.tangle()
-        if plan.profile == "deposed":
+        if plan.profile in ("deposed", "closes"):
             return self.depositions()
         disks = 4 if plan.profile == "ledger" else 1
         kinds = {
             self.kill: 6, self.pause: 6, self.isolate: 4, self.split: 2, self.links: 2,
             self.roles: 2, self.drain: 1.5, self.flap: 1, self.majority: 0.5, self.disk: disks,
             self.trap: disks / 3, self.blackout: 0.15,
+            self.workers: 12 * (plan.profile == "thinkers"),
         }  # fmt: skip
         faults, at, gap = [], 3.0, dice.choice([1.5, 2.5, 4.0])
         for turn in itertools.count():
@@ -94,6 +101,10 @@ class Drawing:
     def pause(self, at, seconds):
         how = self.dice.choice(["tree", "tree", "main", "main", "children"])
         return [Fault(at, seconds, "pause", [self.victim()], how)]
+
+    def workers(self, at, seconds):
+        do = self.dice.choice(["kill", "kill", "pause"])
+        return [Fault(at, seconds, do, [self.victim()], "children")]
 
     def isolate(self, at, seconds):
         how = self.dice.choice(["both", "both", "out", "in"])

@@ -65,7 +65,8 @@ class Session:
 
     async def put(self, number, text=None):
         path = f"/messages/m{number}?stream={random.randint(0, 1)}"
-        await self.ask("send", "PUT", path, text or self.sent[number - 1], number=number)
+        op = "impostor" if text else "send"
+        await self.ask(op, "PUT", path, text or self.sent[number - 1], number=number)
 
     async def catch_up(self):
         while self.heard < len(self.sent) and self.state in LIVE:
@@ -122,9 +123,17 @@ class Session:
             await self.send()
             await asyncio.sleep(random.random())
             note("ending", session=self.id, how=how)
+            if how == "close" and random.random() < 0.7:
+                await self._close_once()
             await self.ask(how, "POST", f"/{how}")
         while self.state in LIVE:
             await random.choice([self.page, self.stream])(self.cursor)
+
+    async def _close_once(self):
+        """Whether or not it lands, the session must either end or answer its last message."""
+        reply = await self.wire.once("POST", f"{self.path}/close", self.tenant)
+        note("closing", session=self.id, status=reply.status)
+        await self.catch_up()
 
     async def read_back(self):
         """Everything once more, from the first event."""

@@ -12,6 +12,7 @@ from audit.record import note
 from audit.sessions import LIVE, Session
 
 IDLE_S = 110
+TURNS_MAX = {"marathon": 200, "closes": 1}
 FINISH_S = 90
 """How long after the last fault began every user must be done."""
 
@@ -60,14 +61,15 @@ class Users:
     async def _talk(self, first):
         while time.time() < self._until:
             session, first = first or await self._next_session(), None
-            for _ in range(random.randint(1, 200 if self.plan.profile == "marathon" else 12)):
+            for _ in range(random.randint(1, TURNS_MAX.get(self.plan.profile, 12))):
                 for _ in range(random.choice([1, 1, 1, 3])):
                     await session.send()
                 await asyncio.gather(session.catch_up(), session.meddle())
                 await session.meddle()
                 if time.time() > self._until or session.state not in LIVE:
                     break
-            how = random.choice(["bye", "bye", "cancel", "close", "", ""])
+            closes = ["close"] * (12 if self.plan.profile == "closes" else 1)
+            how = random.choice(["bye", "bye", "cancel", *closes, "", ""])
             if how and session.state in LIVE:
                 await session.end(how)
                 await session.meddle()

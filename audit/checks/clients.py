@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+from audit.plan import UPGRADES
 from audit.record import label_of, lineage
 
 ENDED = {"done", "failed", "cancelled", "closed"}
@@ -147,12 +148,15 @@ def never_back_in_time(record):
 
 def expected_replies(record):
     """An admitted session is never refused or unknown, and any request is safe to repeat."""
+    upgraded = record.of("run")[-1]["profile"] in UPGRADES
     for session, replies in record.by("reply", "session").items():
         admitted = min((reply["t"] for reply in _statuses(replies)), default=float("inf"))
         for reply in replies:
             allowed = {200}
             if reply["op"] == "open":
                 allowed = {200, 409} | ({429} if reply["since"] < admitted else set())
+            if reply["op"] == "impostor":  # an earlier release ignores the other body
+                allowed = {200, 409} if upgraded else {409}
             if reply["op"] != "trespass" and reply["status"] not in allowed:
                 yield f"{session}: {reply['op']} at {record.when(reply)} got {reply['body']}"
 

@@ -76,6 +76,10 @@ def forgeries(entries):
         "same_prompt": [like(first("asked"), digest="another")],
         "one_holder": [like(method, kind="tick", instance="another")],
         "one_call_at_a_time": [like(method, value=other), like(method, kind="tick", t=end + 1)],
+        "leftovers_end": [
+            like(method, value=other, pid=0),
+            like(method, kind="leftover", how="thread", t=end + 1),
+        ],
         "right_state": [like(method, state=["left#behind"])],
         "same_events": [like(event, at=0)],
         "events_in_order": [like(event, seq=10_000)],
