@@ -156,4 +156,5 @@ _TRESPASSES = [
     ("POST", "/cancel", None),
     ("POST", "/close", None),
     ("POST", "/resume", None),
+    ("DELETE", "", None),
 ]

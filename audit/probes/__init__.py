@@ -12,6 +12,7 @@ from audit.probes import (
     neighbours,
     onebox,
     operations,
+    space,
     storms,
     workflows,
 )
@@ -19,11 +20,8 @@ from audit.probes.lab import Lab
 from audit.record import note
 from audit.runs import BOOT_S, beside, open_wire
 
-PROBES = {
-    probe.__name__: probe
-    for module in (ledger, guards, client, door, neighbours, workflows, operations, storms, onebox)
-    for probe in module.PROBES
-}
+_MODULES = (ledger, space, guards, client, door, neighbours, workflows, operations, storms, onebox)
+PROBES = {probe.__name__: probe for module in _MODULES for probe in module.PROBES}
 PROBE_S = 1500
 
 

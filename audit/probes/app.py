@@ -52,6 +52,11 @@ async def misbehave(label: str, how: str) -> str:
     (sys.exit if how == "exit" else os._exit)(3)
 
 
+@app.tool(shared=True)
+async def shared(label: str, how: str) -> str:
+    return await misbehave.function(label, how)
+
+
 @app.tool
 def delegate(label: str) -> str:
     attempt = Attempt(label, [])
@@ -84,7 +89,7 @@ async def _outcome(future):
 @app.agent
 async def call(tool: str, options: dict[str, Any], args: dict[str, Any]) -> Any:
     tools = {"work": work, "crash": crash, "misbehave": misbehave, "delegate": delegate}
-    return await _outcome(tools[tool].options(**options)(**args))
+    return await _outcome((tools | {"shared": shared})[tool].options(**options)(**args))
 
 
 @app.agent
@@ -150,6 +155,17 @@ async def jobber(label: str) -> None:
 async def sleeper(label: str, seconds: float) -> Any:
     await asyncio.sleep(seconds)
     return await work(label)
+
+
+@app.agent
+async def waiter(how: str) -> None:
+    """Waits for a message, and for something else that takes a year."""
+    others = {
+        "timeout": asyncio.sleep,
+        "child": lambda s: sleeper("", s),
+        "tool": lambda s: toil(s, 0),
+    }
+    await asyncio.gather(stoker.receive(), others[how](365 * 86_400))
 
 
 @app.agent

@@ -115,6 +115,9 @@ async def gateway(lab):
     red, blue = await chat(text, "red", "k"), await chat(text, "blue", "k")
     lab.expect("tenants do not share keys", red != blue and "#" in blue, True)
     lab.expect("other options are another request", await chat(text, key="k", temperature=1), 422)
+    lab.expect("a field that is not passed on", await chat(text, unheard_of=1), 400)
+    squat = await lab.call("PUT", "/v1/sessions/chat:red:later", {"agent": "echo"}, "blue")
+    lab.expect("a tenant cannot take another's gateway id", squat.status, 403)
     lab.expect("n above 1", await chat(text, n=2), 400)
     lab.expect("logprobs", await chat(text, logprobs=True), 400)
     lab.expect("an unknown model", await chat(text, model="other"), 404)
@@ -223,8 +226,10 @@ async def private_caches(lab):
             await lab.call("POST", "/v1/chat/completions", body | {"cache_salt": "own"}, tenant)
         await lab.run("ask", text=f"ask {label}red 0 none 0", options={"cache_salt": "own"})
         salts = [[e["salt"] for e in lab.noted(f"{label}{t}", "salted")] for t in ("red", "blue")]
-        salted = [len(salts[0]), len({*salts[0]} - {"own"}), salts[1]]
-        lab.expect("only its own salt goes with a private tenant's calls", salted, [2, 1, []])
+        salted = [len(salts[0]), len({*salts[0]} - {"own"})]
+        lab.expect("only its own salt goes with a private tenant's calls", salted, [2, 1])
+        salted = [len(salts[1]), len({*salts[1]} - {"own", *salts[0]})]
+        lab.expect("another tenant's gateway calls have another", salted, [1, 1])
 
 
 PROBES = [

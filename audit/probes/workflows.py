@@ -1,6 +1,7 @@
 """What the docs say of retries, timeouts, timers, parking and expiry."""
 
 import asyncio
+import itertools
 import random
 import time
 
@@ -32,22 +33,18 @@ async def retries(lab):
 
 
 async def unruly_tools(lab):
-    """Each is async, so it begins in a worker that other calls share."""
+    """Each is tried with a worker of its own, and then in one that other calls share."""
     async with Crowd(lab).talking() as crowd:
-        for how, kind in [
-            ("sleep", "Timeout"),
-            ("spin", "Timeout"),
-            ("deaf", "Timeout"),
-            ("exit", "SystemExit"),
-            ("vanish", "Crashed"),
-        ]:
+        kinds = dict.fromkeys(["sleep", "spin", "deaf"], "Timeout")
+        kinds |= {"exit": "SystemExit", "vanish": "Crashed"}
+        for tool, (how, kind) in itertools.product(["misbehave", "shared"], kinds.items()):
             await lab.restart("sandbox")
             await crowd.goes_on()
             since, args = time.time(), {"label": lab.name(), "how": how}
-            outcome = await lab.run("call", tool="misbehave", options={"timeout": 20}, args=args)
+            outcome = await lab.run("call", tool=tool, options={"timeout": 12}, args=args)
             going = await crowd.goes_on()
             longest_s = crowd.longest_turn_s(since)
-            claim = f"{how}: others wait {longest_s:.1f} s"
+            claim = f"{tool} {how}: others wait {longest_s:.1f} s"
             lab.expect(claim, [outcome, going, longest_s < PAUSE_S_MAX], [kind, True, True])
 
 
@@ -151,7 +148,7 @@ async def idle_sessions(lab):
     for turn, pause_s in enumerate([150, 20, 0], 1):
         for id in ids:
             await lab.send(id, "go", f"m{turn}")
-            await lab.send(id, "again", "m1")
+            lab.expect("a used id with another body", await lab.send(id, "again", "m1"), 409)
             await lab.events(id, turn)
         await asyncio.sleep(pause_s)
         if turn == 2:
@@ -175,6 +172,7 @@ async def expiry(lab):
         label, id = f"{lab.name()}/", lab.name()
         idle = await lab.open("echo")
         asleep = await lab.open("sleeper", label=lab.name(), seconds=3600)
+        waiters = [await lab.open("waiter", how=how) for how in ("timeout", "child", "tool")]
         await lab.open("keeper", id, label=label)
         await lab.send(id, "first life", "m1")
         await lab.send(id, "bye", "m2")
@@ -195,6 +193,10 @@ async def expiry(lab):
         lab.expect("with new keys", len({e["key"] for e in lab.noted(label, "begin")}), 4)
         lab.expect("an idle session expires", await lab.until(lambda: gone(idle), 220), True)
         lab.expect("one with a timer does not", (await lab.status(asleep))["state"], "waiting")
+        states = [(await lab.status(id)).get("state") for id in waiters]
+        lab.expect(
+            "nor one that waits for more than a message", states, ["waiting"] * 2 + ["working"]
+        )
 
 
 async def wrong_clocks(lab):
@@ -220,7 +222,44 @@ async def wrong_clocks(lab):
         await asyncio.sleep(20)
         ended, lived = [(await lab.status(id)).get("result") for id in ids]
         lab.expect("a result is kept, after an end on a host that was behind", ended, "kept")
-        print(f"  limit  after a whole life on such a host, it is {lived or 'deleted early'}")
+        lab.expect("  and after a whole life on such a host", lived, "kept")
+
+
+async def one_wrong_clock(lab):
+    """One host is 40 days wrong, and has every shard for a while."""
+    odd, *others = lab.nodes("host")
+    async with lab.hurried():
+        for skew in ("+3456000", "-3456000"):
+            label = f"{lab.name()}/"
+            ended, idle = [await lab.open("echo", first="kept") for _ in range(2)]
+            await lab.send(ended, "bye")
+            asleep = await lab.open("sleeper", label=f"{label}long", seconds=3600)
+            await lab.result(ended)
+            async with odd.down():
+                odd.skew = skew
+
+            async def reported():
+                overview = await lab.call("GET", "/v1/overview", tenant="operator")
+                return f"clock of {odd.name}" in str(overview.body)
+
+            lab.expect(f"a clock {skew} s wrong is reported", await lab.until(reported, 30), True)
+            async with lab.machine.down(others):
+                await asyncio.sleep(10)
+                since = time.time()
+                nap = await lab.open("sleeper", label=f"{label}short", seconds=15)
+                late = await lab.open("echo", first="kept")
+                await lab.send(late, "bye")
+                await lab.result(late)
+            async with odd.down():
+                odd.skew = ""
+            await lab.until(lambda label=label: lab.noted(f"{label}short"), 40)
+            await asyncio.sleep(5)
+            states = [
+                (await lab.status(id)).get("state") for id in (ended, late, nap, idle, asleep)
+            ]
+            lab.expect("  nothing is closed or deleted", states, ["done"] * 3 + ["waiting"] * 2)
+            rung = [15 <= entry["t"] - since < 35 for entry in lab.noted(label)]
+            lab.expect("  only the timer that is due rings", rung, [True])
 
 
 PROBES = [
@@ -234,4 +273,5 @@ PROBES = [
     idle_sessions,
     expiry,
     wrong_clocks,
+    one_wrong_clock,
 ]

@@ -1,0 +1,111 @@
+"""One tenant fills the ledger, while another keeps working."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import time
+
+from audit.probes.operations import Crowd, carries_on, emptied
+
+MIB = 1 << 20
+QUOTA = 256 * MIB
+GREEDY = "blue"
+SENDS_MAX = 400
+
+
+class Glutton:
+    """Stores messages, their echoes as events, and tools' results, all at once."""
+
+    def __init__(self, lab):
+        self.lab, self.taken, self.refusal = lab, {}, ""
+        self.ids = []
+
+    async def call(self, method, path, body=None):
+        return await self.lab.call(method, f"/v1/sessions/{path}", body, GREEDY)
+
+    async def open(self, agent, **args):
+        self.ids.append(id := self.lab.name())
+        while (await self.call("PUT", id, {"agent": agent, "args": args})).status == 429:  # noqa: ASYNC110
+            await asyncio.sleep(0.5)
+        return id
+
+    async def prepare(self):
+        self.taken = {await self.open("echo"): [] for _ in range(6)}
+        self._jobbers = [await self.open("jobber", label="") for _ in range(6)]
+
+    async def fill(self):
+        """Whether it was told why it may store no more."""
+        for id in self._jobbers:
+            job = {"do": "toil", "size": 2 * MIB, "width": 4, "times": 25}
+            await self.call("PUT", f"{id}/messages/m", job)
+        await asyncio.gather(*map(self._feed, self.taken))
+        return bool(self.refusal)
+
+    async def _feed(self, id):
+        for number in range(SENDS_MAX // len(self.taken)):
+            path, text = f"/v1/sessions/{id}/messages/m{number}", os.urandom(MIB // 2).hex()
+            while not self.refusal:
+                reply = await self.lab.wire.once("PUT", path, GREEDY, text, limit_s=10)
+                if reply.status == 200:
+                    self.taken[id].append(text)
+                    break
+                if "ledger's space" in str(reply.body):
+                    self.refusal = reply.body["error"]["message"]
+                await asyncio.sleep(0.2)
+
+    async def echoes(self, id):
+        values = []
+        while len(values) < len(self.taken[id]):
+            page = await self.call("GET", f"{id}/events?after={len(values)}&wait_s=5")
+            values += [event["value"] for event in page.body["events"]]
+        return values[: len(self.taken[id])] == self.taken[id]
+
+    async def is_refused(self):
+        reply = await self.call("PUT", self.lab.name(), {"agent": "echo"})
+        return reply.status == 429 and "ledger's space" in reply.body["error"]["message"]
+
+    async def is_admitted(self):
+        return (await self.call("PUT", self.lab.name(), {"agent": "echo"})).status == 200
+
+
+async def _beside_a_glutton(lab, faults):
+    (ledger,) = lab.setting("ledgers")
+    async with emptied(lab):
+        pass
+    async with lab.configured(ledgers=[{**ledger, "quota_bytes": QUOTA}]):
+        glutton = Glutton(lab)
+        await glutton.prepare()
+        async with Crowd(lab).talking(6) as crowd:
+            since = time.time()
+            async with faults:
+                lab.expect("the tenant is paused, and told why", await glutton.fill(), True)
+            lab.expect("  it opens no session", await lab.until(glutton.is_refused, 30), True)
+            going = await crowd.goes_on()
+            lab.expect(f"another goes on, after {crowd.longest_turn_s(since):.1f} s", going, True)
+            await lab.restart()
+            lab.expect("  also after a blackout", await crowd.goes_on(), True)
+            opened = await asyncio.wait_for(lab.run("nest", depth=2), 60)
+            lab.expect("  and opens a session", opened, 2)
+            spare = [id for id in glutton.ids if id not in glutton.taken]
+            for method, path in [("POST", "{}/close"), ("DELETE", "{}")]:
+                calls = asyncio.gather(*(glutton.call(method, path.format(id)) for id in spare))
+                statuses = {reply.status for reply in await asyncio.wait_for(calls, 60)}
+                lab.expect(f"the paused tenant can {method} {path}", statuses, {200})
+            lab.expect("  it is admitted again", await lab.until(glutton.is_admitted, 120), True)
+            echoes = await asyncio.wait_for(asyncio.gather(*map(glutton.echoes, glutton.taken)), 90)
+            count = len([*itertools.chain(*glutton.taken.values())])
+            lab.expect(f"  and has all its {count} messages", all(echoes), True)
+        whole = [await carries_on(lab, crowd, id, known) for id, known in crowd.events.items()]
+        lab.expect("the other has lost nothing", all(whole), True)
+
+
+async def full_tenant(lab):
+    await _beside_a_glutton(lab, contextlib.nullcontext())
+
+
+async def full_tenant_in_a_storm(lab):
+    await _beside_a_glutton(lab, lab.storm(30, "hosts"))
+
+
+PROBES = [full_tenant, full_tenant_in_a_storm]
