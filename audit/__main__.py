@@ -1,13 +1,14 @@
 """The audit's commands. Each that checks a record exits with 1 if it finds a broken promise."""
 
 import asyncio
+import os
 import secrets
 import sys
 from pathlib import Path
 
 import click
 
-from audit import checks, network, probes, record, runs, sabotage
+from audit import checks, network, probes, record, runs, sabotage, suite
 from audit.plan import Plan
 from audit.schedule import PROFILES
 
@@ -85,6 +86,20 @@ def probe(folder, names, without, older):
         sabotage.install(sabotage.EDITS[without], folder)
     held = asyncio.run(probes.run(plan, network.Network(plan.places), names or probes.PROBES))
     sys.exit(int(not all(held)))
+
+
+@main.command("suite")
+@_folder
+@click.argument("names", nargs=-1, type=click.Choice([job.name for job in suite.jobs("any")]))
+@click.option("--jobs", type=click.IntRange(1), help="How many at once. Default: by the cores.")
+@_older
+def run_suite(folder, names, jobs, older):
+    """Run the main profiles and probes, or those NAMES, side by side in the new FOLDER."""
+    chosen = [job for job in suite.jobs(older) if job.name in names or not names]
+    if not chosen:
+        raise click.UsageError("`upgrade` needs --older")
+    jobs = jobs or max(len(os.sched_getaffinity(0)) // suite.CORES_A_JOB, 1)
+    sys.exit(int(not asyncio.run(suite.run(folder, chosen, jobs))))
 
 
 @main.command()

@@ -14,7 +14,29 @@ from audit.record import VALUE, digest, fresh, note
 BREAK_SHARE = 0.01
 HANG_SHARE = 0.01
 """Only in the profile `engines`, where replies also break five times as often."""
-TROUBLES = {
+
+
+def _half(finish, usage=None, **more):
+    """About 250 tokens."""
+    message = {"role": "assistant", "content": "half " * 250}
+    choice = {"message": message, "finish_reason": finish, **more}
+    return 200, json.dumps({"choices": [choice], "usage": usage})
+
+
+_USAGE = {"prompt_tokens": 9, "completion_tokens": 250}
+HALVES = {
+    "server_limit": _half("length", _USAGE),
+    "server_limit_uncounted": _half("length"),
+    "end_of_context": _half("model_context_window_exceeded"),
+    "filtered": _half("content_filter", _USAGE),
+    "unknown_reason": _half("repetition", _USAGE),
+    "no_reason": _half(None, _USAGE),
+    "hidden_filter": _half("stop", _USAGE, native_finish_reason="SAFETY"),
+    "hidden_unknown_reason": _half("stop", _USAGE, native_finish_reason="OTHER"),
+}
+"""Replies that were cut, but not by a `max_tokens` of 500."""
+TROUBLES = HALVES | {
+    "abort": _half("abort", _USAGE),
     "busy": (429, "{}"),
     "null": (200, "null"),
     "garbage": (200, "{"),

@@ -12,6 +12,7 @@ from audit.probes import (
     neighbours,
     onebox,
     operations,
+    silence,
     space,
     storms,
     workflows,
@@ -20,7 +21,19 @@ from audit.probes.lab import Lab
 from audit.record import note
 from audit.runs import BOOT_S, beside, open_wire
 
-_MODULES = (ledger, space, guards, client, door, neighbours, workflows, operations, storms, onebox)
+_MODULES = (
+    ledger,
+    space,
+    guards,
+    client,
+    door,
+    neighbours,
+    workflows,
+    operations,
+    storms,
+    onebox,
+    silence,
+)
 PROBES = {probe.__name__: probe for module in _MODULES for probe in module.PROBES}
 PROBE_S = 1500
 

@@ -1,6 +1,7 @@
 """`stoker dev` and `stoker up`: killed under load, they carry on from their folder."""
 
 import asyncio
+import contextlib
 
 from audit.plan import STOKER, Place
 from audit.probes.lab import Lab
@@ -13,22 +14,29 @@ PORT = 7420
 """It is free, in the run's own network namespace."""
 
 
-async def one_machine_commands(outer):
+@contextlib.asynccontextmanager
+async def one_box(outer, command, app):
+    """Gives a lab for it, and its process."""
     mock = f"mock=http://{outer.plan.of('mock')[0].address()}"
+    plan, wire = outer.plan, Wire(outer.plan)
+    wire.hosts = {command: f"http://127.0.0.1:{PORT}"}
+    lab = Lab(plan, wire, None)
+    lab.held, lab.name = outer.held, outer.name
+    node = Node(plan, Place(f"{command}-{outer.name()}", "box", 0, "127.0.0.1", [PORT]))
+    node.command = [*STOKER, command, app, "--model", mock, "--data", str(node.disk)]
+    async with contextlib.aclosing(wire), beside(node.keep()):
+        yield lab, node
+        async with node.down():
+            pass
+
+
+async def one_machine_commands(outer):
     for command in ("dev", "up"):
-        plan, wire = outer.plan, Wire(outer.plan)
-        wire.hosts = {command: f"http://127.0.0.1:{PORT}"}
-        lab = Lab(plan, wire, None)
-        lab.held, lab.name = outer.held, outer.name
-        node = Node(plan, Place(command, "box", 0, "127.0.0.1", [PORT]))
-        node.command = [*STOKER, command, "audit.probes.app:app", "--model", mock]
-        node.command += ["--data", str(node.disk)]
-        async with beside(node.keep()):
+        async with one_box(outer, command, "audit.probes.app:app") as (lab, node):
             await _kill_under_load(lab, node)
             for headers in ({"Origin": "https://example.org"}, {"Host": "example.org"}):
                 reply = await lab.call("GET", "/v1/sessions", headers=headers)
                 lab.expect(f"{command} refuses {headers}", reply.status, 403)
-        await wire.aclose()
 
 
 async def _kill_under_load(lab, node):

@@ -1,0 +1,113 @@
+"""Many runs and probes side by side, each in namespaces of its own, with a verdict for each."""
+
+import asyncio
+import re
+import shlex
+import signal
+import sys
+import time
+from typing import NamedTuple
+
+CORES_A_JOB = 3
+JOB_S_MAX = 900
+_FINDING = re.compile(r"BROKEN ([^:\n]{1,70})")
+
+
+class Job(NamedTuple):
+    name: str
+    arguments: str
+    must_break: tuple[str, ...] = ()
+    """With a safeguard removed, one of these checks must notice."""
+
+
+def _run(profile, more=""):
+    return Job(profile, f"run --profile {profile} --seconds 75 --users 16 {more}")
+
+
+def _probes(*names):
+    return Job(names[0], f"probe {' '.join(names)}")
+
+
+def _without(safeguard, profile, *checks):
+    arguments = f"run --profile {profile} --seconds 45 --users 12 --without {safeguard}"
+    return Job(f"without-{safeguard}", arguments, checks)
+
+
+JOBS = [
+    _probes("expiry"),
+    _probes("neighbours"),
+    _probes("idle_sessions"),
+    _probes("unruly_tools", "retries"),
+    _probes("full_tenant", "full_tenant_in_a_storm"),
+    _probes("one_wrong_clock", "wrong_clocks"),
+    _probes("expiry_in_a_storm"),
+    _probes("backup_and_restore", "growing_in_a_storm"),
+    _probes("quota", "hard_quota"),
+    _probes("limits", "access", "refusals_to_start", "streams", "call_limits"),
+    _probes("gateway", "private_caches", "engine_failures", "one_bad_engine", "half_replies"),
+    _probes("drains", "interrupted_deploy", "long_steps_survive_hosts", "parking"),
+    _probes("one_machine_commands", "python_client", "session_commands"),
+    _probes(
+        "saved_or_refused", "lost_failures", "untidy_tools", "changed_files", "other_arguments"
+    ),
+    *map(_run, ["storm", "thinkers", "leftovers", "closes", "swarms", "engines", "bulk"]),
+    *map(_run, ["ledger", "deploy", "tangle", "overload", "clocks", "crowd"]),
+    *(_run(profile, "--hurried") for profile in ["families", "calendar", "marathon", "deposed"]),
+    _without("lease", "leftovers", "one_holder"),
+    _without("fence", "deposed", "one_value", "same_events", "replies_agree", "never_back_in_time"),
+    _without("class-state", "sandboxes", "right_state"),
+    _without("unhandled", "families", "real_value"),
+    _without("whole-replies", "engines", "real_value"),
+]
+"""The longest come first."""
+
+
+def jobs(older):
+    """The upgrade needs the `src` folder of an earlier release."""
+    return [_run("upgrade", f"--older {shlex.quote(older)}")] * bool(older) + JOBS
+
+
+def verdict(job, code, output):
+    """Whether it passed, and a few words on it."""
+    found = list(dict.fromkeys(each.strip() for each in _FINDING.findall(output)))
+    if caught := [name for name in found if name in job.must_break]:
+        return True, f"caught by {', '.join(caught)}"
+    if job.must_break:
+        return False, f"NOT CAUGHT (exit {code})"
+    if found:
+        return False, f"BROKEN: {'; '.join(found)}"
+    return code == 0, "holds" if code == 0 else f"DID NOT FINISH (exit {code})"
+
+
+async def run(folder, chosen, at_once):
+    """Prints each verdict as it comes, and returns whether all passed."""
+    folder.mkdir(parents=True)
+    slots = asyncio.Semaphore(at_once)
+
+    async def do(job):
+        async with slots:
+            began, log = time.time(), folder / f"{job.name}.log"
+            code = await _execute(job, folder / job.name, log)
+        passed, words = verdict(job, code, log.read_text())
+        print(f"{job.name:22} {time.time() - began:4.0f} s  {words}", flush=True)
+        return passed
+
+    passed = await asyncio.gather(*map(do, chosen))
+    print(f"{sum(passed)} of {len(passed)} passed. The details are in {folder}/*.log")
+    return all(passed)
+
+
+async def _execute(job, folder, log):
+    command, *rest = shlex.split(job.arguments)
+    with log.open("w") as file:
+        process = await asyncio.create_subprocess_exec(
+            sys.executable, "-m", "audit", command, folder, *rest, stdout=file, stderr=file
+        )
+    try:
+        return await asyncio.wait_for(process.wait(), JOB_S_MAX)
+    except TimeoutError:
+        return -signal.SIGKILL
+    finally:
+        if process.returncode is None:
+            process.kill()  # Its namespaces, and all in them, end with it.
+            await process.wait()
