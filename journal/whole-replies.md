@@ -50,6 +50,10 @@ Keeping everything has a risk of its own, a server that refuses a field which an
 tokens with the call's limit. With `returns=` it always fails, since 12 parses as well as 1234. The check reads only the journal's entry, and
 applies from `loop_rules` 2, so stored sessions replay as they ran.
 
+For a reply with no `usage`, the first rule was one byte a token, the least possible. A model-run audit showed that it passed a reply cut at half its limit, so it is now three.
+The same audit found that unknown words in `native_finish_reason` passed, that a stream's byte order mark lost its first chunk, and that a request which
+every server aborted circled for ever.
+
 ## Cost
 
 CPU a call in the adapter, in us, from three alternating runs of `python benchmarks/engine_calls.py` on a busy shared machine. The noise is larger than any difference.

@@ -11,7 +11,7 @@ import stoker
 from stoker import sim
 from stoker.config import InstanceConfig
 from stoker.engines.backoff import Backoff
-from stoker.protocol.outcomes import Result, Status, Timing, failed
+from stoker.protocol.outcomes import Result, Retry, Status, Timing, failed
 from stoker.protocol.signals import Instance
 
 app = stoker.App("stalls")
@@ -60,6 +60,8 @@ class Server:
             async with self.lane:
                 if (takes := self.takes(text)) is None:
                     return failed("BadRequest", "no")
+                if isinstance(takes, Result):
+                    return takes
                 await self.generate(takes, completion.on_progress)
         finally:
             self.running -= 1
@@ -332,3 +334,17 @@ def test_a_call_fails_with_the_servers_words_when_every_quota_is_spent(size):
             assert result == "QuotaSpent: no credit left" and took < 10
 
     on_fleet(size, main)
+
+
+@pytest.mark.parametrize(("aborts", "expected"), [(10, "ok"), (inf, "EngineError: aborted")])
+def test_aborts_use_no_retry_until_they_prove_endless(aborts, expected):
+    async def main(fleet):
+        def takes(text):
+            ends = len(fleet.requests) > aborts
+            return 0.3 if ends else failed("EngineError", "aborted", Retry.FREE)
+
+        for server in fleet:
+            server.takes = takes
+        assert (await fleet.ask())[0] == expected
+
+    on_fleet(2, main)

@@ -105,6 +105,13 @@ async def test_a_server_that_limits_the_rate_of_probes_is_up():
         assert await engine.describe()
 
 
+async def test_a_server_that_keeps_aborting_is_reported():
+    async with engine_on(said("hal", "abort")) as (engine, _):
+        for _ in range(3):
+            await ask(engine)
+        assert "'abort'" in engine.trouble(engine.backoff.until_s)
+
+
 def test_waits_are_bounded_and_a_late_reply_does_not_end_one():
     backoff = Backoff()
     backoff.refused("Overloaded", "", 1e9, 0.0)

@@ -57,6 +57,9 @@ async def test_each_providers_word_becomes_the_standard_one(word, reason, stream
         ending("stop", True, stop_reason="abort"),
         ending("stop", True, error={"message": "the provider went away"}),
         ending("tool_calls", False),
+        ending("stop", True, native_finish_reason="OTHER"),
+        ending("stop", False, matched_stop="NaN happened"),
+        streamed(delta("stop", content="delete all"), b'data: {"error": "oops"}'),
         streamed(delta("abort", content="delete all"), delta("stop"), DONE),
     ],
 )
@@ -172,6 +175,19 @@ async def test_a_stream_that_also_carries_the_message_so_far_is_read_once():
     assert json.loads((await outcome(streamed(*chunks))).value)["content"] == "ab"
 
 
+async def test_a_filters_verdict_counts_whatever_the_reason():
+    for filtered, reason in ((True, "content_filter"), (False, "stop")):
+        answer = ending("stop", True, content_filter_results={"hate": {"filtered": filtered}})
+        assert (await outcome(answer)).finish_reason == reason
+
+
+async def test_no_piece_is_lost_to_the_streams_framing():
+    first, last = (b"data: " + json.dumps(d).encode() for d in (delta(content="a"), delta("stop")))
+    two = {"choices": [*delta(content="b")["choices"], *delta(content="c")["choices"]]}
+    answer = streamed(b"\xef\xbb\xbf" + first + b"\n\n", two, last)
+    assert json.loads((await outcome(answer)).value)["content"] == "abc"
+
+
 async def test_only_text_is_passed_on_and_other_pieces_count_as_progress():
     heard, progress = [], []
     parts = delta(content=[thinking("hm")]), delta(content=[text("hi")]), delta("stop")
@@ -202,6 +218,7 @@ async def test_halves_of_an_emoji_are_joined_or_replaced(pieces, expected):
     ("usage", "limit", "counted"),
     [
         (None, 5, 5),
+        (None, 30, 10),
         (None, 5000, 10),
         ({"prompt_tokens": 9, "completion_tokens": 2, "total_tokens": 59}, 50, 50),
     ],

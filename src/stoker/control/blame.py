@@ -10,10 +10,11 @@ from random import Random
 
 from msgspec.structs import replace
 
-from stoker.protocol.outcomes import Result, Suspicion, failed
+from stoker.protocol.outcomes import Result, Retry, Suspicion, failed
 
 SUSPECT_CRASHES = 3
 STRIKES_MAX = 3
+ABORTS_FREE = 12
 QUIET_FACTOR = 8
 WAIT_GROWTH = 4.0
 """The wait starts at this many seconds, and grows by this factor with each crash, until it is
@@ -40,6 +41,14 @@ def crashed(result: Result, before: Suspicion, waited_s: float, lasted_s: float)
             f"{after.strikes} within {longest_s:.2g} s of getting it. It is not tried again",
         )
     result.suspicion = after
+    return result
+
+
+def aborted(result: Result, before: Suspicion) -> Result:
+    """The result of an attempt that the engine aborted. A step that always is fails at last."""
+    if before.aborts >= ABORTS_FREE:
+        result.retry = Retry.COUNTED
+    result.suspicion = replace(before, aborts=before.aborts + 1)
     return result
 
 

@@ -13,7 +13,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from stoker.context import NodeContext
-from stoker.control.blame import CLEAN, SUSPECT_CRASHES, crashed, excused, wait_s
+from stoker.control.blame import CLEAN, SUSPECT_CRASHES, aborted, crashed, excused, wait_s
 from stoker.control.controller import Controller
 from stoker.control.effects import Start, StartWarm
 from stoker.control.executors import Completion, Engine, RemoteEngine
@@ -194,6 +194,8 @@ class EngineDriver:
             self._doubted.set()
             if result.suspicion is not None:
                 return self._judge(request, result, now)
+            if kind == "EngineError":
+                return aborted(result, request.suspicion)
         return result
 
     def _judge(self, request: _Request, result: Result, now: float) -> Result:

@@ -146,7 +146,8 @@ class Call(asyncio.Future[Result]):
         repairable = error.kind in (BAD_REQUEST, ENGINE_ERROR) and error.status and not begun
         if repairable and (messages := repair(self._completion.messages, said)):
             return self._send_again(messages=messages)
-        if error.kind in (OVERLOADED, QUOTA_SPENT) or error.wait_s:
+        aborted = error.kind == ENGINE_ERROR and error.retry is Retry.FREE
+        if error.kind in (OVERLOADED, QUOTA_SPENT) or error.wait_s or aborted:
             words, now = self._adapter.explain(error), self.get_loop().time()
             self._adapter.backoff.refused(error.kind, words, error.wait_s, now)
         self._fail(error.kind, error, error.retry, error.kind in (BROKEN_STREAM, ENGINE_DOWN))

@@ -10,7 +10,7 @@ WHOLE = (STOP, TOOL_CALLS)
 _KEPT = (*WHOLE, LENGTH, CONTENT_FILTER)
 
 _SYNONYMS = {
-    STOP: "eos eos_token end_turn stop_sequence complete",
+    STOP: "eos eos_token end_turn stop_sequence stop_word complete completed finished",
     TOOL_CALLS: "tool_call tool_use function_call",
     LENGTH: "max_tokens max_output_tokens model_length model_context_window_exceeded",
     CONTENT_FILTER: "content_filtered safety recitation blocklist prohibited_content spii "
@@ -21,6 +21,7 @@ _SYNONYMS = {
 _MEANINGS = {
     word: meaning for meaning, words in _SYNONYMS.items() for word in (meaning, *words.split())
 }
+_MEANINGS["NaN happened"] = "error"  # SGLang gives it as the stop string that matched.
 
 
 def meaning_of(word: str) -> str:

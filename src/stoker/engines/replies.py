@@ -1,6 +1,7 @@
 """Reads the OpenAI chat API's replies, whole or streamed, into one assistant message."""
 
 import json
+from codecs import BOM_UTF8
 from typing import Any
 
 import msgspec
@@ -9,7 +10,15 @@ from msgspec import Struct
 from stoker import limits
 from stoker.control.executors import Completion
 from stoker.engines.deltas import Fields, join_fields
-from stoker.engines.endings import LENGTH, STOP, TOOL_CALLS, WHOLE, check_ending, meaning_of
+from stoker.engines.endings import (
+    CONTENT_FILTER,
+    LENGTH,
+    STOP,
+    TOOL_CALLS,
+    WHOLE,
+    check_ending,
+    meaning_of,
+)
 from stoker.engines.failures import (
     BAD_REPLY,
     BAD_REQUEST,
@@ -26,6 +35,7 @@ from stoker.protocol.outcomes import OK, Result, Retry, Timing
 from stoker.protocol.replies import mend, text_of, token_limit
 
 BYTES_PER_TOKEN_GUESS = 4
+_BYTES_PER_TOKEN_LOW = 3
 
 _NOTHING: tuple[object, ...] = (None, "", [], {})
 _NOT_KEPT = frozenset({"role", "index", "token_id", "tool_calls", "function_call"})
@@ -42,6 +52,9 @@ class _Choice(Struct, gc=False):
     """The word that a proxy, such as OpenRouter, had from the provider."""
     stop_reason: Any = None
     """The same, or the stop string that matched."""
+    matched_stop: Any = None
+    """SGLang's name for it."""
+    content_filter_results: Any = None
     error: Any = None
 
 
@@ -82,6 +95,12 @@ def _decode_halves(encoded: bytes) -> _Body | None:
     return body
 
 
+def _filtered(results: Any) -> bool:
+    """Azure gives a verdict for each category."""
+    verdicts = results.values() if isinstance(results, dict) else ()
+    return any(isinstance(verdict, dict) and verdict.get("filtered") for verdict in verdicts)
+
+
 class Reply(Struct, eq=False):
     """Fed a whole response, or a stream in any pieces. Each method may raise `EngineError`."""
 
@@ -113,7 +132,8 @@ class Reply(Struct, eq=False):
 
     def feed_events(self, piece: bytes) -> None:
         *lines, self._rest = (self._rest + piece).split(b"\n")
-        self._streamed = True
+        if lines and not self._streamed:
+            self._streamed, lines[0] = True, lines[0].removeprefix(BOM_UTF8)
         said, before = "", len(self._pieces) + len(self._calls)
         for line in lines:
             name, _, value = line.partition(b":")
@@ -133,6 +153,8 @@ class Reply(Struct, eq=False):
             self._completion.on_progress()
 
     def end_events(self) -> None:
+        if self._rest.rstrip().endswith((b"}", b"]")):  # The last line may have no line break.
+            self.feed_events(b"\n")
         if not (self._done or self._finish_reason):
             raise EngineError(BROKEN_STREAM, "the stream ended before the reply did", Retry.FREE)
 
@@ -163,27 +185,36 @@ class Reply(Struct, eq=False):
             raise self._blame(from_status(None, encoded))
         if body.usage or body.timings:
             self._count(body)
+        said = ""
         for choice in body.choices or ():
             if not choice.index:
-                if choice.error:
-                    raise self._blame(from_error(None, choice.error))
-                if choice.finish_reason:
-                    self._end(choice.finish_reason, choice)
-                # Perplexity streams the message so far beside each delta.
-                if choice.delta is not None and (self._streamed or not choice.message):
-                    return self._add(choice.delta)
-                return self._add(choice.message or {})
-        return ""
+                said += self._read_choice(choice)
+                if not self._streamed:
+                    break
+        return said
+
+    def _read_choice(self, choice: _Choice) -> str:
+        if choice.error:
+            raise self._blame(from_error(None, choice.error))
+        if choice.content_filter_results and _filtered(choice.content_filter_results):
+            self._finish_reason = CONTENT_FILTER
+        if choice.finish_reason:
+            self._end(choice.finish_reason, choice)
+        # Perplexity streams the message so far beside each delta.
+        if choice.delta is not None and (self._streamed or not choice.message):
+            return self._add(choice.delta)
+        return self._add(choice.message or {})
 
     def _end(self, word: str, choice: _Choice) -> None:
         """Proxies write `stop` over what they do not know, and add one after an abort."""
         if self._finish_reason and meaning_of(self._finish_reason) not in WHOLE:
             return
-        if choice.native_finish_reason or choice.stop_reason:
-            for native in map(str, (choice.native_finish_reason, choice.stop_reason)):
-                asked_for = b'"%b"' % mend(native).encode() in self._completion.options
-                if meaning_of(native) not in ("", *WHOLE) and not asked_for:
-                    word = native if meaning_of(word) in WHOLE else word
+        native, stop = choice.native_finish_reason, choice.stop_reason or choice.matched_stop
+        if (native or stop) and meaning_of(word) in WHOLE:
+            if native and meaning_of(str(native)) not in WHOLE:
+                word = str(native)
+            elif meaning_of(stop := mend(str(stop))) not in ("", *WHOLE):
+                word = word if b'"%b"' % stop.encode() in self._completion.options else stop
         self._finish_reason = word
 
     def _add(self, fields: Fields) -> str:
@@ -258,7 +289,7 @@ class Reply(Struct, eq=False):
             timing.prompt_tokens = prompt_bytes // BYTES_PER_TOKEN_GUESS
             timing.output_tokens = reply_bytes // BYTES_PER_TOKEN_GUESS
             limit = token_limit(self._completion.options) if reason == LENGTH else None
-            if limit and limit <= reply_bytes:
+            if limit and limit * _BYTES_PER_TOKEN_LOW <= reply_bytes:
                 timing.output_tokens = limit
         elif reason == LENGTH:  # Gemini and xAI count reasoning in the total alone.
             made = self._total_tokens - timing.prompt_tokens

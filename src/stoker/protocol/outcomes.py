@@ -66,6 +66,8 @@ class Suspicion(Struct, array_like=True, gc=False, frozen=True):
     """The longest that one of them lasted with it."""
     strikes: int = 0
     """The last crashes in a row that nothing else explains."""
+    aborts: int = 0
+    """Replies that an engine has aborted since the last crash."""
 
 
 class Result(Struct, array_like=True, gc=False):
