@@ -57,6 +57,7 @@ async def test_each_providers_word_becomes_the_standard_one(word, reason, stream
         ending("stop", True, stop_reason="abort"),
         ending("stop", True, error={"message": "the provider went away"}),
         ending("tool_calls", False),
+        streamed(delta("stop", content="delete"), delta(content=" all"), DONE),
         ending("stop", True, native_finish_reason="OTHER"),
         ending("stop", False, matched_stop="NaN happened"),
         streamed(delta("stop", content="delete all"), b'data: {"error": "oops"}'),

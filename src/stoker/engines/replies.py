@@ -200,6 +200,8 @@ class Reply(Struct, eq=False):
             self._finish_reason = CONTENT_FILTER
         if choice.finish_reason:
             self._end(choice.finish_reason, choice)
+        elif self._finish_reason in WHOLE and choice.delta and choice.delta.get("content"):
+            self._finish_reason = ""  # So that was not its end.
         # Perplexity streams the message so far beside each delta.
         if choice.delta is not None and (self._streamed or not choice.message):
             return self._add(choice.delta)
