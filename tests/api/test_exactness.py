@@ -16,6 +16,8 @@ JSON = {"Content-Type": "application/json"}
 REFUSED = {
     b'{"a":1,"a":2}': 'key \\"a\\" twice',
     b'[{"x":{"a":1,"b":{"a":1},"\\u0061" : 2}}]': "twice",
+    b'{"a":1,"a":"\\u003a"}': "twice",
+    b"0." + b"0" * 400 + b"1": "out of range",
     b"1e999": "out of range",
     b'{"a":[-1.5E+400]}': "out of range",
     b"1e-999": "out of range",

@@ -18,6 +18,8 @@ QUICK_BYTES_MAX = 2 * MIB
 """Plain text of this length takes about 5 ms to check."""
 ESCAPE_BYTES, ITEM_BYTES = 8, 256
 """An escape, and a comma or a bracket, take about as long as this much plain text."""
+PARSED_CONTAINERS_MAX = 1_000_000
+"""A value with more is checked without being built, which could take 600 MB."""
 
 _NAME = re.compile(NAME_PATTERN)
 _ALL_BUT_STRUCTURE = bytes(set(range(256)) - set(b'"[]{}'))
@@ -31,6 +33,7 @@ _NEXT_OF_NOTE = re.compile(
 )
 """Skips to the next key, brace or extreme number of valid JSON."""
 _KEY, _OPEN, _CLOSE, _EXTREME = 1, 2, 3, 4
+_TINY_EXPONENT = re.compile(rb"-(?<=[eE]-)\d{3}")
 _LONE_SURROGATE = re.compile(
     rb"(?:[^\\]++|\\ud[89ab]..\\ud[c-f]..|\\(?!ud[89a-f]).)*+\\ud[89a-f]", re.IGNORECASE
 )
@@ -104,8 +107,8 @@ def _not_json(what: str, json: bytes | msgspec.Raw, error: Exception) -> BadRequ
 
 
 def check_unambiguous(what: str, json: bytes) -> None:
-    """Refuse valid JSON that a parser would change or choke on. It builds no value."""
-    if json.startswith(b'"'):
+    """Refuse valid JSON that a parser would change or choke on."""
+    if json.startswith(b'"') or _survives_parsing(json):
         return
     objects: list[set[bytes]] = []
     for found in _NEXT_OF_NOTE.finditer(json):
@@ -127,6 +130,18 @@ def check_unambiguous(what: str, json: bytes) -> None:
                 f"{what} has a number that is out of range, {found[_EXTREME][:40].decode()}:"
                 " send it as a string"
             )
+
+
+def _survives_parsing(json: bytes) -> bool:
+    """A quicker proof for most values: a parser that drops a repeated key also drops a colon."""
+    if json.count(b"[") + json.count(b"{") > PARSED_CONTAINERS_MAX:
+        return False
+    if b"\\u003" in json or b"0" * 200 in json or _TINY_EXPONENT.search(json):
+        return False  # It may have an escaped colon, or a number that becomes 0.
+    try:
+        return msgspec.json.encode(msgspec.json.decode(json)).count(b":") == json.count(b":")
+    except (msgspec.DecodeError, RecursionError):
+        return False
 
 
 def _is_in_range(number: bytes) -> bool:
