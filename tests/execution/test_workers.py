@@ -258,13 +258,30 @@ async def test_a_run_that_replays_differently_in_its_worker_parks(core):
     [("import stoker\napp = stoker.App('heavy', '2')", "could not load version '1'"),
      ("raise SystemExit", "no worker process would start")],
 )  # fmt: skip
-async def test_a_run_parks_if_its_code_is_no_longer_on_disk(tmp_path, monkeypatch, source, words):
+async def test_a_run_parks_if_workers_cannot_load_its_code(tmp_path, monkeypatch, source, words):
     monkeypatch.setenv("TEST_HOST_PID", str(os.getpid()))
     (path := tmp_path / "changed.py").write_text(source)
     async with running(agents.app, WorkerSpec((str(path),))) as core:
         event = await core.settled(core.start("fan", count=1))
     assert isinstance(event, AgentParked) and type(event.reason) is not Blocking
     assert words in str(event.reason)
+
+
+async def test_workers_run_the_hosts_code_after_its_files_are_replaced(tmp_path, monkeypatch):
+    monkeypatch.setenv("TEST_HOST_PID", str(os.getpid()))
+    (path := tmp_path / "deployed.py").write_text(f"from {agents.__name__} import app")
+    async with running(agents.app, WorkerSpec((str(path),))) as core:
+        await eventually(lambda: core.executor.ready)
+        path.write_text("half a file (")
+        assert await result_of(core, "fan", count=3) == 3
+        assert core.counters["agents_moved"] == 1
+
+
+async def test_losing_the_process_that_forks_workers_costs_only_a_replay(core):
+    await core.settled(task := core.start("fan", count=3))
+    psutil.Process(core.executor.pool.workers[0].pid).parent().kill()
+    await core.play(task)
+    assert core.result(task) == 3 == await result_of(core, "fan", tenant="b", count=3)
 
 
 async def test_a_worker_has_a_lower_priority_and_ends_when_idle(core, monkeypatch):

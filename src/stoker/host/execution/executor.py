@@ -71,6 +71,10 @@ class AgentExecutor:
         if self._budget and self._guard and self._guard.last_crash:
             self._budget.distrust_all()
 
+    @property
+    def ready(self) -> bool:
+        return self.pool is None or self.pool.ready
+
     def start(self, order: StartAgent) -> None:
         task, budget = order.task, self._budget
         queue = self._queue.hold(task.start.tenant, task.start.uid)

@@ -77,6 +77,10 @@ class Executor(Protocol):
     """It is made with a callback that takes each event. None of these methods calls that callback
     or runs an agent's code, except `run_slice`. The callback may call any of the others."""
 
+    @property
+    def ready(self) -> bool:
+        """It no longer needs the app's files. It takes orders before that too."""
+
     def start(self, order: StartAgent) -> None: ...
 
     def feed(self, order: FeedAgent) -> None: ...

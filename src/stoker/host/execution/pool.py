@@ -5,6 +5,7 @@ tenants, even while an agent is inside one long call into C.
 """
 
 import asyncio
+import json
 import logging
 import mmap
 import os
@@ -14,12 +15,12 @@ import sys
 import tempfile
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum, auto
 from itertools import count
 from pathlib import Path
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import psutil
 
@@ -65,6 +66,16 @@ class Loss(Enum):
     """It would not be interrupted, so the worker was killed."""
 
 
+class _Slot(NamedTuple):
+    """See `wire.SLOT`."""
+
+    pulses: int = 0
+    working: int = 0
+    job: int = 0
+    fed: int = 0
+    pid: int = 0
+
+
 class Job(Protocol):
     def on_frame(self, number: int, body: bytes) -> None: ...
 
@@ -72,50 +83,80 @@ class Job(Protocol):
         """`fed` is how far the job had come, if it was running."""
 
 
+class _Forker:
+    """The host's end of `forker_main`."""
+
+    def __init__(self, spec: WorkerSpec) -> None:
+        self._spec = spec
+        self._running: tuple[subprocess.Popen[bytes], socket.socket] | None = None
+
+    def connect(self) -> socket.socket:
+        """Start it, unless it is running."""
+        if self._running is None or self._running[0].poll() is not None:
+            self.stop()
+            ours, theirs = socket.socketpair()
+            ours.setblocking(False)
+            with theirs:
+                settings = json.dumps([theirs.fileno(), self._spec.node, self._spec.apps, sys.path])
+                command = [sys.executable, "-P", "-m", f"{__package__}.forker_main", settings]
+                process = subprocess.Popen(
+                    leashed(command), stdin=subprocess.DEVNULL, pass_fds=[theirs.fileno()]
+                )
+            self._running = process, ours
+        return self._running[1]
+
+    def stop(self) -> None:
+        if self._running is not None:
+            (process, control), self._running = self._running, None
+            control.close()
+            process.kill()
+            process.wait()
+
+
 class Worker:
     """Orders can be sent at once. They wait until the process is up."""
 
-    def __init__(self, spec: WorkerSpec, tenant: str, place: Place) -> None:
+    def __init__(self, number: int, tenant: str, place: Place) -> None:
         self.tenant, self.place = tenant, place
         self.jobs: dict[int, Job] = {}
-        self.pid = 0
+        self._number = number
         self._outbox: deque[tuple[int, Iterator[wire.Order]]] = deque()
         self._has_orders = asyncio.Event()
         self._slot: mmap.mmap | None = None
         self._stuck = False
-        self.send(0, [wire.Load(spec.apps, sys.path, spec.node, place is Place.LIGHT_WORKER)])
 
     def send(self, job: int, orders: Iterable[wire.Order]) -> None:
         """They are taken from `orders` only as the connection has room."""
         self._outbox.append((job, iter(orders)))
         self._has_orders.set()
 
-    def _read_slot(self) -> tuple[int, ...]:
-        return (0, 0, 0, 0) if self._slot is None else wire.SLOT.unpack_from(self._slot)
+    def _read_slot(self) -> _Slot:
+        return _Slot() if self._slot is None else _Slot(*wire.SLOT.unpack_from(self._slot))
+
+    @property
+    def pid(self) -> int:
+        """0 until it is up."""
+        return self._read_slot().pid
 
     @property
     def busy(self) -> bool:
-        pulses, working, _, _ = self._read_slot()
-        return bool(self.jobs) and bool(working or not pulses or self._outbox)
+        slot = self._read_slot()
+        return bool(self.jobs) and bool(slot.working or not slot.pid or self._outbox)
 
-    async def run(self) -> None:
+    async def run(self, forker: socket.socket) -> None:
         """Until the process has died, got stuck, or been idle for a while."""
-        with ExitStack() as stack:
-            ours, theirs = map(stack.enter_context, socket.socketpair())
-            shared = stack.enter_context(tempfile.TemporaryFile())
-            shared.truncate(wire.SLOT.size)
-            self._slot = mmap.mmap(shared.fileno(), wire.SLOT.size)
-            fds = theirs.fileno(), shared.fileno()
-            command = [sys.executable, "-P", "-m", f"{__package__}.worker", *map(str, fds)]
-            # The loop's own way to start a process copies the host's page tables. This does not.
-            process = subprocess.Popen(leashed(command), stdin=subprocess.DEVNULL, pass_fds=fds)  # noqa: ASYNC220
-            self.pid = process.pid
-            theirs.close()
+        ours, theirs = socket.socketpair()
+        with ours:
+            with theirs, tempfile.TemporaryFile() as shared:
+                shared.truncate(wire.SLOT.size)
+                self._slot = mmap.mmap(shared.fileno(), wire.SLOT.size)
+                request = wire.TO_FORKER.pack(self._number, self.place)
+                socket.send_fds(forker, [request], [theirs.fileno(), shared.fileno()])
             try:
                 await self._serve(ours)
             finally:
-                process.kill()
-                asyncio.get_running_loop().run_in_executor(None, process.wait)
+                with suppress(OSError):  # The forker has died, and its workers with it.
+                    forker.send(wire.TO_FORKER.pack(self._number, 0))
 
     async def _serve(self, connection: socket.socket) -> None:
         reader, writer = await asyncio.open_unix_connection(sock=connection)
@@ -160,43 +201,47 @@ class Worker:
 
     async def _watch(self) -> None:
         """Time counts in looks, and a worker that waits for a core is charged only what it gets."""
+        for _ in range(int(START_S_MAX / LOOK_S)):
+            if self.pid:
+                break
+            await asyncio.sleep(LOOK_S)
+        else:
+            return
         idle_s = stuck_s = cpu_s = 0.0
-        pulses = 0
+        slot = _Slot()
         with suppress(psutil.NoSuchProcess):
             process = psutil.Process(self.pid)
             while self.jobs or idle_s < IDLE_S:
                 await asyncio.sleep(LOOK_S)
                 idle_s = 0.0 if self.jobs else idle_s + LOOK_S
-                before, (pulses, _, job, _) = pulses, self._read_slot()
-                if pulses != before:
+                before, slot = slot, self._read_slot()
+                if slot.pulses != before.pulses:
                     stuck_s, cpu_s = 0.0, 0.0
                     continue
                 status, cpu_before_s, cpu_s = process.status(), cpu_s, sum(process.cpu_times()[:2])
                 used_s = min(cpu_s - cpu_before_s, LOOK_S)
                 stuck_s += used_s if status == psutil.STATUS_RUNNING else LOOK_S
-                if stuck_s >= self._patience_s(pulses, job):
+                hurry = slot.job and self.place is Place.LIGHT_WORKER
+                if stuck_s >= (LIGHT_STUCK_S if hurry else 2 * watchdog.BLOCKING_S_MAX):
                     self._stuck = status != psutil.STATUS_STOPPED
                     return
 
-    def _patience_s(self, pulses: int, job: int) -> float:
-        if not pulses:
-            return START_S_MAX
-        hurry = job and self.place is Place.LIGHT_WORKER
-        return LIGHT_STUCK_S if hurry else 2 * watchdog.BLOCKING_S_MAX
-
     def losses(self) -> list[tuple[Job, Loss, int]]:
-        pulses, _, running, fed = self._read_slot()
-        others = Loss.BYSTANDER if pulses else Loss.NEVER_STARTED
+        slot = self._read_slot()
+        others = Loss.BYSTANDER if slot.pid else Loss.NEVER_STARTED
         culprit = Loss.STUCK if self._stuck else Loss.RUNNING
-        return [(job, culprit if n == running else others, fed) for n, job in self.jobs.items()]
+        return [
+            (job, culprit if n == slot.job else others, slot.fed) for n, job in self.jobs.items()
+        ]
 
 
 class WorkerPool:
     def __init__(self, spec: WorkerSpec, counters: Counter[str]) -> None:
+        self.ready = False
         self.workers: list[Worker] = []
         self.numbers = count(1)
-        """For jobs."""
-        self._spec = spec
+        """For jobs and workers."""
+        self._forker = _Forker(spec)
         self._counters = counters
         self._unstarted: asyncio.Queue[Worker] = asyncio.Queue()
 
@@ -210,20 +255,30 @@ class WorkerPool:
                 return spare
             # Half of the room is kept for each tenant's first worker.
             if not alike or len(self.workers) < (WORKERS_MAX // 2 if own else WORKERS_MAX):
-                self.workers.append(worker := Worker(self._spec, tenant, place))
+                self.workers.append(worker := Worker(next(self.numbers), tenant, place))
                 self._unstarted.put_nowait(worker)
                 return worker
         return min(own or alike, key=lambda worker: (worker.busy, len(worker.jobs)))
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as group:
-            while True:
-                group.create_task(self._keep(await self._unstarted.get()))
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._load_app())
+                while True:
+                    group.create_task(self._keep(await self._unstarted.get()))
+        finally:
+            self._forker.stop()
+
+    async def _load_app(self) -> None:
+        """A failure is tried again, and reported, when a worker is needed."""
+        with suppress(OSError), self._forker.connect().dup() as control:
+            await asyncio.get_running_loop().sock_recv(control, 1)
+        self.ready = True
 
     async def _keep(self, worker: Worker) -> None:
         self._counters["agent_workers_started"] += 1
         try:
-            await worker.run()
+            await worker.run(self._forker.connect())
         except OSError as error:
             log.warning("an agent worker could not start: %s", error)
             await asyncio.sleep(RESTART_PAUSE_S)

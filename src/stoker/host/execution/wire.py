@@ -15,22 +15,16 @@ from stoker.workflow.calls import Call, Ended, Start
 HEADER = struct.Struct("!QQ")
 FRAME_BYTES = 1 << 17
 """Reports are cut into frames of about this size, so that the host can take them in slices."""
-SLOT = struct.Struct("4Q")
+SLOT = struct.Struct("5Q")
 """Shared memory, which the host can read when the worker is stuck or dead: a count that keeps
-rising, whether work waits, the job that is running (or 0), and how many entries that has had."""
+rising, whether work waits, the job that is running (or 0), how many entries that has had, and the
+worker's process id."""
+TO_FORKER = struct.Struct("!QB")
+"""A worker's number, and its `Place`, sent with its connection and its slot. Or 0, to kill it."""
 
 
 class _Wire(Struct, array_like=True, gc=False):
     pass
-
-
-class Load(_Wire, tag=0):
-    """The first order."""
-
-    apps: tuple[str, ...]
-    import_path: list[str]
-    node: str
-    light: bool
 
 
 class Begin(_Wire, tag=1):
@@ -64,7 +58,7 @@ class CheckMessage(_Wire, tag=5):
     value: bytes
 
 
-Order = Load | Begin | Feed | Stop | CheckArgs | CheckMessage
+Order = Begin | Feed | Stop | CheckArgs | CheckMessage
 
 
 class ChatChanged(_Wire, tag=0):

@@ -7,13 +7,11 @@ import gc
 import mmap
 import os
 import select
-import signal
 import socket
-import sys
 import time
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 from functools import partial
+from typing import NamedTuple
 
 from stoker.errors import BadRequest, StokerError, Unavailable
 from stoker.host.execution import wire
@@ -22,16 +20,18 @@ from stoker.host.execution.fairness import FairQueue, SessionQueue
 from stoker.host.execution.interface import AgentParked, AgentRan, AgentTask, StartAgent
 from stoker.host.execution.mirror import Reporter
 from stoker.host.execution.playback import Playback, check_in_time
-from stoker.observe import logs
 from stoker.workflow.calls import Blocking, Parked, Program
-from stoker.workflow.loading import load_app
 from stoker.workflow.replay import watchdog
 from stoker.workflow.replay.watchdog import WATCHDOG
 
-NICENESS = 5
-"""Added at the start, and again once a heavy worker has loaded the app."""
 IDLE_PULSE_S = 0.2
-_YOUNG_OBJECTS_MAX = 50_000
+
+
+class Apps(NamedTuple):
+    programs: dict[str, Program]
+    """By version."""
+    error: str
+    """Why a version may be missing."""
 
 
 class _Job:
@@ -84,12 +84,14 @@ class _Job:
 
 
 class Worker:
-    def __init__(self, connection: socket.socket, slot: mmap.mmap) -> None:
+    def __init__(
+        self, connection: socket.socket, slot: mmap.mmap, place: Place, apps: Apps
+    ) -> None:
         self.queue = FairQueue(time.perf_counter, lambda: None)
-        self.budget: LightBudget | None = None
+        self.budget = LightBudget() if place is Place.LIGHT_WORKER else None
         self._connection, self._slot = connection, slot
-        self._programs: dict[str, Program] = {}
-        self._load_error = "its files have changed"
+        self._programs, self._load_error = apps
+        self._pid = os.getpid()
         self._jobs: dict[int, _Job] = {}
         self._output = bytearray()
         self._pulses = 0
@@ -111,7 +113,8 @@ class Worker:
 
     def pulse(self, job: int = 0, fed: int = 0) -> None:
         self._pulses += 1
-        wire.SLOT.pack_into(self._slot, 0, self._pulses, bool(job or self.queue), job, fed)
+        working = bool(job or self.queue)
+        wire.SLOT.pack_into(self._slot, 0, self._pulses, working, job, fed, self._pid)
 
     def send(self, job: int, reports: Iterable[tuple[wire.Report, int]]) -> None:
         frame: list[wire.Report] = []
@@ -165,23 +168,6 @@ class Worker:
                 else:
                     check = partial(self._check_message, job, order)
                     self._add_check(job.playback.queue, number, order.value, check)
-            case wire.Load():
-                self._load(order)
-
-    def _load(self, load: wire.Load) -> None:
-        sys.path[:] = load.import_path
-        logs.configure(load.node)
-        for app in load.apps:
-            try:
-                self._programs |= load_app(app).versions()
-            except StokerError as error:
-                self._load_error = str(error)
-        if load.light:
-            self.budget = LightBudget()
-        else:
-            os.nice(NICENESS)
-        gc.freeze()
-        gc.set_threshold(_YOUNG_OBJECTS_MAX)
 
     def _missing(self, version: str) -> str:
         return (
@@ -231,16 +217,3 @@ class Worker:
             return wire.TooHeavy()
         too_slow = f"checking the value against its type took over {watchdog.BLOCKING_S_MAX} s"
         return wire.Checked(BadRequest.code, too_slow)
-
-
-def main(connection_fd: int, slot_fd: int) -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # A terminal sends it to the host too.
-    os.nice(NICENESS)
-    with suppress(ConnectionError), socket.socket(fileno=connection_fd) as connection:
-        connection.set_inheritable(False)
-        Worker(connection, mmap.mmap(slot_fd, wire.SLOT.size)).serve()
-    os._exit(0)  # Unwinding its runs would only run users' code for nothing.
-
-
-if __name__ == "__main__":
-    main(*map(int, sys.argv[1:]))

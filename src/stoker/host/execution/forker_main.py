@@ -1,0 +1,81 @@
+"""The process that forks a host's agent workers. It loads the app when its host does, so that
+workers run the host's code even if the files are replaced later, and start in milliseconds."""
+
+import gc
+import json
+import mmap
+import os
+import signal
+import socket
+import sys
+import traceback
+from contextlib import suppress
+from typing import NoReturn
+
+from stoker.errors import StokerError
+from stoker.host.execution import wire
+from stoker.host.execution.budget import Place
+from stoker.host.execution.worker import Apps, Worker
+from stoker.ledger.leash import die_with
+from stoker.observe import logs
+from stoker.workflow.calls import Program
+from stoker.workflow.loading import load_app
+
+NICENESS = {Place.LIGHT_WORKER: 5, Place.HEAVY_WORKER: 10}
+_YOUNG_OBJECTS_MAX = 50_000
+
+
+def _load(specs: list[str]) -> Apps:
+    programs: dict[str, Program] = {}
+    problem = "its files have changed"
+    for spec in specs:
+        try:
+            programs |= load_app(spec).versions()
+        except StokerError as error:
+            problem = wire.text(error)
+    return Apps(programs, problem)
+
+
+def _work(forker: int, fds: list[int], place: Place, apps: Apps) -> NoReturn:
+    try:
+        die_with(forker)
+        os.nice(NICENESS[place])
+        connection, slot = socket.socket(fileno=fds[0]), mmap.mmap(fds[1], wire.SLOT.size)
+        connection.set_inheritable(False)
+        with suppress(ConnectionError):
+            Worker(connection, slot, place, apps).serve()
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os._exit(0)  # Unwinding its runs would only run users' code for nothing.
+
+
+def main(control_fd: int, node: str, specs: list[str], import_path: list[str]) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # A terminal sends it to the host too.
+    sys.path[:] = import_path
+    logs.configure(node)
+    control, forker = socket.socket(fileno=control_fd), os.getpid()
+    control.set_inheritable(False)
+    apps = _load(specs)
+    control.sendall(b"!")
+    gc.freeze()
+    gc.set_threshold(_YOUNG_OBJECTS_MAX)
+    # A worker is not reaped until the host is done with it, so its id is never another's.
+    pids: dict[int, int] = {}
+    while (request := socket.recv_fds(control, wire.TO_FORKER.size, 2))[0]:
+        (number, place), fds = wire.TO_FORKER.unpack(request[0]), request[1]
+        if place:
+            pids[number] = os.fork()
+            if not pids[number]:
+                control.close()
+                _work(forker, fds, Place(place), apps)
+            for fd in fds:
+                os.close(fd)
+        elif pid := pids.pop(number, 0):
+            os.kill(pid, signal.SIGKILL)
+            os.waitpid(pid, 0)
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    main(*json.loads(sys.argv[1]))
