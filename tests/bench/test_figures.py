@@ -1,10 +1,12 @@
 import json
 
 import pytest
+from msgspec import structs
 from pytest import approx
 
 from stoker.bench.analysis.report import write_report
 from stoker.bench.analysis.summary import passed, summarise
+from stoker.bench.planning.plan import Plan
 from stoker.bench.records import WHOLE, Seen, step_id
 from stoker.bench.runs import Sample, Struck
 from tests.bench.tiny import Story
@@ -56,6 +58,82 @@ def test_refusals_count_in_the_turn_and_not_in_its_steps(tmp_path):
     assert report["first_step_s"]["p99"] == approx(31)
     assert report["short_steps"]["p99"] == approx(1)
     assert report["longest_stall_s"] == approx(0, abs=1e-6)
+
+
+@pytest.mark.parametrize(("admitted_s", "time_s"), [(-5, 31.5), (37, 4.5), (41, 1.5)])
+def test_an_opening_call_is_timed_from_admission_or_else_the_first_try(
+    tmp_path, admitted_s, time_s
+):
+    story = Story(tmp_path)
+    story.see(Seen.ADMITTED, step_id(0, 0), admitted_s)
+    story.turn(0, 40, asked_s=10)
+    assert story.findings().steps["time_s"][0] == approx(time_s)
+    assert story.report()["longest_stall_s"] == approx(time_s - 1.5, abs=1e-6)
+
+
+def test_a_cap_counts_in_a_later_turns_opening_call_and_is_not_overhead(tmp_path):
+    story = Story(tmp_path)
+    story.turn(0, 0)
+    story.see(Seen.LET_IN, step_id(0, 1), 49.75)
+    story.turn(0, 50, turn=1, asked_s=20)
+    assert story.findings().steps["time_s"].max() == approx(31.5)
+    assert story.report()["overhead_ms"]["max"] == approx(250)
+    assert story.report()["short_steps"]["p99"] > 3
+
+
+def test_each_kind_has_figures_of_its_own(tmp_path):
+    story = Story(tmp_path)
+    kinds = story.course.job.scenario.kinds
+    kinds.append(structs.replace(kinds[0], name="other"))
+    plan = Plan(story.course.job.scenario)
+    sessions = {plan.session(number)[0].kind: number for number in range(20)}
+    story.turn(sessions["small"], 10)
+    story.turn(sessions["other"], 10, gap_s=0.7)
+    story.see(Seen.ASKED, step_id(sessions["other"], 1), 150)
+    report = write_report(story.course, story.findings(), tmp_path)
+    for kind, time_s, ratio in (("small", 6.2, 1), ("other", 9, 1.7)):
+        assert report["slowdown"]["by_kind"][kind]["p999"] == approx(time_s / 6.2, 1e-5)
+        assert report["short_steps"]["by_kind"][kind]["p50"] == approx(ratio)
+        assert report["by_kind"][kind]["turn_s"]["max"] == approx(time_s)
+        assert report["by_kind"][kind]["turns"]["asked"] == 1
+        assert report["by_kind"][kind]["turns_per_hour"] == 36
+    assert "kind other" in summarise(report)
+
+
+@pytest.mark.parametrize("warmup_s", [0, 150])
+def test_a_fault_has_the_steps_issued_until_30_s_after_it(tmp_path, warmup_s):
+    story = Story(tmp_path, f"run.warmup_s={warmup_s}")
+    story.course.struck = [Struck("kill", story.wall(20), story.wall(25))]
+    story.turn(0, 18)  # Only its closing call is short and issued after 20 s.
+    story.turn(1, 54)  # Only its opening call is issued before 55 s.
+    (fault,) = story.report()["faults"]
+    assert (fault["at_s"], fault["for_s"], fault["short_steps"]["count"]) == (20, 5, 2)
+    assert story.report()["turns"]["asked"] == (0 if warmup_s else 2)
+
+
+def test_a_faults_stall_is_that_of_running_turns_and_admission_is_apart(tmp_path):
+    story = Story(tmp_path)
+    story.course.struck = [Struck("kill", story.wall(20), story.wall(25))]
+    story.turn(0, 15, gap_s=2)
+    story.turn(1, 22, gap_s=3)
+    story.see(Seen.ADMITTED, step_id(2, 0), 0)
+    story.turn(2, 50, asked_s=10)
+    (fault,) = story.report()["faults"]
+    assert fault["longest_stall_s"] == approx(2)
+    assert fault["later_stall_s"] == approx(3)
+    assert fault["admission_wait_s"]["max"] == approx(40)
+
+
+def test_a_longer_stall_elsewhere_does_not_hide_a_faults(tmp_path):
+    story, opening = Story(tmp_path), step_id(0, 0)
+    story.course.struck = [
+        Struck("kill", story.wall(at_s), story.wall(at_s + 1)) for at_s in (1, 50)
+    ]
+    story.see(Seen.ASKED, opening, 0)
+    story.deliver(opening | WHOLE, 0)
+    story.run(opening, 0, 1, finished=0)
+    story.run(opening, 5, 45, finished=0)
+    assert [fault["longest_stall_s"] for fault in story.report()["faults"]] == approx([4, 150])
 
 
 def test_every_turn_that_touches_the_window_is_measured(tmp_path):
@@ -126,7 +204,8 @@ def test_only_time_without_a_majority_is_left_out(tmp_path, victims, stall_s):
     story.run(opening, 30, 1.5)
     story.deliver(opening, 31.5)
     report = story.report()
-    assert report["longest_stall_s"] == report["faults"][0]["longest_stall_s"] == approx(stall_s)
+    assert report["longest_stall_s"] == approx(stall_s)
+    assert report["faults"][0]["admission_wait_s"]["max"] == approx(20)
     assert report["overhead_ms"]["max"] == approx(stall_s * 1000)
     assert report["turn_s"]["max"] == approx(21.5)
 

@@ -77,7 +77,7 @@ def test_a_refused_session_comes_back_with_its_ticket_within_a_minute(tmp_path):
         (70, "open", 0, True, "ticket 1"),
         (130, "open", 0, True, "ticket 0"),
     ]
-    events = [Seen.ASKED, Seen.REFUSED, Seen.REFUSED, Seen.ANSWERED]
+    events = [Seen.ASKED, Seen.REFUSED, Seen.REFUSED, Seen.ADMITTED, Seen.ANSWERED]
     assert evidence.visits["event"].tolist() == events
 
 

@@ -13,6 +13,7 @@ from stoker.bench.records import (
     STARTS,
     VISITS,
     WHOLE,
+    WORK,
     Seen,
     digest,
     step_id,
@@ -55,6 +56,12 @@ tools.tests = { stateful = true, seconds = 3, result_tokens = 400 }
 EPOCH = 1000.0
 
 
+BATCHED = """models = { engine = "batched", instances = 2, slots = 8, cache_tokens = 200_000, \
+block_tokens = 16, step_ms = 10, decode_ms_per_running = 1, decode_ms_per_k_context = 2, \
+prefill_ms_per_k = 100, prefill_ms_per_k_per_k = 40 }"""
+"""For `--set`: the same scenario on batched engines."""
+
+
 def write_tiny(folder):
     (folder / "tiny.toml").write_text(TINY)
     return str(folder / "tiny.toml")
@@ -68,6 +75,7 @@ class Story:
         self.speed = speed
         self.course = Course(job=job, epoch_at=EPOCH, ended_at=EPOCH + ended_s / speed)
         self.deliveries, self.starts, self.ends, self.visits = [], [], [], []
+        self.work = []
 
     def wall(self, at_s):
         return EPOCH + at_s / self.speed
@@ -92,6 +100,11 @@ class Story:
             self.wall(at_s + for_s),
         )
         self.ends.append((step, instance, holder, finished, not holder, cached, *times))
+
+    def cost(self, at_s, for_s, prefilled, busy_s, step=0, instance=0, loaded=0):
+        """What a request cost its model server. With no `step`, it only warmed a cache."""
+        times = busy_s / self.speed, for_s / self.speed, self.wall(at_s), self.wall(at_s + for_s)
+        self.work.append((step, instance, prefilled, loaded, *times))
 
     def answer(self, session, turn):
         planned, turns = Plan(self.course.job.scenario).session(session)
@@ -121,8 +134,8 @@ class Story:
 
     def findings(self):
         tables = zip(
-            (self.deliveries, self.starts, self.ends, self.visits),
-            (DELIVERIES, STARTS, ENDS, VISITS),
+            (self.deliveries, self.starts, self.ends, self.visits, self.work),
+            (DELIVERIES, STARTS, ENDS, VISITS, WORK),
             strict=True,
         )
         arrays = [np.array(rows, row_type(layout)) for rows, layout in tables]

@@ -11,19 +11,30 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import click
 
 if TYPE_CHECKING:
-    from stoker.bench.curves.rows import Point, Row
+    from stoker.bench.curves.rows import Row
     from stoker.bench.runs import Job
 
 Command = Callable[..., None]
 
 COUNT = click.IntRange(1)
+SEED = click.IntRange(0, 2**63 - 1)
 POSITIVE = click.FloatRange(0, 1e6, min_open=True)
 FOLDER = click.Path(file_okay=False, path_type=Path)
 FILE = click.Path(dir_okay=False, path_type=Path)
 
+_NUMBERS_MAX = 10_000
 
-def _numbers(ctx: click.Context, param: click.Parameter, value: str) -> list[int]:
-    return [click.IntRange(0)(part, param, ctx) for part in value.split(",")]
+
+def _numbers(ctx: click.Context, param: click.Parameter, value: str | None) -> list[int]:
+    """Numbers with commas between them. 3-5 stands for 3,4,5."""
+    numbers: list[int] = []
+    for part in () if value is None else value.split(","):
+        first, *last = (SEED(end, param, ctx) for end in part.split("-", 1))
+        span = range(first, (last or [first])[0] + 1)
+        if not 0 < len(span[: _NUMBERS_MAX + 1]) <= _NUMBERS_MAX - len(numbers):
+            raise click.BadParameter(f"give 1 to {_NUMBERS_MAX:,} numbers, each range low to high")
+        numbers += span
+    return list(dict.fromkeys(numbers))
 
 
 def _options(*decorators: Callable[[Command], Command]) -> Callable[[Command], Command]:
@@ -35,26 +46,28 @@ def _options(*decorators: Callable[[Command], Command]) -> Callable[[Command], C
     return decorate
 
 
-_scenario = _options(
-    click.argument("scenario"),
+_sets = click.option("--set", "sets", multiple=True, metavar="KEY=VALUE", help="Override one key.")
+_sizes = _options(
     click.option("--scale", type=POSITIVE, default=1.0, help="Multiply instances and sessions."),
     click.option("--speed", type=POSITIVE, default=1.0, help="Divide every duration."),
-    click.option("--set", "sets", multiple=True, metavar="KEY=VALUE", help="Override one key."),
+    _sets,
 )
+_scenario = _options(click.argument("scenario"), _sizes)
 _one_run = _options(
-    click.option("--policy", help="aware (the default), sticky, blind, or MODULE:ATTRIBUTE."),
+    click.option(
+        "--policy", help="aware (the default), sticky, blind, pooled or MODULE:ATTRIBUTE."
+    ),
     click.option("--cap", type=COUNT, help="The most turns at work at once, before scaling."),
     click.option("--seed", type=int, help="Override the scenario's seed."),
 )
 _sim = click.option("--sim", is_flag=True, help="Run on a virtual clock and network.")
 _out = click.option("--out", type=FOLDER, required=True, help="The folder to write to.")
-_many_runs = _options(
-    _scenario,
-    _sim,
+_results = _options(
     click.option("--jobs", type=COUNT, default=1, help="How many runs go at once."),
     click.option("--results", type=FILE, help="The file of rows.  [default: OUT/results.jsonl]"),
     _out,
 )
+_many_runs = _options(_scenario, _sim, _results)
 
 
 def _need_extra(module: str = "numpy") -> None:
@@ -88,22 +101,38 @@ def _stop_on_sigterm() -> None:
 
 
 @click.command()
-@_scenario
+@click.argument("scenario", required=False)
+@click.option("--draw", "number", type=SEED, metavar="SEED", help="Draw a scenario, and play it.")
+@click.option("--dry-run", is_flag=True, help="With --draw: write the scenario's file, and stop.")
+@_sizes
 @_one_run
 @click.option("--peer", help="No Stoker: another router, in front of the same stand-ins.")
 @_sim
 @click.option("--keep", is_flag=True, help="Keep the cluster's data and the raw records.")
 @click.option("--out", type=FOLDER, help="The folder to write to.  [default: out/SCENARIO]")
-def bench(out: Path | None, keep: bool, **options: Any) -> None:
+def bench(out: Path | None, keep: bool, number: int | None, dry_run: bool, **options: Any) -> None:
     """Play a scenario, check every answer, and report the figures.
 
-    SCENARIO is a TOML file, or a bundled name such as smoke or peak. The exit code is 0 if the
-    run was valid and broke no promise.
+    SCENARIO is a TOML file, or a bundled name such as smoke or peak. --draw takes its place, and
+    writes the drawn file beside the report. The exit code is 0 if the run was valid and broke no
+    promise.
     """
     _need_extra()
     from stoker.bench.faults import enter_own_namespaces
     from stoker.bench.harness import run_job
 
+    if (options["scenario"] is None) == (number is None):
+        raise click.UsageError("give a scenario or --draw, and not both")
+    if number is not None:
+        from stoker.bench.draws.drawing import draw
+
+        drawn = draw(number)
+        options["scenario"] = str(drawn.write(out or Path("out", drawn.name)))
+        click.echo(f"{drawn.name} ({drawn.note}) is in {options['scenario']}")
+        if dry_run:
+            return
+    elif dry_run:
+        raise click.UsageError("--dry-run needs --draw")
     job, out = _job(**options), out or Path("out", Path(options["scenario"]).stem)
     if not job.sim:
         enter_own_namespaces(job.scenario.faults)
@@ -119,21 +148,16 @@ def _draw(rows: Sequence[Row], path: Path) -> None:
     click.echo(f"The chart is in {path}")
 
 
-def _points(
-    contenders: Sequence[str], loads: Sequence[int], seeds: Sequence[int], options: dict[str, Any]
-) -> list[Point]:
-    from stoker.bench.curves.rows import Point
-    from stoker.bench.planning.scenario import read_scenario
-
-    name = read_scenario(options["scenario"], options["sets"]).name
-    shared = {key: options[key] for key in ("scale", "speed", "sets")}
-    shared |= {"scenario": name, "mode": "sim" if options["sim"] else "real"}
-    return [
-        Point(policy=policy, cap=COUNT(cap) if cap else None, sessions=load, seed=seed, **shared)
-        for seed in seeds
-        for policy, _, cap in (contender.partition("@") for contender in contenders)
-        for load in loads
-    ]
+def _runs(*default: str) -> Callable[[Command], Command]:
+    return click.option(
+        "--run",
+        "contenders",
+        multiple=True,
+        default=default,
+        metavar="'NAME[@CAP] [OPTION=VALUE]...'",
+        help="A policy or a peer. A cap is a number of turns, or a multiple such as 2x of those "
+        f"that work at the roofline.  [default: {', '.join(default)}]",
+    )
 
 
 @click.command()
@@ -146,14 +170,7 @@ def _points(
     help="The loads, before scaling.",
 )
 @click.option("--seeds", callback=_numbers, metavar="N,...", default="1", show_default=True)
-@click.option(
-    "--run",
-    "contenders",
-    multiple=True,
-    default=("aware", "sticky", "blind"),
-    metavar="NAME[@CAP]",
-    help="A policy or a peer, with a cap if wanted.  [default: aware, sticky and blind]",
-)
+@_runs("aware", "sticky", "blind")
 def sweep(
     contenders: Sequence[str],
     sessions: list[int],
@@ -163,57 +180,146 @@ def sweep(
     out: Path,
     **options: Any,
 ) -> None:
-    """Run policies and peers at several loads, and draw the curves.
+    """Run policies and peers at several loads, compare them, and draw the curves.
 
     Points that the results already hold are not run again.
     """
     _need_extra()
+    from stoker.bench.curves.points import Grid, read_contender
     from stoker.bench.curves.sweep import Sweep
 
-    runner = Sweep(options["scenario"], results or out / "results.jsonl", out, jobs, _say)
-    rows = runner.run(_points(contenders, sessions, seeds, options))
+    grid = Grid(**options)
+    runner = Sweep(grid.files, results or out / "results.jsonl", out, jobs, _say)
+    rows = runner.run(grid.points(list(map(read_contender, contenders)), sessions, seeds))
+    click.echo(_table(rows))
     out.mkdir(parents=True, exist_ok=True)
     _draw(rows, out / "curves.png")
-    raise SystemExit(0 if all(row.sound for row in rows) else 1)
+    raise SystemExit(int(runner.failed))
 
 
 @click.command()
 @_many_runs
 @click.option("--low", type=COUNT, required=True, help="The least load to try, before scaling.")
 @click.option("--high", type=COUNT, required=True, help="The greatest.")
-@click.option("--step", type=COUNT, default=1000, show_default=True)
+@click.option("--step", type=COUNT, help="Sessions from one load to the next.  [default: 2%]")
 @click.option("--seeds", callback=_numbers, metavar="N,...", default="1,2,3", show_default=True)
 @click.option("--run", "contender", default="aware", metavar="NAME[@CAP]", help="Policy or peer.")
 def capacity(
     contender: str,
     low: int,
     high: int,
-    step: int,
+    step: int | None,
     seeds: list[int],
     jobs: int,
     results: Path | None,
     out: Path,
     **options: Any,
 ) -> None:
-    """Find the most sessions that are served well on every seed.
+    """Find the most sessions that are served well on every seed, as are all smaller loads.
 
-    That is a p99 slowdown within 1.2, and short steps within 3 times their warm time at p99.
+    Each load from --low up is run, and simulated under `pooled`, until one falls short on
+    slowdown, short steps or throughput.
     """
     _need_extra()
-    from stoker.bench.curves.sweep import Sweep, search_capacity
+    from stoker.bench.curves.capacity import loads_between, search_capacity, shortfalls
+    from stoker.bench.curves.points import Grid, read_contender
+    from stoker.bench.curves.sweep import Sweep
+    from stoker.bench.runs import POOLED
 
-    runner = Sweep(options["scenario"], results or out / "results.jsonl", out, jobs, _say)
+    if low > high:
+        raise click.UsageError("--low is above --high")
+    grid, pair = Grid(**options), [read_contender(contender), read_contender(POOLED)]
+    runner = Sweep(grid.files, results or out / "results.jsonl", out, jobs, _say)
 
     def holds(loads: Sequence[int]) -> list[bool]:
-        rows = runner.run(_points([contender], loads, seeds, options))
-        if not all(row.sound for row in rows):
+        points, yardsticks = (grid.points([each], loads, seeds) for each in pair)
+        rows = {row.point: row for row in runner.run(points + yardsticks)}
+        if runner.failed:
             raise click.ClickException(f"a run was invalid or broke a promise: see {out}")
-        return [all(r.within_capacity for r in rows if r.point.sessions == n) for n in loads]
+        short = set()
+        for point, yardstick in zip(points, yardsticks, strict=True):
+            for reason in shortfalls(rows[point], rows[yardstick]):
+                click.echo(f"At {point.sessions:,} sessions on seed {point.seed}, {reason}")
+                short.add(point.sessions)
+        return [load not in short for load in loads]
 
-    found = search_capacity(holds, low, high, step, max(1, jobs // len(seeds)))
+    loads = loads_between(low, high, step)
+    found = search_capacity(holds, loads, max(1, jobs // (len(pair) * len(seeds))))
     if found is None:
         raise click.ClickException(f"the capacity is below {low:,} sessions")
-    click.echo(f"The capacity is {'at least ' * (found + step > high)}{found:,} sessions")
+    click.echo(f"The capacity is {'at least ' * (found == loads[-1])}{found:,} sessions")
+
+
+@click.command()
+@click.argument("numbers", callback=_numbers, metavar="SEED,...")
+@_runs("aware", "sticky", "sticky@1x", "sticky@2x", "blind", "pooled")
+@click.option("--sim/--real", default=True, help="Simulate, or start processes.  [default: sim]")
+@click.option("--speed", type=POSITIVE, default=1.0, help="Divide every duration.")
+@click.option(
+    "--seeds", callback=_numbers, metavar="N,...", help="For the sessions.  [default: the draw's]"
+)
+@_results
+def draws(
+    numbers: list[int],
+    contenders: Sequence[str],
+    seeds: list[int],
+    jobs: int,
+    results: Path | None,
+    out: Path,
+    **options: Any,
+) -> None:
+    """Play many drawn scenarios under several policies, and tabulate them.
+
+    Give the draws as in 1-60 or 3,7,10-12. Points that the results already hold are not run again.
+    """
+    _need_extra()
+    from stoker.bench.curves.points import Grid, read_contender
+    from stoker.bench.curves.sweep import Sweep
+    from stoker.bench.draws.drawing import draw
+
+    entered, notes, points = list(map(read_contender, contenders)), {}, []
+    files: dict[str, str] = {}
+    for drawn in map(draw, numbers):
+        grid = Grid(str(drawn.write(out)), working_turns=drawn.roofline.working_turns, **options)
+        files |= grid.files
+        notes[drawn.name] = drawn.note
+        points += grid.points(entered, [drawn.sessions], seeds or [drawn.seed])
+    runner = Sweep(files, results or out / "results.jsonl", out, jobs, _say)
+    table = _table(runner.run(points), notes)
+    (out / "table.md").write_text(f"{table}\n")
+    click.echo(table)
+    raise SystemExit(int(runner.failed))
+
+
+def _table(rows: Sequence[Row], notes: Mapping[str, str] | None = None) -> str:
+    from stoker.bench.curves.contest import contests
+    from stoker.bench.curves.tables import tabulate
+
+    unsound = sum(not row.sound for row in rows)
+    warning = f"\nLeft out, as invalid or for a broken promise: {unsound} of {len(rows)} runs."
+    return tabulate(contests(rows), notes) + (warning if unsound else "")
+
+
+@click.command()
+@click.argument("results", nargs=-1, required=True, type=FILE)
+def compare(results: Sequence[Path]) -> None:
+    """Set each policy against the best peer, in files of rows or runs' report.json."""
+    _need_extra()
+    from stoker.bench.curves.rows import read_rows
+
+    click.echo(_table(read_rows(results)))
+
+
+@click.command("roofline")
+@click.argument("scenario")
+@_sets
+def show_roofline(scenario: str, sets: Sequence[str]) -> None:
+    """Work out the most that a scenario's fleet could serve, without running it."""
+    _need_extra()
+    from stoker.bench.analysis.roofline import describe
+    from stoker.bench.planning.scenario import read_scenario
+
+    click.echo(describe(read_scenario(scenario, sets)))
 
 
 @click.command()
@@ -306,4 +412,13 @@ def report(out: Path, faults: Path | None) -> None:
     _conclude(report_again(out, faults), out)
 
 
-COMMANDS: list[click.Command] = [bench, sweep, capacity, plot, remote]
+COMMANDS: list[click.Command] = [
+    bench,
+    sweep,
+    capacity,
+    draws,
+    compare,
+    plot,
+    show_roofline,
+    remote,
+]

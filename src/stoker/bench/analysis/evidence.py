@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from stoker.bench.records import DELIVERIES, ENDS, SESSION_SHIFT, STARTS, VISITS, Layout, Seen
+from stoker.bench.records import DELIVERIES, ENDS, SESSION_SHIFT, STARTS, VISITS, WORK, Layout, Seen
 from stoker.bench.runs import Course
 
 Array = NDArray[Any]
@@ -27,6 +27,8 @@ class Evidence:
     starts: Array
     ends: Array
     visits: Array
+    work: Array
+    """In no order. Requests that only warm a cache count as session 0's."""
     skew_s: float = 0.0
     """Times from different processes that are closer than this prove no order."""
     lost_at: Sequence[float] = ()
@@ -78,6 +80,7 @@ def read_evidence(course: Course, folder: Path, part: int = 0, parts: int = 1) -
         starts,
         read(ENDS),
         read(VISITS),
+        read(WORK),
         course.skew_s,
         course.records_lost_at,
     )

@@ -2,10 +2,11 @@
 
 from array import array
 from dataclasses import dataclass
-from itertools import groupby
+from itertools import chain, groupby
 
 import numpy as np
 
+from stoker.bench.analysis.demand import COLUMNS, Prefix, demands, shared_prefixes
 from stoker.bench.analysis.evidence import Array
 from stoker.bench.planning.plan import Plan
 from stoker.bench.planning.scenario import MODEL
@@ -30,6 +31,9 @@ class Expectations:
     """Each step's index in `step_names`, so 0 for a model."""
     warm_s: Array
     known_tokens: Array
+    demand: Array
+    prefixes: dict[int, list[Prefix]]
+    """By each session's first step."""
     consumers: Array
     dependencies: Array
     """Each of `consumers` may start only once the one at its index here is resolved."""
@@ -45,15 +49,18 @@ def expect(plan: Plan, asked: Array) -> Expectations:
     kinds = {name: index for index, name in enumerate(plan.kinds())}
     turns: list[tuple[int, int, int, float, int]] = []
     steps, sizes, name, known, edges = (array("q") for _ in range(5))
-    warm_s = array("d")
+    prefixes = {}
+    warm_s, demand, spec = array("d"), array("f"), plan.scenario.models.spec()
     for number, ids in groupby(asked.tolist(), lambda step: step >> SESSION_SHIFT):
         session, planned = plan.session(number)
         reference = Reference(session, plan.scenario.models.bytes_per_token)
+        prefixes[step_id(number, 0)] = shared_prefixes(session)
         for opening, turn in zip(ids, planned, strict=False):
             answer = digest(reference.answer(turn))
             turns.append((opening, kinds[session.kind], session.tenant, turn.floor_s, answer))
             sizes.append(sum(len(agent.steps) for agent in turn.agents))
             edges.extend(_edges(turn))
+            demand.extend(chain.from_iterable(demands(turn, spec)))
             for index, agent in enumerate(turn.agents):
                 first = step_id(number, turn.index, index)
                 steps.extend(range(first, first + len(agent.steps)))
@@ -69,6 +76,8 @@ def expect(plan: Plan, asked: Array) -> Expectations:
         np.array(name, "i2"),
         np.array(warm_s),
         np.array(known, "i8"),
+        np.array(demand).reshape(-1, len(COLUMNS)),
+        prefixes,
         np.concatenate([following, across[::2]]),
         np.concatenate([following - 1, across[1::2]]),
     )

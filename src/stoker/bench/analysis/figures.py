@@ -4,9 +4,12 @@ from typing import Any
 
 import numpy as np
 
+from stoker.bench.analysis.demand import NEEDED_TOKENS, NEW_TOKENS, resources
 from stoker.bench.analysis.evidence import Array
 from stoker.bench.analysis.expectations import step_names
-from stoker.bench.analysis.findings import Findings
+from stoker.bench.analysis.findings import Findings, overlapping
+from stoker.bench.analysis.timings import fault_window
+from stoker.bench.analysis.utilisation import Utilisation
 from stoker.bench.planning.plan import Plan
 from stoker.bench.runs import Course, Struck
 from stoker.bench.staging.usage import HARNESS_ROLES
@@ -16,7 +19,6 @@ Figures = dict[str, Any]
 SHORT_S = 2.0
 _TINY_S = 1e-9
 _SLICES = 12
-_AFTER_FAULT_S = 15.0
 _PERCENTILES = {"p50": 50, "p99": 99, "p999": 99.9, "max": 100}
 
 
@@ -36,18 +38,50 @@ def within(rows: Array, field: str, begins_s: float, ends_s: float) -> Array:
     return chosen
 
 
+def measured(course: Course, findings: Findings) -> Array:
+    """The turns that were outstanding at any moment of the window."""
+    run = course.job.scenario.run
+    return overlapping(findings.turns, "asked_s", "done_s", [(run.warmup_s, run.window_end_s)])
+
+
 def figures(course: Course, findings: Findings) -> Figures:
-    scenario, turns = course.job.scenario, findings.turns
+    scenario, turns = course.job.scenario, measured(course, findings)
     run, plan = scenario.run, Plan(scenario)
     window = run.warmup_s, run.window_end_s
     issued, resolved = (within(findings.steps, at, *window) for at in ("issued_s", "resolved_s"))
-    finished = turns[np.isfinite(turns["done_s"])]
-    by_kind = {kind: _slowdown(turns[turns["kind"] == n]) for n, kind in enumerate(plan.kinds())}
-    by_step = {name: _short(issued[issued["name"] == n]) for n, name in enumerate(step_names(plan))}
+    whole, by_kind = _served(turns, issued, resolved, window), {}
+    for n, kind in enumerate(plan.kinds()):
+        own = [rows[rows["kind"] == n] for rows in (turns, issued, resolved)]
+        by_kind[kind] = _served(own[0], own[1], own[2], window)
+    whole["short_steps"]["by_step"] = {
+        name: _short(issued[issued["name"] == n]) for n, name in enumerate(step_names(plan))
+    }
+    for key in ("slowdown", "short_steps"):
+        whole[key]["by_kind"] = {kind: served.pop(key) for kind, served in by_kind.items()}
     cost = _cost(course)
     # A peer's agents and tools run inside the load generator, so its cost is the router's alone.
     cpu_s = None if course.job.peer else cost.get("cpu_s")
     edges = np.linspace(*window, _SLICES + 1)
+    return {
+        **whole,
+        "by_kind": by_kind,
+        **_resources(findings.utilisation, plan, whole["turns_per_hour"]),
+        "live_sessions": course.live_sessions,
+        "admitted_sessions": course.admitted_sessions,
+        "pending_futures": int(findings.pending.max()),
+        "steps_per_cpu_s": rounded(len(resolved) / cpu_s) if cpu_s else None,
+        "overhead_ms": _overhead(issued, course),
+        "violations": {name: len(steps) for name, steps in findings.violations.items()},
+        "repeated_runs": findings.repeated_runs,
+        "cost": cost,
+        "faults": [_during(struck, course, findings) for struck in course.struck],
+        "over_time": [_slice(course, findings, *edges[n : n + 2]) for n in range(_SLICES)],
+    }
+
+
+def _served(turns: Array, issued: Array, resolved: Array, window: tuple[float, float]) -> Figures:
+    """What users got: all of them, or those of one kind."""
+    finished = turns[np.isfinite(turns["done_s"])]
     return {
         "turns": {
             "asked": len(turns),
@@ -58,21 +92,41 @@ def figures(course: Course, findings: Findings) -> Figures:
         },
         "turn_s": spread(turns["time_s"], "p50", "p99", "max"),
         "floor_s": spread(turns["floor_s"], "p50", "p99"),
-        "slowdown": _slowdown(turns) | {"by_kind": by_kind},
+        "slowdown": _slowdown(turns),
         "first_step_s": spread(turns["first_step_s"], "p50", "p99"),
-        "short_steps": _short(issued) | {"by_step": by_step},
+        "short_steps": _short(issued),
         **_throughput(turns, resolved, *window),
-        "live_sessions": course.live_sessions,
-        "admitted_sessions": course.admitted_sessions,
-        "pending_futures": int(findings.pending.max()),
-        "steps_per_cpu_s": rounded(len(resolved) / cpu_s) if cpu_s else None,
-        "overhead_ms": _overhead(issued, course),
         "longest_stall_s": rounded(turns["stall_s"].max(initial=0)),
-        "violations": {name: len(steps) for name, steps in findings.violations.items()},
-        "repeated_runs": findings.repeated_runs,
-        "cost": cost,
-        "faults": [_during(struck, course, findings) for struck in course.struck],
-        "over_time": [_slice(course, findings, *edges[n : n + 2]) for n in range(_SLICES)],
+    }
+
+
+def _resources(utilisation: Utilisation, plan: Plan, turns_per_hour: float) -> Figures:
+    in_window, in_run = utilisation.with_prefixes(plan.scenario)
+    needed_tokens = int(in_run[NEEDED_TOKENS])
+    length_s, prefilled = plan.scenario.run.measure_s, utilisation.prefilled_tokens
+    shares = {
+        name: {
+            "used": rounded(utilisation.used_s[column] / capacity / length_s),
+            "needed": rounded(in_window[column] / capacity / length_s),
+        }
+        for name, (column, capacity) in resources(plan).items()
+    }
+    binding = max(shares, key=lambda name: shares[name]["needed"])
+    share = shares[binding]["needed"]
+    return {
+        "prefill_ratio": rounded(prefilled / needed_tokens) if needed_tokens else None,
+        "prefill_tokens": {
+            "prefilled": prefilled,
+            "needed": needed_tokens,
+            "new": int(in_run[NEW_TOKENS]),
+        },
+        "host_loaded_tokens": utilisation.loaded_tokens,
+        "resources": shares,
+        "roofline": {
+            "resource": binding if share else None,
+            "share": share,
+            "turns_per_hour": rounded(turns_per_hour / share) if share else None,
+        },
     }
 
 
@@ -150,23 +204,24 @@ def _slice(course: Course, findings: Findings, begins_s: float, ends_s: float) -
 
 
 def _during(struck: Struck, course: Course, findings: Findings) -> Figures:
-    """The measured turns and steps that were outstanding during a fault, or just after it."""
-    begins_s, undone_s = (
-        (at - course.epoch_at) * course.job.speed for at in (struck.began_at, struck.ended_at)
-    )
-    ends_s, turns, steps = undone_s + _AFTER_FAULT_S, findings.turns, findings.steps
-    steps = steps[(steps["issued_s"] < ends_s) & (steps["resolved_s"] >= begins_s)]
-    stalled = (turns["stalled_at_s"] >= begins_s) & (
-        turns["stalled_at_s"] - turns["stall_s"] < ends_s
-    )
+    """The steps that were issued in a fault's window, and the turns that were outstanding in it."""
+    window = begins_s, _ = fault_window(course, struck)
+    steps = within(findings.steps, "issued_s", *window)
+    turns = overlapping(findings.turns, "asked_s", "done_s", [window])
+    stalls = overlapping(findings.stalls, "begins_s", "ends_s", [window])
+    running = stalls["started_s"] < begins_s
+    later = ~running & (stalls["ends_s"] > stalls["started_s"])
+    waits_s = turns["first_step_s"][turns["started_s"] >= begins_s]
     return {
         "do": struck.do,
         "target": struck.target,
         "victims": struck.victims,
         "at_s": rounded(begins_s),
-        "for_s": rounded(undone_s - begins_s),
-        "slowdown": _slowdown(turns[(turns["asked_s"] < ends_s) & (turns["done_s"] >= begins_s)]),
+        "for_s": rounded((struck.ended_at - struck.began_at) * course.job.speed),
+        "slowdown": _slowdown(turns),
         "short_steps": _short(steps),
         "overhead_ms": _overhead(steps, course),
-        "longest_stall_s": rounded(turns["stall_s"][stalled].max(initial=0)),
+        "longest_stall_s": rounded(stalls["length_s"][running].max(initial=0)),
+        "admission_wait_s": spread(waits_s, "p50", "p99", "max"),
+        "later_stall_s": rounded(stalls["length_s"][later].max(initial=0)),
     }

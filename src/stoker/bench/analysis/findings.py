@@ -1,10 +1,12 @@
 """All that the report needs of a run's sessions, gathered a part at a time."""
 
+from collections.abc import Iterable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
-from functools import partial
+from functools import partial, reduce
 from math import ceil
 from multiprocessing import get_context
+from operator import add
 from pathlib import Path
 
 import numpy as np
@@ -12,7 +14,8 @@ import numpy as np
 from stoker.bench.analysis.checkers import CHECKERS, repeated_runs
 from stoker.bench.analysis.evidence import Array, Evidence, read_evidence
 from stoker.bench.analysis.expectations import expect
-from stoker.bench.analysis.timings import Clock, step_times, turn_times
+from stoker.bench.analysis.timings import Clock, fault_window, step_times, turn_times
+from stoker.bench.analysis.utilisation import Utilisation, utilisation
 from stoker.bench.planning.layout import usable_cores
 from stoker.bench.planning.plan import Plan
 from stoker.bench.records import AGENT_SHIFT, TURN_SHIFT, WHOLE, Seen
@@ -25,15 +28,29 @@ _MOMENTS = 1000
 @dataclass(slots=True)
 class Findings:
     turns: Array
-    """Those that were outstanding in the window."""
+    """Those that were outstanding in the window, or in a fault's."""
     steps: Array
     """Likewise."""
+    stalls: Array
+    """Those in a fault's window."""
+    utilisation: Utilisation
     pending: Array
     """The number of pending futures, at evenly spaced moments of the window."""
     violations: dict[str, Array]
     repeated_runs: int
     standin_lags_s: Array
     """How late each reply was, but for those that fell due during a `pause` fault."""
+
+
+def overlapping(
+    rows: Array, begins: str, ends: str, windows: Iterable[tuple[float, float]]
+) -> Array:
+    """The rows whose time from one field to the other touches any of the windows."""
+    touches = np.zeros(len(rows), bool)
+    for begins_s, ends_s in windows:
+        touches |= (rows[begins] < ends_s) & (rows[ends] >= begins_s)
+    found: Array = rows[touches]
+    return found
 
 
 def find(course: Course, records: Path) -> Findings:
@@ -48,6 +65,8 @@ def find(course: Course, records: Path) -> Findings:
     return Findings(
         np.sort(np.concatenate([part.turns for part in found]), order="step"),
         np.concatenate([part.steps for part in found]),
+        np.concatenate([part.stalls for part in found]),
+        reduce(add, (part.utilisation for part in found)),
         np.sum([part.pending for part in found], axis=0),
         {name: np.concatenate([part.violations[name] for part in found]) for name in CHECKERS},
         sum(part.repeated_runs for part in found),
@@ -60,9 +79,9 @@ def _examine_part(course: Course, records: Path, parts: int, part: int) -> Findi
 
 
 def examine(course: Course, evidence: Evidence) -> Findings:
-    run, clock = course.job.scenario.run, Clock(course)
-    expected = expect(Plan(course.job.scenario), np.unique(evidence.seen(Seen.ASKED)["step"]))
-    turns = turn_times(evidence, expected, clock)
+    run, clock, plan = course.job.scenario.run, Clock(course), Plan(course.job.scenario)
+    expected = expect(plan, np.unique(evidence.seen(Seen.ASKED)["step"]))
+    turns, stalls = turn_times(evidence, expected, clock)
     steps = step_times(evidence, expected, clock, turns)
 
     firsts = (expected.steps & WHOLE == 0) & (expected.steps % (1 << TURN_SHIFT) >> AGENT_SHIFT > 0)
@@ -75,9 +94,13 @@ def examine(course: Course, evidence: Evidence) -> Findings:
     models = evidence.finishes[evidence.finishes["prompt_tokens"] > 0]
     for pause in (struck for struck in course.struck if struck.do == "pause"):
         models = models[(models["at"] < pause.began_at) | (models["at"] > pause.ended_at)]
+    faults = [fault_window(course, struck) for struck in course.struck]
+    windows = [(run.warmup_s, run.window_end_s), *faults]
     return Findings(
-        turns[(turns["asked_s"] < run.window_end_s) & (turns["done_s"] >= run.warmup_s)],
-        steps[(steps["issued_s"] < run.window_end_s) & (steps["resolved_s"] >= run.warmup_s)],
+        overlapping(turns, "asked_s", "done_s", windows),
+        overlapping(steps, "issued_s", "resolved_s", windows),
+        overlapping(stalls, "begins_s", "ends_s", faults),
+        utilisation(evidence, expected, clock, plan),
         issued - resolved,
         {name: checker(evidence, expected) for name, checker in CHECKERS.items()},
         repeated_runs(evidence),

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from stoker.bench.analysis.figures import Figures, figures, rounded, spread
+from stoker.bench.analysis.figures import Figures, figures, measured, rounded, spread
 from stoker.bench.analysis.findings import Findings
 from stoker.bench.planning.plan import Plan
 from stoker.bench.records import place_of
@@ -37,6 +37,8 @@ def write_report(course: Course, findings: Findings, out: Path) -> Figures:
         "speed": job.speed,
         "seed": job.scenario.seed,
         "embedded": not (job.scenario.cluster.ledgers or job.sim or job.peer),
+        "engine": job.scenario.models.engine,
+        "slowdown_limit": job.scenario.run.slowdown_limit,
         "cap": job.cap,
         "asked": job.asked,
         "valid": not invalid,
@@ -60,8 +62,8 @@ def write_report(course: Course, findings: Findings, out: Path) -> Figures:
 
 def _lines(course: Course, findings: Findings) -> list[Figures]:
     kinds, fields = Plan(course.job.scenario).kinds(), findings.turns.dtype.names or ()
-    lines = []
-    for turn in (dict(zip(fields, row, strict=True)) for row in findings.turns.tolist()):
+    turns, lines = measured(course, findings), []
+    for turn in (dict(zip(fields, row, strict=True)) for row in turns.tolist()):
         place, done = place_of(turn["step"]), isfinite(turn["done_s"])
         lines.append(
             {

@@ -4,6 +4,7 @@ from collections.abc import Iterator, Mapping
 from typing import Any
 
 _FLOOR_MIN_S = 0.001
+_WASTE_MIN = 0.05
 _RATIOS = ("slowdown", "short steps", " ")
 
 
@@ -38,11 +39,31 @@ def _verdict(report: Mapping[str, Any]) -> Iterator[str]:
     yield verdict
 
 
+def _roofline(report: Mapping[str, Any]) -> Iterator[str]:
+    roofline, shares = report["roofline"], report["resources"]
+    if not (binding := roofline["resource"]):
+        return
+    yield (
+        f"The resource that binds is {binding}. The work needed {roofline['share']:.0%} of it, so "
+        f"the roofline is {_number(1 / roofline['share'])} times this run's throughput."
+    )
+    busiest = max(shares, key=lambda name: shares[name]["used"])
+    used, needed = shares[busiest]["used"], shares[busiest]["needed"]
+    if used - needed >= _WASTE_MIN:
+        yield f"The run used {used:.0%} of {busiest}, where its work needed {needed:.0%}."
+
+
 def summarise(report: Mapping[str, Any]) -> str:
     short, cost = report["short_steps"], report["cost"]
     rows = {
         "turns": _row(report["turns"], "finished", "unfinished", "wrong", "refusals"),
         "slowdown": _row(report["slowdown"], "p50", "p99", "p999", "max"),
+        **{
+            f"  kind {kind}": f"{_row(of, 'p50', 'p99', 'p999', 'max')}  "
+            f"short steps {_row(short['by_kind'][kind], 'p99')}"
+            for kind, of in report["slowdown"]["by_kind"].items()
+            if len(report["by_kind"]) > 1
+        },
         "turn time, s": _row(report["turn_s"], "p50", "p99", "max"),
         "short steps": _row(short, "count", "p99", "p99_warm"),
         **{
@@ -50,6 +71,11 @@ def summarise(report: Mapping[str, Any]) -> str:
             for name, of in short["by_step"].items()
         },
         "throughput": _row(report, "turns_per_hour", "steps_per_s", "cache_hit_rate"),
+        "prefill": _row(report, "prefill_ratio", "host_loaded_tokens"),
+        **{
+            f"share of {name}": _row(share, "used", "needed")
+            for name, share in report["resources"].items()
+        },
         "size": _row(report, "live_sessions", "pending_futures"),
         "overhead, ms": _row(report["overhead_ms"], "p50", "p99", "max"),
         "progress": _row(report, "longest_stall_s", "repeated_runs"),
@@ -82,6 +108,7 @@ def summarise(report: Mapping[str, Any]) -> str:
             f"  seed {report['seed']}",
             *(f"  {label:<{width}}  {row}" for label, row in rows.items()),
             *_verdict(report),
+            *(_roofline(report) if _has_floor(report) else ()),
             *(f"error: {error}" for error in report["errors"]),
             *(f"INVALID RUN: {reason}" for reason in report["invalid"]),
         ]

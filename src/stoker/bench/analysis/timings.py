@@ -8,21 +8,27 @@ import numpy as np
 from stoker.bench.analysis.evidence import Array, Evidence, count_of, first_of
 from stoker.bench.analysis.expectations import Expectations
 from stoker.bench.planning.scenario import LEDGER_MEMBERS
-from stoker.bench.records import TURN_SHIFT, WHOLE, Seen
-from stoker.bench.runs import Course
+from stoker.bench.records import SESSION_SHIFT, TURN_SHIFT, WHOLE, Seen
+from stoker.bench.runs import Course, Struck
+
+AFTER_FAULT_S = 30.0
 
 TURN_TIMES = np.dtype(
     [
         *((name, "i8") for name in ("step", "kind", "tenant", "answer", "expected", "refusals")),
         *((name, "f8") for name in ("asked_s", "done_s", "time_s", "floor_s", "first_step_s")),
-        *((name, "f8") for name in ("stall_s", "stalled_at_s")),
+        *((name, "f8") for name in ("accepted_s", "capped_s", "started_s", "stall_s")),
     ]
 )
-"""`done_s` is infinite for an unfinished turn."""
+"""`done_s` is infinite for an unfinished turn. `accepted_s` is when its opening call was issued,
+`capped_s` how long `--cap` held it after that, and `started_s` when that call started."""
+
+STALLS = np.dtype([(name, "f8") for name in ("begins_s", "ends_s", "length_s", "started_s")])
+"""Times when a turn had no step in service. `started_s` is the turn's."""
 
 STEP_TIMES = np.dtype(
     [
-        ("name", "i2"),
+        *((name, "i2") for name in ("name", "kind")),
         *((name, "f4") for name in ("issued_s", "resolved_s", "time_s", "service_s", "warm_s")),
         *((name, "f4") for name in ("overhead_s", "known_tokens", "cached_tokens")),
     ]
@@ -53,6 +59,14 @@ class Clock:
         return np.interp(reached, self._edges, self._live_s) if len(self._edges) > 2 else reached
 
 
+def fault_window(course: Course, struck: Struck) -> tuple[float, float]:
+    """From a fault's start until a while after it was undone."""
+    begins_s, undone_s = (
+        (at - course.epoch_at) * course.job.speed for at in (struck.began_at, struck.ended_at)
+    )
+    return begins_s, undone_s + AFTER_FAULT_S
+
+
 def _outages(course: Course) -> list[tuple[float, float]]:
     """When faults held a majority of some ledger cluster out of action."""
     faults = [struck for struck in course.struck if struck.began_at < course.ended_at]
@@ -74,18 +88,22 @@ def step_times(evidence: Evidence, expected: Expectations, clock: Clock, turns: 
     consumers = np.searchsorted(steps, expected.consumers)
     np.maximum.at(issued_at, consumers, evidence.resolved_at(expected.dependencies))
     issued_s, resolved_s = clock.at_s(issued_at), clock.at_s(evidence.resolved_at(steps))
+    openings = np.searchsorted(steps, turns["step"])
+    issued_s[openings] = turns["accepted_s"]
     issued_s[np.isinf(resolved_s) & np.isfinite(turns["done_s"])[expected.turn_of]] = np.inf
     won = _winners(evidence)
     served = np.isfinite(resolved_s) & (count_of(won, steps) > 0)
     time_s = np.maximum(0, clock.live_s(resolved_s) - clock.live_s(issued_s))
     service_s = np.where(served, first_of(won, "service_s", steps, 0) * speed, expected.warm_s)
     waits = (first_of(rows, "waited_s", steps, 0) for rows in (won, evidence.deliveries))
-    overhead_s = np.maximum(0, time_s - service_s - sum(waits) * speed)
+    overhead_s = time_s - service_s - sum(waits) * speed
+    overhead_s[openings] -= turns["capped_s"]
     rows = np.empty(len(steps), STEP_TIMES)
     rows["name"], rows["warm_s"] = expected.name, expected.warm_s
+    rows["kind"] = turns["kind"][expected.turn_of]
     rows["issued_s"], rows["resolved_s"] = issued_s, resolved_s
     rows["time_s"], rows["service_s"] = time_s, service_s
-    rows["overhead_s"] = np.where(served, overhead_s, np.nan)
+    rows["overhead_s"] = np.where(served, np.maximum(0, overhead_s), np.nan)
     rows["known_tokens"] = np.where(served, expected.known_tokens, 0)
     rows["cached_tokens"] = np.minimum(
         first_of(won, "cached_tokens", steps, 0), rows["known_tokens"]
@@ -103,8 +121,8 @@ def _winners(evidence: Evidence) -> Array:
     return last
 
 
-def turn_times(evidence: Evidence, expected: Expectations, clock: Clock) -> Array:
-    """A row for each turn that was asked."""
+def turn_times(evidence: Evidence, expected: Expectations, clock: Clock) -> tuple[Array, Array]:
+    """A row for each turn that was asked, and the stalls of them all."""
     turns, answers = expected.turns, evidence.seen(Seen.ANSWERED)
     steps = turns["step"]
     rows = np.empty(len(turns), TURN_TIMES)
@@ -115,31 +133,40 @@ def turn_times(evidence: Evidence, expected: Expectations, clock: Clock) -> Arra
     rows["time_s"] = np.minimum(done_s, clock.end_s) - asked_s
     rows["answer"] = first_of(answers, "value", steps, 0)
     rows["refusals"] = count_of(evidence.seen(Seen.REFUSED), steps)
-    started_s = clock.at_s(first_of(evidence.starts, "at", steps, np.inf))
+    rows["started_s"] = started_s = clock.at_s(first_of(evidence.starts, "at", steps, np.inf))
     rows["first_step_s"] = np.minimum(np.minimum(started_s, done_s), clock.end_s) - asked_s
-    rows["stall_s"], rows["stalled_at_s"] = _stalls(evidence, expected, clock, done_s)
-    return rows
+    rows["accepted_s"] = accepted_s = np.maximum(asked_s, _admitted_s(evidence, steps, clock))
+    let_in_s = clock.at_s(first_of(evidence.seen(Seen.LET_IN), "at", steps, -np.inf))
+    rows["capped_s"] = np.maximum(0, clock.live_s(let_in_s) - clock.live_s(accepted_s))
+    rows["stall_s"], stalls = _stalls(evidence, expected, clock, rows)
+    return rows, stalls
+
+
+def _admitted_s(evidence: Evidence, turns: Array, clock: Clock) -> Array:
+    """When each turn's session was admitted. Its agent may know before its client does."""
+    firsts = turns >> SESSION_SHIFT << SESSION_SHIFT
+    told_at = first_of(evidence.seen(Seen.ADMITTED), "at", firsts, np.inf)
+    return clock.at_s(np.minimum(told_at, evidence.resolved_at(firsts | WHOLE)))
 
 
 def _stalls(
-    evidence: Evidence, expected: Expectations, clock: Clock, done_s: Array
+    evidence: Evidence, expected: Expectations, clock: Clock, times: Array
 ) -> tuple[Array, Array]:
     """Each turn's longest time with no step in service, from its acceptance to its last value,
-    and when that time ended."""
+    and every such time."""
     turns = expected.turns["step"]
     count = len(turns)
-    accepted_s = clock.at_s(evidence.resolved_at(turns | WHOLE))
     final_s = np.full(count, -np.inf)
     np.maximum.at(final_s, expected.turn_of, clock.at_s(evidence.resolved_at(expected.steps)))
-    final_s = np.minimum(np.minimum(final_s, done_s), clock.end_s)
-    accepted_s = np.minimum(accepted_s, final_s)
+    final_s = np.minimum(np.minimum(final_s, times["done_s"]), clock.end_s)
+    accepted_s = np.minimum(times["accepted_s"], final_s)
 
     steps, begins_s, ends_s = _service(evidence, expected, clock)
     of_turn = np.searchsorted(turns, steps >> TURN_SHIFT << TURN_SHIFT)
     turn = np.concatenate([np.arange(count), np.arange(count), np.minimum(of_turn, count - 1)])
     begins_s, ends_s = (
-        np.clip(np.concatenate([accepted_s, final_s, times]), accepted_s[turn], final_s[turn])
-        for times in (begins_s, ends_s)
+        np.clip(np.concatenate([accepted_s, final_s, edges]), accepted_s[turn], final_s[turn])
+        for edges in (begins_s, ends_s)
     )
     order = np.lexsort((begins_s, turn))
     turn, begins_s, ends_s = turn[order], begins_s[order], ends_s[order]
@@ -147,11 +174,13 @@ def _stalls(
     lift = turn * (clock.end_s + 1e3)
     covered_s = np.maximum.accumulate(clock.live_s(ends_s) + lift) - lift
     gaps = np.where(turn[1:] == turn[:-1], clock.live_s(begins_s[1:]) - covered_s[:-1], 0)
-    stall_s, stalled_at_s = np.zeros(count), np.zeros(count)
+    stall_s = np.zeros(count)
     np.maximum.at(stall_s, turn[1:], gaps)
-    longest = gaps == stall_s[turn[1:]]
-    stalled_at_s[turn[1:][longest]] = begins_s[1:][longest]
-    return stall_s, stalled_at_s
+    stalls = np.empty(len(gaps), STALLS)
+    stalls["begins_s"] = (np.maximum.accumulate(ends_s + lift) - lift)[:-1]
+    stalls["ends_s"], stalls["length_s"] = begins_s[1:], gaps
+    stalls["started_s"] = times["started_s"][turn[1:]]
+    return stall_s, stalls[gaps > 0]
 
 
 def _service(

@@ -8,14 +8,14 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import EngFormatter, LogLocator, NullFormatter, StrMethodFormatter
 
-from stoker.bench.curves.rows import SHORT_STEPS_MAX, SLOWDOWN_MAX, Point, Row
-from stoker.bench.curves.sweep import label
+from stoker.bench.curves.rows import SHORT_STEPS_MAX, Point, Row
 from stoker.errors import ConfigError
 
-_PANELS = {
-    "slowdown_p99": ("Turn time over its floor, p99", SLOWDOWN_MAX),
-    "short_p99_warm": ("Short steps over their warm time, p99", SHORT_STEPS_MAX),
-    "turns_per_hour": ("Turns an hour", None),
+_TITLES = {
+    "slowdown_p99": "Turn time over its floor, p99",
+    "short_p99_warm": "Short steps over their warm time, p99",
+    "short_p99": "Short steps over their service time, p99",
+    "turns_per_hour": "Turns an hour",
 }
 
 
@@ -31,12 +31,13 @@ def draw(rows: Sequence[Row], path: Path) -> None:
         raise ConfigError("there is no valid run to draw")
     policies = list(dict.fromkeys(row.point.policy for row in rows))
     figure = Figure(figsize=(15, 4.4 * len(scenarios)), layout="constrained")
-    grid = figure.subplots(len(scenarios), len(_PANELS), squeeze=False)
+    grid = figure.subplots(len(scenarios), 3, squeeze=False)
     for panels, (scenario, lines) in zip(grid, scenarios.items(), strict=True):
-        for axes, (key, (title, limit)) in zip(panels, _PANELS.items(), strict=True):
+        limits = _limits(next(iter(lines.values()))[0])
+        for axes, (key, limit) in zip(panels, limits.items(), strict=True):
             for name, line in lines.items():
                 _plot(axes, name, line, key, f"C{policies.index(line[0].point.policy)}")
-            _dress(axes, f"{scenario}: {title}", limit)
+            _dress(axes, f"{scenario}: {_TITLES[key]}", limit)
         points = (row.point for line in lines.values() for row in line)
         sizes = sorted({f"scale {point.scale:g} at speed {point.speed:g}" for point in points})
         panels[1].set_xlabel(f"Live sessions, before scaling\nRun as {'; '.join(sizes)}")
@@ -47,9 +48,15 @@ def draw(rows: Sequence[Row], path: Path) -> None:
         raise ConfigError(f"cannot write {path}: {error}") from None
 
 
+def _limits(row: Row) -> dict[str, float | None]:
+    """The figures by which this row's scenario is judged."""
+    short = "short_p99_warm" if row.engine == "lane" else "short_p99"
+    return {"slowdown_p99": row.slowdown_limit, short: SHORT_STEPS_MAX, "turns_per_hour": None}
+
+
 def _line_name(point: Point) -> str:
     notes = [*point.sets, *(["simulated"] if point.mode == "sim" else [])]
-    return label(point) + (f" ({', '.join(notes)})" if notes else "")
+    return point.label + (f" ({', '.join(notes)})" if notes else "")
 
 
 def _plot(axes: Axes, name: str, rows: Sequence[Row], key: str, colour: str) -> None:

@@ -11,7 +11,6 @@ from stoker.bench.analysis.summary import passed
 from stoker.cluster.configuration.inputs import read_limited
 from stoker.errors import ConfigError
 
-SLOWDOWN_MAX = 1.2
 SHORT_STEPS_MAX = 3.0
 
 
@@ -29,6 +28,14 @@ class Point(Struct, frozen=True, kw_only=True):
     seed: int
     sets: tuple[str, ...] = ()
     """Every `--set` but that of the sessions."""
+    cap_factor: float | None = None
+    """If the cap was given as a multiple of the turns that work at the roofline."""
+
+    @property
+    def label(self) -> str:
+        if self.cap_factor:
+            return f"{self.policy}, cap {self.cap_factor:g}x"
+        return self.policy + (f", cap {self.cap:,}" if self.cap else "")
 
 
 _FILE_MIB_MAX = 64
@@ -48,18 +55,16 @@ class Row(Struct, kw_only=True):
     short_p99_warm: float | None
     turns_per_hour: float
     cache_hit_rate: float | None
-
-    @property
-    def within_capacity(self) -> bool:
-        return (
-            self.sound
-            and (self.slowdown_p99 or 0) <= SLOWDOWN_MAX
-            and (self.short_p99_warm or 0) <= SHORT_STEPS_MAX
-        )
+    engine: str = "lane"
+    slowdown_limit: float = 1.2
+    p99_by_kind: dict[str, float | None] = {}
+    prefill_ratio: float | None = None
+    resources: dict[str, dict[str, float]] = {}
 
 
 def row_of(report: Mapping[str, Any]) -> Row:
     slowdown, short = report["slowdown"], report["short_steps"]
+    newer = ("engine", "slowdown_limit", "prefill_ratio", "resources")
     return Row(
         point=msgspec.convert({**report, "scenario": report["name"], **report["asked"]}, Point),
         sound=passed(report),
@@ -72,6 +77,8 @@ def row_of(report: Mapping[str, Any]) -> Row:
         short_p99_warm=short["p99_warm"],
         turns_per_hour=round(report["turns_per_hour"] / report["scale"]),
         cache_hit_rate=report["cache_hit_rate"],
+        p99_by_kind={kind: own["p99"] for kind, own in slowdown["by_kind"].items()},
+        **{key: report[key] for key in newer if key in report},
     )
 
 

@@ -2,25 +2,30 @@
 
 import subprocess
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
+from msgspec import structs
 from xxhash import xxh32_hexdigest
 
 from stoker.bench.curves.rows import Point, Row, append_rows, read_rows
 from stoker.bench.peers import NAMES
 from stoker.bench.staging.conductor import Say
-from stoker.errors import StokerError
 from stoker.ledger.leash import leashed
 
 
 class Sweep:
-    """A point that already has a sound row in `results` is not run again."""
+    """A point that already has a sound row in `results` is not run again. `files` has each
+    scenario's file, by the scenario's name."""
 
-    def __init__(self, scenario: str, results: Path, out: Path, jobs: int, say: Say) -> None:
-        self._scenario = scenario
+    def __init__(
+        self, files: Mapping[str, str], results: Path, out: Path, jobs: int, say: Say
+    ) -> None:
+        self.failed = False
+        """Whether a run was invalid, broke a promise, or wrote no report."""
+        self._files = files
         self._results = results
         self._out = out
         self._jobs = jobs
@@ -29,61 +34,46 @@ class Sweep:
         self._known = {row.point: row for row in kept if row.sound}
 
     def run(self, points: Sequence[Point]) -> list[Row]:
+        """A run that writes no report has no row, and does not stop the others."""
         pool = ThreadPoolExecutor(self._jobs)
         try:
-            return list(pool.map(self._row, points))
+            return [row for row in pool.map(self._row, dict.fromkeys(points)) if row]
         finally:
             pool.shutdown(cancel_futures=True)
 
-    def _row(self, point: Point) -> Row:
+    def _row(self, point: Point) -> Row | None:
         if point not in self._known:
-            name = f"{point.policy}-{point.sessions}-{xxh32_hexdigest(msgspec.json.encode(point))}"
+            digest = xxh32_hexdigest(msgspec.json.encode(point))
+            name = f"{point.policy}-{point.sessions}-{digest}"
             folder = self._out / name
             (folder / "report.json").unlink(missing_ok=True)
             done = subprocess.run(
                 leashed(self._command(point, folder)), capture_output=True, text=True
             )
             if not (folder / "report.json").exists():
-                raise StokerError(f"the run {name} failed:\n{done.stderr[-2000:]}")
-            (self._known[point],) = read_rows([folder / "report.json"])
+                self._say(f"the run {name} of {point.scenario} failed:\n{done.stderr[-2000:]}")
+                self.failed = True
+                return None
+            (row,) = read_rows([folder / "report.json"])
+            self._known[point] = structs.replace(row, point=point)
             append_rows(self._results, [self._known[point]])
         row = self._known[point]
+        if not row.sound:
+            self.failed = True
         self._say(
-            f"{label(point):<28} {point.sessions:>7,} sessions, seed {point.seed}: "
-            f"slowdown p99 {row.slowdown_p99}, short steps p99_warm {row.short_p99_warm}"
+            f"{point.scenario} {point.label:<20} {point.sessions:>7,} sessions, seed {point.seed}: "
+            f"slowdown p99 {row.slowdown_p99}, short steps p99 {row.short_p99}"
             + ("" if row.sound else "  INVALID, OR BROKE A PROMISE")
         )
         return row
 
     def _command(self, point: Point, folder: Path) -> list[str]:
         return [
-            *(sys.executable, "-m", "stoker", "bench", self._scenario, f"--out={folder}"),
+            *(sys.executable, "-m", "stoker", "bench", f"--out={folder}"),
             *(f"--{key}={getattr(point, key)}" for key in ("scale", "speed", "seed")),
             f"--{'peer' if point.policy in NAMES else 'policy'}={point.policy}",
             *(f"--set={each}" for each in (*point.sets, f"load.sessions={point.sessions}")),
             *([f"--cap={point.cap}"] if point.cap else []),
             *(["--sim"] if point.mode == "sim" else []),
+            *("--", self._files[point.scenario]),
         ]
-
-
-def label(point: Point) -> str:
-    return point.policy + (f", cap {point.cap:,}" if point.cap else "")
-
-
-def search_capacity(
-    holds: Callable[[Sequence[int]], list[bool]], low: int, high: int, step: int, width: int
-) -> int | None:
-    """The largest of `low`, `low + step` and so on up to `high` that holds, or None.
-
-    `holds` is asked about `width` loads at a time. A load above one that failed does not count.
-    """
-    best, loads = None, list(range(low, high + 1, step))
-    while loads:
-        spaced = (loads[len(loads) * n // (width + 1)] for n in range(1, width + 1))
-        probes = list(dict.fromkeys(spaced))
-        for probe, held in zip(probes, holds(probes), strict=True):
-            loads = [load for load in loads if (load > probe if held else load < probe)]
-            if not held:
-                break
-            best = probe
-    return best

@@ -75,7 +75,7 @@ class Users:
         self._seats = crowd.seats
         self._audits = crowd.audits
         self._speed = kit.setup.speed
-        self._cap = asyncio.Semaphore(crowd.cap) if crowd.cap else contextlib.nullcontext()
+        self._cap = asyncio.Semaphore(crowd.cap) if crowd.cap else None
         self._visits: dict[int, Visit] = {}
         self._loop = asyncio.get_running_loop()
         self._epoch = inf
@@ -107,7 +107,12 @@ class Users:
 
     async def _open_early(self, seat: int) -> None:
         with contextlib.suppress(Refused):
-            self._visits[seat] = await self._service.open(self._plan.session(seat)[0], None, "")
+            await self._open(self._plan.session(seat)[0], None, "")
+
+    async def _open(self, session: Session, first: Turn | None, ticket: str) -> Visit:
+        visit = self._visits[session.number] = await self._service.open(session, first, ticket)
+        self._kit.record_visit(Seen.ADMITTED, step_id(session.number, 0))
+        return visit
 
     def _now_s(self) -> float:
         return (self._loop.time() - self._epoch) * self._speed
@@ -151,7 +156,9 @@ class Users:
         progress.asked += 1
         progress.awaited += awaited
         try:
-            async with self._cap:
+            async with self._cap or contextlib.nullcontext():
+                if self._cap:
+                    self._kit.record_visit(Seen.LET_IN, step)
                 visit = await self._request(session, turn)
                 self._kit.record_visit(Seen.ANSWERED, step, digest(await visit.answer(turn)))
         except StokerError:
@@ -167,8 +174,7 @@ class Users:
         while True:
             try:
                 if visit is None:
-                    visit = await self._service.open(session, turn, ticket)
-                    self._visits[session.number] = visit
+                    visit = await self._open(session, turn, ticket)
                 else:
                     await visit.send(turn)
                 return visit

@@ -1,0 +1,1 @@
+"""Scenarios that nobody tuned to, drawn whole from a seed."""
