@@ -43,5 +43,5 @@ The API passes values on as bytes, but must refuse one that nests past 64 levels
 | **Strip to brackets, and peel off `[]` 64 times** | 6 | 37 | 38 | 1,121 |
 
 The expression has the best worst case, but is one call that holds the interpreter throughout. Peeling is
-quickest on real values, and is many short calls, so on a thread it lets the loop run between them. A
-property test holds it to a parser's answer.
+quickest on real values, and is many short calls, so on a thread it lets the loop run between them. That
+proved too little, and large values now go to [a worker process](noisy-clients.md#parsing). A property test holds it to a parser's answer.
