@@ -79,6 +79,7 @@ A thread fails because each call into C holds the interpreter's lock, and the lo
 A worker costs about 25 MB and a start of 0.1 to 0.3 s, so it is kept for ten minutes.
 
 Finding repeated keys is new work. A scan that builds no value takes 0.9 s for 8 MB of rows, so it is the fallback. Most values are parsed, written again and compared by their count of colons, which takes 0.3 s.
+Large values pay for this. In `python benchmarks/interfaces.py values`, at a load average of 60 and with the workers' starts included, sending and reading 1 MB of small objects went from 146 to 326 ms, and 8 MB from 1,140 to 1,731 ms.
 
 We had guessed that a copy of 16 MB was too cheap to matter. On this machine it took up to 70 ms, because the memory was fresh. So bodies are joined on a thread,
 and replies are written from the session's own bytes. A message between hosts is still copied whole, so a tenant has one huge message in flight to each host, and rests between them.
