@@ -117,7 +117,7 @@ class Host:
     def ready(self) -> bool:
         ownership = self._ownership
         owned = all(head.owner in ownership.hosts for head in ownership.heads)
-        return ownership.confirmed and owned and not ownership.cut_off
+        return ownership.confirmed and owned and not ownership.cut_off and self._rt.executor.ready
 
     @property
     def work(self) -> int:
