@@ -56,8 +56,11 @@ interrupts steps as the loop does, so nothing there waits behind seconds of comp
 A lazily filled cache looks heavy, and an interrupted fill is never kept, so every run would be interrupted in the light worker too. Each agent's first long step there gets 0.5 s.
 An agent that fills a global piece by piece can leave it half full. Changing globals was already against the rules.
 
-Workers belong to a tenant while there is room for them. The kernel then shares the time, even during a call that nothing interrupts. They are started afresh and not forked, since a host is large and has
-threads. The price is that they read the app from disk: if its version is gone, the session parks and says so.
+Workers belong to a tenant while there is room for them. The kernel then shares the time, even during a call that nothing interrupts.
+
+**Starting each worker afresh was a mistake.** It cost nothing until an agent was heavy, but it read the app from disk, perhaps days after its host had. With a constant edited meanwhile, two like sessions on
+one host gave different answers. Workers are now forked from a process that loads the app when the host starts, which costs each host one idle process. Forking the host itself would copy a
+large heap, its sockets and its threads' locks. If that process dies, its successor reads the disk again, and sessions whose version has gone park and say so.
 
 ## The core must not notice
 
