@@ -47,8 +47,8 @@ had used least in all its life would starve old sessions under load.
 | A value is over 2 MiB | a light worker |
 | Other runs of that agent and tenant have stalled the loop for over 2% of the time | a light worker |
 
-The watchdog charges CPU time and sleep, so a starved machine moves nothing by the first rule. The second reads the wall clock, which is cheap and sees short sleeps. It
-counts at most 15 ms for a step, so it takes five slow steps close together. A collection runs outside steps, and an import is excused.
+The watchdog charges CPU time and sleep, so a starved machine moves nothing by the first rule. The second reads the wall clock, which is cheap and sees short sleeps. I thought that five slow steps close together would be proof enough, but beside six
+spinning processes on one core it moved 7 of 148 runs with steps of 0.3 ms. Now, after a run's first slow step, one that was preempted counts only its CPU time. A collection runs outside steps, and an import is excused.
 
 The last rule is for crowds, which would otherwise stall the loop once each. It also moves innocent runs, which is why there are two kinds of worker: a light one
 interrupts steps as the loop does, so nothing there waits behind seconds of computation. Marking an agent heavy for good was rejected, since one odd session would move all the others.
@@ -76,6 +76,8 @@ decoding, its memory of lines that block, and its verdicts on long calls. A crow
 ## What still stalls a host
 
 One call into C that ignores signals holds the loop until it returns. `sum(range(10**8))` stalled a neighbour for 2.8 s and cost the host its shards. That agent then starts in workers for an hour on that host.
+Trying each agent's first runs in a worker would catch an agent that always makes such a call, but not one whose input decides. It would also put most of a developer's runs out of a debugger's reach. It was not built.
+
 If the call never returns, or crashes the process, each host would be lost in turn, and again after every restart. So the kernel ends a host whose slice has used 15 s of CPU,
 and a host that finds the stack of such a death runs all agents in workers for two minutes, where the cause parks. Naming the running agent in a mapped file would be more exact. It was not built, because
 a write to such a page can wait for the disk, and a host killed from outside would blame an innocent agent.

@@ -2,18 +2,20 @@
 
 import asyncio
 import gc
+import itertools
 import os
 import signal
 import subprocess
 import sys
 from random import Random
+from types import SimpleNamespace
 
 import msgspec
 import psutil
 import pytest
 
 from stoker.errors import BadRequest
-from stoker.host.execution import budget, pool
+from stoker.host.execution import budget, playback, pool
 from stoker.host.execution.executor import WorkerSpec
 from stoker.host.execution.interface import AgentParked
 from stoker.protocol.outcomes import Failure, Status
@@ -63,7 +65,14 @@ async def test_a_step_that_holds_the_loop_goes_on_in_a_worker(core, how):
 
 @pytest.mark.parametrize("asleep", [False, True])
 async def test_a_run_of_steps_that_each_fit_the_budget_moves_too(core, asleep):
-    assert await result_of(core, "thinker", step_s=0.008, steps=30, asleep=asleep) is False
+    assert await result_of(core, "thinker", step_s=0.008, steps=60, asleep=asleep) is False
+
+
+async def test_steps_that_only_waited_for_a_core_move_nothing(core, monkeypatch):
+    ticks = itertools.count()
+    monkeypatch.setattr(playback, "perf_counter", lambda: next(ticks) * 0.02)
+    monkeypatch.setattr(playback, "getrusage", lambda _: SimpleNamespace(ru_nivcsw=next(ticks)))
+    assert await result_of(core, "thinker", step_s=0, steps=60) is True
 
 
 async def test_ordinary_agents_stay_and_start_no_worker_even_after_a_slow_import(

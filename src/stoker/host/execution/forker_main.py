@@ -10,7 +10,8 @@ import socket
 import sys
 import traceback
 from contextlib import suppress
-from typing import NoReturn
+from io import TextIOWrapper
+from typing import NoReturn, cast
 
 from stoker.errors import StokerError
 from stoker.host.execution import wire
@@ -52,6 +53,7 @@ def _work(forker: int, fds: list[int], place: Place, apps: Apps) -> NoReturn:
 
 def main(control_fd: int, node: str, specs: list[str], import_path: list[str]) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # A terminal sends it to the host too.
+    cast(TextIOWrapper, sys.stdout).reconfigure(line_buffering=True)  # Workers never flush.
     sys.path[:] = import_path
     logs.configure(node)
     control, forker = socket.socket(fileno=control_fd), os.getpid()

@@ -1,7 +1,8 @@
 """Takes one run through its journal in this process, one event at a time."""
 
 from collections.abc import Callable, Sequence
-from time import perf_counter
+from resource import RUSAGE_SELF, getrusage
+from time import perf_counter, thread_time
 
 from msgspec.structs import replace
 
@@ -28,6 +29,7 @@ class Playback:
 
     __slots__ = (
         "_budget", "_debt_from", "_debt_s", "_emit", "_handed", "_move", "_program", "_stretch",
+        "_usage",
         "calls_made", "events", "fed", "halted", "journal", "queue", "replay_count", "replaying",
         "run", "task",
     )  # fmt: skip
@@ -51,6 +53,8 @@ class Playback:
         self._handed = 0
         """How many calls of a large fan-out have gone out in earlier pieces."""
         self._debt_s, self._debt_from = 0.0, 0
+        self._usage = 0, 0.0
+        """While in debt: the process's preemptions and this thread's CPU time before the step."""
 
     def advance(self) -> bool:
         """Make one event. True if its fan-out, or the journal of the order to start, has more."""
@@ -110,8 +114,11 @@ class Playback:
             self._emit(AgentParked(self.task, reason.with_traceback(None)))
 
     def _charge(self, budget: Budget, took_s: float) -> None:
-        # One slow step may be the machine's doing, so it takes several to reach the limit.
-        self._debt_s = self._debt_now_s() + min(took_s, WARY_STEP_S) - FREE_STEP_S
+        # A first slow step may be the machine's doing. Those after it are measured more closely.
+        preemptions, cpu_s = self._usage
+        if self._debt_s and getrusage(RUSAGE_SELF).ru_nivcsw != preemptions:
+            took_s = thread_time() - cpu_s
+        self._debt_s = max(self._debt_now_s() + min(took_s, WARY_STEP_S) - FREE_STEP_S, 0.0)
         self._debt_from = self.fed + 1
         if stall_s := WATCHDOG.charged_s:
             budget.charge(self.task.start.tenant, self.task.start.name, stall_s)
@@ -121,7 +128,9 @@ class Playback:
 
     def _leave_before(self, budget: Budget, value: bytes) -> bool:
         start, debt_s = self.task.start, self._debt_now_s()
-        if not debt_s:
+        if debt_s:
+            self._usage = getrusage(RUSAGE_SELF).ru_nivcsw, thread_time()
+        else:
             self._debt_s = 0.0
         heavy = debt_s > DEBT_S_MAX
         place = Place.HEAVY_WORKER if heavy else budget.place_for(start.tenant, start.name, value)
