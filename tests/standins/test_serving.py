@@ -10,8 +10,10 @@ import aiohttp
 import msgspec
 import pytest
 import zstandard
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
+from stoker import sim
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
 from stoker.engines import open_engine
@@ -20,17 +22,21 @@ from stoker.standins import generation
 from stoker.standins.engine import StandinEngine
 from stoker.standins.samples import sample_json
 from stoker.standins.server import Fleet, Served, serving
+from stoker.standins.sharing import sharing
 from stoker.standins.spec import ModelSpec
 from stoker.standins.text import Conversation, instruction, text
+from stoker.standins.tiers import HostTier
 
 SPEC = ModelSpec(cache_tokens=1600, block_tokens=16, time_factor=1e-4)
+BATCHED = replace(SPEC, engine="batched", step_tokens=100)
 
 
 @asynccontextmanager
 async def opened(face, spec=SPEC):
     records = []
     async with serving(Fleet([Served("m", spec=spec)]), records.append) as urls:
-        config = InstanceConfig(name="m", pool="p", engine="standin", url=urls["m"])
+        adapter = "standin" if spec.engine == "lane" else "vllm"
+        config = InstanceConfig(name="m", pool="p", engine=adapter, url=urls["m"])
         if face == "http":
             engine = open_engine(config)
         else:
@@ -63,6 +69,11 @@ def face(request):
     return request.param
 
 
+@pytest.fixture(params=[SPEC, BATCHED], ids=["lane", "batched"])
+def spec(request):
+    return request.param
+
+
 def test_text_has_its_size_and_compresses_at_most_three_to_one():
     assert [len(text(1, n, 3)) for n in (0, 1, 3_000_000)] == [0, 3, 9_000_000]
     assert text(1, 9) == text(1, 90)[:36] != text(2, 9)
@@ -70,7 +81,7 @@ def test_text_has_its_size_and_compresses_at_most_three_to_one():
     assert len(sample) < 3 * min(len(zlib.compress(sample)), len(zstandard.compress(sample, 12)))
 
 
-async def test_answers_hold_warm_cold_and_under_eviction(face):
+async def test_answers_hold_warm_cold_and_under_eviction(face, spec):
     async def last_hit_rate(chats):
         for turn in range(8):
             for chat in chats:
@@ -79,23 +90,23 @@ async def test_answers_hold_warm_cold_and_under_eviction(face):
                 assert result.timing.prompt_tokens == chat.reference.tokens - 10
         return result.timing.cached_tokens / result.timing.prompt_tokens
 
-    async with opened(face) as engine:
+    async with opened(face, spec) as engine:
         assert await last_hit_rate([Chat(engine, "alone")]) > 0.8
         assert await last_hit_rate([Chat(engine, f"c{n}") for n in range(10)]) < 0.2
 
 
-async def test_a_wrongly_reused_block_makes_a_wrong_answer(monkeypatch):
+async def test_a_wrongly_reused_block_makes_a_wrong_answer(monkeypatch, spec):
     def by_position(names, rest, salt, size):
         for _ in range(len(rest) // size):
             names.append(xxh3_64_intdigest(bytes(len(names))))
 
     monkeypatch.setattr(generation, "name_blocks", by_position)
-    async with opened("http") as engine:
+    async with opened("http", spec) as engine:
         assert [(await Chat(engine, n).ask(text(n, 99)))[1] for n in "ab"] == [True, False]
 
 
-async def test_a_stream_adds_up_to_the_reply(face):
-    async with opened(face) as engine:
+async def test_a_stream_adds_up_to_the_reply(face, spec):
+    async with opened(face, spec) as engine:
         pieces = []
         result, right = await Chat(engine, "a").ask("hello", 50, on_text=pieces.append)
         assert right
@@ -103,8 +114,8 @@ async def test_a_stream_adds_up_to_the_reply(face):
         assert result.timing.output_tokens == 50
 
 
-async def test_salts_keep_caches_apart(face):
-    async with opened(face) as engine:
+async def test_salts_keep_caches_apart(face, spec):
+    async with opened(face, spec) as engine:
         results = [await Chat(engine, "a").ask(text(1, 64), cache_salt=s) for s in "xyx"]
         assert [(r.timing.cached_tokens, right) for r, right in results] == [
             (0, True),
@@ -135,16 +146,16 @@ async def test_records_tell_service_from_warming(face):
 
 
 @pytest.mark.parametrize("on_text", [None, lambda _: None])
-async def test_an_abandoned_request_is_aborted(face, on_text, until):
-    async with opened(face, ModelSpec(decode_ms_per_token=1e6)) as engine:
+async def test_an_abandoned_request_is_aborted(face, on_text, until, spec):
+    async with opened(face, replace(spec, time_factor=1e5)) as engine:
         asking = asyncio.create_task(Chat(engine, "a").ask("hello", on_text=on_text))
         await until(lambda: engine.records)
         asking.cancel()
         await until(lambda: engine.records[-1].event == "aborted")
 
 
-async def test_too_long_a_context_is_refused(face):
-    async with opened(face) as engine:
+async def test_too_long_a_context_is_refused(face, spec):
+    async with opened(face, spec) as engine:
         result, _ = await Chat(engine, "a").ask(text(1, 1600))
         assert msgspec.json.decode(result.value)["kind"] == "ContextTooLong"
 
@@ -161,6 +172,78 @@ async def test_the_pages_that_routers_read():
         assert (await http.post("/v1/chat/completions", json=broken)).status == 500
         await http.post("/reset_prefix_cache")
         assert (await Chat(engine, "a").ask(text(1, 64)))[0].timing.cached_tokens == 0
+
+
+async def test_a_batched_server_looks_like_stock_vllm():
+    spec = replace(BATCHED, host_cache_tokens=3200)
+    async with opened("http", spec) as engine, aiohttp.ClientSession(engine.url) as http:
+        described = await engine.describe()
+        assert (described.cache_tokens, described.block_tokens, described.hints) == (
+            1600,
+            16,
+            False,
+        )
+        assert (await http.post("/ranks", json={})).status == 404
+        assert "retention" not in await (await http.get("/v1/models")).text()
+        assert 'cpu_kv_cache_size_tokens="3200"' in await (await http.get("/metrics")).text()
+
+
+async def test_replies_are_computed_through_the_host_tier(face):
+    async with opened(face, replace(BATCHED, host_cache_tokens=16_000)) as engine:
+        chat = Chat(engine, "a")
+        await chat.ask(text("a", 800))
+        await Chat(engine, "b").ask(text("b", 1585))
+        result, right = await chat.ask("on")
+        assert right and result.timing.cached_tokens == 800
+        assert engine.records[-1].loaded_tokens == 800
+
+
+async def test_a_wrong_block_in_the_host_tier_makes_a_wrong_answer(monkeypatch):
+    read = HostTier.read
+    monkeypatch.setattr(HostTier, "read", lambda *given: [state ^ 1 for state in read(*given)])
+    async with opened("inline", replace(BATCHED, host_cache_tokens=16_000)) as engine:
+        asks = [("a", 800), ("b", 1570), ("a", 800)]
+        answers = [await Chat(engine, name).ask(text(name, size)) for name, size in asks]
+        assert [right for _, right in answers] == [True, True, False]
+
+
+@pytest.mark.parametrize("host_tokens", [0, 4000])
+def test_answers_and_streams_hold_under_preemption(host_tokens):
+    async def talk(chat):
+        for turn in range(3):
+            times = []
+            content = text(turn and f"{chat.name}{turn}", 50)
+            _, right = await chat.ask(content, 200, on_text=lambda _, t=times: t.append(now()))
+            assert right and len(set(times)) == 20
+
+    async def main():
+        spec = replace(BATCHED, host_cache_tokens=host_tokens, time_factor=1)
+        config, records = InstanceConfig(name="m", pool="p"), []
+        engine = StandinEngine(config, spec, now, records.append)
+        await asyncio.gather(*(talk(Chat(engine, f"c{n}")) for n in range(8)))
+        return records
+
+    def now():
+        return asyncio.get_running_loop().time()
+
+    records = sim.run(main())
+    assert [record.event for record in records].count("started") == 24
+    assert any(record.paused_s > 0.1 for record in records)
+    again = [r.prefilled_tokens + r.loaded_tokens - r.prompt_tokens for r in records]
+    assert max(again) > 0, "some request computed or loaded its own reply again"
+
+
+async def test_processes_share_a_tier_that_outlives_them():
+    async def cached_tokens(address):
+        async with serving(Fleet([Served("m", spec=BATCHED)], tier=address)) as urls:
+            engine = open_engine(InstanceConfig(name="m", pool="p", engine="vllm", url=urls["m"]))
+            result, right = await Chat(engine, "a").ask(text(1, 64))
+            await engine.close()
+        assert right
+        return result.timing.cached_tokens
+
+    with sharing(HostTier(100)) as address:
+        assert [await cached_tokens(address) for _ in range(2)] == [0, 64]
 
 
 class Node(msgspec.Struct):
