@@ -91,7 +91,8 @@ def test_answers_hold_through_the_host_tier_and_faults(tmp_path, policy):
 
 @pytest.mark.parametrize("write", [write_tiny, write_batched])
 def test_pooled_prefills_only_what_is_new_even_after_a_kill(tmp_path, write):
-    sets = "models.cache_tokens=3200", "faults=[{at_s=5,do='kill',target='model',count=2,for_s=1}]"
+    kill = "faults=[{at_s=15,do='kill',target='model',count=2,for_s=1}]"
+    sets = "models.cache_tokens=3200", "load.turns=1", kill
     path = write(tmp_path)
     report, pooled = play(path, tmp_path / "pooled", *sets, policy="pooled")
     _, blind = play(path, tmp_path / "blind", *sets, policy="blind")
