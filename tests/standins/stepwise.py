@@ -76,6 +76,8 @@ class Stepwise:
         names = job.names[: (job.length - 1) // self.size]
         hit = self.cache.longest_prefix(names, len(names))
         spare = ceil(job.length / self.size) - hit.depth
+        for other in self.loading + [job for job in self.running if not job.decoding]:
+            spare += ceil(other.length / self.size) - other.tip.depth - other.reserved
         if len(self.running) + len(self.loading) == self.spec.slots:
             return False
         if not self.cache.acquire(hit, 0, None, spare):

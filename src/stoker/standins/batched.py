@@ -116,13 +116,16 @@ class BatchedServer(Server):
         return self.spec.step_tokens - len(self._decoding) - sum(map(len, self._chunks.values()))
 
     def _start(self, request: Request, now: float) -> bool:
-        """It starts only if all that it must prefill would fit, but takes blocks chunk by chunk."""
+        """It starts only if its whole prompt would fit beside those that have begun, though it
+        takes blocks chunk by chunk."""
         spec = self.spec
         if self.running + len(self._loading) >= spec.slots:
             return False
         reusable = min((request.length - 1) // spec.block_tokens, len(request.names))
         hit = self.cache.longest_prefix(request.names, reusable)
-        if not self.cache.acquire(hit, 0, None, spare=spec.blocks_in(request.length) - hit.depth):
+        spare = spec.blocks_in(request.length) - hit.depth
+        spare += sum(self._lacks(each, each.length) for each in (*self._loading, *self._prefilling))
+        if not self.cache.acquire(hit, 0, None, spare):
             return False
         loaded = self._admit(request, hit, reusable, now)
         request.computed = hit.depth * spec.block_tokens
@@ -163,7 +166,7 @@ class BatchedServer(Server):
 
     def _grow(self, request: Request, tokens: int, now: float) -> bool:
         """Take blocks for so many tokens. False if the request itself had to be pre-empted."""
-        more = max(0, self.spec.blocks_in(tokens) - request.tip.depth - request.reserved)
+        more = self._lacks(request, tokens)
         while not self.cache.reserve(more):
             victim = max((*self._prefilling, *self._decoding), key=lambda each: each.order)
             self._stop(victim, now)
@@ -175,6 +178,9 @@ class BatchedServer(Server):
                 return False
         request.reserved += more
         return True
+
+    def _lacks(self, request: Request, tokens: int) -> int:
+        return max(0, self.spec.blocks_in(tokens) - request.tip.depth - request.reserved)
 
     def _begin_run(self, now: float, steps: int | None) -> None:
         spec, decoders = self.spec, len(self._decoding)
