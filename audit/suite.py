@@ -36,11 +36,12 @@ def _without(safeguard, profile, *checks):
 JOBS = [
     _probes("expiry"),
     _probes("neighbours"),
+    _probes("other_ways_to_fill"),
     _probes("idle_sessions"),
     _probes("unruly_tools", "retries"),
     _probes("full_tenant", "full_tenant_in_a_storm"),
     _probes("one_wrong_clock", "wrong_clocks"),
-    _probes("expiry_in_a_storm"),
+    _probes("expiry_in_a_storm", "deleting_in_a_storm"),
     _probes("backup_and_restore", "growing_in_a_storm"),
     _probes("quota", "hard_quota"),
     _probes("limits", "access", "refusals_to_start", "streams", "call_limits"),

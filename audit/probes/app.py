@@ -188,6 +188,29 @@ async def hoard(label: str, size: int) -> Any:
 
 
 @app.agent
+async def bulky(seed: str, size: int) -> str:
+    return padded(seed, size)
+
+
+@app.agent
+async def squander(how: str, load: str = "") -> None:
+    """Stores a megabyte after another, for ever."""
+    store, size = Store(), 1 << 20
+    while True:
+        seed = stoker.uuid().hex
+        if how == "events":
+            await stoker.emit(padded(seed, size))
+        elif how == "children":
+            await bulky(seed, size)
+        elif how == "snapshots":
+            await store.write(seed, 0, size)
+        elif how == "restarts":
+            stoker.restart(how, padded(seed, size))
+        else:
+            await asyncio.gather(*(stoker.emit(padded(f"{seed}{n}", 500)) for n in range(2000)))
+
+
+@app.agent
 async def fickle(label: str) -> Any:
     """Strays from its journal while a file is there."""
     strays = (Path(os.environ[FOLDER_VARIABLE]) / f"{label}.stray").exists()

@@ -6,12 +6,16 @@ import itertools
 import os
 import time
 
-from audit.probes.operations import Crowd, carries_on, emptied
+from audit.probes.operations import PAUSE_S_MAX, Crowd, carries_on, emptied
 
 MIB = 1 << 20
 QUOTA = 256 * MIB
 GREEDY = "blue"
 SENDS_MAX = 400
+
+
+def _noise(size):
+    return os.urandom(size // 2).hex()
 
 
 class Glutton:
@@ -44,7 +48,7 @@ class Glutton:
 
     async def _feed(self, id):
         for number in range(SENDS_MAX // len(self.taken)):
-            path, text = f"/v1/sessions/{id}/messages/m{number}", os.urandom(MIB // 2).hex()
+            path, text = f"/v1/sessions/{id}/messages/m{number}", _noise(MIB)
             while not self.refusal:
                 reply = await self.lab.wire.once("PUT", path, GREEDY, text, limit_s=10)
                 if reply.status == 200:
@@ -69,11 +73,17 @@ class Glutton:
         return (await self.call("PUT", self.lab.name(), {"agent": "echo"})).status == 200
 
 
-async def _beside_a_glutton(lab, faults):
+@contextlib.asynccontextmanager
+async def _small_ledger(lab):
     (ledger,) = lab.setting("ledgers")
     async with emptied(lab):
         pass
     async with lab.configured(ledgers=[{**ledger, "quota_bytes": QUOTA}]):
+        yield
+
+
+async def _beside_a_glutton(lab, faults):
+    async with _small_ledger(lab):
         glutton = Glutton(lab)
         await glutton.prepare()
         async with Crowd(lab).talking(6) as crowd:
@@ -108,4 +118,30 @@ async def full_tenant_in_a_storm(lab):
     await _beside_a_glutton(lab, lab.storm(30, "hosts"))
 
 
-PROBES = [full_tenant, full_tenant_in_a_storm]
+async def other_ways_to_fill(lab):
+    """None is a message or a tool's result. Restarts and snapshots leave only garbage."""
+    for how in ("events", "small events", "children", "snapshots", "restarts", "openings"):
+        async with _small_ledger(lab), Crowd(lab).talking(6) as crowd:
+            glutton, since = Glutton(lab), time.time()
+            if how == "openings":
+                body = {"agent": "echo", "args": {}}
+                tries = (
+                    glutton.call("PUT", lab.name(), body | {"args": {"first": _noise(4 * MIB)}})
+                    for _ in range(100)
+                )
+                await asyncio.gather(*tries)
+            else:
+                await asyncio.gather(*(glutton.open("squander", how=how) for _ in range(8)))
+            await asyncio.sleep(25)
+            going, longest_s = await crowd.goes_on(), crowd.longest_turn_s(since)
+            claim = f"{how}: another tenant's longest turn is {longest_s:.1f} s"
+            lab.expect(claim, [going, longest_s < PAUSE_S_MAX], [True, True])
+
+            async def admitted():
+                path = f"/v1/sessions/{lab.name()}"
+                return (await lab.call("PUT", path, {"agent": "echo"})).status == 200
+
+            lab.expect("  it opens a session", await lab.until(admitted, 15), True)
+
+
+PROBES = [full_tenant, full_tenant_in_a_storm, other_ways_to_fill]

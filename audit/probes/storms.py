@@ -98,6 +98,41 @@ async def expiry_in_a_storm(lab):
     lab.expect(claim, [wrong for each in lodgers for wrong in each.wrongs], [])
 
 
+async def deleting_in_a_storm(lab):
+    """A repeat of a `DELETE` can land late, so no id is used again until the blackout."""
+    ids, returned = [], []
+
+    async def is_gone(id):
+        return (await lab.wire.insist("GET", f"/v1/sessions/{id}/events", "red")).status == 404
+
+    async def use(storm):
+        while not storm.done():
+            id = lab.name()
+            path, body = f"/v1/sessions/{id}", {"agent": "keeper", "args": {"label": f"{id}/old"}}
+            # One try, since a late copy would rightly open the session again.
+            if (await lab.wire.once("PUT", path, "red", body, limit_s=5)).status != 200:
+                await asyncio.sleep(0.2)
+                continue
+            await lab.wire.insist("PUT", f"{path}/messages/m1", "red", "old")
+            await asyncio.sleep(random.choice([0, 0.1, 0.5, 4]))
+            await lab.wire.insist("DELETE", path, "red")
+            ids.append(id)
+            returned.extend([id] * (not await is_gone(id)))
+
+    async with lab.hurried():
+        async with lab.storm(STORM_S / 2, "hosts") as storm:
+            await asyncio.wait_for(asyncio.gather(*(use(storm) for _ in range(16))), 300)
+        await lab.restart()
+        returned += [id for id in ids if not await is_gone(id)]
+        lab.expect(f"{len(ids)} deleted sessions stay deleted", returned, [])
+        lives = set()
+        for id in random.sample(ids, min(len(ids), 30)):
+            await lab.open("keeper", id, label=f"{id}/new")
+            await lab.send(id, "new", "m1")
+            lives |= {(each["message"], len(each["lines"])) for each in await lab.events(id, 1)}
+        lab.expect("  and their ids start afresh", lives, {("new", 1)})
+
+
 async def backups_in_a_storm(lab):
     """A backup may fail. One that succeeds has all that was seen before it began."""
     taken, debris = {}, []
@@ -150,4 +185,4 @@ async def growing_in_a_storm(lab):
     lab.expect("and hand every session back", whole, [True] * len(whole))
 
 
-PROBES = [expiry_in_a_storm, backups_in_a_storm, growing_in_a_storm]
+PROBES = [expiry_in_a_storm, deleting_in_a_storm, backups_in_a_storm, growing_in_a_storm]
