@@ -6,7 +6,7 @@ import json
 import random
 import time
 
-from audit.plan import TENANTS
+from audit.plan import TENANTS, UPGRADES
 from audit.record import note, unpadded
 from audit.wire import BROKEN, frames
 
@@ -109,7 +109,8 @@ class Session:
             case 1:
                 await self._open_as(random.choice([self.rival, 7]))
             case 2:
-                method, path, body = random.choice(_TRESPASSES)
+                deletes = self.wire.plan.profile not in UPGRADES  # They lack the route at first.
+                method, path, body = random.choice(_TRESPASSES + [("DELETE", "", None)] * deletes)
                 await self.ask("trespass", method, path, body, tenant=other)
             case 3:
                 await self.page(random.randint(0, self.cursor), random.choice([0, 0.1]))
@@ -156,5 +157,4 @@ _TRESPASSES = [
     ("POST", "/cancel", None),
     ("POST", "/close", None),
     ("POST", "/resume", None),
-    ("DELETE", "", None),
 ]

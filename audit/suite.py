@@ -39,7 +39,7 @@ JOBS = [
     _probes("other_ways_to_fill"),
     _probes("idle_sessions"),
     _probes("unruly_tools", "retries"),
-    _probes("full_tenant", "full_tenant_in_a_storm"),
+    _probes("full_tenant", "full_tenant_in_a_storm", "large_openings"),
     _probes("one_wrong_clock", "wrong_clocks"),
     _probes("expiry_in_a_storm", "deleting_in_a_storm"),
     _probes("backup_and_restore", "growing_in_a_storm"),

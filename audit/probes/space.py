@@ -118,9 +118,11 @@ async def full_tenant_in_a_storm(lab):
     await _beside_a_glutton(lab, lab.storm(30, "hosts"))
 
 
-async def other_ways_to_fill(lab):
+async def other_ways_to_fill(
+    lab, ways=("events", "small events", "children", "snapshots", "restarts")
+):
     """None is a message or a tool's result. Restarts and snapshots leave only garbage."""
-    for how in ("events", "small events", "children", "snapshots", "restarts", "openings"):
+    for how in ways:
         async with _small_ledger(lab), Crowd(lab).talking(6) as crowd:
             glutton, since = Glutton(lab), time.time()
             if how == "openings":
@@ -132,9 +134,17 @@ async def other_ways_to_fill(lab):
                 await asyncio.gather(*tries)
             else:
                 await asyncio.gather(*(glutton.open("squander", how=how) for _ in range(8)))
-            await asyncio.sleep(25)
+            warnings = set()
+            for _ in range(25):
+                overview = await lab.wire.once("GET", "/v1/overview", "operator", limit_s=1)
+                warnings |= {*overview.body["warnings"]} if overview.status == 200 else set()
+                await asyncio.sleep(1)
+            stops = [
+                each for each in warnings if "all sessions are paused" in each or "majority" in each
+            ]
+            lab.expect(f"{how}: nothing stops every tenant", stops, [])
             going, longest_s = await crowd.goes_on(), crowd.longest_turn_s(since)
-            claim = f"{how}: another tenant's longest turn is {longest_s:.1f} s"
+            claim = f"  another tenant's longest turn is {longest_s:.1f} s"
             lab.expect(claim, [going, longest_s < PAUSE_S_MAX], [True, True])
 
             async def admitted():
@@ -144,4 +154,9 @@ async def other_ways_to_fill(lab):
             lab.expect("  it opens a session", await lab.until(admitted, 15), True)
 
 
-PROBES = [full_tenant, full_tenant_in_a_storm, other_ways_to_fill]
+async def large_openings(lab):
+    """More than the whole quota arrives at once, as the arguments of new sessions."""
+    await other_ways_to_fill(lab, ["openings"])
+
+
+PROBES = [full_tenant, full_tenant_in_a_storm, other_ways_to_fill, large_openings]

@@ -9,6 +9,8 @@ from audit.probes.operations import PAUSE_S_MAX, Crowd
 from audit.runs import beside
 
 MIB = 1 << 20
+AGREEMENT_S = 2
+"""The docs take clocks that differ by less than this to agree."""
 
 
 async def retries(lab):
@@ -258,7 +260,7 @@ async def one_wrong_clock(lab):
                 (await lab.status(id)).get("state") for id in (ended, late, nap, idle, asleep)
             ]
             lab.expect("  nothing is closed or deleted", states, ["done"] * 3 + ["waiting"] * 2)
-            rung = [15 <= entry["t"] - since < 35 for entry in lab.noted(label)]
+            rung = [15 - AGREEMENT_S <= entry["t"] - since < 35 for entry in lab.noted(label)]
             lab.expect("  only the timer that is due rings", rung, [True])
 
 

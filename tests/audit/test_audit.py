@@ -6,7 +6,9 @@ from pathlib import Path
 
 import pytest
 
-from audit import checks, network, record, sabotage
+from audit import checks, network, record, sabotage, suite
+from audit.probes import PROBES
+from audit.schedule import PROFILES
 
 ROOT = Path(__file__).parents[2]
 SEED = 76
@@ -36,6 +38,33 @@ def test_each_edit_of_the_product_still_fits(edits, tmp_path):
         text = (source / file).read_text()
         assert new in text
         compile(text, file, "exec")
+
+
+def test_the_suite_names_only_what_exists():
+    jobs = suite.jobs("older")
+    assert len({job.name for job in jobs}) == len(jobs)
+    for job in jobs:
+        command, *words = job.arguments.split()
+        if command == "probe":
+            assert set(words) <= PROBES.keys()
+        else:
+            assert words[words.index("--profile") + 1] in PROFILES
+        assert set(job.must_break) <= {check.__name__ for check in checks.CHECKS}
+
+
+@pytest.mark.parametrize(
+    ("must_break", "code", "output", "passes"),
+    [
+        ((), 0, "all 31 checks hold", True),
+        ((), 1, "  BROKEN a claim: 1, not 2", False),
+        ((), 1, "Traceback", False),
+        (("one_holder",), 1, "BROKEN one_holder: 3", True),
+        (("one_holder",), 1, "BROKEN all_finish: 1", False),
+        (("one_holder",), 0, "all 31 checks hold", False),
+    ],
+)
+def test_a_verdict(must_break, code, output, passes):
+    assert suite.verdict(suite.Job("job", "", must_break), code, output)[0] == passes
 
 
 def forgeries(entries):
