@@ -73,6 +73,20 @@ A test plays 16 random conversations with and without a move, kills workers in s
 In a worker, a long step delays only its own tenant's heavy agents. The limit is now 5 s, which also covers decoding the largest legal value. That made three parts of the watchdog needless: its extensions for
 decoding, its memory of lines that block, and its verdicts on long calls. A crowd of endless loops still costs that tenant's heavy workers 5 s each.
 
+## Results
+
+A replicated cluster ran on four cores of a busy machine, and a second tenant's turns took 94 ms at the median and 111 ms at p99. Beside each of these, no host was deposed. One run each:
+
+| beside | the other tenant's p99, ms |
+|---|---|
+| 16 MB of small lists as an argument, a message or a tool's result | 170, 120, 114 |
+| a catastrophic regular expression, an endless loop or a long sleep | 129, 130, 105 |
+| 9,999 child agents | 201 |
+| 50 sessions with steps of 200 ms | 321 |
+| 200 sessions with steps of 4 ms, or of 10 ms | 274, 365 |
+
+The last misses the aim of 3x. An earlier run of it gave 277.
+
 ## What still stalls a host
 
 One call into C that ignores signals holds the loop until it returns. `sum(range(10**8))` stalled a neighbour for 2.8 s and cost the host its shards. That agent then starts in workers for an hour on that host.
