@@ -9,12 +9,13 @@ from statistics import fmean
 from msgspec import structs
 
 from stoker.bench.analysis.demand import COLUMNS, NEEDED_TOKENS, demands, resources
+from stoker.bench.analysis.summary import FLOOR_MIN_S
 from stoker.bench.planning.distributions import sampler
 from stoker.bench.planning.plan import Plan
 from stoker.bench.planning.scenario import Scenario
 
 SAMPLE_STEPS = 1_000_000
-"""Of each kind. The means are then within about 2%, or 5% for a heavy-tailed trace."""
+"""Of each kind. The means of the bundled scenarios are then within about 2%."""
 
 _THINKS = 20_000
 _SEED = 0
@@ -105,7 +106,7 @@ def describe(scenario: Scenario) -> str:
         f"{turn.demand[NEEDED_TOKENS]:,.0f} tokens prefilled. Its user then thinks for "
         f"{turn.think_s:,.1f} s."
     ]
-    if found.turns_per_s == inf:
+    if turn.floor_s < FLOOR_MIN_S:
         return f"{lines[0]}\nThe work takes no time, so there is no roofline."
     lines += [
         f"  {name}: enough for {3600 * limit:,.0f} turns an hour"

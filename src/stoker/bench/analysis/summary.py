@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Mapping
 from typing import Any
 
-_FLOOR_MIN_S = 0.001
+FLOOR_MIN_S = 0.001
 _WASTE_MIN = 0.05
 _RATIOS = ("slowdown", "short steps", " ")
 
@@ -24,7 +24,7 @@ def _row(figures: Mapping[str, Any], *keys: str) -> str:
 
 def _has_floor(report: Mapping[str, Any]) -> bool:
     """A slowdown means nothing for turns whose work takes no time."""
-    return (report["floor_s"]["p50"] or 0) >= _FLOOR_MIN_S
+    return (report["floor_s"]["p50"] or 0) >= FLOOR_MIN_S
 
 
 def _verdict(report: Mapping[str, Any]) -> Iterator[str]:

@@ -85,19 +85,24 @@ def steps_at_most(run: Table, limit: Roofline) -> float:
     return length_s * limit.turns_per_s * (limit.turn.steps + TURN_STEPS)
 
 
-def _attempt(dice: Dice, seed: int) -> tuple[Table, Roofline] | None:
+def shape(dice: Dice, seed: int) -> Table:
+    """A scenario whose sizes, length and load are still to be fitted to its work."""
     kinds, load = ranges.kinds(dice / "kinds"), ranges.load(dice / "load")
     longest = max(ranges.longest_chat(kind, load["turns"]["max"]) for kind in kinds)
-    document: Table = {
+    return {
         "name": f"draw-{seed}",
         "seed": seed,
         "run": {"warmup_s": 0, "measure_s": 1, "drain_s": 0},
-        "models": (models := ranges.models(dice / "models", longest)),
+        "models": ranges.models(dice / "models", longest),
         "sandboxes": ranges.sandboxes(dice / "sandboxes"),
         "load": load,
         "kinds": kinds,
     }
-    turn = mean_turn(_scenario(document), _SAMPLE_STEPS)
+
+
+def _attempt(dice: Dice, seed: int) -> tuple[Table, Roofline] | None:
+    document = shape(dice, seed)
+    models, turn = document["models"], mean_turn(_scenario(document), _SAMPLE_STEPS)
     for servers in range(models["instances"], SERVERS_LEAST - 1, -1):
         sized = document | {"models": models | {"instances": servers}}
         sized["sandboxes"] = _sandboxes(sized, turn, dice.log_uniform("tool_pressure", 0.35, 1.3))
