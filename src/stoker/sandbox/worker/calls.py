@@ -152,7 +152,7 @@ class _Worker:
         stateless_and_shared = self._of_calls.pop(number, None) and not self._only
         if stateless_and_shared and not scope.stopping:
             scope.keeps_children = False
-            if scope.work or scope.spawned or scope.timed or scope.forked:
+            if scope.work or scope.spawned or scope.timers or scope.forked:
                 self._lingering[0][number] = scope
                 UNOWNED.children += scope.children
                 scope.children = []

@@ -39,12 +39,13 @@ class PacedLoop(asyncio.SelectorEventLoop):
         *args: *Args,
         context: Context | None = None,
     ) -> asyncio.TimerHandle:
-        if scope := CURRENT.get():
-            scope.note_timer(asyncio.current_task(self) if callback is _END_SLEEP else None)
         if self.calls >= CROWD and (ahead_s := when - self.time()) >= self._beat.long_s:
             # A little short of the batch, so that its timers keep their order.
             when += 0.99 * self._beat.wait_s(time.time() + ahead_s)
-        return super().call_at(when, callback, *args, context=context)
+        timer = super().call_at(when, callback, *args, context=context)
+        if scope := (CURRENT.get() if context is None else context.get(CURRENT)):
+            scope.note_timer(timer, asyncio.current_task(self) if callback is _END_SLEEP else None)
+        return timer
 
     async def subprocess_exec(self, *args: Any, **options: Any) -> Any:
         await self._turn_to_start()

@@ -110,8 +110,8 @@ def _is_accounted_for(thread: threading.Thread) -> bool:
 
 
 def _timers(scope: Scope) -> list[asyncio.Handle]:
-    loop: Any = asyncio.get_running_loop()
-    return [timer for timer in loop._scheduled if _is_of(scope, timer)] if scope.timed else []
+    timers: list[Any] = [each() for each in scope.timers]
+    return [timer for timer in timers if timer and timer._scheduled and not timer.cancelled()]
 
 
 def _is_of(scope: Scope, handle: Any) -> bool:

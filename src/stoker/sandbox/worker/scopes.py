@@ -10,6 +10,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import Context, ContextVar
 from functools import partial
 from typing import Any, TypeVar
+from weakref import ref
 
 from msgspec import Struct
 
@@ -39,8 +40,8 @@ class Scope(Struct, eq=False):
     """It made a process that only the worker's death will end."""
     threaded: bool = False
     """It started a thread through `_thread`, which Python lists nowhere until it runs."""
-    timed: bool = False
-    """It has set a timer, other than by sleeping."""
+    timers: list[ref[asyncio.TimerHandle]] = []
+    """Other than its sleeps. Weak, since a timer's context leads back here."""
     stopping: bool = False
     cancellable: bool = False
     """True while the tool's own code runs."""
@@ -51,10 +52,12 @@ class Scope(Struct, eq=False):
         self.work[work] = None
         work.add_done_callback(self.work.pop)
 
-    def note_timer(self, sleeper: asyncio.Task[Any] | None) -> None:
+    def note_timer(self, timer: asyncio.TimerHandle, sleeper: asyncio.Task[Any] | None) -> None:
         """A sleep ends with its task. That is new to us if it was made as `Task(...)`."""
         if sleeper is None:
-            self.timed = True
+            if len(self.timers).bit_count() == 1:  # Each time that it has doubled.
+                self.timers = [each for each in self.timers if each()]
+            self.timers.append(ref(timer))
         elif sleeper is not self.task and sleeper not in self.work:
             self.track(sleeper)
 
