@@ -52,8 +52,16 @@ still pointed into the chat of the run before.
 ## Bounding a session
 
 A fan-out of 20 x 9,999 put 200,000 steps into the host's table, the policy, the sandboxes' queues and every `Sync`. Slicing the submission would only have delayed that.
-A session now has at most its pool's slots plus 128 steps in flight. It could never run more, so it loses nothing, and the rest wait as bare calls that no other node knows of.
+A session now has at most its pool's slots plus 32 steps in flight. It could never run more, so it loses nothing, and the rest wait as bare calls that no other node knows of.
 A fixed window was the alternative: 1,024 would be too many on 16 slots and too few on 10,000.
+
+My first margin was 128, to be sure that no slot idles while results commit. On 16 slots that is a queue eight deep, which the door reads as overload. One run each, beside 20 x 9,999 calls on four busy cores,
+where a neighbour's turn usually has a p99 of 110 ms:
+
+| margin | the neighbours' p99, ms | their new sessions refused | the fan-out's steps a second |
+|---|---|---|---|
+| 128 | 284 to 331 | 23 of 42 | 3,100 to 3,570 |
+| **32** | 224 to 260 | 0 of 47 | 2,790 to 3,310 |
 
 The same holds for bytes. Past 1 MiB of uncommitted records a session's results and events wait in the core, where `close` can throw them away.
 

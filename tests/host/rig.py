@@ -160,6 +160,12 @@ def make_app(runs, version="1", previous=()):
         await asyncio.sleep(3000)
 
     @app.agent
+    async def whirl(as_child: bool = False) -> None:
+        if as_child:
+            await whirl()
+        stoker.restart()
+
+    @app.agent
     async def blocker() -> str:
         await work("before")
         if not runs["fixed"]:

@@ -92,3 +92,11 @@ async def test_a_timer_is_not_lost_to_a_fold_in_the_middle_of_a_replay(c, endles
     await asyncio.sleep(900)
     status = await session.status()
     assert status.updated_at - status.created_at == pytest.approx(1000, abs=5)
+
+
+@pytest.mark.parametrize("as_child", [False, True])
+@simulated()
+async def test_an_agent_that_restarts_without_ever_waiting_can_be_cancelled(c, as_child):
+    session = await c.user.open("whirl", {"as_child": as_child})
+    await session.cancel()
+    await reach_state(session, "cancelled", within_s=2)

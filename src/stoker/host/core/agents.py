@@ -204,6 +204,9 @@ class Agents:
         agent.ending = True
         session, proposals = agent.session, self._proposals
         at = proposals.wall(session)
+        if ended.status is Status.RESTARTED and agent.cancelled:
+            # If it never waits between restarts, it would never get to hear of the cancellation.
+            ended = Ended(Status.CANCELLED, b"null", ended.next_index)
         if ended.status is Status.RESTARTED:
             record = Restarted(agent.start.agent, ended.value, ended.next_index, at)
             proposals.propose(session, record)

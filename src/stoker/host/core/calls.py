@@ -16,7 +16,7 @@ from stoker.host.storage.records import Delivered, Emitted
 from stoker.protocol.outcomes import Status
 from stoker.workflow.calls import Kind
 
-STEPS_BEYOND_SLOTS = 128
+STEPS_BEYOND_SLOTS = 32
 """So many more than its pool has slots, so that no slot idles while results are committed."""
 PAUSED = ""
 """In `Tree.held`, the calls of a tenant that is paused."""
