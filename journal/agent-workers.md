@@ -54,7 +54,9 @@ The last rule is for crowds, which would otherwise stall the loop once each. It 
 interrupts steps as the loop does, so nothing there waits behind seconds of computation. Marking an agent heavy for good was rejected, since one odd session would move all the others.
 
 A lazily filled cache looks heavy, and an interrupted fill is never kept, so every run would be interrupted in the light worker too. Each agent's first long step there gets 0.5 s.
-An agent that fills a global piece by piece can leave it half full. Changing globals was already against the rules.
+A step that was cut off while it filled a global table left it half full, and later sessions on that host gave wrong answers. I had meant to forbid that in the docs, but libraries do it too.
+Giving every function's first long step 0.5 s would stall neighbours for each heavy agent. So a step gets that long, once for each function, only if a function on its stack
+assigns a global, or names a global, a closure's variable or a `self` that can change. This reads the code and proves nothing: a table that arrives only as a call's result is missed.
 
 Workers belong to a tenant while there is room for them. The kernel then shares the time, even during a call that nothing interrupts.
 

@@ -116,6 +116,18 @@ async def thinker(step_s: float, steps: int, asleep: bool = False) -> bool:
     return on_loop()
 
 
+TABLE = {}
+
+
+@app.agent
+async def filler() -> int:
+    if not TABLE:
+        for number in range(100):
+            burn(0.0015)
+            TABLE[number] = number
+    return len(TABLE)
+
+
 @cache
 def vocabulary():
     burn(0.15)

@@ -107,6 +107,10 @@ async def test_runs_that_only_seemed_heavy_do_not_wait_behind_heavy_ones(core, m
     assert {places[pid] for pid in later} == {budget.Place.LIGHT_WORKER}
 
 
+async def test_a_table_that_is_filled_on_first_use_is_not_left_half_full(core):
+    assert [await result_of(core, "filler") for _ in range(3)] == [100] * 3
+
+
 async def test_a_run_known_to_be_heavy_is_not_tried_on_the_loop_again(core, monkeypatch):
     journal = await core.play(first := core.start("fan", uid="u", count=3))
     core.stop(first)

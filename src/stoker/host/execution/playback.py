@@ -120,7 +120,7 @@ class Playback:
             took_s = thread_time() - cpu_s
         self._debt_s = max(self._debt_now_s() + min(took_s, WARY_STEP_S) - FREE_STEP_S, 0.0)
         self._debt_from = self.fed + 1
-        if stall_s := WATCHDOG.charged_s:
+        if (stall_s := WATCHDOG.charged_s) and not WATCHDOG.filled:
             budget.charge(self.task.start.tenant, self.task.start.name, stall_s)
 
     def _debt_now_s(self) -> float:

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import asyncio
 import atexit
+import dis
 import inspect
 import os
 import signal
@@ -17,7 +18,7 @@ import threading
 import time
 import traceback
 from itertools import takewhile
-from types import FrameType
+from types import CodeType, FrameType, ModuleType
 from typing import Any, Protocol
 
 import psutil
@@ -26,6 +27,10 @@ from stoker.workflow.encoding import models, values
 from stoker.workflow.replay import reach
 
 BLOCKING_S_MAX = 5
+FILL_S_MAX = 0.5
+"""Whatever `budget_s` is, code that may be filling a shared table gets this long, once. Cut off,
+it would leave the table half full for every later run in this process."""
+_FILL_NOTHING = ("stoker", "asyncio", "_weakrefset")
 _EXCUSED = ("importlib._bootstrap", "bdb")
 """An import must not be left half done, and a debugger waits for a person."""
 _CPU_TICK_S = 0.005
@@ -70,6 +75,23 @@ def _changes_nothing(frame: FrameType) -> bool:
     return any(frame.f_globals is vars(module) for module in (values, models, reach))
 
 
+def _can_change(value: object) -> bool:
+    if isinstance(value, ModuleType):
+        return value.__name__.partition(".")[0] not in {"stoker", *sys.stdlib_module_names}
+    fixed = isinstance(value, str | bytes | int | float | frozenset | None)
+    return not (fixed or inspect.isroutine(value) or type(value).__module__.startswith("stoker."))
+
+
+def _may_change_shared_state(frame: FrameType) -> bool:
+    code = frame.f_code
+    if str(frame.f_globals.get("__name__")).partition(".")[0] in _FILL_NOTHING:
+        return False
+    if dis.opmap["STORE_GLOBAL"] in code.co_code[::2]:
+        return True
+    given = map(frame.f_locals.get, ("self", "cls", *code.co_freevars))
+    return any(map(_can_change, [*given, *map(frame.f_globals.get, code.co_names)]))
+
+
 def _raise_blocked(frame: FrameType, event: str, argument: Any) -> Any:
     if event == "line":
         raise Blocked
@@ -89,6 +111,8 @@ class Watchdog:
         self._asleep_step = -1
         self._charged_step = -1
         self._charged_s = 0.0
+        self._filling_step = -1
+        self._fillers: set[CodeType] = set()
 
     def start(self) -> None:
         if self._started or threading.current_thread() is not threading.main_thread():
@@ -107,6 +131,11 @@ class Watchdog:
     def charged_s(self) -> float:
         """What the latest step is known to have used, which leaves out its first tick."""
         return self._charged_s if self._charged_step == self.steps else 0.0
+
+    @property
+    def filled(self) -> bool:
+        """The latest step was given longer, which says nothing of the steps to come."""
+        return self._filling_step == self.steps and self._charged_s < FILL_S_MAX
 
     def _look_for_sleep(self) -> None:
         process, main = psutil.Process(), threading.main_thread().ident or 0
@@ -137,12 +166,21 @@ class Watchdog:
         if frame is not None and self._charged_s >= (self.budget_s or BLOCKING_S_MAX):
             self._interrupt(self.watched, [caller for caller, _ in traceback.walk_stack(frame)])
 
+    def _may_be_filling(self, stack: list[FrameType]) -> bool:
+        untried = [f for f in stack if f.f_code not in self._fillers]
+        if fillers := {frame.f_code for frame in untried if _may_change_shared_state(frame)}:
+            self._fillers |= fillers
+            self._filling_step = self.steps
+        return self._filling_step == self.steps
+
     def _interrupt(self, watched: Watched, stack: list[FrameType]) -> None:
         stack = _until(stack, "enter")
         if any(caller.f_globals.get("__name__") in _EXCUSED for caller in stack):
             self._charged_s = 0.0
             return
         caught_before = watched.blocked_at is not None
+        if not caught_before and self._charged_s < FILL_S_MAX and self._may_be_filling(stack):
+            return
         watched.blocked_at = watched.blocked_at or _place(_until(stack, "run_ready"))
         watched.replaying = True  # Nothing that follows has any effect, so nothing is logged.
         # The runtime's own code is left to stop at the loop's next callback. Only reading and
