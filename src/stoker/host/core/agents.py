@@ -197,7 +197,7 @@ class Agents:
         for future in futures:
             future.ready_s = self._state.now
         tree.todo.extend(futures)
-        if agent.caller is None and tree.waking:
+        if agent.caller is None:
             self._outbox.append(Notify(session.shard.number, session.id))
 
     def _end(self, agent: Agent, ended: Ended) -> None:

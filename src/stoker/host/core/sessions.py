@@ -156,7 +156,8 @@ class Sessions:
             session.id, opened.uid, opened.tenant, ROOT, opened.agent, opened.args, opened.at,
             loop_rules=opened.loop_rules,
         )  # fmt: skip
-        self._agents.add(session, tree, start, None)
+        if self._agents.add(session, tree, start, None).cancelled:
+            self._allow_clean_up(session)
         self._state.stirred[session] = None
 
     def advance(self, session: Session, its_turn: bool = False) -> None:
@@ -247,10 +248,14 @@ class Sessions:
         self.wake(session)
         if session.tree is not None and not session.finishing:
             self._agents.cancel(session.tree.live[ROOT])
-            size = session.history.size + session.unsettled_bytes
-            session.clean_up_limit = session.clean_up_limit or size + CLEAN_UP_BYTES
+            self._allow_clean_up(session)
         else:
             self.close(session, "cancelled")
+
+    def _allow_clean_up(self, session: Session) -> None:
+        size = session.history.size + session.unsettled_bytes
+        session.clean_up_limit = session.clean_up_limit or size + CLEAN_UP_BYTES
+        self.unpause(session)  # It cannot end before the events that a pause has held back.
 
     def close(self, session: Session, state: Ending, value: bytes = b"") -> None:
         """End it without running any more of its code, so with no replay either."""

@@ -137,9 +137,9 @@ class Service:
         self, shard: Shard, session: Session, wait_s: float = STATUS_WAIT_S
     ) -> None:
         """Until the session's first agent has replayed, and for a short while the others too."""
-        if session.waking:
+        if session.waking or not session.root_replayed:  # as after a restart
             began_s = self._rt.now()
-            while session.waking:
+            while session.waking or not session.root_replayed:
                 limit_s = STATUS_WAIT_S if session.root_replayed else wait_s
                 if (left_s := began_s + limit_s - self._rt.now()) <= 0:
                     break

@@ -105,8 +105,8 @@ class Steward:
     def delete(self, session: Session) -> None:
         """Delete an ended session soon, without waiting for it to expire."""
         shard, id = self.shard, session.id
-        row = shard.rows.get(id)
-        if shard.sessions.get(id) is session or (row is not None and row is session.row):
+        row, resident = shard.rows.get(id), shard.sessions.get(id)
+        if resident.uid == session.uid if resident else row is not None and row is session.row:
             self._doomed[id] = session.uid
             self._poked.set()
 
