@@ -128,6 +128,19 @@ def test_no_request_starts_in_the_room_that_one_which_loads_will_need():
     assert loading.loaded_tokens and other.started_s == loading.ended_s
 
 
+def test_an_aborted_load_makes_way_for_the_next():
+    model = BatchedServer(spec(9, 99, host_load_tokens_per_s=1))
+    serve(model, request("abcd"), request("x"))
+    serve(model, request("12345678"), at=10)
+    long, short = request("abcd"), request("x")
+    model.submit(long, 100)
+    model.submit(short, 100)
+    model.abort(long, 102)
+    model.advance(inf)
+    assert (long.phase, long.loaded_tokens, model.cache.in_use) == (Phase.ABORTED, 0, 0)
+    assert short.ended_s == 102 + 4 + 1
+
+
 def test_the_host_tier_drops_tails_first():
     model = BatchedServer(spec(5, 6))
     for at, path in enumerate(["abcd", "wxyz"]):
