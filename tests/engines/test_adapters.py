@@ -272,7 +272,8 @@ async def test_a_server_is_described_only_while_it_can_serve():
         assert failure(await ask(engine)) == ("EngineDown", Retry.FREE)
 
 
-async def test_the_key_is_sent_and_never_shown(monkeypatch):
+async def test_the_key_is_sent_and_never_shown(monkeypatch, caplog):
+    caplog.set_level("DEBUG", "stoker")
     monkeypatch.setenv("KEY", "sk-secret")
     refusal = (401, nested("Incorrect API key provided: sk-secret"))
     async with engine_on(refusal, pages={"/v1/models": refusal}, api_key_env="KEY") as (
@@ -282,7 +283,7 @@ async def test_the_key_is_sent_and_never_shown(monkeypatch):
         result = await ask(engine)
     assert mock.headers[-1]["Authorization"] == "Bearer sk-secret"
     assert "Incorrect API key" in engine.trouble(0.0)
-    assert "sk-secret" not in engine.trouble(0.0) + result.value.decode()
+    assert "sk-secret" not in caplog.text + engine.trouble(0.0) + result.value.decode()
 
 
 @pytest.mark.parametrize(

@@ -317,4 +317,4 @@ async def test_the_agents_sdk_runs_a_tool_loop(gateway, streams):
     *_, asked, told = mock.chats[1]["messages"]
     assert (asked["tool_calls"], json.loads(told["content"])) == ([CALL], 5)
     assert stored(cluster).count("ADD-THINGS") == 1
-    assert ":2,\\" not in stored(cluster).partition("tool_calls")[2]
+    assert '"a":2' not in stored(cluster).replace("\\", "")

@@ -42,7 +42,7 @@ def random_lanes(rng):
 @pytest.mark.parametrize("seed", range(6))
 @simulated(retention_s=40)
 async def test_a_takeover_finds_every_step_of_a_partly_folded_session(c, monkeypatch, seed, short):
-    """Only a `short` log is sure to make some session add a chunk between two crashes."""
+    """With a `short` log, sessions add many more chunks between two crashes."""
     if short:
         monkeypatch.setattr("stoker.host.storage.folding.STRETCHES_MAX", 1)
     kinds, pack, rng = Counter(), chunks.pack, Random(seed)
@@ -60,7 +60,7 @@ async def test_a_takeover_finds_every_step_of_a_partly_folded_session(c, monkeyp
     crashing = asyncio.create_task(crashes())
     await asyncio.gather(*(run_crew(c, f"s{n}", random_lanes(rng)) for n in range(6)))
     crashing.cancel()
-    assert kinds[True] and (kinds[False] or not short) and c.counters()["entries_replayed"]
+    assert kinds[True] and kinds[False] and c.counters()["entries_replayed"]
     assert {count for name, count in c.runs.items() if name.startswith("began")} == {1}
     await reach(lambda: not stored(c), within_s=300)
 

@@ -129,7 +129,9 @@ PLAIN = st.recursive(
 @given(PLAIN)
 def test_plain_attributes_come_back_exactly(value):
     back = load(Plain, save(Plain(value))).value
-    assert back == value and isinstance(back, type(value)) and repr(back) == repr(value)
+    assert back == value and repr(back) == repr(value)
+    assert type(back) is type(value) or type(value) in (set, frozenset)
+    assert isinstance(back, type(value))
 
 
 old = stoker.App("shop", version="1")
