@@ -216,6 +216,7 @@ class AgentLoop(asyncio.AbstractEventLoop):
     def call_at(  # type: ignore[override]
         self, when: float, callback: Any, *args: Any, context: Context | None = None
     ) -> Any:
+        when = float(when)  # The host stores it, and could not store numpy's float or a huge int.
         if when != when:
             raise ValueError("a delay cannot be NaN")
         if len(self._timers) > self._timers_max:
