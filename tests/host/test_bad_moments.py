@@ -6,6 +6,7 @@ import stoker
 from stoker.host.execution.interface import StartAgent
 from stoker.host.serving.service import Service
 from stoker.host.shards.space import SpaceMonitor
+from stoker.host.shards.steward import Steward
 from stoker.protocol import requests as rq
 from tests.host.rig import crash_hosts, reach, reach_state, simulated, stored, turn
 
@@ -91,3 +92,14 @@ async def test_a_session_that_is_evicted_and_read_again_meanwhile_is_still_delet
     monkeypatch.setattr(Service, "_delete", late)
     await host.ask(rq.Close(session.id, None, delete=True))
     assert not stored(c, b"row/")
+
+
+@simulated(hosts=1, shards=1)
+async def test_a_sleeper_that_is_read_while_its_shard_is_taken_over_wakes_on_time(c, monkeypatch):
+    sleepers = [await c.user.open("sleeper", {"seconds": 600}) for _ in range(2)]
+    await asyncio.sleep(560)
+    monkeypatch.setattr("stoker.host.shards.steward.SLICE_ROWS", 1)
+    monkeypatch.setattr(Steward, "_breathe", lambda *_, **__: asyncio.sleep(3))
+    await crash_hosts(c)
+    await asyncio.gather(*(sleeper.timeline() for sleeper in sleepers))
+    assert all(slept_s < 601 for slept_s in [await sleeper.result() for sleeper in sleepers])

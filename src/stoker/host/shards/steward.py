@@ -139,7 +139,8 @@ class Steward:
             claims = group.create_task(self._await_claims(self.shard))
             await self._recovery.read(self._folder)
             self._space.watch(self._folder.usage)
-            async for id, row in self._rows(lambda row: bool(row.wake_at), gap_s=0):
+            rows = self.shard.rows.copy()  # One that is read meanwhile needs its alarm too.
+            async for id, row in self._rows(rows, lambda row: bool(row.wake_at), gap_s=0):
                 self._set_alarm(id, row)
             if not (count := len(self.shard.backlog.sessions)):
                 claims.cancel()
@@ -187,10 +188,9 @@ class Steward:
             await asyncio.sleep(0 if hurry else gap_s)
 
     async def _rows(
-        self, wanted: Callable[[Row], bool], gap_s: float = SLICE_GAP_S
+        self, rows: dict[str, Row], wanted: Callable[[Row], bool], gap_s: float = SLICE_GAP_S
     ) -> AsyncIterator[tuple[str, Row]]:
-        """Those of the sessions that are not in memory at the moment when each is given."""
-        rows = self.shard.rows
+        """Those that are still in `rows` at the moment when each is given."""
         ids = list(rows)
         for start in range(0, len(ids), SLICE_ROWS):
             if start:
@@ -246,7 +246,7 @@ class Steward:
         oldest_s = uptime_s - min(config.retention_s, config.idle_expiry_s)
         deletes: list[Chore] = []
         closes = 0
-        async for id, row in self._rows(lambda row: row.since_s < oldest_s):
+        async for id, row in self._rows(self.shard.rows, lambda row: row.since_s < oldest_s):
             if has_expired(row, uptime_s, config) and row.through <= trimmed:
                 deletes.append(self._deletion(id, row, purge=False))
             elif seems_idle(row, uptime_s, config) and closes < CLOSES_MAX:
