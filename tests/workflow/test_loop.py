@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import time
+from dataclasses import dataclass
 from typing import Annotated
 
 import msgspec
@@ -224,6 +225,23 @@ def test_reading_a_value_is_interrupted_too(short_limit):
 
     with pytest.raises(Blocking):
         Driver(main, b'{"value":"%bb"}' % (b"a" * 64))
+
+
+def test_a_validator_may_sleep_for_a_second_but_not_for_ever(monkeypatch):
+    @dataclass
+    class Slow:
+        seconds: float
+
+        def __post_init__(self):
+            time.sleep(self.seconds)
+
+    async def main(value: Slow):
+        return value.seconds
+
+    assert Driver(main, b'{"value":{"seconds":1}}').result == 1
+    monkeypatch.setattr("stoker.workflow.replay.watchdog.BLOCKING_S_MAX", 0.5)
+    with pytest.raises(Blocking):
+        Driver(main, b'{"value":{"seconds":600}}')
 
 
 PAUSED = """
