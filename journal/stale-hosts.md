@@ -8,8 +8,9 @@ timeline, an old list, an old status from a poll that something other than a com
 new owner had admitted, and a 400 or 409 for a request that the new owner would have answered otherwise.
 
 Each had been left out of a rule that was applied case by case. There is now one rule in `host/service.py`: no reply and
-no refusal leaves before a commit that was made after the request came has landed. Only an ending, which is final, and
-provisional tokens are exempt.
+no refusal leaves before a commit that was made after the request came has landed. Only provisional tokens are exempt.
+An ending was too, as it was final, until sessions could be deleted and their ids used again. Then a random trial with deletes
+caught a deposed host giving a deleted session's result. A poll that waits for the end still costs no commit of its own.
 
 | Proof of ownership | Verdict |
 |---|---|

@@ -54,6 +54,17 @@ async def test_a_deposed_host_neither_answers_nor_refuses(c, question):
 
 
 @simulated(hosts=3, shards=6)
+async def test_a_deposed_host_does_not_give_the_result_of_a_deleted_session(c):
+    id, heir = id_on(c, "host-0"), c.hosts["host-1"]
+    await (await c.user.open("once", {"label": "old"}, id=id)).result()
+    with c.network.cut(["host-0"], [LEDGER]):
+        await taken_over(c, id)
+        await heir.ask(rq.Close(id, None, delete=True))
+        await heir.ask(rq.Open(id, "default", "once", b'{"label":"new"}'))
+        assert isinstance(await outcome(c.hosts["host-0"], rq.Describe(id, None)), Unavailable)
+
+
+@simulated(hosts=3, shards=6)
 async def test_a_deposed_host_does_not_turn_an_admitted_session_away(c):
     id, deposed = id_on(c, "host-0"), c.hosts["host-0"]
     deposed._rt.policy.admit = lambda *_: 1.0

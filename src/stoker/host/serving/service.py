@@ -286,10 +286,11 @@ class Service:
                 _fill(page, found, request)
                 self._add_tokens(page, found, request)
             left_s, parked = deadline_s - now(), found.state == "parked"
-            if found.state in ENDINGS or (page.provisional and not parked):
+            over = found.state in _OVER  # Even an end needs proof: its id may have been reused.
+            if page.provisional and not over:
                 return page
             parking = parked and isinstance(found, Session) and found.unsettled
-            if not page.events and not parked and left_s > 0.002:
+            if not page.events and not over and left_s > 0.002:
                 await self._await_news(shard, id, left_s)
             elif shard.log.applied >= fresh_seq and not parking:
                 return page
