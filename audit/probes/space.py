@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import json
 import os
 import time
 
@@ -126,12 +127,8 @@ async def other_ways_to_fill(
         async with _small_ledger(lab), Crowd(lab).talking(6) as crowd:
             glutton, since = Glutton(lab), time.time()
             if how == "openings":
-                body = {"agent": "echo", "args": {}}
-                tries = (
-                    glutton.call("PUT", lab.name(), body | {"args": {"first": _noise(4 * MIB)}})
-                    for _ in range(100)
-                )
-                await asyncio.gather(*tries)
+                body = json.dumps({"agent": "echo", "args": {"first": _noise(4 * MIB)}}).encode()
+                await asyncio.gather(*(glutton.call("PUT", lab.name(), body) for _ in range(100)))
             else:
                 await asyncio.gather(*(glutton.open("squander", how=how) for _ in range(8)))
             warnings = set()
