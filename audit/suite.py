@@ -55,7 +55,7 @@ JOBS = [
     *map(_run, ["ledger", "deploy", "tangle", "overload", "clocks", "crowd"]),
     *(_run(profile, "--hurried") for profile in ["families", "calendar", "marathon", "deposed"]),
     _without("lease", "leftovers", "one_holder"),
-    _without("fence", "deposed", "one_value", "same_events", "replies_agree", "never_back_in_time"),
+    _without("fence", "deposed", "one_value", "same_events", "right_ending", "idempotent_chats"),
     _without("class-state", "sandboxes", "right_state"),
     _without("unhandled", "families", "real_value"),
     _without("whole-replies", "engines", "real_value"),
