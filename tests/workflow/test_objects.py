@@ -2,9 +2,9 @@
 
 import asyncio
 import copy
-import functools
 import operator
 import pickle
+from unittest.mock import Mock
 
 import pytest
 from hypothesis import given, settings
@@ -238,16 +238,8 @@ def test_a_global_record_that_cannot_be_saved_is_refused(code):
             "global lock, ready\nif not ready:\n    table.append(1); lock = threading.Lock()\n"
             "    ready = True\nwith lock: return table",
         ),
-        source(
-            "token = None",
-            "",
-            "global token\nif token is None: token = 'secret'\nreturn [len(token) - 5]",
-        ),
         source("LOCKS = {}", "", "with LOCKS.setdefault(x, threading.Lock()): return [1]"),
-        source(ITEM + "CACHE = {}", "", "CACHE[x] = Item(x); return [1]"),
-        source("CACHE = {}", "", "CACHE[x] = x * 2_000_000; return [1]"),
         source("@functools.cache\ndef lock(): return threading.Lock()", "", "lock(); return [1]"),
-        source("DICE = random.Random()", "", "DICE.random(); return [1]"),
         source("", "lock = None", "It.lock = It.lock or threading.Lock(); return [1]"),
         source(ITEM, "TABLE = [Item('a'), len, threading.Lock()]", "return [1]"),
     ],
@@ -275,8 +267,8 @@ def version(init, top="", body=""):
         f"{body}\ndef __init__(self, size=3):\n    effect(); self.lines = []{lines}",
         "self.lines.append(x); return {k: v for k, v in vars(self).items() if k != 'lines'}",
     )
-    effects = []
-    return Process(code, effect=functools.partial(effects.append, 1)), effects
+    effect = Mock()
+    return Process(code, effect=effect), effect.call_args_list
 
 
 @pytest.mark.parametrize(

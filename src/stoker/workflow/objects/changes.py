@@ -1,57 +1,35 @@
-"""Tells whether a value has changed inside, and what sort of value it is."""
+"""Tells whether a value has changed inside."""
 
 from __future__ import annotations
 
-import asyncio
 import gc
-import io
-import queue
-import re
-import site
 import sys
-import sysconfig
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Collection, Mapping
 from enum import Enum
-from functools import cache, partial, partialmethod
+from functools import cached_property
 from inspect import isroutine
 from itertools import chain
 from operator import is_
-from random import Random
 from types import GeneratorType
 from typing import Any
 
 from stoker.workflow.encoding.mends import is_a_record
 from stoker.workflow.encoding.plain import attributes
+from stoker.workflow.objects.kinds import EVENTS, NAMESPACES, QUEUES, Kind, is_standard, kind_of
 
-_INSTALLED = (sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages())
 _IMMUTABLE = frozenset({str, bytes, int, float, bool, complex, type(None)})
 _CONTAINERS = frozenset({dict, list, tuple, set, frozenset})
-_QUEUES = (queue.Queue, queue.SimpleQueue, asyncio.Queue)
+_SIZED = (list, dict, set, deque)
+_SECTIONS_MAX = 32
+"""In a large container with no more items than this, the length of each is compared too."""
+
+Kinds = dict[int, tuple[Any, Kind]]
+"""By id, with the object so that the id stays its own."""
 
 
-@cache
-def is_the_apps(module: str | None, package: str) -> bool:
-    """False for Python's own modules and for libraries. `package` is the stateful class's."""
-    top = (module or "builtins").partition(".")[0]
-    if top == "stoker" or top in sys.stdlib_module_names:
-        return False
-    path = getattr(sys.modules.get(module or ""), "__file__", None) or ""
-    return top == package or not path.startswith(_INSTALLED)
-
-
-def is_data(value: Any) -> bool:
-    """Otherwise it is a thing with an identity, such as a client, a lock or a function."""
-    kind: Any = type(value)
-    if issubclass(kind, io.IOBase):
-        return kind in (io.StringIO, io.BytesIO)
-    if kind in (partial, partialmethod, re.Pattern):
-        return kind is not re.Pattern
-    if callable(value):
-        return is_a_record(kind)
-    if kind in _IMMUTABLE or issubclass(kind, (Enum, Iterator, Random, *_QUEUES)):
-        return True
-    return kind.__eq__ is not object.__eq__ or is_a_record(kind)
+def members(holder: Any) -> dict[str, Any]:
+    return dict(vars(holder)) if isinstance(holder, NAMESPACES) else attributes(holder)
 
 
 def _parts(value: Any) -> list[Any]:
@@ -63,37 +41,58 @@ def _parts(value: Any) -> list[Any]:
         return list(value)
     if kind is GeneratorType:
         return [value.gi_frame.f_lasti, *value.gi_frame.f_locals.values()] if value.gi_frame else []
-    if isinstance(value, _QUEUES):
+    if isinstance(value, QUEUES):
         return [value.qsize()]
+    if isinstance(value, EVENTS):
+        return [value.is_set()]
+    if isinstance(value, NAMESPACES):
+        return [members(value)]
     if kind.__module__ == "itertools":  # These cannot be copied.
         return [repr(value), *gc.get_referents(value)]
     try:
+        if hasattr(kind, "hexdigest"):
+            return [value.digest(*([] if value.digest_size else [16]))]
         reduced = value.__reduce_ex__(4)  # As `copy` takes an object apart.
         _, arguments, state, *items = (*reduced, None) if len(reduced) == 2 else reduced
+        if type(state) is dict:
+            derived = (k for k in state if isinstance(getattr(kind, str(k), 0), cached_property))
+            state = _without(state, set(derived)) or None
         return [arguments, state, *(list(each or ()) for each in items[:2])]
     except Exception:  # A type's own `__reduce__` may raise anything.
         return list(attributes(value).values())
 
 
+def _without(state: dict[Any, Any], names: set[Any]) -> dict[Any, Any]:
+    return {name: part for name, part in state.items() if name not in names}
+
+
 class Fingerprint:
     """Stands for a value's contents at one moment. If it is `large`, only for its length."""
 
-    __slots__ = ("_bytes_max", "_contents", "_dicts", "_leaves", "_plain", "large", "things")
+    __slots__ = (
+        "_bytes_max", "_contents", "_dicts", "_kinds", "_leaves", "_package", "_plain", "empty",
+        "entries", "foreign", "large", "things",
+    )  # fmt: skip
 
-    def __init__(self, value: Any, package: str, bytes_max: int) -> None:
-        self._bytes_max = bytes_max
+    def __init__(self, value: Any, package: str, bytes_max: int, kinds: Kinds | None = None):
+        """`kinds` are those of some of its parts, if they are known."""
+        self._package, self._bytes_max, self._kinds = package, bytes_max, dict(kinds or ())
         self._leaves: list[Any] = []
         self.things: list[Any] = []
-        """The functions, classes, clients and the like that it holds."""
+        """The resources and constants that it holds."""
+        self.foreign = False
+        """It holds something other than records, their classes and Python's own data."""
         self._plain: list[Any] = []
         """All its containers, itself first, if they are all built-in ones."""
-        self.large = not self._walk(value, package)
+        self.large = not self._walk(value)
         if self.large:
-            self._leaves = _length(value)
+            self._leaves = _lengths(value)
+        self.empty = isinstance(value, Mapping | list | set | deque) and not value
+        self.entries = dict(value) if type(value) is dict and not self.large else {}
         self._dicts = [each for each in self._plain if type(each) is dict]
         self._contents = self._list_contents()
 
-    def _walk(self, value: Any, package: str) -> bool:
+    def _walk(self, value: Any) -> bool:
         leaves, waiting, room = self._leaves, [value], self._bytes_max
         met: dict[int, Any] = {}
         while waiting:
@@ -105,7 +104,7 @@ class Fingerprint:
                 leaves.append(None)
             elif isinstance(item, Enum):
                 leaves.append(item)
-            elif not (kind in _CONTAINERS or _is_inspected(item, package)):
+            elif (kind not in _CONTAINERS or id(item) in self._kinds) and not self._is_data(item):
                 self.things.append(item)
                 leaves.append(_Identity(item))
             elif (room := room - sys.getsizeof(item, 0)) < 0:
@@ -118,23 +117,36 @@ class Fingerprint:
             self._plain = list(met.values())
         return True
 
+    def _is_data(self, item: Any) -> bool:
+        if (known := self._kinds.get(id(item))) is None:
+            known = self._kinds[id(item)] = item, kind_of(item, self._package)
+        cls: Any = type(item)
+        is_data = known[1] is Kind.DATA
+        if not self.foreign and not isinstance(item, type):
+            self.foreign = not (is_data and (is_standard(cls) or is_a_record(cls)))
+        return is_data
+
     def _list_contents(self) -> tuple[list[int], list[Any]]:
         """Comparing these is many times quicker than another walk."""
         values = map(dict.values, self._dicts)
         return list(map(len, self._plain)), [*chain(*self._plain), *chain(*values)]
 
-    def is_heavy(self) -> bool:
-        """As `large`, but text and numbers count too."""
-        return self.large or sum(map(sys.getsizeof, self._leaves)) > self._bytes_max
+    def exceeds(self, size: int) -> bool:
+        """Unlike for `large`, text and numbers count too."""
+        return self.large or sum(map(sys.getsizeof, self._leaves)) > size
 
-    def differs(self, value: Any, package: str) -> bool:
+    def holds_a_resource(self) -> bool:
+        return any(self._kinds[id(thing)][1] is Kind.RESOURCE for thing in self.things)
+
+    def differs(self, value: Any) -> bool:
         if self.large:
-            return _length(value) != self._leaves
+            return _lengths(value) != self._leaves
         if self._plain and value is self._plain[0]:
             lengths, items = self._list_contents()
             if lengths == self._contents[0] and all(map(is_, items, self._contents[1])):
                 return False
-        return Fingerprint(value, package, self._bytes_max)._leaves != self._leaves
+        now = Fingerprint(value, self._package, self._bytes_max, self._kinds)
+        return now._leaves != self._leaves
 
 
 class _Identity:
@@ -150,13 +162,12 @@ class _Identity:
         return self.thing is other.thing or (isroutine(self.thing) and self.thing == other.thing)
 
 
-def _length(value: Any) -> list[Any]:
-    return [len(value)] if isinstance(value, list | dict | set | deque) else []
-
-
-def _is_inspected(value: Any, package: str) -> bool:
-    of_the_app = not isinstance(value, type) and is_the_apps(type(value).__module__, package)
-    return of_the_app or is_data(value)
+def _lengths(value: Any) -> list[Any]:
+    if not isinstance(value, _SIZED):
+        return []
+    items: Collection[Any] = value.values() if isinstance(value, dict) else value
+    sections = items if len(items) <= _SECTIONS_MAX else ()
+    return [len(items), *(len(each) for each in sections if isinstance(each, _SIZED))]
 
 
 def can_change(value: Any) -> bool:

@@ -9,18 +9,26 @@ from __future__ import annotations
 
 import copy
 import inspect
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from functools import cache
 from random import Random
 from types import CoroutineType
 from typing import Any
 
 from stoker.errors import BadRequest
+from stoker.limits import VALUE_BYTES_MAX
 from stoker.workflow.encoding import snapshots
 from stoker.workflow.encoding.plain import attributes
 from stoker.workflow.encoding.values import Codec, assign, check_size
 from stoker.workflow.objects import additions
-from stoker.workflow.objects.changes import Fingerprint, is_data, is_the_apps
+from stoker.workflow.objects.changes import Fingerprint
+from stoker.workflow.objects.kinds import (
+    Kind,
+    is_a_value,
+    is_the_apps,
+    kind_of,
+)
+from stoker.workflow.objects.resources import Resources, Variable
 from stoker.workflow.objects.variables import ABSENT, Scope, Search
 
 Arguments = Callable[[], dict[str, Any]]
@@ -28,6 +36,8 @@ Arguments = Callable[[], dict[str, Any]]
 
 _UNSET = "~unset-1"
 """In a snapshot: what `__init__` or the import can set, but did not or was since deleted."""
+_DICE = "~random-1"
+"""In a snapshot: the state of a random generator that the import made."""
 _alone = False
 
 
@@ -46,6 +56,7 @@ class Lifecycle:
         self._saves_itself = hasattr(cls, "restore")
         self._search = Search(cls, everywhere=alone and not self._saves_itself)
         self._scopes = self._search.scopes
+        self._resources = Resources(self._search)
         self._initialised = additions.initialised(cls)
         self._caches = [
             member
@@ -74,8 +85,14 @@ class Lifecycle:
                     continue
                 visible = inspect.getattr_static(self._cls, name, None) is value
                 is_method = callable(value) or hasattr(type(value), "__get__")
-                if visible and not is_method and additions.can_hold(self._cls, name):
+                can_be_copied = visible and not is_method and not self._may_connect(value)
+                if can_be_copied and additions.can_hold(self._cls, name):
                     self._copied[name] = fingerprint
+
+    def _may_connect(self, value: Any) -> bool:
+        """A library's object that holds no resource yet may open one on first use."""
+        cls = type(value)
+        return not (is_a_value(cls) or is_the_apps(cls.__module__, self._search.package))
 
     def _blank(self) -> Any:
         instance: Any = object.__new__(self._cls)
@@ -136,9 +153,10 @@ class Lifecycle:
             return 0
         package = self._search.package
         for scope in self._scopes.values():
-            for name, value in scope.changed(package).items():
-                if self._is_a_client(value):
+            for name, value in scope.changed().items():
+                if kind_of(value, package) is Kind.RESOURCE:
                     scope.first[name] = value
+                    scope.fingerprints.pop(name, None)
                     continue
                 self._refusals += 1
                 self._refused = scope.title(name)
@@ -151,11 +169,6 @@ class Lifecycle:
                 scope.write(name, scope.first.get(name, ABSENT))
         return self._refusals
 
-    def _is_a_client(self, value: Any) -> bool:
-        """Or any other library's object that is not data. It belongs to the process."""
-        of_the_app = is_the_apps(type(value).__module__, self._search.package)
-        return value is not ABSENT and not (of_the_app or is_data(value) or _is_code(value))
-
     # Saving
 
     def _save(self, instance: Any) -> bytes:
@@ -166,7 +179,7 @@ class Lifecycle:
         unset = [name for name in self._initialised if name not in live]
         idle: dict[str, Any] = {}
         for name, fingerprint in self._copied.items():
-            if name in live and not fingerprint.differs(live[name], self._search.package):
+            if name in live and not fingerprint.differs(live[name]):
                 idle[name] = live.pop(name)
         if self._alone:
             self._add_variables(live, idle, unset)
@@ -179,18 +192,23 @@ class Lifecycle:
             except snapshots.Unsavable as error:
                 if error.name in idle:
                     del idle[error.name]
-                elif self._may_be_left(error.name, live.get(error.name)):
-                    del live[error.name]
-                else:
+                    continue
+                scope, name = self._variable(error.name)
+                if scope is None or not self._resources.take(scope, name, live[error.name]):
                     raise self._refusal(error) from None
+                return self._save(instance)
+        if len(data) > VALUE_BYTES_MAX:
+            sizes = {k: len(snapshots.encode({k: v}, self._codec, {})[0]) for k, v in live.items()}
+            largest = self._title(max(sizes, key=sizes.__getitem__))
+            check_size(data, f"{self._what}, whose largest part is {largest},")
         if not exact:
             self._fill(instance, snapshots.decode(data, self._codec))
         return data
 
     def _add_variables(self, live: dict[str, Any], idle: dict[str, Any], unset: list[str]) -> None:
-        package = self._search.package
+        values: dict[Variable, Any] = {}
         for key, scope in self._scopes.items():
-            changed = scope.changed(package)
+            changed = scope.changed()
             for name, fingerprint in scope.fingerprints.items():
                 mutable = type(scope.first[name]).__hash__ is None
                 if mutable and name not in changed and not fingerprint.large:
@@ -198,31 +216,12 @@ class Lifecycle:
             for name, value in changed.items():
                 if value is ABSENT:
                     unset.append(f"{key}.{name}")
-                elif not self._is_the_processes(scope, name, value):
-                    live[f"{key}.{name}"] = value
-
-    def _is_the_processes(self, scope: Scope, name: str, value: Any) -> bool:
-        """Whether it is a client, a cache or a mark of setting up, which a new process redoes."""
-        if scope.of_class:
-            return self._is_a_client(value)
-        if name in self._search.set_up_lazily:
-            return True
-        if scope.holder is not None and any(map(self._is_open, scope.read().values())):
-            return True
-        return (
-            isinstance(value, Mapping) and scope.fingerprint(value, self._search.package).is_heavy()
-        )
-
-    def _is_open(self, value: Any) -> bool:
-        return hasattr(type(value), "close") and self._is_a_client(value)
-
-    def _may_be_left(self, key: str, value: Any) -> bool:
-        """A global that cannot be saved is taken for a cache if it is a mapping or has clients."""
-        scope, _ = self._variable(key)
-        if scope is None or scope.of_class:
-            return False
-        things = scope.fingerprint(value, self._search.package).things
-        return isinstance(value, Mapping | Random) or not all(map(_is_code, things))
+                elif _is_dice(scope, name) and value is scope.first[name]:
+                    live[f"{key}.{name}"] = {_DICE: _state_of(value)}
+                else:
+                    values[scope, name] = value
+        for scope, name in self._resources.to_save(values) if values else ():
+            live[f"{scope.key}.{name}"] = values[scope, name]
 
     def _variable(self, key: str) -> tuple[Scope | None, str]:
         """The scope is None for an attribute, and for a variable that is no longer used."""
@@ -235,13 +234,16 @@ class Lifecycle:
             return snapshots.annotated(self._cls, key)
         return None if scope.owner is None else snapshots.annotated(scope.owner, name)
 
+    def _title(self, key: str) -> str:
+        scope, name = self._variable(key)
+        return f"{self._cls.__name__}.{name}" if scope is None else scope.title(name)
+
     def _refusal(self, error: snapshots.Unsavable) -> BadRequest:
-        scope, name = self._variable(error.name)
-        title = f"{self._cls.__name__}.{name}" if scope is None else scope.title(name)
         return BadRequest(
-            f"{title} cannot be saved: {error.cause}. Declare that exact type, in the class "
-            "body, beside the global or as a field of the record that holds it, or give the class "
-            "`snapshot` and `restore` methods"
+            f"{self._title(error.name)} cannot be saved: {error.cause}. Declare that exact type, "
+            "in the class body, beside the global or as a field of the record that holds it, or "
+            "give the class `snapshot` and `restore` methods. If it is only a cache, get it from "
+            "a module's function that has `functools.cache`"
         )
 
     # Restoring
@@ -281,7 +283,11 @@ class Lifecycle:
         for key, value in (values | gone).items():
             scope, name = self._variable(key)
             if scope is not None and self._alone:
-                scope.write(name, value)
+                self._resources.restored(scope, name)
+                if _is_dice(scope, name) and type(value) is dict and _DICE in value:
+                    _set_state(scope.first[name], value[_DICE])
+                else:
+                    scope.write(name, value)
             elif key != _UNSET and value is not ABSENT and self._is_attribute(key, scope):
                 assign(instance, name, value)
 
@@ -292,8 +298,20 @@ class Lifecycle:
         return scope.owner is not None and additions.can_hold(self._cls, key.rpartition(".")[2])
 
 
-def _is_code(value: Any) -> bool:
-    return inspect.isroutine(value) or inspect.isclass(value)
+def _is_dice(scope: Scope, name: str) -> bool:
+    first = scope.first.get(name)
+    return not scope.of_class and (type(first) is Random or hasattr(type(first), "bit_generator"))
+
+
+def _state_of(dice: Any) -> Any:
+    return dice.getstate() if type(dice) is Random else dice.bit_generator.state
+
+
+def _set_state(dice: Any, state: Any) -> None:
+    if type(dice) is Random:
+        dice.setstate(state)
+    else:
+        dice.bit_generator.state = state
 
 
 def _copy(value: Any, fingerprint: Fingerprint) -> Any:

@@ -6,31 +6,30 @@ search follows the names in the app's own code, and does not enter libraries.
 
 from __future__ import annotations
 
-import dis
 import inspect
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from functools import cached_property, partial
 from operator import is_
-from types import CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 from stoker.limits import MIB, VALUE_BYTES_MAX
-from stoker.workflow.encoding.plain import attributes
 from stoker.workflow.encoding.values import assign
-from stoker.workflow.objects.changes import Fingerprint, can_change, is_data, is_the_apps
+from stoker.workflow.objects.changes import Fingerprint, can_change, members
+from stoker.workflow.objects.kinds import NAMESPACES, Kind, is_the_apps, kind_of
 
 ABSENT: Any = object()
 """As a variable's value: it does not exist."""
 
 GLOBAL_BYTES_MAX = MIB
-"""A larger global is taken for a table or a cache. Comparing it would slow every call."""
+"""A larger global is taken for a table. Comparing it would slow every call."""
 
 _WRAPPED = {
     property: ("fget", "fset", "fdel"),
     cached_property: ("func",),
-    MethodType: ("__func__",),
+    MethodType: ("__func__", "__self__"),
 }
 
 
@@ -47,10 +46,9 @@ class Scope:
         self.label, self.read, self.write = label, read, write
         self.owner = owner
         """The class or module that has their annotations."""
+        self.key = ""
         self.of_class = False
         """They belong to the stateful class or to its methods, and not to the whole program."""
-        self.holder: Any = None
-        """The object whose attributes they are, if it is neither a class nor a module."""
         self.first: dict[str, Any] = {}
         self.fingerprints: dict[str, Fingerprint] = {}
         """For each first value that could change in place."""
@@ -58,10 +56,13 @@ class Scope:
     def title(self, name: str) -> str:
         return f"{self.label}.{name}" if self.label else name
 
-    def fingerprint(self, value: Any, package: str) -> Fingerprint:
-        return Fingerprint(value, package, VALUE_BYTES_MAX if self.of_class else GLOBAL_BYTES_MAX)
+    def fingerprint(self, value: Any, package: str, resources: Collection[Any] = ()) -> Fingerprint:
+        """It does not look inside `resources`."""
+        kinds = {id(each): (each, Kind.RESOURCE) for each in resources}
+        bytes_max = VALUE_BYTES_MAX if self.of_class else GLOBAL_BYTES_MAX
+        return Fingerprint(value, package, bytes_max, kinds)
 
-    def changed(self, package: str) -> dict[str, Any]:
+    def changed(self) -> dict[str, Any]:
         now, first = self.read(), self.first
         changed = {}
         if len(now) != len(first) or not all(map(is_, now.values(), first.values())):
@@ -71,7 +72,7 @@ class Scope:
                 elif now.get(name, ABSENT) is not first.get(name, ABSENT):
                     changed[name] = now.get(name, ABSENT)
         for name, fingerprint in self.fingerprints.items():
-            if name not in changed and fingerprint.differs(now[name], package):
+            if name not in changed and fingerprint.differs(now[name]):
                 changed[name] = now[name]
         return changed
 
@@ -84,7 +85,7 @@ def _set(target: Any, name: str, value: Any) -> None:
     if value is ABSENT:
         with suppress(AttributeError):
             delattr(target, name)
-    elif isinstance(target, type):
+    elif isinstance(target, (type, *NAMESPACES)):
         setattr(target, name, value)
     else:
         assign(target, name, value)
@@ -138,7 +139,7 @@ def codes(code: CodeType) -> Iterator[CodeType]:
             yield from codes(constant)
 
 
-def _all_names(code: CodeType) -> list[str]:
+def all_names(code: CodeType) -> list[str]:
     return [name for inner in codes(code) for name in inner.co_names + inner.co_freevars]
 
 
@@ -162,7 +163,7 @@ class Search:
         while self._waiting or self._later:
             self._visit(*(self._waiting or self._later).pop())
         # Code can give a function its first attribute only if it names that function.
-        named = {name for each in self.functions for name in _all_names(each.__code__)}
+        named = {name for each in self.functions for name in all_names(each.__code__)}
         for module, function, of_class in self._of_functions:
             if function.__name__ in named or function.__code__.co_name in named:
                 self._watch_attributes(module, function, of_class)
@@ -176,11 +177,11 @@ class Search:
         key = f"{'' if module == self._home else module}:{scope.label}"
         while key in self.scopes:
             key += "'"
-        self.scopes[key], scope.of_class = scope, of_class
+        self.scopes[key], scope.key, scope.of_class = scope, key, of_class
         self._remember(scope, scope.read())
 
     def _remember(self, scope: Scope, values: Mapping[str, Any]) -> None:
-        for name, value in values.items():
+        for name, value in list(values.items()):
             scope.first[name] = value
             if not can_change(value) or (_is_pythons(name) and not callable(value)):
                 continue
@@ -201,13 +202,13 @@ class Search:
         if isinstance(value, type | ModuleType):
             return False
         if not self._is_holder(value):
-            return is_data(value)
+            return kind_of(value, self.package) is Kind.DATA
         if isinstance(value, list | dict | set | tuple) or not self._everywhere:
             return True
         return scope.of_class and not (callable(value) or hasattr(type(value), "__get__"))
 
     def _is_holder(self, value: Any) -> bool:
-        return type(value) is SimpleNamespace or is_the_apps(type(value).__module__, self.package)
+        return type(value) in NAMESPACES or is_the_apps(type(value).__module__, self.package)
 
     def _visit(self, value: Any, label: str, of_class: bool) -> None:
         if id(value) in self._met:
@@ -223,8 +224,7 @@ class Search:
         if kind is FunctionType:
             self._visit_function(value, of_class)
         elif self._everywhere and self._is_holder(value):
-            scope = Scope(label, partial(attributes, value), partial(_set, value), kind)
-            scope.holder = value
+            scope = Scope(label, partial(members, value), partial(_set, value), kind)
             self._add(self._home, scope, of_class=False)
             self._later.append((kind, "", False))
         inner = [getattr(value, name) for name in _WRAPPED.get(kind, ())]
@@ -273,33 +273,3 @@ class Search:
         for name in names:
             if isinstance(other := space.get(name, sys.modules.get(name)), ModuleType):
                 self._watch_globals(vars(other), names, done)
-
-    @cached_property
-    def set_up_lazily(self) -> set[str]:
-        """The names in each block such as `if _client is None: ... _client = connect()`."""
-        unset = {
-            name
-            for scope in self.scopes.values()
-            for name, value in scope.first.items()
-            if (value is None or value is False) and not scope.of_class
-        }
-        found: set[str] = set()
-        for code in (code for function in self.functions for code in codes(function.__code__)):
-            if unset.intersection(code.co_names + code.co_freevars):
-                found |= _lazy_names(list(dis.get_instructions(code)), unset)
-        return found
-
-
-def _lazy_names(steps: list[dis.Instruction], unset: set[str]) -> set[str]:
-    found: set[str] = set()
-    tested_at: dict[str, int] = {}
-    for at, step in enumerate(steps):
-        if not isinstance(step.argval, str) or step.argval not in unset:
-            continue
-        if step.opname.startswith("LOAD_") and step.opname != "LOAD_CONST":
-            if steps[at + 1].opname.startswith(("POP_JUMP", "JUMP_IF", "TO_BOOL", "COPY")):
-                tested_at.setdefault(step.argval, at)
-        elif step.opname.startswith("STORE_") and step.argval in tested_at:
-            block = steps[tested_at[step.argval] : at + 1]
-            found |= {each.argval for each in block if each.opcode in dis.hasname + dis.hasfree}
-    return found

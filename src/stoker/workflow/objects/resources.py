@@ -1,0 +1,113 @@
+"""Decides which changed variables a snapshot leaves out. See journal/whole-snapshots.md."""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Collection, Mapping
+from functools import cached_property
+from typing import Any
+
+from stoker.workflow.objects import setups
+from stoker.workflow.objects.changes import Fingerprint
+from stoker.workflow.objects.kinds import Kind, kind_of
+from stoker.workflow.objects.variables import ABSENT, GLOBAL_BYTES_MAX, Scope, Search
+
+Variable = tuple[Scope, str]
+
+TABLE_BYTES_LEAST = 64 << 10
+"""Data of this size that is loaded on first use is loaded again, and not put in each snapshot."""
+
+
+class Resources:
+    """The variables that a new process fills again, since they hold no data of the object's."""
+
+    def __init__(self, search: Search) -> None:
+        self._search = search
+        self._unset = {
+            name
+            for scope in search.scopes.values()
+            for name, value in scope.first.items()
+            if value is None or value is False or (type(value) in (dict, list, set) and not value)
+        }
+        self._saved: set[Variable] = set()
+        """Those that a snapshot has held, here or in an earlier process."""
+        self._left: dict[Variable, tuple[Any, Fingerprint | None]] = {}
+        """Each is left out only while it has this value, with these contents."""
+        self._guards: set[str] = set()
+        """The flags of blocks that must run again in a new process, to fill what is left out."""
+        self._made: set[str] = set()
+        """What else those blocks make."""
+
+    @cached_property
+    def _setups(self) -> list[setups.Setup]:
+        return setups.find(self._search.functions, self._unset)
+
+    def restored(self, scope: Scope, name: str) -> None:
+        self._saved.add((scope, name))
+
+    def to_save(self, changed: dict[Variable, Any]) -> list[Variable]:
+        data = [each for each, value in changed.items() if not self._is_left(*each, value)]
+        if self._guards or self._made:
+            data = [each for each in data if not self._is_repeated(*each, changed[each])]
+        self._saved.update(data)
+        return data
+
+    def _is_left(self, scope: Scope, name: str, value: Any) -> bool:
+        if left := self._left.get((scope, name)):
+            was, fingerprint = left
+            if value is was and not (fingerprint and fingerprint.differs(value)):
+                return True
+            del self._left[scope, name]
+            self._saved.add((scope, name))
+        if (scope, name) in self._saved:
+            return False
+        return self.take(scope, name, value) or self._take_loaded(scope, name, value)
+
+    def _is_repeated(self, scope: Scope, name: str, value: Any) -> bool:
+        """Whether it is the flag of a block that must run again, or was made there."""
+        if name not in self._guards and (name not in self._made or (scope, name) in self._saved):
+            return False
+        self._left[scope, name] = value, scope.fingerprint(value, self._search.package)
+        return True
+
+    def take(self, scope: Scope, name: str, value: Any) -> bool:
+        """Leave it out if resources are all that it has gained."""
+        package = self._search.package
+        if kind_of(value, package) is Kind.RESOURCE:
+            return self._leave(scope, name, value, None)
+        if value is not scope.first.get(name, ABSENT):
+            return self._holds_one(value) and self._leave(scope, name, value, None)
+        gained = self._gained(value, scope.fingerprints[name])
+        if not gained:
+            return False
+        return self._leave(scope, name, value, scope.fingerprint(value, package, gained))
+
+    def _holds_one(self, value: Any) -> bool:
+        return Fingerprint(value, self._search.package, GLOBAL_BYTES_MAX).holds_a_resource()
+
+    def _gained(self, value: Any, first: Fingerprint) -> Collection[Any]:
+        """What a container has been given since the import, if each of those holds a resource."""
+        if type(value) is dict and (old := first.entries):
+            new = {k: v for k, v in value.items() if v is not old.get(k) and self._holds_one(v)}
+            rest = {k: old[k] if k in new else value[k] for k in value if k in old or k not in new}
+            return () if first.differs(rest) else list(new.values())
+        if not (first.empty and isinstance(value, Mapping | list | set | deque)):
+            return ()
+        items = list(value.values() if isinstance(value, Mapping) else value)
+        return items if all(map(self._holds_one, items)) else ()
+
+    def _take_loaded(self, scope: Scope, name: str, value: Any) -> bool:
+        """A model or a large table that is loaded on first use counts as made by the import."""
+        if name not in self._unset or not any(name in setup.makes for setup in self._setups):
+            return False
+        fingerprint = Fingerprint(value, self._search.package, GLOBAL_BYTES_MAX)
+        is_loaded = fingerprint.foreign or fingerprint.exceeds(TABLE_BYTES_LEAST)
+        return is_loaded and self._leave(scope, name, value, fingerprint)
+
+    def _leave(self, scope: Scope, name: str, value: Any, contents: Fingerprint | None) -> bool:
+        self._left[scope, name] = value, contents
+        blocks = [setup for setup in self._setups if name == setup.guard or name in setup.names]
+        for setup in [setup for setup in blocks if setup.guard == name] or blocks:
+            self._guards |= {setup.guard} - {name}
+            self._made |= setup.makes
+        return True

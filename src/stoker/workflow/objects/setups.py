@@ -1,0 +1,111 @@
+"""Finds the blocks that set something up on first use, such as `if _client is None: ...`."""
+
+from __future__ import annotations
+
+import dis
+from collections.abc import Collection, Iterable, Iterator
+from itertools import dropwhile
+from types import CodeType, FunctionType
+from typing import NamedTuple
+
+from stoker.workflow.objects.variables import all_names, codes
+
+_LOADS = ("LOAD_GLOBAL", "LOAD_DEREF", "LOAD_ATTR")
+_SKIPS_IF_SET = ("IF_TRUE", "IF_NOT_NONE", "IF_TRUE_OR_POP")
+_SKIPS_IF_UNSET = ("IF_FALSE", "IF_NONE")
+_CHANGING_METHODS = frozenset(
+    {
+        "add",
+        "append",
+        "clear",
+        "discard",
+        "extend",
+        "insert",
+        "pop",
+        "remove",
+        "setdefault",
+        "update",
+    }
+)
+
+
+class Setup(NamedTuple):
+    guard: str
+    """The block runs only while this variable is unset."""
+    names: frozenset[str]
+    """Those in the block, and in the app's functions that it calls."""
+    makes: frozenset[str]
+    """Those that no other code visibly changes. None, if the block reads an argument or an earlier
+    local variable, since it may then do something else the next time."""
+
+
+def find(functions: list[FunctionType], guards: Collection[str]) -> list[Setup]:
+    listings = {
+        code: list(dis.get_instructions(code))
+        for function in functions
+        for code in codes(function.__code__)
+        if any(name in guards for name in code.co_names + code.co_freevars)
+    }
+    setups = []
+    for code, steps in listings.items():
+        for guard, block in _blocks(steps, guards):
+            names = _names(block)
+            called = [each.__code__ for each in functions if each.__name__ in names]
+            names.update(*map(all_names, called))
+            others = [each for other, each in listings.items() if other not in (code, *called)]
+            others.append([s for s in steps if not block[0].offset <= s.offset <= block[-1].offset])
+            makes = () if _takes_input(code, block) else names.difference(*map(_changed, others))
+            setups.append(Setup(guard, frozenset(names), frozenset(makes)))
+    return setups
+
+
+def _names(steps: Iterable[dis.Instruction]) -> set[str]:
+    return {step.argval for step in steps if step.opcode in dis.hasname + dis.hasfree}
+
+
+def _changed(steps: list[dis.Instruction]) -> set[str]:
+    """The names at the start of expressions such as `a = 1`, `a.b[c] = 1` and `a.b.append(1)`."""
+    starts = {_start(step) for step in steps if _is_a_change(step)}
+    return _names(step for step in steps if _start(step) in starts)
+
+
+def _start(step: dis.Instruction) -> object:
+    return step.positions and (step.positions.lineno, step.positions.col_offset)
+
+
+def _is_a_change(step: dis.Instruction) -> bool:
+    if step.opname in ("LOAD_METHOD", "LOAD_ATTR"):
+        return step.argval in _CHANGING_METHODS
+    return step.opname.startswith(("STORE_", "DELETE_")) and "FAST" not in step.opname
+
+
+def _blocks(
+    steps: list[dis.Instruction], guards: Collection[str]
+) -> Iterator[tuple[str, list[dis.Instruction]]]:
+    for at, step in enumerate(steps):
+        if step.opname not in _LOADS or step.argval not in guards:
+            continue
+        jump = next(dropwhile(_is_part_of_a_test, steps[at + 1 :]))
+        if jump.opname.endswith(_SKIPS_IF_SET):
+            yield step.argval, [each for each in steps[at:] if each.offset < jump.argval] or [step]
+        elif jump.opname.endswith(_SKIPS_IF_UNSET):
+            skipped = [each for each in steps if each.offset < jump.argval]
+            if skipped[-1].opname.startswith("RETURN"):
+                yield step.argval, steps[len(skipped) :]
+
+
+def _is_part_of_a_test(step: dis.Instruction) -> bool:
+    return step.opname in ("TO_BOOL", "COPY", "EXTENDED_ARG")
+
+
+def _takes_input(code: CodeType, block: list[dis.Instruction]) -> bool:
+    local, known = {*code.co_varnames, *code.co_cellvars}, {"self", "cls"}
+    for step in block:
+        if step.opcode in dis.haslocal + dis.hasfree:
+            # One instruction may store a variable and load the next.
+            names = step.argval if isinstance(step.argval, tuple) else (step.argval,)
+            if step.opname.startswith("STORE") or step.opname.endswith("AND_CLEAR"):
+                known.add(names[0])
+            if not known.issuperset(local.intersection(names)):
+                return True
+    return False

@@ -1,0 +1,185 @@
+"""Only resources are left out of a snapshot. Data is saved or refused, wherever it is kept."""
+
+import pytest
+
+import stoker
+from stoker.protocol import stored
+from tests.workflow.objects import Process
+from tests.workflow.test_objects import ITEM, answers, plain_answers, source
+
+STORE = "class Store:\n    def __init__(self): self.lines, self.log = [], open('/dev/null', 'a')\n"
+MODEL = "class Model:\n    def __init__(self, name=''): self.name, self.weights = name, [0.5] * 9\n"
+LIBRARY = "import logging, numpy, prometheus_client, requests\n"
+
+
+def in_a_global(first, use, top=""):
+    return source(f"{top}\nIT = {first}", "", f"global IT\n{use}")
+
+
+def of_a_library(body):
+    """Makes a class `Thing` that seems to be installed."""
+    return f"class Thing:\n    __module__ = 'pytest'\n    {body}\n"
+
+
+SAVED = {
+    "best": in_a_global("None", "if IT is None or x < IT: IT = x\nreturn IT"),
+    "last": in_a_global("None", "was = ''\nif IT: was = IT\nIT = x\nreturn was"),
+    "flag": in_a_global("False", "if IT: return 'again'\nIT = True\nreturn 'first'"),
+    "made on first use": in_a_global("None", "if IT is None: IT = []\nIT += x\nreturn IT"),
+    "large dict": in_a_global("{}", "IT[x] = x * 2_000_000\nreturn len(IT)"),
+    "large argument": in_a_global("None", "if IT is None: IT = x * 2_000_000\nreturn IT[0]"),
+    "large at once": in_a_global(
+        "None", "if IT is None: IT = []\nIT.append(x * 2_000_000)\nreturn len(IT)"
+    ),
+    "grows large": in_a_global(
+        "None", "if IT is None: IT = []\nIT += [x * 700_000]\nreturn len(IT)"
+    ),
+    "section of a large dict": in_a_global(
+        "{'rows': [0] * 200_000}", "IT['rows'].append(x)\nreturn len(IT['rows'])"
+    ),
+    "annotated dict": source(
+        ITEM + "IT: dict[str, Item] = {}", "", "IT[x] = Item(x); return len(IT)"
+    ),
+    "seeded": in_a_global("random.Random(1)", "return IT.random()"),
+    "numpy": in_a_global("numpy.random.default_rng(1)", "return IT.random()", LIBRARY),
+    "beside a file": in_a_global("Store()", "IT.lines += x\nreturn IT.lines", STORE),
+    "bound method": in_a_global(
+        "Log().add",
+        "return IT(x)",
+        "class Log:\n    text = ''\n    def add(self, x): self.text += x; return self.text",
+    ),
+    "thread's own": in_a_global(
+        "threading.local()",
+        "IT.lock, IT.text = threading.Lock(), getattr(IT, 'text', '') + x\nreturn IT.text",
+    ),
+    "flag beside a client": in_a_global(
+        "False",
+        "global lock\nif lock is None: lock = threading.Lock()\n"
+        "if not IT:\n    with lock: IT = True\n    return 'first'",
+        "lock = None",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", SAVED)
+def test_data_is_saved_however_it_was_first_set(name):
+    code = SAVED[name]
+    assert answers(code, restoring=True) == answers(code, restoring=False) == plain_answers(code)
+
+
+UNSAVABLE = [
+    ("hashlib.sha256()", "IT.update(b'a')"),
+    ("hashlib.shake_128()", "IT.update(b'a')"),
+    ("ET.Element('a')", "ET.SubElement(IT, 'b')"),
+    ("email.message.EmailMessage()", "IT['to'] = x"),
+    ("threading.Event()", "IT.set()"),
+    ("asyncio.Event()", "IT.set()"),
+    ("Thing()", "IT.last = x"),
+    ("[].append", "IT(x)"),
+    ("itertools.count().__next__", "IT()"),
+    ("{}", "IT[x] = Item(x)"),
+    ("{}", "IT[x] = datetime.date.min"),
+    ("{}", "IT[x] = Model(x)"),
+    ("{}", "IT['lock'], IT['last'] = threading.Lock(), x"),
+    ("{'lock': None, 'n': 0}", "IT['lock'], IT['n'] = threading.Lock(), 1"),
+    ("{'a': Store()}", "IT['a'].lines += x"),
+]
+TOP = "import email.message, hashlib, xml.etree.ElementTree as ET\n"
+TOP += ITEM + STORE + MODEL + of_a_library("pass")
+
+
+@pytest.mark.parametrize(("first", "use"), UNSAVABLE)
+def test_data_that_cannot_be_saved_is_refused_by_name(first, use):
+    with pytest.raises(stoker.BadRequest, match=r"^IT cannot be saved"):
+        Process(in_a_global(first, use, TOP)).open().use("a")
+    for alone in (True, False):
+        with pytest.raises(stoker.BadRequest, match=r"^It\.IT "):
+            Process(source(TOP, f"IT = {first}", use.replace("IT", "self.IT")), alone).open().use(
+                "a"
+            )
+
+
+@pytest.mark.parametrize(
+    "made", ["Item('a')", "Model(x)", "datetime.datetime.now()", "hashlib.md5()", "ET.Element('a')"]
+)
+def test_so_is_data_that_is_made_on_first_use(made):
+    with pytest.raises(stoker.BadRequest, match=r"^IT cannot be saved"):
+        Process(in_a_global("None", f"if IT is None: IT = {made}", TOP)).open().use("a")
+
+
+@pytest.mark.parametrize(("change", "calls"), [("IT.name = x", 1), ("it = IT; it.name = x", 2)])
+def test_an_object_that_was_made_on_first_use_may_not_change(change, calls):
+    it = Process(in_a_global("None", f"if IT is None: IT = Model()\n{change}", MODEL)).open()
+    with pytest.raises(stoker.BadRequest, match=r"^IT cannot be saved"):
+        for x in "ab"[:calls]:
+            it.use(x)
+
+
+def test_a_snapshot_that_is_too_large_names_the_variable():
+    with pytest.raises(stoker.TooLarge, match="largest part is IT,"):
+        Process(in_a_global("{}", "IT[x] = x * 20_000_000")).open().use("a")
+
+
+def lazily(made, top=LIBRARY):
+    return in_a_global("None", f"if IT is None: IT = {made}", top)
+
+
+LEFT = {
+    "client": lazily("requests.Session()"),
+    "client of a library with options": lazily("openai.AsyncOpenAI(api_key=x)", "import openai"),
+    "database": lazily("sqlite3.connect(':memory:')", "import sqlite3"),
+    "own client": in_a_global("None", "IT = IT or Store()\nIT.lines += x", STORE),
+    "own model": lazily("Model()", MODEL),
+    "weights": lazily("numpy.ones(9)"),
+    "pattern": lazily("re.compile('a')", "import re"),
+    "module": in_a_global("None", "if IT is None: import json as IT"),
+    "table": lazily("{n: str(n) for n in range(50_000)}"),
+    "filled table": in_a_global("{}", "if not IT: IT.update(dict.fromkeys(range(50_000)))"),
+    "early return": source(
+        MODEL + "IT = None\ndef model():\n    global IT\n    if IT is not None: return IT\n"
+        "    made = Model()\n    IT = made\n    return IT",
+        "",
+        "model()",
+    ),
+    "models by name": in_a_global(
+        "{}", "if x not in IT: IT[x] = Thing()", of_a_library("def __call__(self): ...")
+    ),
+    "flag of a client": in_a_global(
+        "False",
+        "if not IT:\n    IT = True\n    connect(x)\nwith lock: pass",
+        "lock = None\ndef connect(url):\n    global lock\n    lock = threading.Lock()",
+    ),
+    "locks": in_a_global("collections.defaultdict(asyncio.Lock)", "IT[x]"),
+    "own clients": in_a_global("{}", "IT.setdefault('a', Store()).lines += x", STORE),
+    "client among settings": in_a_global(
+        "{'url': 'a', 'client': None}", "IT['client'] = IT['client'] or requests.Session()", LIBRARY
+    ),
+    "logger": in_a_global("logging.getLogger('app')", "IT.debug(x)", LIBRARY),
+    "metric": in_a_global(
+        "prometheus_client.Counter('n', '', ['x'], registry=None)", "IT.labels(x).inc()", LIBRARY
+    ),
+    "connects on first use": in_a_global(
+        "Thing()", "IT.lock, IT.last = threading.Lock(), x", of_a_library("pass")
+    ),
+    "library's cached property": in_a_global(
+        "Thing()", "IT.one", of_a_library("one = functools.cached_property(lambda self: 1)")
+    ),
+    "random's own generator": in_a_global("random.choice", "IT('abc')"),
+}
+
+
+@pytest.mark.parametrize("name", LEFT)
+def test_resources_models_and_tables_work_and_are_not_saved(name):
+    it = Process(LEFT[name]).open()
+    for x in "abc":
+        it.use(x)
+        assert stored.decode(it.state, dict) == {}
+    Process(LEFT[name]).open(it.state).use("d")
+
+
+@pytest.mark.parametrize("first", ["requests.Session()", "Thing()"])
+def test_objects_in_one_process_share_their_class_s_client(first):
+    top = LIBRARY + of_a_library("pass")
+    process = Process(source(top, f"it = {first}", "self.it.lock = threading.Lock()"), alone=False)
+    for _ in range(2):
+        assert process.open().use("a") is None
