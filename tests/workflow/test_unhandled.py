@@ -85,6 +85,7 @@ LOST = {
     "task": just(lambda: asyncio.ensure_future(waits(bad()))),
     "gather": just(lambda: asyncio.gather(bad(), echo())),
     "shield": just(lambda: asyncio.shield(bad())),
+    "read by a callback": just(lambda: bad().add_done_callback(lambda future: future.result())),
     "after it is known": after_it_is_known,
     "beside a handled one": beside_a_handled_one,
     "in a cycle": in_a_cycle,
@@ -282,6 +283,87 @@ def test_a_task_s_own_exception_fails_the_agent():
     assert (
         run(just(lambda: asyncio.ensure_future(raises())), serves, min).failure.kind == "KeyError"
     )
+
+
+def crash(*_):
+    raise KeyError("Boom")
+
+
+@pytest.mark.parametrize("then", [returns, restarts, serves, works])
+@pytest.mark.parametrize(
+    "arrange",
+    [
+        lambda: echo().add_done_callback(crash),
+        lambda: asyncio.get_running_loop().call_soon(crash),
+        lambda: asyncio.get_running_loop().call_later(0, crash),
+    ],
+)
+def test_a_callback_s_exception_fails_the_agent(arrange, then):
+    assert run(just(arrange), then, min).failure.kind == "KeyError"
+
+
+def test_a_callback_may_read_a_future_that_was_cancelled():
+    async def main():
+        (future := echo()).add_done_callback(lambda future: future.result())
+        future.cancel()
+
+    assert settle(Driver(main)).result is None
+
+
+WATCHERS = [
+    waits,
+    lambda future: future,
+    lambda future: asyncio.wait_for(future, 60),
+    lambda future: waits(asyncio.gather(future, return_exceptions=True)),
+]
+
+
+def watched(watcher, text, restart=False):
+    async def main(last: str = ""):
+        asyncio.create_task(watcher(future := echo(text)))  # noqa: RUF006
+        after = echo(future)
+        await asyncio.sleep(0)
+        return stoker.restart([future, after][restart == "dependent"]) if restart else None
+
+    return main
+
+
+@pytest.mark.parametrize("watcher", WATCHERS)
+def test_a_leftover_task_does_not_take_another_s_call_with_it(watcher):
+    d = Driver(watched(watcher, "note"))
+    assert 0 not in d.cancels and d.run.ended is None
+    d.answer(0, "written")
+    assert d.args(1) == {"value": "written"} and settle(d).result is None
+    assert settle(Driver(watched(watcher, "bad"))).failure.kind == "Boom"
+
+
+@pytest.mark.parametrize("passed", ["itself", "dependent"])
+def test_such_a_call_can_be_an_argument_of_a_restart(passed):
+    d = Driver(watched(waits, "note", passed))
+    d.answer(0, "itself")
+    d.answer(1, "dependent")
+    assert d.run.ended.status is Status.RESTARTED
+    assert json.loads(d.run.ended.value) == {"last": passed}
+
+
+def test_a_leftover_task_takes_its_own_call_with_it():
+    async def polls():
+        await echo()
+
+    async def main():
+        asyncio.create_task(polls())  # noqa: RUF006
+        await echo()
+
+    (d := Driver(main)).answer(0, "")
+    assert d.cancels == [1]
+
+
+def test_under_the_first_rules_neither_callbacks_nor_watched_calls_count():
+    async def main():
+        asyncio.get_running_loop().call_soon(crash)
+        await watched(waits, "bad")()
+
+    assert Driver(main, rules=1).result is None
 
 
 def test_a_cancelled_agent_is_cancelled_whatever_it_held():

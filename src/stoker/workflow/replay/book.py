@@ -5,6 +5,7 @@ Everything here follows from the agent's code and its journal, so replay repeats
 
 from __future__ import annotations
 
+from asyncio import current_task
 from typing import Any
 
 import msgspec
@@ -67,6 +68,7 @@ class Book:
         future._needs = ()
         future._consumers = future.timing = None
         work.future = future
+        work.maker = hash(current_task(loop)) if len(loop.tasks) > 1 else 0
         call.after = self.cause
         if work.holes:
             self._link(work)
@@ -171,6 +173,16 @@ class Book:
                 work.abandon(None)
             self._settle(work)
         self._advance()
+
+    def renew(self, work: Work) -> None:
+        """Its future has just been cancelled, but the call goes on, with one that nobody awaits."""
+        old = work.future
+        new: Future[Any] = Future(loop=self._loop)
+        new._serial, new._index, new._needs = old._serial, old._index, old._needs
+        new._consumers, new.timing, new._work, old._work = old._consumers, None, work, None
+        work.future = new
+        for dependent in work.dependents or ():
+            dependent.holes = [new if each is old else each for each in dependent.holes]
 
     def _succeed(self, work: Work, value: Any, data: bytes) -> None:
         work.future._data = data

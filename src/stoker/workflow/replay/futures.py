@@ -36,6 +36,7 @@ class Owner(Protocol):
     def book(self) -> _Calls: ...
 
     def watch_failure(self, future: asyncio.Future[Any]) -> None: ...
+    def spare(self, work: Work) -> bool: ...
 
 
 class Future(Numbered, Owned, asyncio.Future[T]):
@@ -86,7 +87,7 @@ class Future(Numbered, Owned, asyncio.Future[T]):
         work = self._work
         if (work is not None and not work.cancellable()) or not super().cancel(msg):
             return False
-        if work is not None:
+        if work is not None and not self._run.spare(work):
             self._run.book.cancel(work)
         return True
 
@@ -100,11 +101,15 @@ class Future(Numbered, Owned, asyncio.Future[T]):
 class Work:
     """Each kind of call says how to make its request, and what its entry means."""
 
-    __slots__ = ("call", "dependents", "future", "holes", "lane", "settled", "started", "waiting")
+    __slots__ = (
+        "call", "dependents", "future", "holes", "lane", "maker", "settled", "started", "waiting",
+    )  # fmt: skip
 
     local = False
     """It is done on the spot, with no index and no entry."""
     future: Future[Any]
+    maker: int
+    """The hash of the task that made the call, or 0 if the agent had only one."""
 
     def __init__(self, call: Call, holes: Sequence[Future[Any]], lane: list[Work] | None) -> None:
         self.call = call

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextvars import Context
 from random import Random
 from typing import Any
@@ -20,7 +20,7 @@ from stoker.workflow.encoding.signatures import Signature, split_object
 from stoker.workflow.encoding.values import fill
 from stoker.workflow.failures import describe
 from stoker.workflow.replay.book import Book
-from stoker.workflow.replay.futures import Future, describe_call, fingerprint, guess_call
+from stoker.workflow.replay.futures import Future, Work, describe_call, fingerprint, guess_call
 from stoker.workflow.replay.loop import AgentLoop
 from stoker.workflow.replay.mailbox import UNREAD, Mailbox
 from stoker.workflow.replay.watchdog import BLOCKING_S_MAX, WATCHDOG
@@ -42,9 +42,9 @@ class Run(AgentLoop):
     """Implements `calls.AgentRun`. `names` are those that the app's calls can have."""
 
     __slots__ = (
-        "_alarms", "_alarms_from", "_asked_to_stop", "_function", "_mailbox", "_main", "_names",
-        "_outcome", "_random", "_stopping", "book", "calls", "cancels", "chats", "ended",
-        "objects", "origin", "signature",
+        "_alarms", "_alarms_from", "_asked_to_stop", "_callback_error", "_function", "_mailbox",
+        "_main", "_names", "_outcome", "_random", "_spared", "_stopping", "book", "calls",
+        "cancels", "chats", "ended", "objects", "origin", "signature",
     )  # fmt: skip
 
     def __init__(
@@ -70,6 +70,9 @@ class Run(AgentLoop):
         self._asked_to_stop = False
         self._stopping = 0
         """How far the end has come: 1 once tasks are cancelled, 2 once calls are."""
+        self._spared: Collection[int] = ()
+        """The calls that go on although leftover tasks, which await them, are cancelled."""
+        self._callback_error: Exception | None = None
         self._alarms: dict[int, Call] = {}
         """Sleep calls that are out, latest wake time first."""
         self._alarms_from = 0
@@ -217,6 +220,28 @@ class Run(AgentLoop):
         if not self.book.frozen:
             self.book.unhandled.watch(future)
 
+    def call_exception_handler(self, context: dict[str, Any]) -> None:
+        # Futures report from the garbage collector, at moments that a replay would not repeat.
+        error, in_a_callback = context.get("exception"), context.keys() == {"message", "exception"}
+        if in_a_callback and isinstance(error, Exception) and self.origin.loop_rules >= 2:
+            self._callback_error = self._callback_error or error
+            self.book.errors.append(error)
+        else:
+            super().call_exception_handler(context)
+
+    def spare(self, work: Work) -> bool:
+        """Its future has just been cancelled. True: the call runs to its end all the same."""
+        if work.call.index not in self._spared or not self._has_returned():
+            return False
+        assert self._outcome is not None
+        (status, value, holes), old = self._outcome, work.future
+        self.book.renew(work)
+        self._outcome = status, value, [work.future if each is old else each for each in holes]
+        return True
+
+    def _has_returned(self) -> bool:
+        return self._outcome is not None and self._outcome[0] in (Status.OK, Status.RESTARTED)
+
     def _stop(self) -> None:
         assert self._main is not None
         self._asked_to_stop = True
@@ -236,8 +261,9 @@ class Run(AgentLoop):
     def _wind_down(self) -> bool:
         """Take one step towards the end, if it has come. False: wait for an entry."""
         assert self._main is not None
-        if self.book.unhandled.pending and (error := self._take_unhandled()) is not None:
-            if self._outcome is None or self._outcome[0] in (Status.OK, Status.RESTARTED):
+        failing = self.book.unhandled.pending or self._callback_error is not None
+        if failing and (error := self._take_unhandled()) is not None:
+            if self._outcome is None or self._has_returned():
                 self._fail(error)
                 self._main.cancel()
             return True
@@ -250,8 +276,7 @@ class Run(AgentLoop):
             return False
         if self._stopping == 0:
             self._stopping = 1
-            for task in list(self.tasks):
-                task.cancel()
+            self._cancel_tasks()
             return True
         if self.tasks or self._stopping == 2:
             return False
@@ -261,14 +286,28 @@ class Run(AgentLoop):
         return True
 
     def _take_unhandled(self) -> BaseException | None:
+        if (error := self._callback_error) is not None:
+            self._callback_error = None
+            return error
         book = self.book
         ending = self._stopping == 2 and not book.open
         return book.unhandled.take(self, book.open.values(), book.fed, ending)
 
+    def _cancel_tasks(self) -> None:
+        """A leftover task takes with it only the calls that it made itself."""
+        if self.tasks and self.origin.loop_rules >= 2:
+            leftover = set(map(hash, self.tasks))
+            self._spared = {
+                index
+                for index, work in self.book.open.items()
+                if work.maker not in leftover and work.call.kind is not Kind.RECEIVE
+            }
+        for task in list(self.tasks):
+            task.cancel()
+
     def _cancel_calls(self) -> None:
         """After a return, calls run to their end. A wait for a person or a timer does not."""
-        assert self._outcome is not None
-        returned = self._outcome[0] in (Status.OK, Status.RESTARTED)
+        returned = self._has_returned()
         for work in reversed(list(self.book.open.values())):
             if not returned or work.call.kind is Kind.RECEIVE:
                 work.future.cancel()
@@ -304,7 +343,7 @@ class Run(AgentLoop):
         del self.book.cancels[kept:]
         self.book.forget()
         self.forget()
-        self._main = self._mailbox = None
+        self._main = self._mailbox = self._callback_error = None
 
     def _unwind(self, _: None) -> None:
         """Let `finally` blocks run here, where the calls that they make go nowhere. Left to the
