@@ -73,10 +73,12 @@ class Host:
         self.dispatcher.agent_began(agent, self.now)
         return agent
 
-    def call(self, agent, tool=None, transcript=None, name="chat", home=None, stateful=False):
+    def call(
+        self, agent, tool=None, transcript=None, name="chat", home=None, stateful=False, salt=""
+    ):
         """The step has an `instance` unless it is held."""
         pool = "sandbox" if tool else "model"
-        step = StepInfo(agent, pool, tool or pool, self.now, stateful)
+        step = StepInfo(agent, pool, tool or pool, self.now, stateful, cache_salt=salt)
         if not tool:
             step.chat, step.home, step.transcript = name, home, transcript or chat(("hello", 10))
         if self.dispatcher.step_ready(step, self.now):

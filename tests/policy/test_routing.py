@@ -66,6 +66,19 @@ def test_siblings_with_a_long_common_prefix_run_together():
     assert len({host.call(host.agent(), transcript=each).instance for each in prompts}) == 1
 
 
+def test_a_prefix_under_one_salt_does_not_move_a_chat_with_another():
+    def places(guess):
+        host = Host(models=40)
+        report(host)
+        secret = chat(("system", 3000), ("brief", 20_000), ("ask", 500))
+        host.call(host.agent(), transcript=secret, salt="private")
+        probe = chat(("system", 3000), (guess, 20_000), ("ask", 500))
+        return [host.call(host.agent(), transcript=probe, salt=s).instance for s in ("", "b", "b")]
+
+    right = places("brief")
+    assert right == places("wrong") and right[1] == right[2]
+
+
 def test_hosts_that_bind_many_sessions_at_once_do_not_all_fill_one_empty_sandbox():
     agents = 0
     for _ in range(3):

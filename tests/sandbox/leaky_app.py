@@ -2,6 +2,7 @@
 
 import _thread
 import asyncio
+import contextvars
 import multiprocessing
 import os
 import queue
@@ -81,12 +82,24 @@ def fork(path):
         writer(path)
 
 
+def alarm(path):
+    signal.signal(signal.SIGALRM, lambda *_: write(path))
+    signal.setitimer(signal.ITIMER_REAL, 0.005, 0.005)
+
+
+def later_for_nobody(*call):
+    loop().call_later(0.005, *call, context=contextvars.Context())
+
+
 loop = asyncio.get_running_loop
 WAYS = {
     "task": lambda path: hold(loop().create_task(async_writer(path))),
     "bare task": lambda path: hold(asyncio.Task(async_writer(path))),
     "call_later": lambda path: again(path, lambda *call: loop().call_later(0.005, *call)),
     "call_soon": lambda path: again(path, loop().call_soon),
+    "timer of nobody": lambda path: again(path, later_for_nobody),
+    "repeating alarm": alarm,
+    "thread with our name": lambda path: threading.Thread(None, writer, "stoker-x", [path]).start(),
     "reader": reader,
     "thread": through_a_queue,
     "raw thread": lambda path: _thread.start_new_thread(writer, (path,)),

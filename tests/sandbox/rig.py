@@ -38,8 +38,10 @@ class CuttableLedger(MemoryLedger):
         return await super().txn(guards, writes, reads)
 
 
-def step(name, args=None, *, target=None, timeout_s=None, key=None, session="s", instance=BOX):
-    invoke = Invoke(name, msgspec.json.encode(args or {}), "1", target)
+def step(
+    name, args=None, *, target=None, timeout_s=None, key=None, session="s", instance=BOX, tenant=""
+):
+    invoke = Invoke(name, msgspec.json.encode(args or {}), "1", target, tenant)
     return Run(instance, key or f"k{next(_keys)}", 0, 1, 1, session, invoke, timeout_s, Hint())
 
 

@@ -78,11 +78,29 @@ async def test_that_holds_if_the_call_returns_before_it_hears_of_its_timeout(too
         await assert_stopped(rig, effects, box=None)
 
 
-async def test_a_failure_is_reported_only_once_what_the_call_left_has_ended(effects):
+@pytest.mark.parametrize("how", ["call_later", "timer of nobody"])
+async def test_a_failure_is_reported_only_once_what_the_call_left_has_ended(how, effects):
     async with sandboxes() as rig:
-        result = await rig.call("leave", {"how": "call_later", "path": effects, "then": "raise"})
+        result = await rig.call("leave", {"how": how, "path": effects, "then": "raise"})
         assert (failure(result).kind, result.retry) == ("OSError", Retry.COUNTED)
         assert all(map(doomed, await pids_in(effects)))
+
+
+WITH_A_THREAD = """
+import os, queue, threading, stoker
+app, work = stoker.App("helped"), queue.Queue()
+threading.Thread(target=work.get, daemon=True).start()
+
+@app.tool
+async def fail() -> None:
+    raise OSError(os.getpid())
+"""
+
+
+async def test_or_what_it_may_have_given_to_a_thread_of_the_import(tmp_path):
+    (path := tmp_path / "helped_app.py").write_text(WITH_A_THREAD)
+    async with rigs.sandboxes(app=str(path)) as rig:
+        assert doomed(int(failure(await rig.call("fail")).message))
 
 
 @pytest.mark.parametrize("box", ["Box", "SharedBox"])
@@ -155,6 +173,22 @@ async def test_a_worker_that_is_left_as_it_was_found_serves_the_next_session(too
         await rig.until_no_worker_is_starting()
         pids = [value(await rig.call(tool, {"how": how}, session=name)) for name in "abc"]
         assert len(set(pids)) == 1
+
+
+@pytest.mark.parametrize("room", [True, False])
+async def test_a_warm_worker_serves_only_one_tenant(room):
+    async with sandboxes() as rig:
+        await rig.call("behave", {"how": ""}, tenant="a")
+        await rig.until_no_worker_is_starting()
+        if not room:
+            rig.boxes._runner._room.lacks = lambda workers: "memory"
+        tenants = [*"aaaaaaaa", *"abc" * 8]
+        calls = [rig.call("behave", {"how": ""}, tenant=each, session=each) for each in tenants]
+        served = {(value(await call), tenant) for call, tenant in zip(calls, tenants, strict=True)}
+        assert len(served) == len(dict(served))
+        if room:
+            again = value(await rig.call("behave", {"how": ""}, tenant="b"))
+            assert (again, "b") in served
 
 
 @pytest.mark.parametrize(("kind", "cleans"), [("", True), ("shared_", True), ("isolated_", False)])

@@ -71,6 +71,9 @@ class StepInfo:
     instance: str | None = None
     """Where it was last sent. On a second placement, where it failed."""
     notes: Any = None
+    cache_salt: str = ""
+    """Prompts share cached prefixes only if this is the same. Placement must not show a tenant
+    what another salt's prompts begin with."""
 
 
 class Advising(NamedTuple):

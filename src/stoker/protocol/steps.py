@@ -53,6 +53,7 @@ class Invoke(Wire):
     args: bytes
     version: str
     target: Target | None = None
+    tenant: str = ""
 
 
 class Run(Wire):

@@ -128,8 +128,10 @@ class Dispatch:
     def _announce(self, step: Step) -> None:
         """Show it to the policy, and send it unless it is held back or already runs."""
         step.announced = True
+        step.cache_salt = ""
         if step.chat is not None:
-            step.home = self._home(step)
+            session, step.home = step.session, self._home(step)
+            step.cache_salt = self._salts.of(session.tenant, session.history.opened.version)[0]
         go = self._policy.step_ready(step, self._state.now)
         if step.instance is not None:
             self._counters["steps_adopted"] += 1
@@ -208,7 +210,7 @@ class Dispatch:
             name = step.future.owner.key("@", item.number)
             order = call.index
             target = Target(name, history.fence, order, item.init_args, item.state_version, state)
-        return Invoke(call.name, call.args, history.opened.version, target)
+        return Invoke(call.name, call.args, history.opened.version, target, step.session.tenant)
 
     def _drop(self, instance: str, key: str, shard_number: int) -> None:
         server, shard = self._servers.get(instance), self._state.shards.get(shard_number)

@@ -5,6 +5,8 @@ from __future__ import annotations
 from collections import OrderedDict
 from math import exp
 
+from xxhash import xxh3_64_intdigest
+
 from stoker.policy.aware.costs import crowding_s, slowness, usual_pace
 from stoker.policy.aware.mirror import prefix_counts
 from stoker.policy.aware.progress import remember
@@ -57,7 +59,8 @@ class Router:
         if home is not None and home.slowness == 1.0:
             return home
         counts = prefix_counts(transcript) if self._sharing else []
-        candidates = self._warm_bytes(step, transcript, counts)
+        salt = xxh3_64_intdigest(step.cache_salt.encode()) if step.cache_salt else 0
+        candidates = self._warm_bytes(step, transcript, counts, salt)
         if home is not None:
             candidates[home] = transcript.sizes[-1]
         best, best_s, best_cold_s, unit = None, 0.0, 0.0, self._units.get(step.pool, 0.0)
@@ -78,7 +81,7 @@ class Router:
             best.added += 1
             best.lane_free_s = max(best.lane_free_s, now) + best_cold_s
             for count in counts:
-                remember(self._prefixes, transcript.digests[count], best, PREFIXES_MAX)
+                remember(self._prefixes, transcript.digests[count] ^ salt, best, PREFIXES_MAX)
         return best
 
     def tool(self, step: StepInfo) -> Member | None:
@@ -105,14 +108,15 @@ class Router:
         return best
 
     def _warm_bytes(
-        self, step: StepInfo, transcript: Transcript, counts: list[int]
+        self, step: StepInfo, transcript: Transcript, counts: list[int], salt: int
     ) -> dict[Member, int]:
         """A sample of servers and those that last got a prefix of the chat, and what each has."""
         # A system prompt that was seen before is likely to be everywhere.
-        common = transcript.sizes[1] if counts and transcript.digests[1] in self._prefixes else 0
+        seen = counts and transcript.digests[1] ^ salt in self._prefixes
+        common = transcript.sizes[1] if seen else 0
         warm = dict.fromkeys(self._fleet.sample(step.pool, step.instance), common)
         for count in counts:
-            holder = self._prefixes.get(transcript.digests[count])
+            holder = self._prefixes.get(transcript.digests[count] ^ salt)
             if holder and holder.instance.pool == step.pool:
                 name = holder.instance.name
                 if self._fleet.members.get(name) is holder and name != step.instance:

@@ -127,8 +127,9 @@ class SharedCrew(Crew):
 class SoloCrew(Crew):
     """Workers that run one call at a time.
 
-    A spare can serve anyone. A worker that holds an object, or in which a stateless call left
-    something running, is kept for that object or session alone.
+    A spare can serve anyone until it has run a call, and then only that call's tenant. A worker
+    that holds an object, or in which a stateless call left something running, is kept for that
+    object or session alone.
     """
 
     shared = False
@@ -139,6 +140,10 @@ class SoloCrew(Crew):
         self._spare: dict[Worker, None] = {}
         self._kept: dict[Worker, None] = {}
         """Both are in the order in which they fell idle."""
+        self._by_tenant: dict[str | None, dict[Worker, None]] = {}
+        """The spares again. Those that have run nothing are under None."""
+        self._cramped = False
+        """Jobs wait, and no worker could be added for them."""
         self._by_session: dict[str, dict[Worker, None]] = {}
         self._costly: dict[str, None] = {}
         """Sessions whose last call cost a worker. They wait for a new one, and take no spare."""
@@ -148,20 +153,32 @@ class SoloCrew(Crew):
         if own := self._by_session.get(session):
             self.retire(worker := next(iter(own)))
             return worker
-        if self._spare and session not in self._costly:
-            return self._spare.popitem()[0]
+        if session not in self._costly and (spare := self._take_spare(job)):
+            return spare
         self.waiting[job.number] = job
         return None
 
+    def _take_spare(self, job: Job) -> Worker | None:
+        spares = self._by_tenant.get(job.invoke.tenant) or self._by_tenant.get(None)
+        if not spares:
+            return None
+        del self._spare[worker := spares.popitem()[0]]
+        return worker
+
     def joined(self, worker: Worker, now: float) -> Iterator[tuple[Job, Worker]]:
-        job = self._next_job() or next(iter(self.waiting.values()), None)
+        self._cramped = False
+        job = self._next_job(worker) or next(iter(self.waiting.values()), None)
         return self._offer(worker, job, now)
 
     def finished(self, worker: Worker, job: Job, now: float) -> Iterator[tuple[Job, Worker]]:
         """Its call has ended, and it lives on."""
         self._costly.pop(job.run.session, None)
         if worker.quiet and not self.stateful:
-            return self._offer(worker, self._next_job(), now)
+            oldest = next(iter(self.waiting.values()), job) if self._cramped else job
+            if oldest.invoke.tenant == worker.tenant:
+                return self._offer(worker, self._next_job(worker), now)
+            self.dismiss(worker)  # Or a busy tenant could keep all the room for ever.
+            return iter(())
         worker.idle_since, self._kept[worker] = now, None
         if not self.stateful:
             worker.session = job.run.session
@@ -173,13 +190,18 @@ class SoloCrew(Crew):
         if len(self._costly) > COSTLY_MAX:
             del self._costly[next(iter(self._costly))]
 
-    def pardon(self) -> Iterator[tuple[Job, Worker]]:
-        """No worker can be added, so whoever waits may have a spare after all."""
-        while self._spare and self.waiting:
-            yield self.waiting.pop(next(iter(self.waiting))), self._spare.popitem()[0]
+    def make_do(self) -> Iterator[tuple[Job, Worker]]:
+        """No worker can be added, so whoever waits may have a spare after all, or else its room."""
+        for job in list(self.waiting.values()) if self._spare else ():
+            if worker := self._take_spare(job):
+                yield self.waiting.pop(job.number), worker
+        for worker in list(islice(self._spare, len(self.waiting))):
+            self.dismiss(worker)
+        self._cramped = bool(self.waiting)
 
     def retire(self, worker: Worker) -> None:
         self._spare.pop(worker, None)
+        self._by_tenant.get(worker.tenant, {}).pop(worker, None)
         self._kept.pop(worker, None)
         if own := self._by_session.get(worker.session):
             own.pop(worker, None)
@@ -207,11 +229,15 @@ class SoloCrew(Crew):
     def _idle_since(self, then: float) -> int:
         return sum(worker.idle_since < then for worker in self._kept)
 
-    def _next_job(self) -> Job | None:
-        return next((j for j in self.waiting.values() if j.run.session not in self._costly), None)
+    def _next_job(self, worker: Worker) -> Job | None:
+        for job in self.waiting.values():
+            if job.run.session not in self._costly and worker.tenant in (None, job.invoke.tenant):
+                return job
+        return None
 
     def _offer(self, worker: Worker, job: Job | None, now: float) -> Iterator[tuple[Job, Worker]]:
         if job is None:
             worker.idle_since, self._spare[worker] = now, None
+            self._by_tenant.setdefault(worker.tenant, {})[worker] = None
             return iter(())
         return iter([(self.waiting.pop(job.number), worker)])

@@ -37,6 +37,8 @@ class Worker:
         """Until it is ready, when it was asked for."""
         self.quiet = True
         """Its calls have left nothing that can run by itself. Unknown if it is shared."""
+        self.tenant: str | None = None
+        """Whose calls it has run, if any. What they put in its globals is still there."""
         self.session = ""
         """Whose stateless call left something, if one has."""
         self.last_result: Result | None = None

@@ -199,6 +199,7 @@ class WorkerPool:
 
     def _hand(self, job: Job, worker: Worker) -> None:
         worker.jobs[job.number], self._placed[job.number] = job, worker
+        worker.tenant = job.invoke.tenant
         worker.pipe.send(Begin(job.number, job.prepare, job.run))
         if job.prepare is Prepare.REUSE:
             return self._events.started(job)
@@ -290,7 +291,7 @@ class WorkerPool:
     def _replenish(self, crew: Crew) -> None:
         while crew.starting < min(crew.lacking, STARTING_MAX):
             if isinstance(crew, SoloCrew) and (lack := self._room.lacks(len(self._lives))):
-                self._hand_all(crew.pardon())
+                self._hand_all(crew.make_do())
                 if crew.waiting:
                     self._ctx.warnings["workers"] = (
                         f"Tool calls wait for a worker process, for lack of {lack}. Give the "

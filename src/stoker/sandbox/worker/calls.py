@@ -14,7 +14,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from stoker.errors import ConfigError
 from stoker.net.beat import Beat
-from stoker.protocol.outcomes import Retry, failed
+from stoker.protocol.outcomes import OK, Retry, failed
 from stoker.protocol.steps import Invoke
 from stoker.sandbox.execution import execute
 from stoker.sandbox.killing.lease import Lease
@@ -123,6 +123,8 @@ class _Worker:
                 left = await self._leftovers(scope)
                 if not (left or self._of_objects) and (setting := self._settings.changed()):
                     left = f"a changed {setting}"
+                if not left and result.status is not OK and self._baseline.has_helpers:
+                    left = "whatever it gave to the threads and processes of the app's import"
         self._finish(begin.number, scope)
         if scope.stopping:
             return

@@ -130,6 +130,10 @@ def living() -> dict[int, str | None]:
     return found
 
 
+class Patrol(threading.Thread):
+    """The worker's own thread, which a tool's cannot be mistaken for."""
+
+
 def enter_worker(lease: Lease | None) -> None:
     global _in_worker, _lease
     _in_worker = True
@@ -182,7 +186,7 @@ def _start_patrol() -> None:
 @cache
 def _start_patrol_once() -> None:
     """In a thread, since a synchronous tool holds the loop for as long as it runs."""
-    threading.Thread(target=_patrol, name="stoker-patrol", daemon=True).start()
+    Patrol(target=_patrol, name="stoker-patrol", daemon=True).start()
 
 
 def _patrol() -> None:

@@ -16,7 +16,9 @@ from stoker.sandbox.worker import children
 from stoker.sandbox.worker.scopes import CURRENT, UNOWNED, Scope
 
 _POLL_S, _POLL_MAX_S = 0.005, 0.1
-_OUR_THREADS = ("MainThread", "stoker-", "waitpid-", "asyncio-waitpid-")
+_WAITERS = ("waitpid-", "asyncio-waitpid-")
+"""The names of the threads in which asyncio waits for subprocesses."""
+_ALARMS = (signal.ITIMER_REAL, signal.ITIMER_VIRTUAL, signal.ITIMER_PROF)
 
 
 async def end(scope: Scope, stateful: bool) -> None:
@@ -58,6 +60,8 @@ class Baseline:
     def __init__(self) -> None:
         self._threads = set(threading.enumerate())
         self._children = set(children.living())
+        self.has_helpers = bool(self._children) or not all(map(_is_accounted_for, self._threads))
+        """The import's threads or processes, which may be working for a call unseen."""
 
     def excess(self, scope: Scope) -> str:
         """Names something that the calls of the worker's only scope have left, if they have."""
@@ -67,7 +71,11 @@ class Baseline:
             return "a thread"
         if children.living().keys() - self._children:
             return "a process"
-        return "an alarm" if signal.getitimer(signal.ITIMER_REAL)[0] else ""
+        return "an alarm" if _has_an_alarm() else ""
+
+
+def _has_an_alarm() -> bool:
+    return any(any(signal.getitimer(which)) for which in _ALARMS)
 
 
 def _has_work(scope: Scope, stateful: bool) -> bool:
@@ -75,6 +83,8 @@ def _has_work(scope: Scope, stateful: bool) -> bool:
     if scope.work or UNOWNED.work or _timers(scope):
         return True
     loop: Any = asyncio.get_running_loop()
+    if any(map(_is_a_timer_of_nobody, (*loop._ready, *loop._scheduled))):
+        return True
     for handle in (*loop._ready, *loop._signal_handlers.values()):
         if _is_of(scope, handle):
             return True
@@ -88,9 +98,9 @@ def _has_work(scope: Scope, stateful: bool) -> bool:
 
 
 def _has_strays(scope: Scope) -> bool:
-    """Threads and processes that cannot be shown to be another's, or to be idle."""
+    """Alarms, threads and processes that cannot be shown to be another's, or to be idle."""
     accounted = sum(map(_is_accounted_for, threading.enumerate()))
-    if psutil.Process().num_threads() > accounted:
+    if _has_an_alarm() or psutil.Process().num_threads() > accounted:
         return True
     return any(mark in (None, "0", str(scope.mark)) for mark in children.living().values())
 
@@ -105,8 +115,15 @@ def _has_more_threads(known: set[threading.Thread]) -> bool:
 
 def _is_accounted_for(thread: threading.Thread) -> bool:
     """The runtime's own, or a pool's, whose work is tracked."""
-    pooled = concurrent.futures.thread._threads_queues
-    return thread.name.startswith(_OUR_THREADS) or thread in pooled
+    if thread is threading.main_thread() or isinstance(thread, children.Patrol):
+        return True
+    return thread.name.startswith(_WAITERS) or thread in concurrent.futures.thread._threads_queues
+
+
+def _is_a_timer_of_nobody(handle: Any) -> bool:
+    """The worker's own timers have `CURRENT` in their context, as do those of its calls."""
+    is_a_timer = isinstance(handle, asyncio.TimerHandle)
+    return is_a_timer and CURRENT not in handle._context and not handle.cancelled()
 
 
 def _timers(scope: Scope) -> list[asyncio.Handle]:

@@ -92,6 +92,7 @@ class Watched(Relay[T]):
 
 def install(slot: memoryview) -> None:
     """Have the running loop, thread pools, `subprocess` and `os.fork` report to their scope."""
+    CURRENT.set(None)
     _watch_tasks(slot)
     _watch_threads(slot)
     _watch_processes()
