@@ -1,6 +1,8 @@
 """A value arrives as it was sent, or is refused where it is passed."""
 
+import enum
 import math
+from contextlib import nullcontext
 from dataclasses import dataclass
 from datetime import date
 from typing import Any, NamedTuple, TypedDict
@@ -58,7 +60,7 @@ PLACES = {
 }
 NOT_NUMBERS = [
     math.nan, [None, {"a": (-math.inf,)}], Score(math.inf), Reading(math.nan),
-    Measure(value=[math.nan]), Constant(value=math.inf),
+    Measure(value=[math.nan]), Constant(value=math.inf), enum.Enum("Limit", {"NO": math.inf}).NO,
 ]  # fmt: skip
 
 
@@ -85,6 +87,35 @@ def test_nan_and_infinity_are_refused_everywhere(place, value):
 @pytest.mark.parametrize("place", PLACES)
 def test_a_session_of_the_first_rules_replays_its_nulls(place):
     assert not attempt(lambda: PLACES[place](math.nan), rules=1)
+
+
+@pytest.mark.parametrize("key", [1, -1.5, date.min])
+@pytest.mark.parametrize("place", ["event", "event with a future", "part", "option"])
+def test_two_keys_that_would_become_one_are_refused(place, key):
+    twins = [{key: "a", str(key): "b"}]
+    assert "the same text" in attempt(lambda: PLACES[place](twins))
+    assert not attempt(lambda: PLACES[place](twins), rules=1)
+    assert not attempt(lambda: PLACES[place]({key: "a", "2": "b"}))
+
+
+@pytest.mark.parametrize(
+    ("number", "rounded"), [(2**53 + 1, True), (2**53, False), (123456789012345680000, False)]
+)
+def test_a_client_s_integer_that_a_float_would_round_is_refused(number, rounded):
+    app = stoker.App("numbers")
+
+    @app.agent
+    async def measure(reading: Reading | None = None, count: int = 0) -> None:
+        await stoker.receive(list[float])
+
+    app.check_args("measure", b'{"count":%d}' % number)
+    d = Driver(measure.function)
+    for check in (
+        lambda: app.check_args("measure", b'{"reading":{"value":%d}}' % number),
+        lambda: app.check_message(d.run, 0, b"[%d]" % number),
+    ):
+        with pytest.raises(stoker.BadRequest, match="would round") if rounded else nullcontext():
+            check()
 
 
 def test_a_real_null_and_the_word_nan_pass():

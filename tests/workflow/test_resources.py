@@ -120,17 +120,17 @@ def test_a_snapshot_that_is_too_large_names_the_variable():
         Process(in_a_global("{}", "IT[x] = x * 20_000_000")).open().use("a")
 
 
-def lazily(made, top=LIBRARY):
+def lazily(made, top=""):
     return in_a_global("None", f"if IT is None: IT = {made}", top)
 
 
 LEFT = {
-    "client": lazily("requests.Session()"),
+    "client": lazily("requests.Session()", LIBRARY),
     "client of a library with options": lazily("openai.AsyncOpenAI(api_key=x)", "import openai"),
     "database": lazily("sqlite3.connect(':memory:')", "import sqlite3"),
     "own client": in_a_global("None", "IT = IT or Store()\nIT.lines += x", STORE),
     "own model": lazily("Model()", MODEL),
-    "weights": lazily("numpy.ones(9)"),
+    "weights": lazily("numpy.ones(9)", LIBRARY),
     "pattern": lazily("re.compile('a')", "import re"),
     "module": in_a_global("None", "if IT is None: import json as IT"),
     "table": lazily("{n: str(n) for n in range(50_000)}"),

@@ -10,6 +10,7 @@ from stoker.errors import ConfigError, NotFound
 from stoker.workflow.calls import AgentRun, Parked, Start
 from stoker.workflow.chats import Model
 from stoker.workflow.encoding.signatures import Signature
+from stoker.workflow.encoding.values import refuse_rounding
 from stoker.workflow.handles import Agent, Limits, Tool, make_stateful
 from stoker.workflow.replay.run import Run
 from stoker.workflow.tooling import Routine
@@ -208,7 +209,7 @@ class App:
         if agent not in self.agents:
             known = ", ".join(self.agents) or "none"
             raise NotFound(f"{self.name} has no agent {agent[:80]!r}; it has {known}")
-        self.agents[agent].signature.decode(args)
+        refuse_rounding(args, self.agents[agent].signature.decode(args), f"an argument of {agent}")
 
     def check_message(self, run: AgentRun, index: int, value: bytes) -> None:
         assert isinstance(run, Run)

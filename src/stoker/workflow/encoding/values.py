@@ -7,9 +7,12 @@ import copy
 import dataclasses
 import gc
 import math
+import re
 import sys
 import typing
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from decimal import Decimal
+from enum import Enum
 from functools import lru_cache, partial
 from itertools import cycle, repeat
 from pathlib import PurePath
@@ -28,6 +31,9 @@ HOLE = b"\0"
 _LARGE_BYTES = 1 << 18
 _JSON_TYPES = (str, int, float, bool, list, dict)
 _NOT_NUMBERS = frozenset({str, int, bool, bytes, type(None)})
+_KEY_OF_A_NUMBER = re.compile(rb'":(?<=[0-9]":)')
+"""A key that ends in a digit, as numbers and dates do. The literal start makes it quick."""
+_LONG_INTEGER = re.compile(rb"[0-9]{16}")
 _encode_plain = msgspec.json.Encoder().encode
 _UNENCODABLE = (TypeError, ValueError, OverflowError, RecursionError, msgspec.EncodeError)
 
@@ -87,16 +93,20 @@ def _hook(holes: list[Any] | None, item: Any) -> Any:
     return msgspec.Raw(HOLE)
 
 
-def _refuse_non_numbers(value: Any) -> None:
-    """The encoder would write NaN and the infinities as null."""
+def _refuse_losses(value: Any) -> None:
+    """The encoder would write NaN and the infinities as null, and the keys 1 and "1" alike."""
     waiting = [value]
     while waiting:
         item = waiting.pop()
         if isinstance(item, float):
-            if not math.isfinite(item) and _is_careful():
+            if not math.isfinite(item):
                 raise ValueError(f"{item} is not a JSON number: JSON has no NaN or infinity")
-        else:
-            waiting += [part for part in _parts(item) if type(part) not in _NOT_NUMBERS]
+            continue
+        if isinstance(item, dict) and len(set(map(type, item))) > 1:
+            keys = msgspec.json.encode(dict.fromkeys(item), enc_hook=_to_plain)
+            if len(msgspec.json.decode(keys)) < len(item):
+                raise ValueError("two keys of a dict would be the same text in JSON")
+        waiting += [part for part in _parts(item) if type(part) not in _NOT_NUMBERS]
 
 
 def _parts(value: Any) -> Iterable[Any]:
@@ -104,6 +114,8 @@ def _parts(value: Any) -> Iterable[Any]:
         return value.values()
     if isinstance(value, list | tuple | set | frozenset):
         return value
+    if isinstance(value, Enum):
+        return (value.value,)
     if is_model(value.__class__):
         if value.model_config.get("ser_json_inf_nan") == "strings":
             return ()
@@ -119,11 +131,34 @@ def to_json(value: Any, what: str, holes: list[Any] | None = None) -> bytes:
         else:
             data = msgspec.json.encode(value, enc_hook=partial(_hook, holes))
             # Only Pydantic writes the other two.
-            if b"null" in data or b"NaN" in data or b"Infinity" in data:
-                _refuse_non_numbers(value)
+            doubtful = b"null" in data or b"NaN" in data or b"Infinity" in data
+            if (doubtful or _KEY_OF_A_NUMBER.search(data)) and _is_careful():
+                _refuse_losses(value)
     except _UNENCODABLE as error:
         raise BadRequest(f"{what} cannot be encoded: {error}") from None
     return check_size(data, what)
+
+
+def refuse_rounding(data: bytes, value: Any, what: str) -> None:
+    """`value` was decoded from a client's `data`, in which an integer may have met a `float`."""
+    if not _LONG_INTEGER.search(data):
+        return
+    given = {n for n in _numbers(msgspec.json.decode(data)) if type(n) is int}
+    taken = set(_numbers(value))
+    for number in sorted(given - taken):
+        rounded = float(Decimal(number))
+        # JavaScript writes a large float as its shortest digits followed by zeros.
+        if rounded in taken and Decimal(repr(rounded)) != number:
+            raise BadRequest(f"{what} has {number}, which a float would round")
+
+
+def _numbers(value: Any) -> Iterator[int | float]:
+    waiting = [value]
+    while waiting:
+        if type(item := waiting.pop()) in (int, float):
+            yield item
+        elif type(item) not in _NOT_NUMBERS:
+            waiting += _parts(item)
 
 
 def fill(template: bytes, values: list[bytes], what: str) -> bytes:

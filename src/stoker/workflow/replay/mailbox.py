@@ -8,7 +8,7 @@ import msgspec
 
 from stoker.protocol.outcomes import Entry, Status
 from stoker.workflow.calls import Call, Kind
-from stoker.workflow.encoding.values import Codec, fill
+from stoker.workflow.encoding.values import Codec, fill, refuse_rounding
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 
 UNREAD = "$unread"
@@ -29,7 +29,7 @@ class Mailbox:
     @staticmethod
     def check(work: Work | None, value: bytes) -> None:
         if isinstance(work, Receive):
-            work.codec.decode(value, _WHAT)
+            refuse_rounding(value, work.codec.decode(value, _WHAT), _WHAT)
 
     def inherit(self, unread: msgspec.Raw) -> None:
         self.unread += map(bytes, msgspec.json.decode(unread, type=list[msgspec.Raw]))
