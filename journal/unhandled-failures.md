@@ -53,3 +53,13 @@ CPU time for each entry, driving one agent by hand, best of 7 runs, three times 
 
 An agent that keeps a failed future for ever and never ends is never failed, since it could still await it. If its session is closed or
 expires first, the failure shows only on the step's timeline.
+
+## Callbacks and leftover tasks
+
+A callback's exception was only logged, so `add_done_callback(lambda f: f.result())` counted as handling a failure and then lost it. It now
+fails the agent. A `CancelledError` does not, since the agent or its own end asked for that.
+
+Cancelling a leftover task also cancelled a call that it only watched. Running every call to its end would hang an agent whose background
+task waits on a call that never ends, so a task still takes its own calls with it. For the others, refusing the cancellation would not do:
+asyncio would wake the task later, read the failure, and replace it with the cancellation. So the future is cancelled, and the call goes on
+with a new one that nobody holds.

@@ -23,9 +23,25 @@ Globals have no answer that is always right, because a cache and a record look a
 | leave them, as before | a counter or a list is lost in silence |
 | refuse any change | a client that is made on first use stops working |
 | save all that can be saved | `_ready = True` is restored without its client, and a cached token is written to the ledger |
-| save them, but for the idioms of clients and caches (chosen) | a record that is written in one of those idioms is not saved |
+| save them, but for the idioms of clients and caches (the first version) | a record that is written in one of those idioms is lost in silence |
+| save or refuse all but resources (chosen) | a cache is saved, which costs time, or refused, until it moves behind `functools.cache` |
 
-The manual lists the idioms. A method's `functools.cache` cannot be read, so it is emptied after each call.
+The first version guessed wrongly in ordinary code. `if best is None or n > best: best = n` looked like a client made on first use, a
+dict of dataclasses looked like a cache, and a hash or an XML element looked like a client because it has no `__eq__`. Each gave one
+answer live and another after a restore. A refusal is seen in the first test, and a lost value only after a fault, so doubt now goes to data.
+
+`objects/kinds.py` asks what a value is, and not how it was set: whether it holds a handle within its nearest 500 parts. Two things still
+need the code, which `objects/setups.py` reads. The flag in `if not ready: client = connect(); ready = True` must be left out with its client.
+And a model or table that is loaded on first use holds no handle, so it is left out only if its block takes no argument and no other code
+visibly changes it. It is then watched like a global of the import, and a later change is saved or refused.
+
+A bare flag around a library's `configure()` is saved, so a new process skips that call. I found no way to tell it from `if not greeted:`.
+The environment is not saved, because `load_dotenv()` would put secrets in the ledger.
+
+A library used to be recognised by Python's own list of package folders. One that a `.pth` file adds was taken for the app's, and a method
+that named a `requests` session and a metric then cost 2 to 3 ms a call. It now costs 9 to 18 µs.
+
+A method's `functools.cache` cannot be read, so it is emptied after each call.
 
 ## The order of a set
 
@@ -68,3 +84,6 @@ The search costs about 0.5 ms once in each process, and 8 to 16 ms with that tab
 ## Left
 
 If an attribute is a second name for a list deep inside an unchanged global, a restore parts the two.
+
+An object that a method makes around a handle is left out whole, with any data beside the handle. If the call that loads a table also
+changes it through another name, that first change is lost. A table under 64 KiB that is loaded on first use is in every snapshot.
