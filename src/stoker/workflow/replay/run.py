@@ -174,11 +174,10 @@ class Run(AgentLoop):
         due = self.next_timer()
         if due is None or due == math.inf:
             return
-        due = float(due)  # The host stores it, and could not store numpy's float or a huge int.
         last = next(reversed(self._alarms.values()), None)
         if last is not None and last.index >= self._alarms_from and last.at <= due:
             return
-        book, mark = self.book, fingerprint(Kind.SLEEP, "sleep", repr(due).encode())
+        book, mark = self.book, fingerprint(Kind.SLEEP, "sleep", repr(float(due)).encode())
         alarm = Call(book.next_index, Kind.SLEEP, "sleep", b"{}", mark, due, book.cause)
         book.next_index += 1
         self._alarms[alarm.index] = alarm
