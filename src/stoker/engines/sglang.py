@@ -28,6 +28,16 @@ class _RankLoad(Struct):
     num_tokens: int
 
 
+class _Load(Struct):
+    num_running_reqs: int
+    num_waiting_reqs: int
+    num_used_tokens: int
+
+
+class _Loads(Struct):
+    loads: list[_Load]
+
+
 class SGLangEngine(OpenAIEngine):
     """Uses only what the server says that it was started with."""
 
@@ -53,6 +63,10 @@ class SGLangEngine(OpenAIEngine):
         return {200: True, 503: False}.get((await self._http.request(b"health_generate")).status)
 
     async def _read_activity(self) -> Activity | None:
+        """`/v1/loads` has replaced `/get_load`, which release 1.0 no longer has."""
+        if page := await self._ask("v1/loads", _Loads):
+            requests = sum(load.num_running_reqs + load.num_waiting_reqs for load in page.loads)
+            return Activity([load.num_used_tokens for load in page.loads], requests)
         ranks = await self._ask("get_load", list[_RankLoad])
         if not ranks:
             return None
