@@ -309,7 +309,7 @@ class Codec:
             gc.disable()
         try:
             return self._decode(data)
-        except Exception as error:  # A type's own validators may raise anything.
+        except (Exception, SystemExit) as error:  # A type's own validators may raise anything.
             raise BadRequest(f"{what} does not fit its type: {error}") from None
         finally:
             if hold_collector:
