@@ -164,6 +164,8 @@ LEFT = {
     "library's cached property": in_a_global(
         "Thing()", "IT.one", of_a_library("one = functools.cached_property(lambda self: 1)")
     ),
+    "library's private cache": in_a_global("Thing()", "IT._rule_cache = x", of_a_library("pass")),
+    "library's record": lazily("agents.Agent(name='helper')", "import agents"),
     "random's own generator": in_a_global("random.choice", "IT('abc')"),
 }
 

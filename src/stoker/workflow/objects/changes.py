@@ -16,7 +16,15 @@ from typing import Any
 
 from stoker.workflow.encoding.mends import is_a_record
 from stoker.workflow.encoding.plain import attributes
-from stoker.workflow.objects.kinds import EVENTS, NAMESPACES, QUEUES, Kind, is_standard, kind_of
+from stoker.workflow.objects.kinds import (
+    EVENTS,
+    NAMESPACES,
+    QUEUES,
+    Kind,
+    is_standard,
+    is_the_apps,
+    kind_of,
+)
 
 _IMMUTABLE = frozenset({str, bytes, int, float, bool, complex, type(None)})
 _CONTAINERS = frozenset({dict, list, tuple, set, frozenset})
@@ -32,7 +40,7 @@ def members(holder: Any) -> dict[str, Any]:
     return dict(vars(holder)) if isinstance(holder, NAMESPACES) else attributes(holder)
 
 
-def _parts(value: Any) -> list[Any]:
+def _parts(value: Any, package: str) -> list[Any]:
     """What some data, or an object of the app, is made of."""
     kind = type(value)
     if kind is dict:
@@ -55,15 +63,18 @@ def _parts(value: Any) -> list[Any]:
         reduced = value.__reduce_ex__(4)  # As `copy` takes an object apart.
         _, arguments, state, *items = (*reduced, None) if len(reduced) == 2 else reduced
         if type(state) is dict:
-            derived = (k for k in state if isinstance(getattr(kind, str(k), 0), cached_property))
-            state = _without(state, set(derived)) or None
+            state = {k: v for k, v in state.items() if not _is_derived(kind, k, package)} or None
         return [arguments, state, *(list(each or ()) for each in items[:2])]
     except Exception:  # A type's own `__reduce__` may raise anything.
         return list(attributes(value).values())
 
 
-def _without(state: dict[Any, Any], names: set[Any]) -> dict[Any, Any]:
-    return {name: part for name, part in state.items() if name not in names}
+def _is_derived(cls: type, name: Any, package: str) -> bool:
+    """A library's object may fill a cache of its own on first use, as a parser does."""
+    if is_the_apps(cls.__module__, package) or not isinstance(name, str):
+        return False
+    is_private = name.startswith("_") and "cache" in name
+    return is_private or isinstance(getattr(cls, name, None), cached_property)
 
 
 class Fingerprint:
@@ -81,7 +92,7 @@ class Fingerprint:
         self.things: list[Any] = []
         """The resources and constants that it holds."""
         self.foreign = False
-        """It holds something other than records, their classes and Python's own data."""
+        """It holds something other than the app's records, classes and Python's own data."""
         self._plain: list[Any] = []
         """All its containers, itself first, if they are all built-in ones."""
         self.large = not self._walk(value)
@@ -110,7 +121,7 @@ class Fingerprint:
             elif (room := room - sys.getsizeof(item, 0)) < 0:
                 return False
             else:
-                met[id(item)], parts = item, _parts(item)
+                met[id(item)], parts = item, _parts(item, self._package)
                 leaves += kind, len(parts)
                 (leaves if _IMMUTABLE.issuperset(map(type, parts)) else waiting).extend(parts)
         if _CONTAINERS.issuperset(map(type, met.values())):
@@ -123,7 +134,8 @@ class Fingerprint:
         cls: Any = type(item)
         is_data = known[1] is Kind.DATA
         if not self.foreign and not isinstance(item, type):
-            self.foreign = not (is_data and (is_standard(cls) or is_a_record(cls)))
+            is_the_apps_record = is_a_record(cls) and is_the_apps(cls.__module__, self._package)
+            self.foreign = not (is_data and (is_standard(cls) or is_the_apps_record))
         return is_data
 
     def _list_contents(self) -> tuple[list[int], list[Any]]:
