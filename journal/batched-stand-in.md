@@ -1,0 +1,89 @@
+# The batched stand-in
+
+## The problem
+
+The lane stand-in never lets prefill slow decoding, charges nothing for a long context, and takes cache hints. Real engines differ on
+all three, so a policy tuned on it was tuned to the wrong machine. The new kind has to be like vLLM, and cheap: a step takes about
+10 ms and serves up to 64 requests, and the simulator plays thousands of seconds of many servers.
+
+## Runs of decode steps
+
+Between two events the same requests decode, and each context grows by one token a step. So each step is longer than the last by a
+constant, and the end of step k is a quadratic in k. A run lasts until some request needs a block or ends. An arrival, an abort or
+a finished load cuts it at the end of the step that is under way. A decoder keeps only its offset from the server's count of steps.
+
+| core | CPU for a request, us | wakes for a request |
+|---|---|---|
+| lane | 36 | 2.0 |
+| batched, one step at a time (`tests/standins/stepwise.py`), host tier | 1,890 | |
+| **batched, in runs** | 101 to 105 | 2.5 |
+| the same, with a host tier | 130 to 140 | 2.5 |
+
+These are two runs on a busy machine, of 3,000 requests at 8 a second with contexts of 12,000 to 27,000 tokens and no text.
+
+The slow version stays as the reference. A property test gives both the same arrivals, priorities and aborts on tiny caches, and demands
+the same end times, service times, tokens and pre-emptions. I put five faults into the fast one by hand, and the tests caught four.
+The fifth, an aborted load that did not make way for the next, now has a test of its own.
+
+## Where the scenario format is silent, vLLM decides
+
+- The step that ends a prefill gives the first token, and the last token is never fed back. The floor counts the same way.
+- At least one token of a prompt is always computed.
+- A request starts only if its whole prompt would fit (`scheduler_reserve_full_isl`), but takes blocks chunk by chunk.
+- A chunk's blocks are cached when it is scheduled, so siblings that start in one step share their prefix.
+- Nothing starts in a step that pre-empted.
+- The host tier counts a context as used when its request starts and when it ends, and drops tails first.
+
+A step that partly recomputes counts as service for the share of its chunk that is new. Leaving it out whole could leave a request
+with almost no service time.
+
+## Against vLLM's own scheduler
+
+`benchmarks/vllm_scheduler.py` plays the worker's part for vLLM 0.36.0's `Scheduler` and `OffloadingConnector`. The table is in
+`benchmarks/results/vllm-scheduler.md`. It ran on vLLM's PyPI wheel, installed without its CUDA requirements, beside PyTorch 2.13's CPU
+build. The scheduler needs none of the compiled kernels.
+
+Without a host tier the two agree to the printed digit at all 17 loads, pre-emptions and priorities included. With one, the first
+comparison missed. On one seed of `long-host` at 32 seats:
+
+| | mean, s | p99, s | prefilled, M | pre-emptions |
+|---|---|---|---|---|
+| vLLM, with its defaults | 19.8 | 67.0 | 14.2 | 3 |
+| the stand-in at first | 22.1 | 74.6 | 15.9 | 67 |
+| keeping room for prompts that are being loaded | 22.0 | 74.5 | 15.9 | 0 |
+| vLLM, writing replies to its tier too | 21.9 | 83.0 | 15.6 | 3 |
+
+**My first guess was wrong.** The stand-in let in more loads than could finish, which vLLM prevents, and I took the 67 pre-emptions for the cause. The fix removed
+them and left the 12% where it was. It stays, since it is what vLLM does.
+
+The gap had two other causes. By default vLLM writes only prompts to its host tier (`offload_prompt_only`), and the scenario format says every block. And a tier that thrashes is
+chaotic: that one small option moved vLLM's own mean by 11% and its p99 by 24% on this seed, and by 1% and 0% on the next. So after that
+miss the command was changed in two ways: it sets vLLM's option to match the format, and a row is three seeds together. It still prints the worst
+single seed, and `--prompts-only` gives vLLM's default. The largest differences are then 5.9%, and 10.8% against the default, which is a miss:
+the median latency of `short-host` at 320 seats. Single seeds differ by up to 16% and 22%.
+
+| also tried | result |
+|---|---|
+| No use counted at a request's start | Mean latency 3% lower, 7% higher and the same, at three loads |
+| No use counted at its end | 3% lower, 16% higher and 6% higher |
+| A use counted for a request that waits at the head of the queue, as in vLLM | Over eight plays the mean's average distance from vLLM's was 3% both with and without. Not kept |
+
+Some known differences remain. In vLLM a request that loads holds no slot, and one that has loaded waits for blocks where the stand-in's would pre-empt. vLLM also
+keeps two copies of a block that two requests computed, and the stand-in keeps one.
+
+## One host tier for many processes
+
+Real stand-ins run in several processes, which faults kill and pause. The tier has to outlive them, and a paused one must not hold a lock.
+
+| option | why not |
+|---|---|
+| A table in a mapped file, or SQLite, with a lock | A process that is paused while it holds the lock stops every other server |
+| A table with no lock | It can only approximate LRU, so real runs and `--sim` would differ |
+| **The same `HostTier`, in the harness, over a Unix socket** | Chosen. A read blocks for about 54 us, once for each request, and writes do not wait |
+
+Only the chosen one was built. It cannot span machines, so `remote-bench` refuses a shared tier.
+
+## `pooled`
+
+It is one more tier: a dictionary that forgets nothing, and from which a hit costs no time. A batched server looks there again before each chunk. Without that, two
+servers that began one long prefix together would each compute its later chunks. Partial blocks are still computed again, as on every server.
