@@ -215,6 +215,10 @@ ACTIVITY = {
         'vllm:num_requests_waiting_by_reason{engine="0"} 1.0\n',
     ),
     "sglang": (
+        "/v1/loads",
+        '{"loads": [{"num_running_reqs": 1, "num_waiting_reqs": 1, "num_used_tokens": %d}]}',
+    ),
+    "sglang 0.5": (
         "/get_load",
         '[{"num_reqs": 1, "num_tokens": %d}, {"num_reqs": 1, "num_tokens": 5}]',
     ),
@@ -233,7 +237,7 @@ async def test_an_engine_counts_its_requests_only_while_it_makes_progress(kind, 
     async def page(request):
         return web.Response(text=text % next(numbers))
 
-    async with engine_on(kind=kind) as (engine, mock):
+    async with engine_on(kind=kind.split()[0]) as (engine, mock):
         assert await engine.active_requests() is None
         mock.pages[path] = page
         assert [await engine.active_requests() for _ in range(2)] == [2, None]
