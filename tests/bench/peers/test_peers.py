@@ -6,22 +6,26 @@ from stoker.bench.harness import run_job
 from stoker.bench.peers import NAMES
 from stoker.bench.runs import make_job
 from stoker.errors import ConfigError
-from tests.bench.tiny import write_tiny
+from tests.bench.tiny import TINY
 
-PACKAGES = {"sglang": "sglang_router", "vllm": "vllm_router", "gateway": "stoker"}
+PACKAGES = {"sglang": "sglang_router", "smg": "smg", "vllm": "vllm_router", "gateway": "stoker"}
+LANE_KEYS = "prefill_tokens_per_s = 1000\ndecode_ms_per_token = 10"
+ENGINES = {"lane": LANE_KEYS, "batched": 'engine = "batched"\nhost_cache_tokens = 400_000'}
 
 
-def play(folder, peer, *sets):
+def play(folder, peer, *sets, engine="lane"):
+    (folder / "tiny.toml").write_text(TINY.replace(LANE_KEYS, ENGINES[engine]))
     sets = ["run.measure_s=4", "load.think_s=0.5", "kinds.0.depends_share=0.5", *sets]
-    job = make_job(write_tiny(folder), sets, peer=peer, speed=2)
+    job = make_job(str(folder / "tiny.toml"), sets, peer=peer, speed=2)
     return run_job(job, folder / "out", lambda line: None, False)
 
 
+@pytest.mark.parametrize("engine", ENGINES)
 @pytest.mark.parametrize("peer", NAMES)
-def test_a_peer_gives_the_right_answers(tmp_path, etcd, peer):
+def test_a_peer_gives_the_right_answers(tmp_path, etcd, peer, engine):
     if not find_spec(PACKAGES[peer.partition("-")[0]]):
         pytest.skip("needs the `bench` extra")
-    report = play(tmp_path, peer)
+    report = play(tmp_path, peer, engine=engine)
     assert report["turns"]["finished"] == report["turns"]["asked"] >= 4
     assert not any(report["violations"].values())
 

@@ -10,12 +10,13 @@ from stoker.bench.kit import Kit
 from stoker.bench.peers.driver import Driver
 from stoker.bench.peers.gateway import Gateway
 from stoker.bench.peers.peer import Peer
-from stoker.bench.peers.routers import SGLang, VllmProgram, VllmSticky
+from stoker.bench.peers.routers import SGLang, Smg, VllmProgram, VllmSticky
 from stoker.bench.planning.scenario import Scenario
 from stoker.bench.users.load import Service
 
 _PEERS: dict[str, type[Peer]] = {
     "sglang": SGLang,
+    "smg": Smg,
     "vllm-sticky": VllmSticky,
     "vllm-program": VllmProgram,
     "gateway": Gateway,

@@ -43,7 +43,7 @@ class _Sandbox:
         self.name = name
         self.slots = asyncio.Semaphore(slots)
         self.runs = 0
-        self.sessions = 0
+        self.turns = 0
 
 
 class Driver:
@@ -62,7 +62,7 @@ class Driver:
         return _Visit(self, session)
 
     def least_loaded(self) -> _Sandbox:
-        return min(self._sandboxes, key=lambda sandbox: (sandbox.runs, sandbox.sessions))
+        return min(self._sandboxes, key=lambda sandbox: (sandbox.runs, sandbox.turns))
 
     def router_of(self, session: Session) -> str:
         return self._urls[session.number % len(self._urls)]
@@ -104,7 +104,7 @@ class Driver:
 
 
 class _Visit:
-    """A session's sandbox is chosen at its first turn, when loads mean something."""
+    """Each turn chooses a sandbox anew. Its agents' workspaces are new, so none has to move."""
 
     def __init__(self, driver: Driver, session: Session) -> None:
         self._driver = driver
@@ -115,22 +115,25 @@ class _Visit:
         """Nothing has to accept a turn."""
 
     async def answer(self, turn: Turn) -> str:
+        driver, session = self._driver, self._session
+        sandbox = driver.least_loaded()
         if self._planner is None:
-            driver, session = self._driver, self._session
-            router = driver.router_of(session)
-            self._planner = _Agent(driver, session, driver.least_loaded(), router, "plan")
-            self._planner.sandbox.sessions += 1
+            self._planner = _Agent(driver, session, sandbox, driver.router_of(session), "plan")
+        self._planner.sandbox = sandbox
         first = step_id(turn.session, turn.index)
         self._planner.note(first | WHOLE, 0)
-        self._planner.expect(first, turn.agents[0], turn.index == self._session.turns - 1)
-        return await self._planner.plan(turn)
+        self._planner.expect(first, turn.agents[0], turn.index == session.turns - 1)
+        sandbox.turns += 1
+        try:
+            return await self._planner.plan(turn)
+        finally:
+            sandbox.turns -= 1
 
     async def audit(self) -> None:
         """Nothing was stored."""
 
     async def close(self) -> None:
         if self._planner:
-            self._planner.sandbox.sessions -= 1
             await self._driver.finish(self._planner.router, self._planner.name)
 
 
@@ -173,7 +176,7 @@ class _Agent(Actor):
         return reply
 
     async def use(self, tool: str, stateful: bool, order: Order) -> str:
-        kit, sandbox = self._driver.kit, self.sandbox
+        kit, sandbox = self._driver.kit, self.sandbox if stateful else self._driver.least_loaded()
         asked_at, state = kit.wall(), self._workspace if stateful else 0
         sandbox.runs += 1
         try:

@@ -18,6 +18,8 @@ from stoker.bench.peers.peer import Caller, Peer
 from stoker.cluster.configuration.layout import LOOPBACK, free_port
 from stoker.cluster.machine.processes import Child
 from stoker.errors import ConfigError, Unavailable
+from stoker.standins.routes import MODEL
+from stoker.standins.spec import ModelSpec
 
 _START_S = 120.0
 _FOREVER_S = 86_400
@@ -49,6 +51,14 @@ class _Router(Peer):
             yield " ".join(url for _, url, _ in routers)
             for child, _, _ in routers:
                 _check(child)
+
+    def _cache_bytes(self) -> int:
+        """The text that one server can keep. Its host tier holds a copy of what its GPU has."""
+        spec = self.scenario.models.spec()
+        return max(spec.cache_tokens, spec.host_cache_tokens) * spec.bytes_per_token
+
+    def _whole_s(self, scenario_s: float) -> int:
+        return max(1, round(scenario_s / self.speed))
 
     def _command(self, port: int, urls: Sequence[str]) -> list[str]:
         flags = {
@@ -98,7 +108,6 @@ class SGLang(_Router):
     }
 
     def flags(self) -> dict[str, object]:
-        models = self.scenario.models
         best = "cache_aware" if self.scenario.load.trace else "manual"
         return {
             "log-level": "warn",
@@ -106,12 +115,51 @@ class SGLang(_Router):
             "assignment-mode": self.options["assignment_mode"],
             "balance-abs-threshold": self.options["balance_abs_threshold"],
             "cache-threshold": self.options["cache_threshold"],
-            "max-tree-size": 2 * models.cache_tokens * models.bytes_per_token,
-            "eviction-interval-secs": max(1, round(60 / self.speed)),
+            "max-tree-size": 2 * self._cache_bytes(),
+            "eviction-interval-secs": self._whole_s(60),
         }
 
     def headers(self, caller: Caller) -> dict[str, str]:
         return {"X-SMG-Routing-Key": str(getattr(caller, self.options["sticks"]))}
+
+
+class Smg(SGLang):
+    """The successor of SGLang's router."""
+
+    package = "smg"
+    tuned: ClassVar[dict[str, Any]] = SGLang.tuned | {
+        "assignment_mode": "",
+        "balance_abs_threshold": 64,
+        "balance_rel_threshold": 1.5,
+        "pins": True,
+        "overload_waiting": 8,
+        "overload_usage": 0.8,
+        "overlap_decay": 0.0,
+    }
+
+    def flags(self) -> dict[str, object]:
+        options = self.options
+        policy = options["policy"] or "cache_aware"
+        mode = "min_load" if policy == "manual" else "delegate"
+        flags = super().flags() | {
+            "policy": policy,
+            "assignment-mode": options["assignment_mode"] or mode,
+            "balance-rel-threshold": options["balance_rel_threshold"],
+            "overlap-decay": options["overlap_decay"],
+            "worker-overload-waiting-requests": options["overload_waiting"],
+            "worker-overload-token-usage": options["overload_usage"],
+            # Unlike its predecessor's, this limit is on all the servers' text together.
+            "max-tree-size": self._cache_bytes() * self.scenario.models.instances,
+            "load-monitor-interval": 1,
+            "worker-warmup-secs": self._whole_s(60),
+            "max-concurrent-requests": 0,
+            "disable-tokenizer-autoload": None,
+        }
+        return flags | ({"sticky-sessions": None} if options["pins"] else {})
+
+    def fields(self, caller: Caller) -> dict[str, Any]:
+        """It routes only the model that the servers say they have."""
+        return {"model": MODEL}
 
 
 class _VllmRouter(_Router):
@@ -146,6 +194,7 @@ class VllmProgram(_VllmRouter):
 
     tuned: ClassVar[dict[str, Any]] = {
         "capacity_share": 0.95,
+        "counts_host_tier": True,
         "binding_strategy": "least_program_count",
         "global_queue": True,
         "resume_order": "mru",
@@ -187,6 +236,9 @@ class VllmProgram(_VllmRouter):
 
     def _scheduling(self) -> dict[str, Any]:
         options, models, speed = self.options, self.scenario.models, self.speed
+        capacity = models.cache_tokens
+        if options["counts_host_tier"]:
+            capacity = self._cache_bytes() // models.bytes_per_token
         passed_on = (
             "binding_strategy",
             "global_queue",
@@ -196,7 +248,7 @@ class VllmProgram(_VllmRouter):
             "binding_only",
         )
         return {name: options[name] for name in passed_on} | {
-            "token_capacity_per_dp_rank": int(models.cache_tokens * options["capacity_share"]),
+            "token_capacity_per_dp_rank": int(capacity * options["capacity_share"]),
             "max_active_programs_per_target": 4096,
             "admission_waiting_request_threshold": options["waiting_threshold"],
             "decode_buffer_tokens": 512,
@@ -206,20 +258,33 @@ class VllmProgram(_VllmRouter):
             "paused_retention_ttl_seconds": options["paused_s"] / speed,
             "shared_prefix_freshness_warmup_seconds": 100 / speed,
             "max_acting_ttl_seconds": 600 / speed,
-            "prefill_cost_model": {
-                "intercept_seconds": 0.0,
-                "linear_seconds_per_1k_tokens": 1000 / models.spec().prefill_tokens_per_s / speed,
-                "quadratic_seconds_per_1k_tokens_squared": 0.0,
-                "decode_throughput_alpha": 0.15,
-            },
-            "decode_throughput_model": {
-                "fixed_step_seconds": max(models.spec().decode_ms_per_token, 0.001) / 1000 / speed,
-                "batch_step_seconds_per_request": models.decode_ms_per_running / 1000 / speed,
-                "context_step_seconds_per_token": 0.0,
-            },
+            **_cost_models(models.spec(), speed),
             "prediction_profile": {
                 "mode": "active" if options["predicts"] else "off",
                 "return_time_bucket_bounds_seconds": [s / speed for s in (1, 2, 5, 10, 20, 40, 80)],
                 "return_time_horizon_seconds": 80 / speed,
             },
         }
+
+
+def _cost_models(spec: ModelSpec, speed: float) -> dict[str, dict[str, float]]:
+    """The stand-in's exact costs, in the real seconds that a calibration would find."""
+    ms, batched = 1 / 1000 / speed, spec.engine == "batched"
+    per_k_ms = spec.prefill_ms_per_k if batched else 1e6 / spec.prefill_tokens_per_s
+    step_ms = spec.step_ms if batched else spec.decode_ms_per_token
+    return {
+        "prefill_cost_model": {
+            "intercept_seconds": batched * spec.step_ms * ms,
+            "linear_seconds_per_1k_tokens": per_k_ms * ms,
+            "quadratic_seconds_per_1k_tokens_squared": batched
+            * spec.prefill_ms_per_k_per_k
+            / 2
+            * ms,
+            "decode_throughput_alpha": 0.15,
+        },
+        "decode_throughput_model": {
+            "fixed_step_seconds": max(step_ms, 0.001) * ms,
+            "batch_step_seconds_per_request": spec.decode_ms_per_running * ms,
+            "context_step_seconds_per_token": batched * spec.decode_ms_per_k_context / 1000 * ms,
+        },
+    }
