@@ -1,5 +1,6 @@
 # Every target does its own set-up, inside the checkout: .venv for Python, .tools for etcd.
 PYTHON ?= python3
+ENGINES ?= llamacpp sglang vllm
 BIN := .venv/bin
 DEMO := $(BIN)/stoker bench scenarios/smoke.toml --set run.warmup_s=10 --set run.measure_s=15 --out out/demo
 
@@ -23,10 +24,10 @@ lint: .venv/.stoker-dev  ## The linter, the formatter, the type checker and the 
 	$(BIN)/mypy
 	$(BIN)/lint-imports --no-logo
 
-test-real: .venv/.stoker-dev etcd  ## A workflow and unchanged clients on llama.cpp
+test-real: .venv/.stoker-dev etcd  ## The adapters, a workflow and unchanged clients on real ENGINES
 	@$(BIN)/pip install -q --disable-pip-version-check -e '.[real]'
-	$(BIN)/python scripts/real_engine.py .tools
-	STOKER_REAL=.tools $(BIN)/pytest tests/real $(ARGS)
+	$(BIN)/python scripts/real_engine.py .tools $(ENGINES)
+	STOKER_REAL=.tools STOKER_ENGINES="$(ENGINES)" $(BIN)/pytest tests/real $(ARGS)
 
 etcd:
 	@scripts/get-etcd.sh

@@ -1,12 +1,17 @@
-"""Sets up what `tests/real` needs in FOLDER: llama.cpp's server, and a small model as GGUF.
+"""Sets up what `tests/real` needs in FOLDER: a small model, and engines that serve it on a CPU.
 
-Usage: real_engine.py FOLDER
+Usage: real_engine.py FOLDER ENGINE...
+
+An engine is llamacpp, sglang or vllm.
 """
 
 import json
+import re
 import shutil
 import subprocess
 import sys
+import venv
+from importlib.metadata import distributions
 from pathlib import Path
 
 import gguf
@@ -15,10 +20,34 @@ import safetensors
 from huggingface_hub import snapshot_download
 
 MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
-FILES = ["config.json", "tokenizer.json", "tokenizer_config.json", "model.safetensors"]
+FILES = ["*config.json", "tokenizer.json", "model.safetensors"]
+RELEASES = {"sglang": "1.0.1", "vllm": "0.36.0"}
+TORCH = {"sglang": ["torch==2.14.1", "torchvision==0.29.1"], "vllm": ["torch==2.13.0", "triton"]}
+"""In place of the releases that they pin. vLLM asks for Triton even where it does not use it."""
+LEFT_OUT = re.compile(
+    r"torch|cuda|nvidia|nvshmem|nvtx|pynv|flashinfer|sgl-|sglang-|tilelang|tokenspeed|tml-|timm"
+    r"|\w+-kernels|fastsafetensors|instanttensor|modelscope|.*extra ==",
+    re.IGNORECASE,
+)
+"""PyTorch, and requirements for GPUs, video, sound and other model hubs."""
 
 
-def get_server(prefix: Path) -> None:
+def get_python_engine(prefix: Path, name: str) -> None:
+    """Install the makers' own wheel in an environment of its own, without its GPU libraries."""
+    release, stamp = f"{name}=={RELEASES[name]}", prefix / "release.txt"
+    if stamp.exists() and stamp.read_text() == release:
+        return
+    print(f"Installing {release} into {prefix} ...")
+    venv.create(prefix, clear=True, with_pip=True)
+    install = [prefix / "bin" / "pip", "install", "-q", "--no-compile", "--no-warn-conflicts"]
+    subprocess.run([*install, "--no-deps", release], check=True)
+    (wheel,) = distributions(name=name, path=list(map(str, prefix.glob("lib/*/site-packages"))))
+    needs = [need for need in wheel.requires if not LEFT_OUT.match(need)]
+    subprocess.run([*install, *TORCH[name], *needs], check=True)
+    stamp.write_text(release)
+
+
+def get_llamacpp(prefix: Path) -> None:
     if shutil.which("llama-server") or (prefix / "bin" / "llama-server").exists():
         return
     conda = next(filter(None, map(shutil.which, ("micromamba", "mamba", "conda"))), None)
@@ -67,15 +96,12 @@ def add_weights(writer: gguf.GGUFWriter, source: Path, config: dict) -> None:
         writer.add_tensor(names.get_name(name, try_suffixes=[".weight"]), weights)
 
 
-def get_model(path: Path) -> None:
+def convert(source: Path, path: Path) -> None:
     if path.exists():
         return
     print(f"Converting {MODEL} to {path} ...")
-    source, draft = Path(snapshot_download(MODEL, allow_patterns=FILES)), path.with_suffix(".part")
-    config, writer = (
-        json.loads((source / "config.json").read_bytes()),
-        gguf.GGUFWriter(draft, "llama"),
-    )
+    config, draft = json.loads((source / "config.json").read_bytes()), path.with_suffix(".part")
+    writer = gguf.GGUFWriter(draft, "llama")
     add_shape(writer, config)
     add_tokenizer(writer, source)
     add_weights(writer, source, config)
@@ -87,9 +113,14 @@ def get_model(path: Path) -> None:
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 2:
+    engines = sys.argv[2:]
+    if not engines or set(engines) - {"llamacpp", *RELEASES}:
         sys.exit(__doc__)
     folder = Path(sys.argv[1]).resolve()
-    folder.mkdir(parents=True, exist_ok=True)
-    get_server(folder / "llama")
-    get_model(folder / "model.gguf")
+    model = Path(snapshot_download(MODEL, allow_patterns=FILES, local_dir=folder / "model"))
+    for engine in engines:
+        if engine == "llamacpp":
+            get_llamacpp(folder / "llama")
+            convert(model, folder / "model.gguf")
+        else:
+            get_python_engine(folder / engine, engine)

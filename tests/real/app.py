@@ -41,5 +41,27 @@ async def survey(countries: list[str]) -> list[Work]:
 
 @app.agent
 async def essays(count: int) -> list[str]:
-    asks = [model.ask(f"Tell story {n}.", max_tokens=96, ignore_eos=True) for n in range(count)]
+    asks = [model.ask(f"Tell story {n}.", max_tokens=64, ignore_eos=True) for n in range(count)]
     return await asyncio.gather(*asks)
+
+
+async def outcome(call) -> str:
+    try:
+        await call
+    except stoker.CallFailed as failure:
+        return failure.kind
+    return "given"
+
+
+@app.agent
+async def limits(context_tokens: int) -> dict[str, str]:
+    nearly_full = "word " * (context_tokens - 50)
+    calls = {
+        "cut as asked": model.ask("Tell a story.", max_tokens=4, ignore_eos=True),
+        "cut by the context": model.ask(nearly_full, ignore_eos=True),
+        "no room": model.ask(nearly_full, max_tokens=200, ignore_eos=True),
+        "cut value": model.ask("Is Paris in France?", returns=Verdict, max_tokens=2),
+        "too long": model.ask(nearly_full * 2, max_tokens=4),
+        "bad option": model.ask("Hello.", max_tokens=4, tool_choice="sometimes"),
+    }
+    return {name: await outcome(call) for name, call in calls.items()}
