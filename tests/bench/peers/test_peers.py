@@ -10,7 +10,16 @@ from tests.bench.tiny import TINY
 
 PACKAGES = {"sglang": "sglang_router", "smg": "smg", "vllm": "vllm_router", "gateway": "stoker"}
 LANE_KEYS = "prefill_tokens_per_s = 1000\ndecode_ms_per_token = 10"
-ENGINES = {"lane": LANE_KEYS, "batched": 'engine = "batched"\nhost_cache_tokens = 400_000'}
+BATCHED_KEYS = """
+engine = "batched"
+step_ms = 10
+decode_ms_per_running = 0.1
+decode_ms_per_k_context = 0.01
+prefill_ms_per_k = 500
+prefill_ms_per_k_per_k = 10
+host_cache_tokens = 400_000
+"""
+ENGINES = {"lane": LANE_KEYS, "batched": BATCHED_KEYS}
 
 
 def play(folder, peer, *sets, engine="lane"):

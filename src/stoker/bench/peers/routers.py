@@ -194,7 +194,6 @@ class VllmProgram(_VllmRouter):
 
     tuned: ClassVar[dict[str, Any]] = {
         "capacity_share": 0.95,
-        "counts_host_tier": True,
         "binding_strategy": "least_program_count",
         "global_queue": True,
         "resume_order": "mru",
@@ -236,9 +235,6 @@ class VllmProgram(_VllmRouter):
 
     def _scheduling(self) -> dict[str, Any]:
         options, models, speed = self.options, self.scenario.models, self.speed
-        capacity = models.cache_tokens
-        if options["counts_host_tier"]:
-            capacity = self._cache_bytes() // models.bytes_per_token
         passed_on = (
             "binding_strategy",
             "global_queue",
@@ -248,7 +244,7 @@ class VllmProgram(_VllmRouter):
             "binding_only",
         )
         return {name: options[name] for name in passed_on} | {
-            "token_capacity_per_dp_rank": int(capacity * options["capacity_share"]),
+            "token_capacity_per_dp_rank": int(models.cache_tokens * options["capacity_share"]),
             "max_active_programs_per_target": 4096,
             "admission_waiting_request_threshold": options["waiting_threshold"],
             "decode_buffer_tokens": 512,
