@@ -271,3 +271,17 @@ def test_a_generator_that_fell_behind_makes_the_run_invalid(tmp_path):
     report = write_report(story.course, story.findings(), tmp_path)
     assert not passed(report)
     assert "INVALID RUN: the load generator fell behind" in summarise(report)
+
+
+@pytest.mark.parametrize(
+    ("victims", "stall_s"), [(["ledger-0-0"], 19), (["ledger-0-0", "ledger-0-2"], 4)]
+)
+def test_a_faults_stall_leaves_out_only_time_without_a_majority(tmp_path, victims, stall_s):
+    story, opening = Story(tmp_path, ended_s=31.5), step_id(0, 0)
+    story.course.struck = [Struck("kill", story.wall(12), story.wall(27), "ledger", victims)]
+    story.see(Seen.ASKED, opening, 10)
+    story.deliver(opening | WHOLE, 10)
+    story.run(opening, 10, 1, finished=0)
+    story.run(opening, 30, 1.5)
+    story.deliver(opening, 31.5)
+    assert story.report()["faults"][0]["longest_stall_s"] == approx(stall_s)
