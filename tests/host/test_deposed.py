@@ -65,6 +65,18 @@ async def test_a_deposed_host_does_not_give_the_result_of_a_deleted_session(c):
 
 
 @simulated(hosts=3, shards=6)
+async def test_a_deposed_host_shows_no_events_along_with_its_tokens(c):
+    id, deposed = id_on(c, "host-0"), c.hosts["host-0"]
+    await turn(await c.user.open("mirror", id=id, stream=True), "old")
+    session = deposed._rt.shards[shard_of(id, c.config.shards)].sessions[id]
+    session.provisional.append(rq.Provisional("0.9", 0, "tokens"))
+    with c.network.cut(["host-0"], [LEDGER]):
+        await taken_over(c, id)
+        await c.hosts["host-1"].ask(rq.Close(id, None, delete=True))
+        assert isinstance(await outcome(deposed, rq.ReadEvents(id, None, 0, 0, 1)), Unavailable)
+
+
+@simulated(hosts=3, shards=6)
 async def test_a_deposed_host_does_not_turn_an_admitted_session_away(c):
     id, deposed = id_on(c, "host-0"), c.hosts["host-0"]
     deposed._rt.policy.admit = lambda *_: 1.0

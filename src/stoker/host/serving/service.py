@@ -287,7 +287,7 @@ class Service:
                 self._add_tokens(page, found, request)
             left_s, parked = deadline_s - now(), found.state == "parked"
             over = found.state in _OVER  # Even an end needs proof: its id may have been reused.
-            if page.provisional and not over:
+            if page.provisional and not over and not page.events:
                 return page
             parking = parked and isinstance(found, Session) and found.unsettled
             if not page.events and not over and left_s > 0.002:
