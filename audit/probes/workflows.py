@@ -9,6 +9,8 @@ from audit.probes.operations import PAUSE_S_MAX, Crowd
 from audit.runs import beside
 
 MIB = 1 << 20
+SILENCE_S = 20
+"""A request that has been silent for this long is also sent elsewhere."""
 AGREEMENT_S = 2
 """The docs take clocks that differ by less than this to agree."""
 
@@ -114,9 +116,15 @@ async def long_steps_survive_hosts(lab):
         async with host.down():
             await asyncio.sleep(3)
         await lab.wire.ready()
-    states = [(await lab.stopped(id))["state"] for id in ids]
-    lab.expect("all finish", states, ["done"] * 8)
-    lab.expect("no step ran twice", len(lab.noted(label)), 24)
+    statuses = [await lab.stopped(id) for id in ids]
+    lab.expect("all finish", [status["state"] for status in statuses], ["done"] * 8)
+    lab.expect("no tool or method ran twice", len(lab.noted(label, "begin")), 16)
+    sound = []
+    for number, status in enumerate(statuses):
+        first, *copies = lab.noted(f"{label}{number}/", "asked")
+        early = [copy for copy in copies if copy["t"] - first["t"] < SILENCE_S - 1]
+        sound.append(status["result"][2] == first["value"] and not early and len(copies) < 2)
+    lab.expect("a model call is copied only once silent, and its first try wins", sound, [True] * 8)
 
 
 async def parking(lab):
