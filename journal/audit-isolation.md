@@ -1,0 +1,70 @@
+# Auditing isolation and silent changes
+
+## Problem
+
+After 0.3.0 the host's core was rewritten, each object and call got a process of its own, and heavy agents began to move to workers.
+[The audit](audit.md) exercised little of that: its agents never computed, its tools left nothing running, and its model server never aborted
+or hung. Its author, a model, wrote none of `src/`.
+
+## What was added
+
+| Promise | How it is tried |
+|---|---|
+| An agent that moves to a worker gives the same answers | `thinkers`: agents compute for 70 ms while chats, objects and cancellations are under way, and their workers are killed and paused |
+| Nothing of an old holder or a stopped attempt goes on | `leftovers`: calls leave a thread, timer, task, pooled job, shell or fork that notes its own effects. `one_holder` and the new `leftovers_end` read those notes |
+| State is whole | In every run, objects keep their state in `self`, in the class or in a global. The first two are also tried with `shared=True` |
+| A failure that nobody awaits fails its agent | A child of the fate `careless` drops a failing call. Its value is recorded as one that nobody may see |
+| Only whole replies commit, and hung calls end | The model server aborts replies in every run, and hangs in `engines` |
+| A `close` has no effect before it commits | `closes`: it is tried once at a host that may be cut off. The session must then end, or answer its last message |
+| Wide fan-outs, a wrong clock, a full ledger, deleting | `swarms`, `calendar`, and the probes in `space.py` and `storms.py` |
+
+Three checks pinned behaviour that has changed, and were replaced:
+
+| It required | It now requires |
+|---|---|
+| 200 for a used message id with another body | 409, and still that the other body is never heard |
+| No salt for an ordinary tenant's gateway calls | One salt, which is neither the client's nor another tenant's |
+| That a 25 s model call is sent once while hosts restart | No copy before the documented 20 s of silence, at most one after, and that the first try's reply is the one committed |
+
+## Random faults found nothing again
+
+There were 25 runs of 60 to 75 s on fresh seeds, over 17 profiles, from `d35bd38` to `37581f3`. They had 101,306 futures, 989 moves of a holder, 738 leftovers,
+84 closes in doubt, and 5,419 outcomes seen in a host's worker. No promise broke. One run failed by the audit's own mistake: it sent `DELETE` to 0.3.0, which lacks that route.
+
+| Removed with `--without`, one run each | Caught by |
+|---|---|
+| `lease` | `one_holder`, `leftovers_end` |
+| `fence` | `right_ending` |
+| `class-state` | `right_state` |
+| `unhandled` | `real_value` |
+| `whole-replies` | `real_value` |
+
+## Aimed probes found these
+
+Each came from reading a sentence of the manual and trying to make it false. All were on default settings, unless the row says otherwise.
+
+| Fault | Probe | At `bf51e0f` |
+|---|---|---|
+| An agent's worker loaded the app from disk when it was first needed. After a file was replaced, two equal sessions on one host gave different answers, or one parked | `changed_files` | Fixed |
+| A tool that changed a limit, a signal's handling or the environment broke the next session's tool. With `SIGCHLD` ignored, a failing command gave exit code 0 | `untidy_tools` | Fixed |
+| State was neither saved nor refused in a class attribute such as a hash or an XML tree, a global that began as `None`, a global dict of dataclasses, or a seeded generator | `saved_or_refused` | Fixed |
+| A failure that a callback raised was dropped, and the agent ended `done` | `lost_failures` | Fixed |
+| `ask` returned text that the server had cut, if it reported no usage, or if a proxy wrote `stop` over an unknown reason | `half_replies` | Fixed |
+| A request that was always aborted was repeated for ever, with no warning | `half_replies` | Fixed |
+| Opening an id with `true` passed for a repeat of opening it with `1` | `other_arguments` | Fixed |
+| A shared worker passed for quiet with an interval timer or an ownerless callback left. A failed call's work on a thread of the import ran beside its retry | none kept | Fixed |
+| An agent that restarted without ever waiting could not be cancelled | none kept | Fixed |
+| A tool with `shared=True` that raises leaves its threads and processes running beside its retry | none kept | **Open.** A timeout or a cancellation does end them |
+| One long call into C in an agent, such as `sum(range(400_000_000))`, stalled other sessions for 11 s. An agent's segmentation fault ended two of three hosts, and stalled them for 16 s | none kept | **Open**, as measured at `621e0a1` and `c8c5bcc`. [The promises](../docs/promises.md) state the first |
+
+## What the runs cannot show
+
+They shared seven cores with each other, on a machine whose load average was 20 to 78. So they say little about the 3x.
+
+- `neighbours` missed it in six of seven cases beside three other clusters, by up to 26x. Beside one other cluster it missed two cases, at 3.0x and 3.1x. Those two then held by themselves, at 1.4x and 2.2x. Release 0.3.0 also missed a case, at 18.6x, once other clusters started beside it.
+- `large_openings` twice showed turns of 20 and 43 s. The probe was then encoding 400 MB on the loop that timed the turns. With the body encoded once, and on a quieter machine, the longest took 2.1 s.
+
+## Wrong guesses
+
+- The first runs used a frozen copy of the product in the working directory, where Python finds it before `PYTHONPATH`. That silently undid `--older` and `--hurried`. A session that parked during `upgrade` gave it away. One of the 25 runs, the first of `calendar`, was so not hurried; it and the hurried probes were repeated.
+- `one_wrong_clock` first required a 15 s timer to ring no sooner than 15 s. On a host that was 40 days wrong, and so took another's time through the ledger, it once rang a fraction of a second early. The probe now allows the 2 s within which the manual takes clocks to agree.
