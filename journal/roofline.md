@@ -168,3 +168,22 @@ a simple policy there is prefilling again after evictions, which is waste and no
 `stoker roofline` samples the same quantities from the load generator's own plans. Its turns an hour are within
 2.5% of every bold figure above. The farthest are `smoke` (6,573) and `gpu-prefixes` (153,400).
 
+A run reports its own roofline, as its throughput over its largest `needed`. These are simulated runs of `pooled`, on
+one seed, with `run.drain_s=300`. The cells are turns an hour at that scale, for `steps`.
+
+| scenario and scale | from the distributions | from the run | `needed` | `used` | `prefill_ratio` |
+|---|---|---|---|---|---|
+| `gpu-peak`, 0.01 | 970 | 933 | 0.733 | 0.733 | 1.00 |
+| `gpu-prefixes`, 0.01, where one server of four is slow | 1,412 | 1,436 | 0.851 | 0.851 | 1.00 |
+| `gpu-trace`, 0.02 | 2,833 | **2,422** | 0.802 | 0.802 | 1.00 |
+
+`used` comes from the engines' own records and `needed` from the plan, so their agreement checks both. The trace's
+run is 15% under the long-run figure. Its window had 33 steps for each finished turn, where the trace's mean is 26.
+Starting sessions join in the middle, with cold contexts, and the longest turns outlast the window, so a run of
+this length is probably not in its steady state. Read a trace run against its own `needed`.
+
+## Why `needed` counts whole blocks
+
+Counting every token exactly once is the plainer definition. But no engine reuses part of a block, so in `peak` a perfect
+cache would score `147,500 / 110,500` = 1.33, and the score would move with the block size and not with the policy.
+With whole blocks `pooled` scores 1.00 to 1.02. The exact count is still reported, as `prefill_tokens.new`.

@@ -252,7 +252,7 @@ def capacity(
 
 @click.command()
 @click.argument("numbers", callback=_numbers, metavar="SEED,...")
-@_runs("aware", "sticky", "sticky@1x", "sticky@2x", "blind", "pooled")
+@_runs("aware", "sticky", "sticky@0.5x", "sticky@1x", "sticky@2x", "blind", "pooled")
 @click.option("--sim/--real", default=True, help="Simulate, or start processes.  [default: sim]")
 @click.option("--speed", type=POSITIVE, default=1.0, help="Divide every duration.")
 @click.option(
