@@ -30,6 +30,7 @@ Three checks pinned behaviour that has changed, and were replaced:
 
 There were 25 runs of 60 to 75 s on fresh seeds, over 17 profiles, from `d35bd38` to `37581f3`. They had 101,306 futures, 989 moves of a holder, 738 leftovers,
 84 closes in doubt, and 5,419 outcomes seen in a host's worker. No promise broke. One run failed by the audit's own mistake: it sent `DELETE` to 0.3.0, which lacks that route.
+At `91d6031` one more run of `leftovers` held, and so did `crowd`, with a p99 of 2.4x.
 
 | Removed with `--without`, one run each | Caught by |
 |---|---|
@@ -54,14 +55,14 @@ Each came from reading a sentence of the manual and trying to make it false. All
 | Opening an id with `true` passed for a repeat of opening it with `1` | `other_arguments` | Fixed |
 | A shared worker passed for quiet with an interval timer or an ownerless callback left. A failed call's work on a thread of the import ran beside its retry | none kept | Fixed |
 | An agent that restarted without ever waiting could not be cancelled | none kept | Fixed |
-| A tool with `shared=True` that raises leaves its threads and processes running beside its retry | none kept | **Open.** A timeout or a cancellation does end them |
+| A tool with `shared=True` that raises leaves its threads and processes running beside its retry | none kept | **Open**, and now in the manual. A timeout or a cancellation does end them |
 | One long call into C in an agent, such as `sum(range(400_000_000))`, stalled other sessions for 11 s. An agent's segmentation fault ended two of three hosts, and stalled them for 16 s | none kept | **Open**, as measured at `621e0a1` and `c8c5bcc`. [The promises](../docs/promises.md) state the first |
 
 ## What the runs cannot show
 
 They shared seven cores with each other, on a machine whose load average was 20 to 78. So they say little about the 3x.
 
-- `neighbours` missed it in six of seven cases beside three other clusters, by up to 26x. Beside one other cluster it missed two cases, at 3.0x and 3.1x. Those two then held by themselves, at 1.4x and 2.2x. Release 0.3.0 also missed a case, at 18.6x, once other clusters started beside it.
+- `neighbours` missed it in six of seven cases beside three other clusters, by up to 26x. Beside one other cluster it missed two cases, at 3.0x and 3.1x. At `91d6031`, with a load average near 20, all seven held and the worst turn took 2.4x. Release 0.3.0 also missed a case, at 18.6x, once other clusters started beside it.
 - `large_openings` twice showed turns of 20 and 43 s. The probe was then encoding 400 MB on the loop that timed the turns. With the body encoded once, and on a quieter machine, the longest took 2.1 s.
 
 ## Wrong guesses
