@@ -56,11 +56,13 @@ class TimeShare:
         clock: Callable[[], float] = perf_counter,
         slice_s: float = SLICE_S,
         least_s: float = 1e-6,
+        share: float = SHARE_OF_OTHER_WORK,
     ) -> None:
         """No stretch is charged less than `least_s`, which matters if `clock` is coarse."""
         self._clock = clock
         self._slice_s = slice_s
         self._least_s = least_s
+        self._share = share
         self._accounts = defaultdict[str, _Account](lambda: _Account(slice_s))
         self._busy: dict[_Account, None] = {}
         """Those with a debt or a queue. While there are any, `_tick` runs in every turn."""
@@ -106,10 +108,15 @@ class TimeShare:
             self._call(account, work)
         return may
 
-    def call_later(self, tenant: str, work: Callable[[], None]) -> None:
+    def call_later(self, tenant: str, work: Callable[[], None]) -> Turn:
+        """Cancelling the turn withdraws the work, at no cost to the tenant."""
         turn, account = Turn(), self._accounts[tenant]
-        turn.add_done_callback(lambda _: self._call(account, work))
+        turn.add_done_callback(lambda done: done.cancelled() or self._call(account, work))
         self.wake(tenant, [turn])
+        return turn
+
+    def waiting(self, tenant: str) -> int:
+        return len(self._accounts[tenant].queue)
 
     def _call(self, account: _Account, work: Callable[[], None]) -> None:
         began_s = self._clock() - REQUEST_S
@@ -151,7 +158,7 @@ class TimeShare:
         turn_s = now - self._turn_began_s
         other_work_s = turn_s - self._charged_s
         self._turn_began_s, self._charged_s = now, 0.0
-        slice_s = min(max(SHARE_OF_OTHER_WORK * other_work_s, self._slice_s), SLICE_MAX_S)
+        slice_s = min(max(self._share * other_work_s, self._slice_s), SLICE_MAX_S)
         slice_s /= len(self._busy)
         for account in self._busy:
             earned_s = slice_s

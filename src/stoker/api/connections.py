@@ -11,7 +11,7 @@ from typing import Any, cast
 
 from aiohttp import StreamReader, web
 
-from stoker.timeshare import TimeShare
+from stoker.timeshare import TimeShare, Turn
 
 HEAD_BYTES_MAX = 32 << 10
 """Of a request's line and headers, while they are unfinished."""
@@ -20,7 +20,10 @@ READ_AHEAD_BYTES = 32 << 10
 READ_BYTES = 2 * READ_AHEAD_BYTES
 PIPELINED_MAX = 2
 """Nothing more is read while this many requests wait behind the one in progress."""
+CLOSING_MAX = 10_000
+"""How many closed connections may wait to be cleaned up. Accepting is quicker than that."""
 
+_CLOSING = "/closing"
 _SEARCHED_MAX = 256
 _TOO_LARGE = (
     b"HTTP/1.1 431 Request Header Fields Too Large\r\nContent-Type: text/plain\r\n"
@@ -118,16 +121,20 @@ class Connection(asyncio.BufferedProtocol):
     def __init__(
         self,
         make_requests: Callable[[], Requests],
-        timeshare: TimeShare,
+        heads: TimeShare,
+        churn: TimeShare,
         buffer: memoryview,
         tenant_named_in: Callable[[bytes], str],
     ) -> None:
-        """All of a server's connections share one `buffer`, of `READ_BYTES`."""
+        """`churn` paces a connection's first request and its closing, and `heads` its other
+        requests. All of a server's connections share one `buffer`, of `READ_BYTES`."""
         self._buffer = buffer
         self._tenant_named_in = tenant_named_in
         self._requests = make_requests()
-        self._timeshare = timeshare
+        self._heads = heads
+        self._churn = churn
         self._held = b""
+        self._turn: Turn | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -143,22 +150,28 @@ class Connection(asyncio.BufferedProtocol):
                 requests.data_received(data)
                 return
             tenant = requests.tenant or self._tenant_named_in(data)
-            if self._timeshare.try_call(tenant, partial(requests.data_received, data)):
+            timeshare = self._heads if requests.tenant else self._churn
+            if timeshare.try_call(tenant, partial(requests.data_received, data)):
                 return
-            self._timeshare.call_later(tenant, self._release)
+            self._turn = timeshare.call_later(tenant, self._release)
         self._held += data
         self._transport.pause_reading()
 
     def _release(self) -> None:
-        data, self._held = self._held, b""
+        data, self._held, self._turn = self._held, b"", None
         if not self._transport.is_closing():
             self._transport.resume_reading()
             self._requests.data_received(data)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        if self._turn is not None:
+            self._turn.cancel()
+            self._turn = None
         lost = partial(self._requests.connection_lost, exc)
-        if not self._timeshare.try_call("/closing", lost):
-            self._timeshare.call_later("/closing", lost)
+        if self._churn.waiting(_CLOSING) >= CLOSING_MAX:
+            lost()
+        elif not self._churn.try_call(_CLOSING, lost):
+            self._churn.call_later(_CLOSING, lost)
 
     def pause_writing(self) -> None:
         self._requests.pause_writing()

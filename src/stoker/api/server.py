@@ -57,13 +57,16 @@ log = logging.getLogger(__name__)
 log.addFilter(_is_our_fault)
 
 IDLE_CONNECTION_S = 75.0
-ACCEPTS_A_TURN = 16
+ACCEPTS_A_TURN = 32
 """uvloop accepts one connection for each listening socket in a turn of the loop. With only one, a
 busy host would keep a new client waiting for seconds behind another's thousands."""
 SLICE_ALONE_S = 0.02
 """Without tokens there is one caller, and longer turns of the loop cost it less."""
 SLICE_CONNECTIONS_S = 0.003
-"""For requests' heads and for closing. Only a burst should have to wait."""
+"""For requests' heads. Only a burst should have to wait."""
+CHURN_SHARE = 0.1
+"""Of a turn's other work, for opening and closing connections. It is small so that turns stay short
+and the kernel's queue, which all tenants share, empties first. See journal/latency-spikes.md."""
 
 Mount = Callable[[web.Application, NodeContext, Sessions], None]
 
@@ -285,12 +288,16 @@ async def _listen(ctx: NodeContext, runner: web.AppRunner, servers: ExitStack) -
         access_log=None,
         keepalive_timeout=IDLE_CONNECTION_S,
     )
-    slice_s = SLICE_CONNECTIONS_S if runner.app[_ACCESS].has_tokens else SLICE_ALONE_S
+    if runner.app[_ACCESS].has_tokens:
+        heads, churn = TimeShare(slice_s=SLICE_CONNECTIONS_S), TimeShare(share=CHURN_SHARE)
+    else:
+        heads = churn = TimeShare(slice_s=SLICE_ALONE_S)
     buffer = memoryview(bytearray(READ_BYTES))
     accept = partial(
         Connection,
         make_requests,
-        TimeShare(slice_s=slice_s),
+        heads,
+        churn,
         buffer,
         runner.app[_ACCESS].tenant_named_in,
     )
