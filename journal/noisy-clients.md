@@ -61,7 +61,7 @@ The owner of a session shares its time between forwarded requests in the same wa
 
 Some work comes before any handler. Heads are read 16 KiB at a time and paced by the token that they bring, and closes are paced too. uvloop accepts one connection
 in a turn, so the listening socket is duplicated 16 times. Together the token and the copies took a new client's worst wait behind 8,000 connections from 736 and 458 ms to 361 and 369 ms.
-What is left is the kernel's own queue, and uvloop closing thousands of reset sockets in one turn.
+What is left is the kernel's own queue, and uvloop closing thousands of reset sockets in one turn. [A later entry](latency-spikes.md) shortens both.
 
 In the HTTP layer alone, against a stub host, a request costs 10 to 40 µs more than the 80 to 175 µs of 0.3.0. A whole request costs a host 1 to 2 ms.
 
