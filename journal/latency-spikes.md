@@ -22,7 +22,7 @@ One process played the neighbours, made the noise and read the nodes' memory, so
 
 Each `psutil` stall took 50 to 300 ms. They gave even a baseline with no noise a p99 of 314 ms. While the fan-out runs, the p99 is 188 to 240 ms, and the cluster's four cores are nearly full.
 
-My wrong guesses were garbage collection for the fan-out and etcd's compaction for the ledger. Neither showed in those cases.
+My wrong guesses were garbage collection for the fan-out and etcd's compaction for the ledger. Neither showed in those cases. A young collection does take 55 to 68 ms when 4,000 followers have just opened.
 
 ## One was real: the kernel's queue of new connections
 

@@ -111,7 +111,12 @@ class TimeShare:
     def call_later(self, tenant: str, work: Callable[[], None]) -> Turn:
         """Cancelling the turn withdraws the work, at no cost to the tenant."""
         turn, account = Turn(), self._accounts[tenant]
-        turn.add_done_callback(lambda done: done.cancelled() or self._call(account, work))
+
+        def call(turn: Turn) -> None:
+            if not turn.cancelled():
+                self._call(account, work)
+
+        turn.add_done_callback(call)
         self.wake(tenant, [turn])
         return turn
 
