@@ -1,5 +1,6 @@
 """How each real engine is started on a CPU, and what it says of itself."""
 
+import asyncio
 import json
 import os
 import shutil
@@ -99,6 +100,12 @@ class LlamaCpp(Server):
 
     async def requests(self):
         return await self.metric("llamacpp:requests_processing", "llamacpp:requests_deferred")
+
+    async def is_idle(self):
+        """While it is asked for its metrics many times a second, it misses a closed connection."""
+        if not (idle := await super().is_idle()):
+            await asyncio.sleep(2)
+        return idle
 
     async def prefilled(self):
         return await self.metric("llamacpp:prompt_tokens_total")
