@@ -124,7 +124,11 @@ class SGLang(_Router):
 
 
 class Smg(SGLang):
-    """The successor of SGLang's router."""
+    """The successor of SGLang's router.
+
+    Its overload protection (8 waiting, or 0.8 of the cache in use) is put out of reach. It moves
+    chats off a busy server, and on batched engines their prefills then swamp the others.
+    """
 
     package = "smg"
     tuned: ClassVar[dict[str, Any]] = SGLang.tuned | {
@@ -132,9 +136,8 @@ class Smg(SGLang):
         "balance_abs_threshold": 64,
         "balance_rel_threshold": 1.5,
         "pins": True,
-        "overload_waiting": 8,
-        "overload_usage": 0.8,
-        "overlap_decay": 0.0,
+        "overload_waiting": 1000,
+        "overload_usage": 1.0,
     }
 
     def flags(self) -> dict[str, object]:
@@ -145,7 +148,6 @@ class Smg(SGLang):
             "policy": policy,
             "assignment-mode": options["assignment_mode"] or mode,
             "balance-rel-threshold": options["balance_rel_threshold"],
-            "overlap-decay": options["overlap_decay"],
             "worker-overload-waiting-requests": options["overload_waiting"],
             "worker-overload-token-usage": options["overload_usage"],
             # Unlike its predecessor's, this limit is on all the servers' text together.
