@@ -123,3 +123,53 @@ short steps under a cap.
 
 It protects a cache by making other programs' calls wait, whatever their length. That should cost short steps under any
 setting, and it did in every uncapped run on `peak`.
+
+## On batched engines
+
+Peers and Stoker start their stand-ins from the same scenario keys, so they have the same tiers and engine settings. Three things changed for the peers:
+
+- A stateless tool goes to the least loaded sandbox, and a turn's stateful ones to the sandbox that was least loaded when it began. Before, a session
+  kept one sandbox for everything. **The figures above were taken with the old placement.** The gain of this change alone was not measured.
+- The routers' trees of cached text are sized for the host tier, and vllm-program's cost models are the batched engine's own coefficients.
+- `smg` 1.13.0 is a peer. It routes only the model name that its servers report, so its requests carry that name.
+
+These runs are short and small, and only good for choosing settings. Each is **one run on seed 1**, on a busy shared machine:
+
+    stoker bench SCENARIO --peer NAME --scale 0.01 --speed 8 --set run.warmup_s=400 --set run.measure_s=300 --set run.drain_s=400
+
+That is four servers and 130 to 200 turns, of which a sixth to a third had not ended, so a p99 is one or two turns and a lower bound. The load of `gpu-peak`
+is still rising. Cells are `slowdown.p99` / `short_steps.p99` / thousand turns an hour. No answer was wrong, and no promise broken, in any run.
+`experiments/peers/trials.jsonl` has the rows.
+
+| | `gpu-peak` | `gpu-prefixes` | the same at scale 0.02 | `gpu-trace` |
+|---|---|---|---|---|
+| `smg` | 1.84 / 1.25 / 44 | 9.96 / 1.10 / 110 | **5.08 / 1.12 / 112** | **10.4 / 2.38 / 74** |
+| `sglang` | 1.81 / 1.20 / 44 | 7.54 / 1.16 / 110 | 7.97 / 1.24 / 110 | 16.0 / 2.55 / 82 |
+| `vllm-sticky` | 1.83 / 3.02 / 44 | 11.2 / 1.97 / 104 | | |
+| `vllm-program` | 1.81 / 4.03 / 44 | 7.16 / 1.20 / 108 | | |
+| `gateway` | 2.01 / 4.38 / 43 | 8.86 / 2.04 / 112 | | |
+
+**smg's overload protection matters most.** By default it passes over a server with 8 requests waiting or 0.8 of its cache in use. On `gpu-trace` the hit rate
+then fell from 0.997 to 0.48. The peer puts both limits out of reach, routes a new agent by `cache_aware`, and pins it (`--sticky-sessions`).
+
+| smg | `gpu-peak`, no host tier | `gpu-prefixes`, scale 0.02 | its `prefill_ratio` | `gpu-trace` |
+|---|---|---|---|---|
+| as chosen | **2.43 / 1.53 / 46** | **5.08 / 1.12 / 112** | 1.08 | **10.4 / 2.38 / 74** |
+| not pinned | | | | 13.2 / 2.86 / 79 |
+| `manual` | | 8.33 / 1.16 / 104 | 1.93 | 34.2 / 2.47 / 79 |
+| with protection | | 6.20 / 1.20 / 116 | 1.77 | 71.2 / 7.57 / 14 |
+| with protection, not pinned | 2.85 / 1.42 / 42 | 6.90 / 1.36 / 111 | 2.24 | 53.2 / 5.25 / 24 |
+| with protection, `manual` | 3.00 / 1.35 / 42 | 15.8 / 5.99 / 69 | 4.07 | |
+
+Against that choice, protection did better on four servers of `gpu-prefixes` (8.41 against 9.96). With the host tier, every setting of smg gave 1.80 to 1.84 on
+`gpu-peak`. Its priority admission was not tried: the driver has no classes of request to give it.
+
+**sglang** keeps its settings. `cache_aware` lost to `manual` on `gpu-peak` (2.08 / 2.28) and on eight servers of `gpu-prefixes` (8.55 / 2.12 / 99). On four it had the lower slowdown
+(6.84), and 94 thousand turns an hour. On `gpu-trace`, `manual` gave 16.2 / 3.03 / 72.
+
+**vllm-program** keeps its settings too. Counting the host tier as capacity (`capacity_share=1.9`) gave short steps of 2.67 against 4.03 on `gpu-peak`, and changed
+nothing on `gpu-prefixes`, so try both in a comparison. `binding_strategy=cache_aware` cut `prefill_ratio` on `gpu-prefixes` from 1.56 to 1.29 at the same slowdown, and lost on `gpu-peak`.
+My first two runs with that capacity stalled (5.21 / 838 / 0 and 20.3 / 98 / 37), and I blamed the tier. They had shared two cores with other work, and on freer cores
+the stall did not come back. A run like that still counts as valid, so **give this router idle cores, and distrust a run whose `overhead_ms.p50` is in seconds.**
+
+**vllm-sticky** with `policy=cache_aware` made the stand-ins fall behind their clock, so that run is invalid and the setting is untested.
