@@ -137,9 +137,9 @@ These runs are short and small, and only good for choosing settings. Each is **o
 
     stoker bench SCENARIO --peer NAME --scale 0.01 --speed 8 --set run.warmup_s=400 --set run.measure_s=300 --set run.drain_s=400
 
-That is four servers and 130 to 200 turns, of which a sixth to a third had not ended, so a p99 is one or two turns and a lower bound. The load of `gpu-peak`
-is still rising. Cells are `slowdown.p99` / `short_steps.p99` / thousand turns an hour. No answer was wrong, and no promise broken, in any run.
-`experiments/peers/trials.jsonl` has the rows.
+That is four servers and 130 to 200 turns, of which a seventh to a third had not ended, so a p99 is one or two turns and a lower bound. The load of `gpu-peak`
+is still rising. Cells are `slowdown.p99` / `short_steps.p99` / thousand turns an hour. No answer was wrong, and no promise broken, in any of the 53 runs kept.
+`experiments/peers/trials.jsonl` has their rows. Six earlier runs of smg, invalid for want of CPU, were not kept.
 
 | | `gpu-peak` | `gpu-prefixes` | the same at scale 0.02 | `gpu-trace` |
 |---|---|---|---|---|
@@ -167,8 +167,8 @@ Against that choice, protection did better on four servers of `gpu-prefixes` (8.
 **sglang** keeps its settings. `cache_aware` lost to `manual` on `gpu-peak` (2.08 / 2.28) and on eight servers of `gpu-prefixes` (8.55 / 2.12 / 99). On four it had the lower slowdown
 (6.84), and 94 thousand turns an hour. On `gpu-trace`, `manual` gave 16.2 / 3.03 / 72.
 
-**vllm-program** keeps its settings too. Counting the host tier as capacity (`capacity_share=1.9`) gave short steps of 2.67 against 4.03 on `gpu-peak`, and changed
-nothing on `gpu-prefixes`, so try both in a comparison. `binding_strategy=cache_aware` cut `prefill_ratio` on `gpu-prefixes` from 1.56 to 1.29 at the same slowdown, and lost on `gpu-peak`.
+**vllm-program** keeps its settings too. Counting the host tier as capacity (`capacity_share=1.9`) gave short steps of 2.67 against 4.03 on `gpu-peak`, and a slowdown of 7.49
+against 7.16 on `gpu-prefixes`, so try both in a comparison. `binding_strategy=cache_aware` cut `prefill_ratio` on `gpu-prefixes` from 1.56 to 1.29 at the same slowdown, and lost on `gpu-peak`.
 My first two runs with that capacity stalled (5.21 / 838 / 0 and 20.3 / 98 / 37), and I blamed the tier. They had shared two cores with other work, and on freer cores
 the stall did not come back. A run like that still counts as valid, so **give this router idle cores, and distrust a run whose `overhead_ms.p50` is in seconds.**
 
