@@ -35,7 +35,8 @@ need the code, which `objects/setups.py` reads. The flag in `if not ready: clien
 And a model or table that is loaded on first use holds no handle, so it is left out only if its block takes no argument and no other code
 visibly changes it. It is then watched like a global of the import, and a later change is saved or refused.
 
-A bare flag around a library's `configure()` is saved, so a new process skips that call. I found no way to tell it from `if not greeted:`.
+A bare flag around a library's `configure()` was at first saved, so a new process silently skipped that call, which broke programs that worked in 0.3.0. It is told from `if not greeted:` by what
+the block does: if it only calls or sets things that no snapshot holds, and returns nothing, the flag is left out. A block that sends a greeting with no argument is so sent again after a restore, as in 0.3.0.
 The environment is not saved, because `load_dotenv()` would put secrets in the ledger.
 
 A library used to be recognised by Python's own list of package folders. One that a `.pth` file adds was taken for the app's, and a method

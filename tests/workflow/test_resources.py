@@ -25,6 +25,13 @@ SAVED = {
     "best": in_a_global("None", "if IT is None or x < IT: IT = x\nreturn IT"),
     "last": in_a_global("None", "was = ''\nif IT: was = IT\nIT = x\nreturn was"),
     "flag": in_a_global("False", "if IT: return 'again'\nIT = True\nreturn 'first'"),
+    "flag of a greeting": in_a_global(
+        "False", "if not IT: IT = True; LINES.append('hi')\nreturn len(LINES)", "LINES = []"
+    ),
+    "flag of an attribute": in_a_global(
+        "False", "if not IT: IT = True; self.n = getattr(self, 'n', 0) + 1\nreturn self.n"
+    ),
+    "flag of a reply": in_a_global("False", "if not IT: IT = True; return str(1)"),
     "made on first use": in_a_global("None", "if IT is None: IT = []\nIT += x\nreturn IT"),
     "large dict": in_a_global("{}", "IT[x] = x * 2_000_000\nreturn len(IT)"),
     "large argument": in_a_global("None", "if IT is None: IT = x * 2_000_000\nreturn IT[0]"),
@@ -148,6 +155,15 @@ LEFT = {
         "False",
         "if not IT:\n    IT = True\n    connect(x)\nwith lock: pass",
         "lock = None\ndef connect(url):\n    global lock\n    lock = threading.Lock()",
+    ),
+    "flag of a library's setup": in_a_global(
+        "False", "if not IT: logging.captureWarnings(False); IT = True", LIBRARY
+    ),
+    "flag of a library's setting": source(
+        LIBRARY + "IT = False\ndef prepare():\n    global IT\n    if IT: return\n"
+        "    logging.raiseExceptions = True\n    IT = True",
+        "",
+        "prepare()",
     ),
     "locks": in_a_global("collections.defaultdict(asyncio.Lock)", "IT[x]"),
     "own clients": in_a_global("{}", "IT.setdefault('a', Store()).lines += x", STORE),

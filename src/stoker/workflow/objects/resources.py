@@ -47,6 +47,9 @@ class Resources:
 
     def to_save(self, changed: dict[Variable, Any]) -> list[Variable]:
         data = [each for each, value in changed.items() if not self._is_left(*each, value)]
+        for scope, name in data:
+            if changed[scope, name] is True and self._is_setup_flag(scope, name, changed):
+                self._guards.add(name)
         if self._guards or self._made:
             data = [each for each in data if not self._is_repeated(*each, changed[each])]
         self._saved.update(data)
@@ -62,6 +65,15 @@ class Resources:
         if (scope, name) in self._saved:
             return False
         return self.take(scope, name, value) or self._take_loaded(scope, name, value)
+
+    def _is_setup_flag(self, scope: Scope, name: str, changed: Collection[Variable]) -> bool:
+        """As in `if not ready: library.configure(); ready = True`. What the block did is in no
+        snapshot, so a new process must do it again."""
+        if name not in self._unset or (scope, name) in self._saved:
+            return False
+        others = {other for _, other in changed} - {name}
+        blocks = [setup for setup in self._setups if setup.guard == name]
+        return bool(blocks) and all(s.acts_outside and others.isdisjoint(s.names) for s in blocks)
 
     def _is_repeated(self, scope: Scope, name: str, value: Any) -> bool:
         """Whether it is the flag of a block that must run again, or was made there."""

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import dis
 from collections.abc import Collection, Iterable, Iterator
-from itertools import dropwhile
+from itertools import dropwhile, pairwise
 from types import CodeType, FunctionType
 from typing import NamedTuple
 
@@ -37,6 +37,8 @@ class Setup(NamedTuple):
     makes: frozenset[str]
     """Those that no other code visibly changes. None, if the block reads an argument or an earlier
     local variable, since it may then do something else the next time."""
+    acts_outside: bool
+    """It calls or sets something, takes no argument, returns nothing and leaves `self` alone."""
 
 
 def find(functions: list[FunctionType], guards: Collection[str]) -> list[Setup]:
@@ -54,9 +56,27 @@ def find(functions: list[FunctionType], guards: Collection[str]) -> list[Setup]:
             names.update(*map(all_names, called))
             others = [each for other, each in listings.items() if other not in (code, *called)]
             others.append([s for s in steps if not block[0].offset <= s.offset <= block[-1].offset])
-            makes = () if _takes_input(code, block) else names.difference(*map(_changed, others))
-            setups.append(Setup(guard, frozenset(names), frozenset(makes)))
+            takes_input = _takes_input(code, block)
+            makes = () if takes_input else names.difference(*map(_changed, others))
+            bodies = [block, *(list(dis.get_instructions(each)) for each in called)]
+            outside = not takes_input and _only_acts(block, guard)
+            outside = outside and not any(_changes_self(body, guard) for body in bodies)
+            setups.append(Setup(guard, frozenset(names), frozenset(makes), outside))
     return setups
+
+
+def _only_acts(block: list[dis.Instruction], guard: str) -> bool:
+    for before, step in pairwise(block):
+        given = step if step.opname == "RETURN_CONST" else before
+        if step.opname.startswith("RETURN") and given.argval is not None:
+            return False
+    calls = {_start(step) for step in block if step.opname.startswith("CALL")}
+    return bool(_names(s for s in block if _start(s) in calls) or _changed(block) - {guard})
+
+
+def _changes_self(steps: list[dis.Instruction], guard: str) -> bool:
+    starts = {_start(step) for step in steps if _is_a_change(step) and step.argval != guard}
+    return any(step.argval == "self" and _start(step) in starts for step in steps)
 
 
 def _names(steps: Iterable[dis.Instruction]) -> set[str]:
