@@ -69,3 +69,39 @@ They shared seven cores with each other, on a machine whose load average was 20 
 
 - The first runs used a frozen copy of the product in the working directory, where Python finds it before `PYTHONPATH`. That silently undid `--older` and `--hurried`. A session that parked during `upgrade` gave it away. One of the 25 runs, the first of `calendar`, was so not hurried; it and the hurried probes were repeated.
 - `one_wrong_clock` first required a 15 s timer to ring no sooner than 15 s. On a host that was 40 days wrong, and so took another's time through the ledger, it once rang a fraction of a second early. The probe now allows the 2 s within which the manual takes clocks to agree.
+
+## The whole suite, at `c8e7cf2`
+
+A second model, which wrote neither the product nor the audit, ran `python -m audit suite FOLDER --older SRC_OF_0.3.0` on 32 cores, ten jobs at a time.
+No limit or seed was changed. No check found a lost or doubled value, a second holder or a wrong state. Three jobs failed for the causes below.
+
+The disk filled after three minutes, since the suite keeps each job's data. Ten jobs had ended by then, and their verdicts stand. The other 28 were run again, with
+each passed job's data deleted. In that spoiled part `quota`, `gateway` and `thinkers` held, `idle_sessions` rang two timers late because its ledger would not
+restart on a full disk, and the rest but `neighbours` crashed or were stopped.
+
+| Verdict | Jobs |
+|---|---|
+| Held | `upgrade`, `expiry`, `other_ways_to_fill`, `idle_sessions`, `unruly_tools`, `full_tenant`, `one_wrong_clock`, `backup_and_restore`, `quota`, `limits`, `gateway`, `drains`, `saved_or_refused`, `storm`, `thinkers`, `leftovers`, `closes`, `swarms`, `engines`, `bulk`, `ledger`, `deploy`, `overload`, `clocks`, `crowd` (p99 2.4x), `families`, `calendar`, `marathon`, `deposed` |
+| Missed, then held alone | `neighbours`. Beside nine jobs it missed two of seven cases: 5.5x in 2 of 150 turns, and 45x while the disk was full. Alone, its worst turn took 2.8x |
+| **Failed** | `tangle`, `one_machine_commands`, `expiry_in_a_storm` |
+| Caught | `without-lease` by `one_holder`, `without-class-state` by `right_state`, and `without-unhandled` and `without-whole-replies` by `real_value` |
+| **Not caught** | `without-fence`, seed 299591504. A shard's epoch went from 8 back to 7 and one chat stalled, but only `all_finish` noticed, which does not count. A second run, seed 722616504, was stopped by hand while it read back. `audit check` of its record caught it, by `same_events` among others. |
+
+| Failure | Cause |
+|---|---|
+| `tangle`, seed 538961030. Both gateway users got no answer for over two minutes, while the three hosts were cut from each other | **New since 0.3.0.** With several tenants, the gateway reads a new session's id and its first spare id, which lie on different shards. No host could reach both owners. The two stuck calls had ids with different owners, and two calls that were served did not. Promise 5 allows a new session to be refused in a partition. One run of 0.3.0 with the same cuts held |
+| `one_machine_commands`, in `session_commands`. `stoker start` failed while one host was paused. A repeat with the output shown gave up after 6 s, for want of a shard's owner | The probe before it pauses and cuts each host, which raises the wait before a takeover to as much as 8 s. The command tries for 5 s. Two runs of 0.3.0 had the same late takeover, about 6 s, but passed |
+| `expiry_in_a_storm`, seed 507985794. One of 141 sessions seemed to come back | The ledger's log shows that it ended and was deleted while a host was paused. The same arguments then opened a new session 0.15 s after that host woke, as an abandoned try of the `open` would. The probe does not allow for that, and the promises now state it |
+
+### Are the changed checks as strict?
+
+| Check | Verdict |
+|---|---|
+| `unruly_tools` | **Weaker.** Its tools now time out after 12 s, and others may pause for 15 s, so a stall that lasts until the timeout passes. The other sessions use no shared tool, so its `shared=True` half has no neighbour in that worker. The measured waits were 0.2 s at most |
+| `expected_replies`, `idle_sessions`, `private_caches`, `long_steps_survive_hosts`, `wrong_clocks` | As strict as the manual |
+| `one_wrong_clock`, `leftovers_end` | As strict as the manual, which states both exceptions |
+| The four cases removed from `test_objects.py` | Rightly removed. Each is now saved or refused. `test_resources.py` has each kind, though it has no lazily set constant text |
+| `test_ledger_space.py`: 80% and four values, and a peak of 110% | Within the manual, but wider than three of its four cases need. Those stop at 74% and peak at 82% at most. The fourth stops at 88% and peaks at 104%, with values larger than the manual advises |
+
+Reading the promises and the changelog against the code found nine sentences that said too much. `a81d842` reworded them. Three were confirmed by running:
+the gateway sends a repaired copy of a chat that an engine refused; seven kinds of change outside `self` are neither saved nor refused; and an enum key beside its own text gives a repeated key in JSON.
