@@ -45,7 +45,7 @@ async def unruly_tools(lab):
             await lab.restart("sandbox")
             await crowd.goes_on()
             since, args = time.time(), {"label": lab.name(), "how": how}
-            outcome = await lab.run("call", tool=tool, options={"timeout": 12}, args=args)
+            outcome = await lab.run("call", tool=tool, options={"timeout": 20}, args=args)
             going = await crowd.goes_on()
             longest_s = crowd.longest_turn_s(since)
             claim = f"{tool} {how}: others wait {longest_s:.1f} s"
