@@ -33,7 +33,8 @@ class Cluster(sim.SimCluster):
 class Direct(Driver):
     def __init__(self, client, kit):
         super().__init__(Gateway(run.job.scenario, 1.0), None, [""], kit)
-        self.relays = [Relay(host, 1.0) for host in run.cluster.sessions("load-0")]
+        shards = run.cluster.config.shards
+        self.relays = [Relay(host, 1.0, shards) for host in run.cluster.sessions("load-0")]
 
     async def complete(self, router, caller, messages):
         body = b'{"model":"%b","messages":[%b]}' % (MODEL_POOL.encode(), b",".join(messages))

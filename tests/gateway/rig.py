@@ -22,7 +22,7 @@ def cluster(engine=Parrot, slots=8):
 
 
 def asker(running):
-    relay = Relay(running.sessions()[0], 1.0)
+    relay = Relay(running.sessions()[0], 1.0, running.config.shards)
 
     async def ask(body, key="", session="s", patience_s=None):
         """None: the client gave up."""

@@ -1,5 +1,7 @@
 """One tenant cannot take, block or detect another's gateway sessions, nor learn of its prompts."""
 
+from itertools import islice
+
 import pytest
 
 import stoker
@@ -7,6 +9,7 @@ from stoker.control.chats import Chats
 from stoker.gateway.bodies import read_request
 from stoker.gateway.ids import Identity, session_id, spare_ids
 from stoker.gateway.orders import AGENT
+from stoker.host.shards.shard import shard_of
 from stoker.protocol import requests as rq
 from stoker.standins.server import Fleet, Served, serving
 from stoker.standins.spec import ModelSpec
@@ -61,7 +64,7 @@ async def test_an_id_can_be_neither_taken_nor_detected(gateway):
 @pytest.mark.parametrize("taken", [1, 2])
 @pytest.mark.parametrize("who", [CALLERS[0], CALLERS[3]])
 async def test_an_id_that_was_taken_before_it_was_reserved_blocks_nobody(gateway, who, taken):
-    ids = [session_id(who), next(spare_ids(session_id(who)))][:taken]
+    ids = [session_id(who), next(spare_ids(session_id(who), 4))][:taken]
     async with mocked(said("one"), said("two")) as mock, gateway(mock.url) as cluster:
         for id in ids:
             await cluster.host.ask(rq.Open(id, "bob", "idle", b"{}"))
@@ -71,6 +74,13 @@ async def test_an_id_that_was_taken_before_it_was_reserved_blocks_nobody(gateway
             session = await bob.open("idle", id=ids[0])
             await session.send("still mine")
             assert await session.result() == "still mine"
+
+
+@pytest.mark.parametrize("shards", [1, 4, 64])
+def test_spare_ids_are_on_the_same_host_so_that_a_split_hides_neither(shards):
+    for id in (f"chat:ann:{n}" for n in range(20)):
+        ids = {id, *islice(spare_ids(id, shards), 3)}
+        assert len(ids) == 4 and len({shard_of(each, shards) for each in ids}) == 1
 
 
 async def test_a_tenant_cannot_write_to_the_gateways_agent_itself(gateway):

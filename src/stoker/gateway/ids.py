@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 from stoker.api.checks import check_name
 from stoker.errors import BadRequest, Forbidden, NotFound
 from stoker.gateway.orders import AGENT
+from stoker.host.shards.shard import shard_of
 from stoker.protocol import requests as rq
 
 PREFIX = "chat:"
@@ -39,9 +40,11 @@ def session_id(who: Identity) -> str:
     return PREFIX + hashed(repr((who.tenant, who.session, key)))
 
 
-def spare_ids(id: str) -> Iterator[str]:
-    """For a session whose id someone took before it was reserved, as before its tenant existed."""
-    return (PREFIX + hashed(f"{id} {number}") for number in count())
+def spare_ids(id: str, shards: int) -> Iterator[str]:
+    """For a session whose id someone took before it was reserved, as before its tenant existed.
+    They are in its shard, so that finding a session needs only one host to be within reach."""
+    shard, ids = shard_of(id, shards), (PREFIX + hashed(f"{id} {number}") for number in count())
+    return (spare for spare in ids if shard_of(spare, shards) == shard)
 
 
 class GuardedSessions:

@@ -4,9 +4,9 @@ import asyncio
 import codecs
 import sys
 from collections import OrderedDict, defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, suppress
-from itertools import chain
+from itertools import chain, islice
 from typing import NamedTuple, Protocol
 
 import msgspec
@@ -59,9 +59,12 @@ class Outcome(NamedTuple):
 
 
 class Relay:
-    def __init__(self, sessions: rq.Sessions, speed: float, shared: bool = False) -> None:
+    def __init__(
+        self, sessions: rq.Sessions, speed: float, shards: int, shared: bool = False
+    ) -> None:
         """`shared`: the cluster has several tenants."""
         self._sessions = sessions
+        self._shards = shards
         self._shared = shared
         self._args = msgspec.json.encode({"quiet_s": QUIET_S / speed})
         self._grace_s = GRACE_S / speed
@@ -157,10 +160,13 @@ class Relay:
             if not follower.waiters:
                 del self._followers[name]
 
+    def _ids(self, name: str) -> Iterator[str]:
+        return chain([name], spare_ids(name, self._shards))
+
     async def _find(self, name: str, who: Identity) -> rq.SessionStatus | None:
         if not who.session and not who.key:
             return None
-        for session in (name, next(spare_ids(name))) if self._shared else (name,):
+        for session in islice(self._ids(name), 2 if self._shared else 1):
             with suppress(NotFound):
                 status = (await self._read(session, who.tenant, sys.maxsize)).status
                 if status.agent != AGENT:
@@ -170,7 +176,7 @@ class Relay:
 
     async def _open(self, name: str, tenant: str) -> rq.SessionStatus:
         """Through the door, under the first id that is no other tenant's."""
-        ticket, ids = self._tickets.pop(name, ""), chain([name], spare_ids(name))
+        ticket, ids = self._tickets.pop(name, ""), self._ids(name)
         while True:
             opening = rq.Open(next(ids), tenant, AGENT, self._args, ticket)
             try:

@@ -51,7 +51,7 @@ class _Gateway:
         pools = (each.pool for node in ctx.cluster.nodes for each in node.instances)
         self._pools = [pool for pool in dict.fromkeys(pools) if pool != SANDBOX_POOL]
         self._shared = len(ctx.cluster.tenants) > 1
-        self._relay = Relay(sessions, ctx.cluster.speed, self._shared)
+        self._relay = Relay(sessions, ctx.cluster.speed, ctx.cluster.shards, self._shared)
 
     async def close(self, _: web.Application) -> None:
         await self._relay.close()
