@@ -105,3 +105,8 @@ restart on a full disk, and the rest but `neighbours` crashed or were stopped.
 
 Reading the promises and the changelog against the code found nine sentences that said too much. `a81d842` reworded them. Three were confirmed by running:
 the gateway sends a repaired copy of a chat that an engine refused; seven kinds of change outside `self` are neither saved nor refused; and an enum key beside its own text gives a repeated key in JSON.
+
+### After that pass
+
+`2a958d5` keeps a gateway session's spare ids in its own shard. On it, the author of that change ran `tangle` again with the seed that had failed, and all 31 checks held. `gateway`, `engines` and `storm` held on fresh seeds.
+`unruly_tools` has its 20 s timeout back, and held. The causes of the failures in `one_machine_commands` and `expiry_in_a_storm` are documented and not fixed, and the whole suite was not run again.

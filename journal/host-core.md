@@ -76,3 +76,28 @@ The same holds for bytes. Past 1 MiB of uncommitted records a session's results 
 
 So about 20% more of this part, or 25 to 35 µs. No single function has it: there are two events and four effects a step where there were direct calls, and about a quarter of the added calls are the fair queue's.
 The whole runtime spends about 1,500 µs on a step of `peak`.
+
+## What all the isolation work costs in `peak`
+
+The aim was figures no worse than 0.3.0's, and **that is missed**. `peak --scale 0.1 --speed 3 --set run.drain_s=1200` on `42ec2e0`, each run on an 8-core VM of its own. The VMs differ in speed, and the stand-ins'
+cores show by how much, since their work is the same. Sorted by that:
+
+| code | seed | stand-ins' cores | slowdown p99 | short steps | overhead p50 / p99, ms |
+|---|---|---|---|---|---|
+| 0.3.0 | 8102 | 0.44 | 1.024 | 1.86 | 8 / 33 |
+| 0.3.0 | 8105 | 0.56 | 1.028 | 1.96 | 13 / 30 |
+| new | 8101 | 0.59 | 1.034 | 2.06 | 13 / 34 |
+| 0.3.0 | 8104 | 0.62 | 1.033 | 2.08 | 16 / 44 |
+| new | 8104 | 0.64 | 1.038 | 2.33 | 22 / 67 |
+| new | 8105 | 0.65 | 1.048 | 2.53 | 22 / 101 |
+| 0.3.0 | 8103 | 0.67 | 1.034 | 2.17 | 17 / 46 |
+| 0.3.0 | 8101 | 0.75 | 1.048 | 2.50 | 22 / 71 |
+| new | 8103 | 0.76 | 1.055 | 3.02 | 29 / 166 |
+| new | 8102 | 0.82 | 1.055 | 2.91 | 33 / 129 |
+
+On an idle 32-core VM and an early window the hosts use 18% more CPU, the overhead's p99 is 20% higher, and short steps are the same. On these VMs a host is about 65% busy, so the same 18% roughly doubles the tail.
+That explanation is a guess. A profile of a host by file showed no new part above 3%. Not tried: running agents and the core's handling of their calls in separate passes, and longer slices when no tenant is heavy
+(with several tenants a slice is 2 ms, so one commit's agents take several turns of the loop).
+
+One regression was found this way and removed. To show that an ended object had left nothing, a shared worker searched all its loop's timers twice, which was 56% of that worker's time. Each scope now lists its own timers.
+Before that fix the sandboxes used about 35% more CPU than in 0.3.0, for the VM's speed, and after it about 15% more.
