@@ -1,27 +1,34 @@
-"""Times one tenant's turns while another misuses the HTTP API, one way at a time.
+"""Times one tenant's turns while another misuses the API or runs harmful sessions.
 
     python benchmarks/noisy_clients.py [--seconds 10] [CASE...]
 
-Runs a replicated cluster with two hosts on this machine. The noise comes from another process.
+Each case gets a new replicated cluster with two hosts on this machine. The noise comes from another
+process, so that its work is not counted as the victim's wait. The p99 covers the noise's start, its
+run and its end. Exits 1 if that is over three times the p99 without noise, or a host is deposed.
 """
 
 import argparse
 import asyncio
+import base64
+import gc
 import gzip
 import multiprocessing
+import os
 import socket
+import sys
 import tempfile
 import time
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 from hashlib import sha256
-from itertools import cycle
-from random import randrange
+from itertools import count, cycle
+from random import randbytes, randrange
 from statistics import median, quantiles
 from typing import Any
 
 import psutil
 import uvloop
+from msgspec.structs import replace
 
 import stoker
 from stoker.cluster.configuration.layout import plan
@@ -33,6 +40,9 @@ app = stoker.App("noisy-clients")
 SIZE = 16_000_000
 NESTED, ROW = b"[" * 50 + b"]" * 50, b'{"id":1,"tags":["a"],"xy":[1,2]}'
 SEND = "PUT /v1/sessions/none/messages/m"
+VICTIMS, SLOWDOWN_MAX = 12, 3
+USUAL_S, ENDING_S = 4, 2
+SMALL_LEDGER_BYTES = 128 << 20
 
 
 @app.tool
@@ -42,7 +52,17 @@ async def nap(seconds: float) -> None:
 
 @app.tool
 async def text(size: int) -> str:
-    return "x" * size
+    return base64.b64encode(randbytes(size * 3 // 4)).decode()
+
+
+@app.tool
+async def crash() -> None:
+    os._exit(3)
+
+
+@app.tool
+async def block() -> None:
+    time.sleep(15)  # noqa: ASYNC251
 
 
 @app.agent
@@ -75,6 +95,43 @@ async def large() -> None:
 async def wide() -> None:
     for _ in range(100):
         await asyncio.gather(*(nap(0) for _ in range(100)))
+
+
+@app.agent
+async def fan_out(widths: list[int]) -> None:
+    width, *below = widths
+    await asyncio.gather(*(fan_out(below) if below else nap(0) for _ in range(width)))
+
+
+@app.agent
+async def fail(by_blocking: bool) -> None:
+    while True:
+        with suppress(stoker.CallFailed):
+            await (block() if by_blocking else crash())
+
+
+@app.agent
+async def compute(step_s: float, steps: int) -> None:
+    for _ in range(steps):
+        end_s = time.thread_time() + step_s
+        while time.thread_time() < end_s:
+            pass
+        await nap(0)
+    stoker.emit("computed")
+    while True:
+        await nap(1)
+
+
+@app.agent
+async def hoard(size: int) -> None:
+    while True:
+        await stoker.emit(text(size))
+
+
+@app.agent
+async def chatter() -> None:
+    while True:
+        await asyncio.gather(*(stoker.emit("x") for _ in range(1000)))
 
 
 def message(line, body=b"", headers="", token="noisy"):
@@ -116,123 +173,227 @@ def opening(value, agent=b"none"):
     )
 
 
+def chat(value):
+    return b'{"model":"none","messages":[{"role":"user"}],"x":%b}' % value
+
+
 def sending(value):
     return message("PUT /v1/sessions/sink/messages/UNIQUE", value)
 
 
+def connections(act, number, request):
+    """`request` makes the bytes that each connection sends."""
+
+    async def noise(urls, noisy, ops):
+        addresses, data = (
+            cycle(split_address(url.removeprefix("http://")) for url in urls),
+            request(),
+        )
+        return asyncio.gather(*(act(next(addresses), data) for _ in range(number)))
+
+    return noise
+
+
+def sessions(number, agent, **args):
+    async def noise(urls, noisy, ops):
+        return asyncio.gather(*(noisy.open(agent, args) for _ in range(number)))
+
+    return noise
+
+
+def while_echoing(other):
+    async def echoes(session):
+        for number in count():
+            await session.send(number)
+            await asyncio.sleep(0.1)
+
+    async def noise(urls, noisy, ops):
+        return asyncio.gather(await other(urls, noisy, ops), echoes(noisy.session("echo")))
+
+    return noise
+
+
+async def listings(urls, noisy, ops):
+    for _ in range(50):
+        await asyncio.gather(*(noisy.open("echo") for _ in range(200)))
+    request = partial(message, "GET /v1/sessions?limit=5000&order=slowest")
+    return await connections(repeat, 200, request)(urls, noisy, ops)
+
+
+async def replay(urls, noisy, ops):
+    """A session that takes 12 s to replay is moved between the hosts."""
+
+    async def drain_each():
+        for name in ("host-0", "host-1"):
+            await ops.drain(name)
+            await asyncio.sleep(3)
+            await ops.drain(name, undo=True)
+
+    await (await noisy.open("compute", {"step_s": 0.2, "steps": 60})).next_event()
+    return drain_each()
+
+
 leave = partial(stall, leave_after_s=0.02)
-CASES = {
-    "quiet": lambda: (repeat, 0, b""),
-    "status": lambda: (repeat, 1000, message("GET /v1/sessions/echo")),
-    "pipelined": lambda: (repeat, 100, message("GET /nowhere") * 100),
-    "stranger": lambda: (repeat, 1000, message("GET /openapi.json", token="unknown")),
-    "nested": lambda: (repeat, 8, message(SEND, filled(NESTED))),
-    "rows": lambda: (repeat, 8, opening(filled(ROW))),
-    "numbers": lambda: (repeat, 8, message(SEND, filled(b"9" * 4000))),
-    "small-rows": lambda: (repeat, 200, message(SEND, b"[%b0]" % (b'{"a":1},' * 4000))),
-    "text": lambda: (repeat, 32, message(SEND, b'"%b"' % (b"x" * SIZE))),
-    "gzip": lambda: (
+REQUESTS = {
+    "status": (repeat, 1000, lambda: message("GET /v1/sessions/echo")),
+    "pipelined": (repeat, 100, lambda: message("GET /nowhere") * 100),
+    "stranger": (repeat, 1000, lambda: message("GET /openapi.json", token="unknown")),
+    "nested": (repeat, 8, lambda: message(SEND, filled(NESTED))),
+    "nested-chat": (repeat, 2, lambda: message("POST /v1/chat/completions", chat(filled(NESTED)))),
+    "rows": (repeat, 8, lambda: opening(filled(ROW))),
+    "numbers": (repeat, 8, lambda: message(SEND, filled(b"9" * 4000))),
+    "small-rows": (repeat, 200, lambda: message(SEND, b"[%b0]" % (b'{"a":1},' * 4000))),
+    "text": (repeat, 32, lambda: message(SEND, b'"%b"' % (b"x" * SIZE))),
+    "gzip": (
         repeat,
         200,
-        message(SEND, gzip.compress(b" " * 4 * SIZE), "Content-Encoding: gzip\r\n"),
+        lambda: message(SEND, gzip.compress(b" " * 4 * SIZE), "Content-Encoding: gzip\r\n"),
     ),
-    "tiny-chunks": lambda: (
+    "tiny-chunks": (
         repeat,
         50,
-        message(SEND, b"1\r\n \r\n" * 500_000 + b"0\r\n\r\n", "Transfer-Encoding: chunked\r\n"),
+        lambda: message(
+            SEND, b"1\r\n \r\n" * 500_000 + b"0\r\n\r\n", "Transfer-Encoding: chunked\r\n"
+        ),
     ),
-    "slow-uploads": lambda: (stall, 200, message(SEND, b" " * SIZE)[:-1]),
-    "slow-headers": lambda: (stall, 2000, message(SEND, b"", f"X: {'x' * 8000}\r\n" * 120)[:-2]),
-    "slow-readers": lambda: (stall, 200, message("GET /v1/sessions/large/events")),
-    "quick-readers": lambda: (repeat, 32, message("GET /v1/sessions/large/events")),
-    "followers": lambda: (stall, 8000, message("GET /v1/sessions/echo/stream")),
-    "pollers": lambda: (stall, 8000, message("GET /v1/sessions/echo?wait_s=60")),
-    "leavers": lambda: (leave, 200, message("GET /v1/sessions/echo/events?after=9999&wait_s=60")),
-    "timelines": lambda: (repeat, 32, message("GET /v1/sessions/wide/timeline")),
-    "sends": lambda: (repeat, 500, sending(b"0")),
-    "nested-sent": lambda: (repeat, 2, sending(filled(NESTED))),
-    "rows-opened": lambda: (repeat, 2, opening(filled(ROW), b"sink")),
-    "listings": lambda: (repeat, 200, message("GET /v1/sessions?limit=5000&order=slowest")),
+    "slow-uploads": (stall, 200, lambda: message(SEND, b" " * SIZE)[:-1]),
+    "slow-headers": (stall, 2000, lambda: message(SEND, b"", f"X: {'x' * 8000}\r\n" * 120)[:-2]),
+    "slow-readers": (stall, 200, lambda: message("GET /v1/sessions/large/events")),
+    "quick-readers": (repeat, 32, lambda: message("GET /v1/sessions/large/events")),
+    "followers": (stall, 8000, lambda: message("GET /v1/sessions/echo/stream")),
+    "pollers": (stall, 8000, lambda: message("GET /v1/sessions/echo?wait_s=60")),
+    "leavers": (leave, 200, lambda: message("GET /v1/sessions/echo/events?after=9999&wait_s=60")),
+    "timelines": (repeat, 32, lambda: message("GET /v1/sessions/wide/timeline")),
+    "sends": (repeat, 500, lambda: sending(b"0")),
+    "nested-sent": (repeat, 2, lambda: sending(filled(NESTED))),
+    "rows-opened": (repeat, 2, lambda: opening(filled(ROW), b"sink")),
 }
+CASES = {name: connections(*case) for name, case in REQUESTS.items()}
+"""Each prepares its noise, and returns something to await that makes it."""
+CASES |= {
+    "followers": while_echoing(CASES["followers"]),
+    "pollers": while_echoing(CASES["pollers"]),
+    "listings": listings,
+    "fan-out": sessions(1, "fan_out", widths=[20, 9999]),
+    "child-agents": sessions(1, "fan_out", widths=[9999, 1]),
+    "crashing-tools": sessions(4, "fail", by_blocking=False),
+    "blocking-tools": sessions(4, "fail", by_blocking=True),
+    "replay": replay,
+    "heavy-sessions": sessions(200, "compute", step_s=0.01, steps=10_000),
+    "slow-sessions": sessions(50, "compute", step_s=0.2, steps=10_000),
+    "tiny-events": sessions(4, "chatter"),
+    "ledger-full": sessions(2, "hoard", size=500_000),
+    "large-results": sessions(12, "hoard", size=15_000_000),
+}
+SMALL_LEDGER = ("ledger-full",)
 
 
-def make_noise(case, urls):
+def make_noise(case, urls, pipe):
     async def noise():
-        act, count, request = CASES[case]()
-        addresses = cycle(split_address(url.removeprefix("http://")) for url in urls)
-        await asyncio.gather(*(act(next(addresses), request) for _ in range(count)))
+        noisy, ops = (stoker.AsyncClient(urls, token=name) for name in ("noisy", "ops"))
+        making = await CASES[case](urls, noisy, ops)
+        pipe.send("begun")
+        await making
+        await asyncio.Event().wait()
 
+    raise_file_limit()
     uvloop.run(noise())
 
 
-async def measure(cluster, clients, sessions, case, seconds):
-    took_ms, peak_mb = [], 0
+class Victim:
+    """Each of its sessions takes a turn of three 20 ms steps, and rests for a quarter second."""
+
+    def __init__(self, sessions):
+        self._sessions = sessions
+
+    async def turns_ms(self, during):
+        took_ms, over = [], False
+
+        async def take_turns(number, session):
+            await asyncio.sleep(number / len(self._sessions) / 4)
+            while not over:
+                began = time.monotonic()
+                await session.send(0)
+                await session.next_event()
+                took_ms.append(1e3 * (time.monotonic() - began))
+                await asyncio.sleep(0.25)
+
+        turns = asyncio.gather(*(take_turns(*each) for each in enumerate(self._sessions)))
+        await during
+        over = True
+        await turns
+        return took_ms
+
+
+def p99(values):
+    return quantiles(values, n=100, method="inclusive")[98]
+
+
+async def measure(cluster, clients, case, seconds):
+    noisy, ops, peak_mb = clients["noisy"], clients["ops"], 0
     hosts = [psutil.Process(cluster.pids(name)[0]) for name in ("host-0", "host-1")]
+    for agent in ("echo", "sink"):
+        await noisy.open(agent, id=agent)
+    for agent, needed_by in (("large", "readers"), ("wide", "timelines")):
+        if case.endswith(needed_by):
+            await (await noisy.open(agent, id=agent)).result()
+    victim = Victim([await clients["victim"].open("turns") for _ in range(VICTIMS)])
+    await victim.turns_ms(asyncio.sleep(1))
+    usual_ms = p99(await victim.turns_ms(asyncio.sleep(USUAL_S)))
 
-    async def takeovers():
-        return sum(h.counters.get("takeovers", 0) for h in (await clients["ops"].stats()).hosts)
-
-    async def take_turns(session, number):
-        await asyncio.sleep(number / len(sessions) / 4)
-        while time.monotonic() < end_s:
-            began = time.monotonic()
-            await session.send(0)
-            await session.next_event()
-            took_ms.append(1e3 * (time.monotonic() - began))
-            await asyncio.sleep(0.25)
-
-    async def chatter():
+    async def run_noise():
         nonlocal peak_mb
-        while time.monotonic() < end_s:
+        for _ in range(int(10 * seconds)):
             peak_mb = max(peak_mb, *(host.memory_info().rss / 1e6 for host in hosts))
-            if case in ("followers", "pollers"):
-                await clients["noisy"].session("echo").send("hello")
             await asyncio.sleep(0.1)
+        noise.kill()
+        left = await noisy.list(state="working", limit=250)
+        await asyncio.gather(*(noisy.session(status.id).close() for status in left))
+        await asyncio.sleep(ENDING_S)
 
-    before, end_s = await takeovers(), time.monotonic() + seconds
-    noise = multiprocessing.get_context("spawn").Process(
-        target=make_noise, args=(case, cluster.urls)
-    )
+    spawning = multiprocessing.get_context("spawn")
+    ours, theirs = spawning.Pipe()
+    noise = spawning.Process(target=make_noise, args=(case, cluster.urls, theirs), daemon=True)
     noise.start()
-    asyncio.get_running_loop().call_later(seconds - 1, noise.kill)  # Its leaving is measured too.
-    await asyncio.gather(chatter(), *(take_turns(each, n) for n, each in enumerate(sessions)))
-    await asyncio.sleep(2)
-    p99_ms = quantiles(took_ms, n=100, method="inclusive")[98]
+    theirs.close()
+    await asyncio.to_thread(ours.recv)
+    took_ms = await victim.turns_ms(run_noise())
+    deposed = sum(host.counters.get("takeovers", 0) for host in (await ops.stats()).hosts)
+    slowdown = p99(took_ms) / usual_ms
     print(
-        f"{case:14} {len(took_ms):6} {median(took_ms):7.0f} {p99_ms:7.0f} {max(took_ms):7.0f}"
-        f" {peak_mb:8.0f} {await takeovers() - before:10}",
+        f"{case:15} {usual_ms:6.0f} {len(took_ms):6} {median(took_ms):6.0f} {p99(took_ms):6.0f}"
+        f" {max(took_ms):6.0f} {slowdown:9.1f} {peak_mb:8.0f} {deposed:10}",
         flush=True,
     )
+    return slowdown <= SLOWDOWN_MAX and not deposed
 
 
-async def main(options):
+async def run_case(case, seconds):
     tenants = {
         name: TenantConfig(token_sha256=sha256(name.encode()).hexdigest(), operator=name == "ops")
         for name in ("ops", "victim", "noisy")
     }
     with tempfile.TemporaryDirectory() as data:
-        base = ClusterConfig(app=__file__, data=data, policy="sticky", tenants=tenants, shards=12)
-        config = plan(base, [[InstanceConfig(name="box", slots=200)]], hosts=2, globals=1)
-        async with LocalCluster(config) as cluster:
-            clients = {name: stoker.AsyncClient(cluster.urls, token=name) for name in tenants}
-            noisy, cases = clients["noisy"], options.cases or list(CASES)
-            await noisy.open("echo", id="echo")
-            await noisy.open("sink", id="sink")
-            for agent in ("large", "wide"):
-                await (await noisy.open(agent, id=agent)).result()
-            sessions = [await clients["victim"].open("turns") for _ in range(12)]
-            print("case            turns  p50 ms  p99 ms  max ms  host MB  takeovers")
-            for case in cases:
-                for _ in range(50 if case == "listings" else 0):
-                    await asyncio.gather(*(noisy.open("echo") for _ in range(200)))
-                await measure(cluster, clients, sessions, case, options.seconds)
-            for client in clients.values():
-                await client.close()
+        base = ClusterConfig(app=__file__, data=data, tenants=tenants, shards=12)
+        sandboxes = [[InstanceConfig(name=f"box-{n}", slots=16)] for n in range(2)]
+        config = plan(base, sandboxes, hosts=2, globals=1)
+        if case in SMALL_LEDGER:
+            ledger = replace(config.ledgers[0], quota_bytes=SMALL_LEDGER_BYTES)
+            config = replace(config, ledgers=[ledger])
+        async with LocalCluster(config) as cluster, AsyncExitStack() as stack:
+            clients = {
+                name: await stack.enter_async_context(stoker.AsyncClient(cluster.urls, token=name))
+                for name in tenants
+            }
+            return await measure(cluster, clients, case, seconds)
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", metavar="CASE", help=", ".join(CASES))
     parser.add_argument("--seconds", type=float, default=10)
-    raise_file_limit()
-    uvloop.run(main(parser.parse_args()))
+    options = parser.parse_args()
+    gc.freeze()
+    print("case, in ms      usual  turns    p50    p99    max  slowdown  host MB  takeovers")
+    held = [uvloop.run(run_case(case, options.seconds)) for case in options.cases or CASES]
+    sys.exit(not all(held))
