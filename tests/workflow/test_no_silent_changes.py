@@ -5,7 +5,10 @@ import math
 from contextlib import nullcontext
 from dataclasses import dataclass
 from datetime import date
+from decimal import Decimal
+from pathlib import PurePath
 from typing import Any, NamedTuple, TypedDict
+from uuid import UUID
 
 import msgspec
 import pydantic
@@ -194,3 +197,73 @@ def test_a_model_s_text_bytes_are_written_as_before_and_its_secrets_still_refuse
     assert codec_for(Image).encode(Image(Data=b"ab"), "it").startswith(b'{"Data":"ab"')
     with pytest.raises(stoker.BadRequest, match="holds a secret"):
         codec_for(Locked).encode(Locked(data=b"\xff", key="k"), "it")
+
+
+Level = enum.Enum("Level", {"LOW": "low", "ALSO": "also"})
+Rank = enum.Enum("Rank", {"LOW": "low"})
+ID = UUID("a" * 32)
+TWINS = [
+    (Level.LOW, "low"), (Level.LOW, Rank.LOW), (ID, str(ID)), (1, "1"), (b"a", "YQ=="),
+    (Decimal("1.5"), "1.5"), (PurePath("a"), "a"),
+]  # fmt: skip
+
+
+@pytest.mark.parametrize("keys", TWINS)
+@pytest.mark.parametrize("wrap", [dict, Score, lambda twins: [echo(), twins, 2**70]])
+def test_keys_of_any_types_that_would_become_one_are_refused(keys, wrap):
+    twins = dict(zip(keys, "ab", strict=True))
+    assert "the same text" in attempt(lambda: stoker.emit(wrap(twins)))
+    assert not attempt(lambda: stoker.emit(wrap({keys[0]: "a", "other": "b"})))
+
+
+@pytest.mark.parametrize(
+    ("kind", "keys"),
+    [
+        (Level, (Level.LOW, "low")),
+        (UUID, (ID, str(ID))),
+        (UUID, (str(ID).upper(), str(ID))),
+        (int, (1, "1")),
+    ],
+)
+def test_keys_that_their_annotation_would_merge_are_refused(kind, keys):
+    def send():
+        codec_for(list[dict[kind, str]]).encode([dict(zip(keys, "ab", strict=True))], "it")
+
+    assert "the same text" in attempt(send)
+    assert not attempt(send, rules=1)
+
+
+class Scores(pydantic.BaseModel):
+    by: dict[int | str, str]
+
+
+def test_so_are_keys_inside_a_model():
+    scores = Scores(by={1: "a", "1": "b"})
+    assert "the same text" in attempt(lambda: stoker.emit(scores))
+    assert attempt(lambda: codec_for(Scores).encode(scores, "it"))
+
+
+@dataclass
+class Point:
+    name: str
+    x: float
+    count: int = 0
+
+
+class Cell(msgspec.Struct):
+    name: str
+    x: float
+    count: int = 0
+
+
+@pytest.mark.parametrize("record", [Point, Cell])
+@pytest.mark.parametrize(
+    "fields", [("a", math.nan), ("a", 2**60 + 1), (1, 1.0), ("a", 1.0, True), ("\ud800", 1.0)]
+)
+def test_a_record_of_scalars_is_checked_like_any_other(record, fields):
+    codec = codec_for(record)
+    assert codec.decode(codec.encode(record("é", 0.1, 2**70), "it"), "it") == record(
+        "é", 0.1, 2**70
+    )
+    with pytest.raises(stoker.BadRequest):
+        codec.encode(record(*fields), "it")

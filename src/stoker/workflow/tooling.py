@@ -13,7 +13,7 @@ code is called directly, so only async routines may be `shared`.
 from __future__ import annotations
 
 import inspect
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Coroutine, Iterator, Mapping
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -101,9 +101,9 @@ class Routine:
         arguments = partial(self.constructor.decode, init_args)
         return await lifecycle_of(self.cls).open(state, arguments)
 
-    async def snapshot(self, instance: Any) -> bytes:
+    def snapshot(self, instance: Any) -> Coroutine[Any, Any, bytes]:
         assert self.cls is not None
-        return await lifecycle_of(self.cls).snapshot(instance)
+        return lifecycle_of(self.cls).snapshot(instance)
 
 
 def restore_limit_s(restore_timeout_s: float | None, call_timeout_s: float | None) -> float:

@@ -11,7 +11,7 @@ from math import inf
 from typing import Any, TypeVarTuple
 
 from stoker.net.beat import Beat
-from stoker.sandbox.worker.scopes import CURRENT
+from stoker.sandbox.worker.scopes import CURRENT, UNOWNED
 
 CROWD = 128
 """With fewer calls than this, too few end in one beat for waiting to pay."""
@@ -43,7 +43,8 @@ class PacedLoop(asyncio.SelectorEventLoop):
             # A little short of the batch, so that its timers keep their order.
             when += 0.99 * self._beat.wait_s(time.time() + ahead_s)
         timer = super().call_at(when, callback, *args, context=context)
-        if scope := (CURRENT.get() if context is None else context.get(CURRENT)):
+        # The worker's own timers have None for a scope. A blank context has nothing.
+        if scope := (CURRENT.get(UNOWNED) if context is None else context.get(CURRENT, UNOWNED)):
             scope.note_timer(timer, asyncio.current_task(self) if callback is _END_SLEEP else None)
         return timer
 

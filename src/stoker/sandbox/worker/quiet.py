@@ -80,10 +80,10 @@ def _has_an_alarm() -> bool:
 
 def _has_work(scope: Scope, stateful: bool) -> bool:
     """A stateless call may leave a connection open for the next, if it only waits for its peer."""
-    if scope.work or UNOWNED.work or _timers(scope):
+    if scope.work or UNOWNED.work or _timers(scope) or _timers(UNOWNED):
         return True
     loop: Any = asyncio.get_running_loop()
-    if any(map(_is_a_timer_of_nobody, (*loop._ready, *loop._scheduled))):
+    if any(map(_is_a_timer_of_nobody, loop._ready)):
         return True
     for handle in (*loop._ready, *loop._signal_handlers.values()):
         if _is_of(scope, handle):

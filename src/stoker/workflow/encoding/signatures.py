@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 
 from stoker.errors import BadRequest, ConfigError
-from stoker.workflow.encoding.values import Codec, check_size, codec_for
+from stoker.workflow.encoding.values import Codec, check_size, codec_for, record_decoder
 
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
@@ -64,6 +64,10 @@ class Signature:
         }
 
     @cached_property
+    def _decode_at_once(self) -> Callable[[bytes], dict[str, Any] | None]:
+        return record_decoder({name: self._codecs[name] for name in self._names}, self._required)
+
+    @cached_property
     def result(self) -> Codec:
         return self._codecs["return"]
 
@@ -102,7 +106,8 @@ class Signature:
         return check_size(b"{%b}" % b",".join(fields), self._args_what)
 
     def decode(self, data: bytes) -> dict[str, Any]:
-        return self.decode_fields(split_object(data, self.name))
+        values = self._decode_at_once(data)
+        return self.decode_fields(split_object(data, self.name)) if values is None else values
 
     def decode_fields(self, fields: dict[str, msgspec.Raw]) -> dict[str, Any]:
         self._check_names(fields)

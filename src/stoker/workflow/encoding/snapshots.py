@@ -17,6 +17,7 @@ from stoker.workflow.encoding.values import Codec, codec_for
 _TYPED = "typed"
 _MENDS = "~mends-1"
 """Stored as an attribute whose value is None, so a reader of the attributes alone can pass it."""
+_SCALARS = plain.SCALARS | {int}
 
 Codecs = Callable[[str], Codec | None]
 """Gives the codec for a name that is annotated."""
@@ -42,6 +43,11 @@ def encode(live: dict[str, Any], codecs: Codecs, idle: dict[str, Any]) -> tuple[
 
     Those in `idle` are saved only if they are also part of another. Raises `Unsavable`.
     """
+    if _SCALARS.issuperset(map(type, live.values())):
+        try:
+            return stored.encode(live), True
+        except (OverflowError, UnicodeError):
+            pass  # A long integer needs packing, and odd text a refusal that names it.
     met, saved, any_typed = plain.Met(), {}, False
     for name, value in live.items():
         try:

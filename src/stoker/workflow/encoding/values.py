@@ -7,7 +7,7 @@ import copy
 import dataclasses
 import gc
 import math
-import re
+import string
 import sys
 import typing
 from collections.abc import Callable, Iterable, Iterator
@@ -20,9 +20,11 @@ from types import GenericAlias, UnionType
 from typing import Any, Never, NoReturn
 
 import msgspec
+from msgspec import NODEFAULT, UNSET, structs
 
 from stoker.errors import BadRequest, TooLarge
 from stoker.limits import VALUE_BYTES_MAX
+from stoker.workflow.encoding.exact import exactness
 from stoker.workflow.encoding.models import dump_model, is_model, mentions_model, validate
 
 HOLE = b"\0"
@@ -31,10 +33,15 @@ HOLE = b"\0"
 _LARGE_BYTES = 1 << 18
 _JSON_TYPES = (str, int, float, bool, list, dict)
 _NOT_NUMBERS = frozenset({str, int, bool, bytes, type(None)})
-_KEY_OF_A_NUMBER = re.compile(rb'":(?<=[0-9]":)')
-"""A key that ends in a digit, as numbers and dates do. The literal start makes it quick."""
-_LONG_INTEGER = re.compile(rb"[0-9]{16}")
+_DIGITS = bytes(48 if chr(n) in string.digits else 46 if chr(n) == "." else 32 for n in range(256))
+"""Turns each digit into 0, and all else but a point into a space."""
+_LONG_INTEGER = b" " + b"0" * 16
+_SEQUENCES = (list, tuple)
+_TEXT = frozenset({str})
+_MERGED_KEYS = "two keys of a dict would be the same text in JSON"
 _encode_plain = msgspec.json.Encoder().encode
+_encode_text_keys = msgspec.msgpack.Encoder(order="deterministic").encode
+"""It raises `TypeError` for a dict with any other keys, since it sorts them."""
 _UNENCODABLE = (TypeError, ValueError, OverflowError, RecursionError, msgspec.EncodeError)
 
 
@@ -95,18 +102,25 @@ def _hook(holes: list[Any] | None, item: Any) -> Any:
 
 def _refuse_losses(value: Any) -> None:
     """The encoder would write NaN and the infinities as null, and the keys 1 and "1" alike."""
-    waiting = [value]
-    while waiting:
-        item = waiting.pop()
-        if isinstance(item, float):
-            if not math.isfinite(item):
-                raise ValueError(f"{item} is not a JSON number: JSON has no NaN or infinity")
-            continue
-        if isinstance(item, dict) and len(set(map(type, item))) > 1:
-            keys = msgspec.json.encode(dict.fromkeys(item), enc_hook=_to_plain)
-            if len(msgspec.json.decode(keys)) < len(item):
-                raise ValueError("two keys of a dict would be the same text in JSON")
-        waiting += [part for part in _parts(item) if type(part) not in _NOT_NUMBERS]
+    if isinstance(value, float):
+        if not math.isfinite(value):
+            raise ValueError(f"{value} is not a JSON number: JSON has no NaN or infinity")
+        return
+    if isinstance(value, dict) and not _TEXT.issuperset(map(type, value)):
+        keys = msgspec.json.encode(dict.fromkeys(value), enc_hook=str)
+        if len(msgspec.json.decode(keys)) < len(value):
+            raise ValueError(_MERGED_KEYS)
+    for part in _parts(value):
+        if type(part) not in _NOT_NUMBERS:
+            _refuse_losses(part)
+
+
+def _is_surely_whole(value: Any, data: bytes) -> bool:
+    """Far quicker than `_refuse_losses` for a value of many parts."""
+    try:
+        return b"null" not in data and bool(_encode_text_keys(value))
+    except (TypeError, OverflowError):
+        return False
 
 
 def _parts(value: Any) -> Iterable[Any]:
@@ -130,9 +144,9 @@ def to_json(value: Any, what: str, holes: list[Any] | None = None) -> bytes:
             data = _encode_plain(value)
         else:
             data = msgspec.json.encode(value, enc_hook=partial(_hook, holes))
-            # Only Pydantic writes the other two.
-            doubtful = b"null" in data or b"NaN" in data or b"Infinity" in data
-            if (doubtful or _KEY_OF_A_NUMBER.search(data)) and _is_careful():
+            flat = isinstance(value, _SEQUENCES) and _NOT_NUMBERS.issuperset(map(type, value))
+            whole = flat or data == HOLE or _is_surely_whole(value, data)
+            if not whole and _is_careful():
                 _refuse_losses(value)
     except _UNENCODABLE as error:
         raise BadRequest(f"{what} cannot be encoded: {error}") from None
@@ -141,7 +155,7 @@ def to_json(value: Any, what: str, holes: list[Any] | None = None) -> bytes:
 
 def refuse_rounding(data: bytes, value: Any, what: str) -> None:
     """`value` was decoded from a client's `data`, in which an integer may have met a `float`."""
-    if not _LONG_INTEGER.search(data):
+    if _LONG_INTEGER not in b" " + data.translate(_DIGITS):
         return
     given = {n for n in _numbers(msgspec.json.decode(data)) if type(n) is int}
     taken = set(_numbers(value))
@@ -181,7 +195,7 @@ def _fields(value: Any) -> list[str] | None:
 def assign(record: Any, name: str, value: Any) -> None:
     """Set a field, even of a frozen record."""
     if name in getattr(type(record), "__struct_fields__", ()):
-        msgspec.structs.force_setattr(record, name, value)
+        structs.force_setattr(record, name, value)
     elif isinstance(record, msgspec.Struct):
         vars(record)[name] = value
     else:
@@ -202,6 +216,9 @@ def _change(sent: Any, back: Any) -> str | None:
     if isinstance(sent, list | tuple) and isinstance(back, list | tuple):
         pairs = list(zip(sent, back, strict=False))
     elif isinstance(sent, dict) and isinstance(back, dict):
+        # A `TypedDict` also comes back with fewer keys, but they are all text.
+        if len(back) < len(sent) and not _TEXT.issuperset(map(type, back)) and _is_careful():
+            return _MERGED_KEYS
         for key in sent:
             if key not in back and not isinstance(key, str):
                 return f"the key {key!r} would come back as a string"
@@ -252,14 +269,14 @@ def _holds_set(info: Any, seen: list[Any]) -> bool:
         return True
     if isinstance(info, msgspec.Struct) and not any(info is other for other in seen):
         seen.append(info)
-        info = msgspec.structs.astuple(info)
+        info = structs.astuple(info)
     return isinstance(info, tuple) and any(_holds_set(part, seen) for part in info)
 
 
 class Codec:
     """One annotated type. Errors are `BadRequest` or `TooLarge`, and begin with `what`."""
 
-    __slots__ = ("_adapter", "_decode", "_plain", "_sort", "kind")
+    __slots__ = ("_adapter", "_decode", "_is_exact", "_plain", "_sort", "kind")
 
     def __init__(self, kind: Any) -> None:
         self.kind = kind
@@ -278,15 +295,19 @@ class Codec:
             self._adapter = adapter = sys.modules["pydantic"].TypeAdapter(kind)
             validators = adapter.validate_json, adapter.validate_python
             self._decode = lambda data: validate(bytes(data), *validators)
+        self._is_exact = exactness(kind)
 
     def encode(self, value: Any, what: str, holes: list[Any] | None = None) -> bytes:
         """Refuses a value that would not come back the same. Its futures are checked on use."""
-        if type(value) is self.kind is str and value.isascii():
-            return check_size(_encode_plain(value), what)
+        if type(value) is self.kind and self._is_exact(value):
+            try:
+                return check_size(_encode_plain(value), what)
+            except _UNENCODABLE:
+                return to_json(value, what)  # It says why.
         sent, data = _without_sets(value) if self._sort else value, None
         if self._plain:
             try:
-                data = check_size(_encode_plain(sent), what)
+                data = _encode_plain(sent)
             except _UNENCODABLE:
                 self._plain = False
         if data is None:
@@ -298,6 +319,8 @@ class Codec:
                 if not isinstance(value, Owned) and _is_careful():
                     _check_beside_holes(self.kind, value, what)
                 return data
+        if len(data) > _LARGE_BYTES:
+            check_size(data, what)
         back = self.decode(data, what)
         if back != value and (change := _change(value, back)):
             raise _altered(what, change)
@@ -314,6 +337,12 @@ class Codec:
         finally:
             if hold_collector:
                 gc.enable()
+
+    def decode_message(self, data: bytes, what: str) -> Any:
+        """For what a client wrote, which no `encode` has checked."""
+        value = self.decode(data, what)
+        refuse_rounding(data, value, what)
+        return value
 
     def schema(self) -> dict[str, Any]:
         """A JSON Schema, with the definitions that it refers to under `$defs`."""
@@ -335,6 +364,30 @@ class Codec:
         if b'"$ref"' in msgspec.json.encode(schema):
             schema["$defs"] = definitions
         return schema
+
+
+def record_decoder(
+    codecs: dict[str, Codec], required: list[str]
+) -> Callable[[bytes], dict[str, Any] | None]:
+    """Decodes a JSON object with these fields in one pass. It gives None for one that does not fit
+    or is large, which is left to each field's own codec."""
+    if any(codec._adapter is not None for codec in codecs.values()):
+        return lambda data: None
+    fields = [(n, c.kind, NODEFAULT if n in required else UNSET) for n, c in codecs.items()]
+    record = msgspec.defstruct("Fields", fields, kw_only=True, forbid_unknown_fields=True)
+    decode = msgspec.json.Decoder(record, dec_hook=_from_plain).decode
+    complete = len(required) == len(fields)
+
+    def decode_record(data: bytes) -> dict[str, Any] | None:
+        if len(data) > _LARGE_BYTES:
+            return None
+        try:
+            values = structs.asdict(decode(data))
+        except (Exception, SystemExit):
+            return None
+        return values if complete else {n: v for n, v in values.items() if v is not UNSET}
+
+    return decode_record
 
 
 def _altered(what: str, change: str) -> BadRequest:

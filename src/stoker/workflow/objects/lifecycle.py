@@ -11,6 +11,7 @@ import copy
 import inspect
 from collections.abc import Callable
 from functools import cache
+from itertools import filterfalse
 from random import Random
 from types import CoroutineType
 from typing import Any
@@ -29,7 +30,7 @@ from stoker.workflow.objects.kinds import (
     kind_of,
 )
 from stoker.workflow.objects.resources import Resources, Variable
-from stoker.workflow.objects.variables import ABSENT, Scope, Search
+from stoker.workflow.objects.variables import ABSENT, Bindings, Scope, Search
 
 Arguments = Callable[[], dict[str, Any]]
 """Decodes the constructor's arguments afresh."""
@@ -54,6 +55,7 @@ class Lifecycle:
         self._cls, self._alone = cls, alone
         self._what = f"the snapshot of {cls.__name__}"
         self._saves_itself = hasattr(cls, "restore")
+        self._has_slots = any("__slots__" in vars(base) for base in cls.__mro__)
         self._search = Search(cls, everywhere=alone and not self._saves_itself)
         self._scopes = self._search.scopes
         self._resources = Resources(self._search)
@@ -72,6 +74,7 @@ class Lifecycle:
         """The class attributes that each object there has its own copy of."""
         if not alone:
             self._keep_originals()
+            self._bindings = Bindings(self._scopes.values())
 
     def _keep_originals(self) -> None:
         for scope in self._scopes.values():
@@ -115,18 +118,18 @@ class Lifecycle:
         return instance
 
     async def snapshot(self, instance: Any) -> bytes:
-        what = self._what
-        state = await self.run(instance.snapshot) if self._saves_itself else self._save(instance)
-        if not isinstance(state, bytes):
-            raise BadRequest(f"{what} must be bytes, not {type(state).__name__}")
-        return check_size(state, what)
+        if not self._saves_itself:
+            return self._save(instance)
+        if not isinstance(state := await self.run(instance.snapshot), bytes):
+            raise BadRequest(f"{self._what} must be bytes, not {type(state).__name__}")
+        return check_size(state, self._what)
 
     async def run(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
         """Run some of the class's code, plain or async.
 
         If a shared class changes meanwhile this is refused, since it may have seen another's data.
         """
-        refusals = self._undo_changes()
+        refusals = self._refusals
         try:
             value = function(*args, **kwargs)
             kind = type(value)
@@ -149,8 +152,8 @@ class Lifecycle:
 
     def _undo_changes(self) -> int:
         """Returns how many there have ever been. An object that is alone may make them."""
-        if self._alone:
-            return 0
+        if self._alone or self._bindings.intact():
+            return self._refusals
         package = self._search.package
         for scope in self._scopes.values():
             for name, value in scope.changed().items():
@@ -167,6 +170,7 @@ class Lifecycle:
                         scope.fingerprint(first, package),
                     )
                 scope.write(name, scope.first.get(name, ABSENT))
+        self._bindings = Bindings(self._scopes.values())
         return self._refusals
 
     # Saving
@@ -175,8 +179,8 @@ class Lifecycle:
         """Afterwards `instance` is as it would be restored. An enum in a `str` field is text."""
         if type(instance) is not self._cls:
             raise BadRequest(f"a {self._cls.__name__} cannot be saved: it has changed its class")
-        live = attributes(instance)
-        unset = [name for name in self._initialised if name not in live]
+        live = attributes(instance) if self._has_slots else vars(instance).copy()
+        unset = [*filterfalse(live.__contains__, self._initialised)]
         idle: dict[str, Any] = {}
         for name, fingerprint in self._copied.items():
             if name in live and not fingerprint.differs(live[name]):

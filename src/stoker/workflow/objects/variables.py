@@ -11,6 +11,7 @@ import sys
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from functools import cached_property, partial
+from itertools import chain
 from operator import is_
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
@@ -75,6 +76,24 @@ class Scope:
             if name not in changed and fingerprint.differs(now[name]):
                 changed[name] = now[name]
         return changed
+
+
+class Bindings:
+    """Tells at one go that none of a class's variables has changed, as is nearly always so."""
+
+    def __init__(self, scopes: Collection[Scope]) -> None:
+        # A scope with nothing that changes in place reads its owner's own dictionary.
+        self._views: list[Collection[Any]] = [
+            s.read().values() for s in scopes if not s.fingerprints
+        ]
+        self._views.append([self])  # So that a value more or less at the end is noticed too.
+        self._values = list(chain(*self._views))
+        self._others = [scope for scope in scopes if scope.fingerprints]
+
+    def intact(self) -> bool:
+        if self._others and any(scope.changed() for scope in self._others):
+            return False
+        return all(map(is_, chain(*self._views), self._values))
 
 
 def _is_pythons(name: str) -> bool:
