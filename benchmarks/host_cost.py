@@ -9,6 +9,8 @@ import asyncio
 import gc
 import heapq
 import itertools
+import os
+import sys
 import tempfile
 import time
 from types import SimpleNamespace
@@ -114,7 +116,8 @@ class Rig:
     def run_agents(self):
         self.rt.after_commit()
         while self.rt.executor._queue:
-            self.rt.after_commit()
+            self.rt.executor._queue.run_slice(True)
+            self.rt._flush()
 
     def advance(self, sessions):
         self.now += PACE_S
@@ -175,7 +178,8 @@ async def main():
         print(f"{held_kb:.0f} KB a working session")
         print(f"{rig.cost_us(options.steps, sessions):.1f} us a step")
         print(f"{rig.replay_us():.1f} us a replayed entry")
-        rig.rt.executor._close_all()
+        sys.stdout.flush()
+        os._exit(0)  # Nothing unwinds the agents that still run.
 
 
 if __name__ == "__main__":
