@@ -135,7 +135,9 @@ CHANGES = {
 
 async def leave(how: str, path: str, then: str = "return") -> int:
     WAYS[how](path)
-    if then == "raise":
+    while then == "raise once it writes" and not os.path.exists(path):  # noqa: ASYNC110, ASYNC240
+        await asyncio.sleep(0.005)
+    if then.startswith("raise"):
         raise OSError("after the work began")
     if then == "wait":
         await asyncio.sleep(600)

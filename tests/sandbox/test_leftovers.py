@@ -86,6 +86,25 @@ async def test_a_failure_is_reported_only_once_what_the_call_left_has_ended(how,
         assert all(map(doomed, await pids_in(effects)))
 
 
+@every_way
+async def test_that_holds_in_a_shared_worker_too(how, effects):
+    async with sandboxes() as rig:
+        args = {"how": how, "path": effects, "then": "raise once it writes"}
+        result = await rig.call("shared_leave", args)
+        assert (failure(result).kind, result.retry) == ("OSError", Retry.COUNTED)
+        await assert_stopped(rig, effects, box=None)
+
+
+@pytest.mark.parametrize(("beside", "how"), [("thread", "nothing"), ("nothing", "popen")])
+async def test_a_shared_worker_outlives_a_failure_whose_leftovers_it_can_end(beside, how, effects):
+    async with sandboxes() as rig:
+        worker = value(await rig.call("shared_leave", {"how": beside, "path": effects}))
+        args = {"how": how, "path": effects, "then": "raise"}
+        for answer in [rig.call("shared_leave", args) for _ in range(5)]:
+            assert failure(await answer).kind == "OSError"
+        assert value(await rig.call("shared_behave", {"how": ""})) == worker
+
+
 WITH_A_THREAD = """
 import os, queue, threading, stoker
 app, work = stoker.App("helped"), queue.Queue()

@@ -41,8 +41,8 @@ class Worker:
         """Whose calls it has run, if any. What they put in its globals is still there."""
         self.session = ""
         """Whose stateless call left something, if one has."""
-        self.last_result: Result | None = None
-        """Of a call that is reported only once the worker is dead."""
+        self.failures: dict[int, Result] = {}
+        """Of the calls that are reported only once all that they have left is dead."""
         self.blocked_rounds = 0
         """For how many checks in a row its loop has not turned."""
         self._pulse = b""

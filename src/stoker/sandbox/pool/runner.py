@@ -175,7 +175,7 @@ class WorkerPool:
                 self._soon(self._events.ended, job, worker_lost())
         elif self._traits(job).isolated:
             self._dismiss(worker)
-        else:
+        elif job.number not in worker.failures:
             worker.pipe.send(Stop(job.number, target.object if target else None))
             self._insist(worker, lambda: job.number in worker.jobs, code_of(job))
 
@@ -343,7 +343,8 @@ class WorkerPool:
             self._dismiss(worker)  # It has cleaned up. Whatever it has left goes with it.
         elif isinstance(message, Stopped):
             del self._placed[message.number]
-            self._events.ended(worker.jobs.pop(message.number), worker_lost())
+            result = worker.failures.pop(message.number, None) or worker_lost()
+            self._events.ended(worker.jobs.pop(message.number), result)
         elif isinstance(message, Gone):
             worker.forgetting.remove(message.object)
             del worker.objects[message.object], self._homes[message.object]
@@ -354,9 +355,13 @@ class WorkerPool:
         if job is None or job.verdict is not None:
             return  # It has been told to stop, and is over only when the worker says so.
         if ended.left and not worker.stateful:
-            if ended.result.status is not Status.OK:
-                worker.last_result = ended.result  # No retry may run beside what it has left.
-                return self._dismiss(worker)
+            if ended.result.status is not Status.OK:  # No retry may run beside what it has left.
+                if worker.shared:
+                    self.stop(job)
+                else:
+                    self._dismiss(worker)
+                worker.failures[job.number] = ended.result
+                return
             if (name := job.invoke.name) not in self._untidy:
                 self._untidy.add(name)
                 log.info("%s left %s, so only its session reuses its worker", name, ended.left)
@@ -413,12 +418,14 @@ class WorkerPool:
             del self._placed[number]
             if isinstance(crew, SoloCrew):
                 crew.cost_a_worker(job)
-            if job is culprit:
+            if number in worker.failures:
+                self._events.ended(job, worker.failures[number])
+            elif job is culprit:
                 self._events.ended(job, crashed(job, exit_code))
             elif self._is_suspect_to_keep(job, worker):
                 self.begin(job)
             else:
-                self._events.ended(job, worker.last_result or worker_lost())
+                self._events.ended(job, worker_lost())
         self._replenish_all()
 
     def _died_loading(self, worker: Worker, exit_code: int) -> None:

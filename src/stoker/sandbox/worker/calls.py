@@ -68,9 +68,11 @@ class _Worker:
         self._of_objects: dict[str, Scope] = {}
         self._of_calls: dict[int, Scope] = {}
         self._lingering: tuple[dict[int, Scope], dict[int, Scope]] = ({}, {})
+        self._failures: list[tuple[Ended, Scope]] = []
         self._chores: set[asyncio.Task[None]] = set()
         self.pipe: Pipe[ToWorker] = Pipe(link.node, ToWorker, self._receive, _die)
         scopes.install(self._slot)
+        self._own_context = copy_context()
         self._settings = Settings()
 
     async def pulse(self) -> NoReturn:
@@ -129,10 +131,25 @@ class _Worker:
         if scope.stopping:
             return
         ended = Ended(begin.number, result, left)
-        if hold_s := self._loop.hold_s(began_at):
+        if result.status is not OK and not self._only and _is_stateless(begin):
+            if not self._failures:
+                self._start_chore(self._report_failures())
+            self._lingering[0][begin.number] = scope
+            self._failures.append((ended, scope))
+        elif hold_s := self._loop.hold_s(began_at):
             self._loop.call_later(hold_s, self.pipe.send, ended)
         else:
             self.pipe.send(ended)
+
+    async def _report_failures(self) -> None:
+        """The node stops a call that has left something, as if it had timed out. Calls that fail
+        together are examined together, since that takes a look at every connection."""
+        for _ in range(SETTLE_TURNS):
+            await asyncio.sleep(0)
+        failures, self._failures = self._failures, []
+        untidy = self._baseline.untidy([scope for _, scope in failures])
+        for (ended, _), left in zip(failures, untidy, strict=True):
+            self.pipe.send(Ended(ended.number, ended.result, "something" if left else ""))
 
     def _prepared(self, object_id: str) -> None:
         self.pipe.send(Prepared(self._of_objects[object_id].number))
@@ -173,7 +190,7 @@ class _Worker:
         self._start_chore(self._end(scope, stop.object, Stopped(number)))
 
     def _start_chore(self, chore: Coroutine[Any, Any, None]) -> None:
-        task = asyncio.Task(chore, loop=self._loop)
+        task = asyncio.Task(chore, loop=self._loop, context=self._own_context.copy())
         self._chores.add(task)
         task.add_done_callback(self._chores.discard)
 
@@ -191,6 +208,10 @@ class _Worker:
             if self._only:
                 gc.collect()  # Its finalizers may have files to delete.
         self.pipe.send(done)
+
+
+def _is_stateless(begin: Begin) -> bool:
+    return isinstance(begin.run.work, Invoke) and begin.run.work.target is None
 
 
 def _die() -> NoReturn:

@@ -38,6 +38,8 @@ _lease: Lease | None = None
 _starting: "list[subprocess.Popen[Any]]" = []
 _started_otherwise: set[int] = set()
 _waited_for: "WeakValueDictionary[int, subprocess.Popen[Any]]" = WeakValueDictionary()
+on_start: list[Callable[[], None]] = []
+"""Called when a tool starts a process by any means."""
 _searcher = ThreadPoolExecutor(4, "stoker-killer")
 
 
@@ -59,7 +61,7 @@ def spawn(process: "subprocess.Popen[Any]", call: int, args: Any, options: Any) 
         _waited_for[process.pid] = process
     finally:
         _starting.remove(process)
-    _start_patrol()
+    _started()
     return Child(process, Tether(process.pid)) if os.getpgid(process.pid) == process.pid else None
 
 
@@ -153,7 +155,7 @@ def watch() -> None:
 
     @wraps(system)
     def patrolled(command: Any) -> int:
-        _start_patrol()
+        _started()
         return system(command)
 
     os.system = patrolled
@@ -167,7 +169,7 @@ def _noted(start: Callable[..., Any]) -> Callable[..., Any]:
         started = start(*args, **options)
         if pid := started[0] if isinstance(started, tuple) else started:
             _started_otherwise.add(pid)
-            _start_patrol()
+            _started()
         elif _lease:
             try:
                 _lease.cover(os.getpid())
@@ -178,7 +180,9 @@ def _noted(start: Callable[..., Any]) -> Callable[..., Any]:
     return noted
 
 
-def _start_patrol() -> None:
+def _started() -> None:
+    for listener in on_start:
+        listener()
     if KERNEL_TETHERS and _in_worker:
         _start_patrol_once()
 

@@ -73,28 +73,41 @@ class Baseline:
             return "a process"
         return "an alarm" if _has_an_alarm() else ""
 
+    def untidy(self, scopes: list[Scope]) -> list[bool]:
+        """For each of a shared worker's ended calls: whether it may have left something."""
+        busy, alarm = _with_callbacks(stateful=False), _has_an_alarm()
+        started = any(scope.spawned for scope in scopes) and (
+            _has_more_threads(self._threads) or bool(children.living().keys() - self._children)
+        )
+        return [
+            alarm or scope.threaded or (scope.spawned and started) or _has_own_work(scope, busy)
+            for scope in scopes
+        ]
+
 
 def _has_an_alarm() -> bool:
     return any(any(signal.getitimer(which)) for which in _ALARMS)
 
 
 def _has_work(scope: Scope, stateful: bool) -> bool:
+    return _has_own_work(scope, _with_callbacks(stateful))
+
+
+def _has_own_work(scope: Scope, busy: set[Scope | None]) -> bool:
+    """What has no owner may be this scope's."""
+    if scope.work or UNOWNED.work or scope in busy or UNOWNED in busy:
+        return True
+    return bool((scope.timers and _timers(scope)) or (UNOWNED.timers and _timers(UNOWNED)))
+
+
+def _with_callbacks(stateful: bool) -> set[Scope | None]:
     """A stateless call may leave a connection open for the next, if it only waits for its peer."""
-    if scope.work or UNOWNED.work or _timers(scope) or _timers(UNOWNED):
-        return True
     loop: Any = asyncio.get_running_loop()
-    if any(map(_is_a_timer_of_nobody, loop._ready)):
-        return True
-    for handle in (*loop._ready, *loop._signal_handlers.values()):
-        if _is_of(scope, handle):
-            return True
+    handles = [*loop._ready, *loop._signal_handlers.values()]
     for descriptor, key in loop._selector._fd_to_key.items():
         reader, writer = key.data
-        if writer and _is_of(scope, writer):
-            return True
-        if reader and _is_of(scope, reader) and (stateful or descriptor not in loop._transports):
-            return True
-    return False
+        handles += writer, reader if stateful or descriptor not in loop._transports else None
+    return {_scope_of(handle) for handle in handles if handle and not handle.cancelled()}
 
 
 def _has_strays(scope: Scope) -> bool:
@@ -120,16 +133,13 @@ def _is_accounted_for(thread: threading.Thread) -> bool:
     return thread.name.startswith(_WAITERS) or thread in concurrent.futures.thread._threads_queues
 
 
-def _is_a_timer_of_nobody(handle: Any) -> bool:
-    """The worker's own timers have `CURRENT` in their context, as do those of its calls."""
-    is_a_timer = isinstance(handle, asyncio.TimerHandle)
-    return is_a_timer and CURRENT not in handle._context and not handle.cancelled()
-
-
 def _timers(scope: Scope) -> list[asyncio.Handle]:
     timers: list[Any] = [each() for each in scope.timers]
     return [timer for timer in timers if timer and timer._scheduled and not timer.cancelled()]
 
 
-def _is_of(scope: Scope, handle: Any) -> bool:
-    return handle._context.get(CURRENT) is scope and not handle.cancelled()
+def _scope_of(handle: Any) -> Scope | None:
+    """The worker's own timers have None in their context. A blank one has nothing."""
+    nobody = UNOWNED if isinstance(handle, asyncio.TimerHandle) else None
+    scope: Scope | None = handle._context.get(CURRENT, nobody)
+    return scope

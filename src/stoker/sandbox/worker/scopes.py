@@ -2,8 +2,10 @@
 
 import _thread
 import asyncio
+import concurrent.futures.thread
 import os
 import subprocess
+import sys
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -15,7 +17,7 @@ from weakref import ref
 from msgspec import Struct
 
 from stoker.sandbox.relay import Relay
-from stoker.sandbox.worker.children import Child, prune, spawn
+from stoker.sandbox.worker.children import Child, on_start, prune, spawn
 
 THREADS_MAX = 256
 T = TypeVar("T")
@@ -36,6 +38,7 @@ class Scope(Struct, eq=False):
     work: dict[asyncio.Future[Any] | Future[Any], None] = {}
     children: list[Child] = []
     spawned: bool = False
+    """It has started a thread or a process, which may have ended since."""
     forked: bool = False
     """It made a process that only the worker's death will end."""
     threaded: bool = False
@@ -133,12 +136,25 @@ def _watch_threads(slot: memoryview) -> None:
         return future
 
     def start_noted(*args: Any) -> int:
-        (CURRENT.get() or UNOWNED).threaded = True
+        scope = CURRENT.get() or UNOWNED
+        scope.threaded = scope.spawned = True
         return start(*args)
 
+    def start_thread(thread: threading.Thread) -> None:
+        # A pool's threads are for all calls, and what each is given is tracked.
+        if sys._getframe(1).f_globals is not vars(concurrent.futures.thread):
+            _note_start()
+        plain_start(thread)
+
+    plain_start = threading.Thread.start
+    threading.Thread.start = start_thread  # type: ignore[method-assign, assignment]
     start, _thread.start_new_thread = _thread.start_new_thread, start_noted
     ThreadPoolExecutor.submit = tracked  # type: ignore[method-assign, assignment]
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREADS_MAX))
+
+
+def _note_start() -> None:
+    (CURRENT.get() or UNOWNED).spawned = True
 
 
 def _watch_processes() -> None:
@@ -162,3 +178,4 @@ def _watch_processes() -> None:
 
     subprocess.Popen.__init__ = spawn_tethered  # type: ignore[method-assign, assignment]
     os.register_at_fork(before=note_fork)
+    on_start.append(_note_start)
