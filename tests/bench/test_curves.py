@@ -2,7 +2,7 @@ import pytest
 from click.testing import CliRunner
 
 from stoker.bench.curves.capacity import loads_between, search_capacity, shortfalls
-from stoker.bench.curves.contest import contests
+from stoker.bench.curves.contest import at_their_best, contests
 from stoker.bench.curves.points import Contender, Grid, read_contender
 from stoker.bench.curves.rows import Point, Row, append_rows, read_rows
 from stoker.bench.curves.tables import tabulate
@@ -101,6 +101,30 @@ def test_stored_rows_are_compared(tmp_path):
     assert "beats the best peer in 1 of 2, ties in 0, misses a condition in 0 and loses" in output
     assert "factors is 1.41, and the worst is 0.50" in output
     assert "1 of 5 runs" in output
+
+
+def test_each_peer_is_kept_at_its_best_of_the_choices_that_ran_on_most_seeds():
+    tierless, tuned = ("models.host_cache_tokens=0",), ("cluster.peer_options.a=1",)
+    rows = [row("smg", p99, seed) for seed, p99 in enumerate([1, 9, 9])]
+    best = [row("smg", p99, seed, cap=5, sets=tuned) for seed, p99 in enumerate([2, 3, 50])]
+    rows += [row("smg", 1, cap=6), *(row("smg", 1, n, cap=7, sound=bool(n)) for n in range(3))]
+    apart = [row("smg", 70, sets=tierless), row("smg", 80, mode="real"), row("sticky", 90)]
+    assert at_their_best(rows + best + apart) == best + apart
+
+
+@pytest.mark.parametrize(
+    ("options", "panels", "capped"),
+    [([], 6, True), (["--only=throughput"], 2, True), (["--only=slowdown", "--best"], 2, False)],
+)
+def test_each_setup_of_a_scenario_has_its_own_panels(tmp_path, options, panels, capped):
+    rows = [row(), row("sticky", cap=5, sets=("run.drain_s=1",)), row(sets=("models.slots=1",))]
+    append_rows(tmp_path / "rows.jsonl", rows)
+    command = ["plot", str(tmp_path / "rows.jsonl"), f"--out={tmp_path / 'a.svg'}", *options]
+    assert CliRunner().invoke(main, command).exit_code == 0
+    chart = (tmp_path / "a.svg").read_text()
+    assert chart.count('<g id="axes_') == panels
+    assert chart.count("models.slots=1") == panels / 2
+    assert ("sticky, cap 5" in chart) == capped
 
 
 def test_a_cap_may_be_a_multiple_of_the_turns_at_the_roofline(tmp_path):

@@ -140,11 +140,11 @@ def bench(out: Path | None, keep: bool, number: int | None, dry_run: bool, **opt
     _conclude(run_job(job, out, _say, keep), out)
 
 
-def _draw(rows: Sequence[Row], path: Path) -> None:
+def _draw(rows: Sequence[Row], path: Path, only: str | None = None, best: bool = False) -> None:
     _need_extra("matplotlib")
     from stoker.bench.curves.chart import draw
 
-    draw(rows, path)
+    draw(rows, path, only, best)
     click.echo(f"The chart is in {path}")
 
 
@@ -326,7 +326,17 @@ def show_roofline(scenario: str, sets: Sequence[str]) -> None:
 @click.argument("results", nargs=-1, required=True, type=FILE)
 @click.option("--out", type=FILE, help="The chart to write: PNG, SVG or PDF.")
 @click.option("--append", type=FILE, help="Add the results to this file of rows.")
-def plot(results: Sequence[Path], out: Path | None, append: Path | None) -> None:
+@click.option(
+    "--only",
+    type=click.Choice(["slowdown", "short-steps", "throughput"]),
+    help="Draw one figure, and not all three.",
+)
+@click.option(
+    "--best", is_flag=True, help="Draw each policy and peer at its best cap and options for a load."
+)
+def plot(
+    results: Sequence[Path], out: Path | None, append: Path | None, only: str | None, best: bool
+) -> None:
     """Draw the curves of stored results: files of rows, or runs' report.json."""
     from stoker.bench.curves.rows import append_rows, read_rows
 
@@ -336,7 +346,7 @@ def plot(results: Sequence[Path], out: Path | None, append: Path | None) -> None
     if append:
         append_rows(append, rows)
     if out:
-        _draw(rows, out)
+        _draw(rows, out, only, best)
 
 
 @click.group("remote-bench")

@@ -1,13 +1,16 @@
 """Slowdown, short steps and throughput against live sessions."""
 
 from collections.abc import Sequence
+from math import ceil
 from pathlib import Path
 from statistics import median
 
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
+from matplotlib.lines import Line2D
 from matplotlib.ticker import EngFormatter, LogLocator, NullFormatter, StrMethodFormatter
 
+from stoker.bench.curves.contest import at_their_best
 from stoker.bench.curves.rows import SHORT_STEPS_MAX, Point, Row
 from stoker.errors import ConfigError
 
@@ -19,60 +22,78 @@ _TITLES = {
 }
 
 
-def draw(rows: Sequence[Row], path: Path) -> None:
+def draw(rows: Sequence[Row], path: Path, only: str | None = None, best: bool = False) -> None:
     """A line goes through the medians of the seeds, and a bar spans them. Unsound runs are left
-    out. Each scenario has a row of panels."""
-    scenarios: dict[str, dict[str, list[Row]]] = {}
-    for row in rows:
+    out. Each setup of a scenario has a row of panels, or one panel if `only` names a figure.
+    With `best`, a policy or a peer has one line, through its best cap and options at each load."""
+    setups: dict[str, dict[str, list[Row]]] = {}
+    for row in at_their_best(rows) if best else rows:
         if row.sound:
-            lines = scenarios.setdefault(row.point.scenario, {})
-            lines.setdefault(_line_name(row.point), []).append(row)
-    if not scenarios:
+            lines = setups.setdefault(_setup_name(row.point), {})
+            lines.setdefault(_line_name(row.point, best), []).append(row)
+    if not setups:
         raise ConfigError("there is no valid run to draw")
+    panels = [
+        (setup, lines, *shown)
+        for setup, lines in setups.items()
+        for name, shown in _figures(next(iter(lines.values()))[0]).items()
+        if only in (None, name)
+    ]
+    across = min(2, len(panels)) if only else 3
+    down = ceil(len(panels) / across)
+    figure = Figure(figsize=(5 * across + 2, 4 * down), layout="constrained")
     policies = list(dict.fromkeys(row.point.policy for row in rows))
-    figure = Figure(figsize=(15, 4.4 * len(scenarios)), layout="constrained")
-    grid = figure.subplots(len(scenarios), 3, squeeze=False)
-    for panels, (scenario, lines) in zip(grid, scenarios.items(), strict=True):
-        limits = _limits(next(iter(lines.values()))[0])
-        for axes, (key, limit) in zip(panels, limits.items(), strict=True):
-            for name, line in lines.items():
-                _plot(axes, name, line, key, f"C{policies.index(line[0].point.policy)}")
-            _dress(axes, f"{scenario}: {_TITLES[key]}", limit)
-        points = (row.point for line in lines.values() for row in line)
-        sizes = sorted({f"scale {point.scale:g} at speed {point.speed:g}" for point in points})
-        panels[1].set_xlabel(f"Live sessions, before scaling\nRun as {'; '.join(sizes)}")
-        panels[-1].legend(loc="upper left", bbox_to_anchor=(1, 1), frameon=False)
+    legend: dict[str, Line2D] = {}
+    for number, (setup, lines, key, limit) in enumerate(panels, 1):
+        axes = figure.add_subplot(down, across, number)
+        for name, line in lines.items():
+            point = line[0].point
+            style = "--" if point.cap and not best else ":" if point.mode == "sim" else "-"
+            legend[name] = _plot(axes, line, key, f"C{policies.index(point.policy)}", style)
+        _dress(axes, setup, _TITLES[key], limit)
+    figure.legend(legend.values(), legend, loc="outside right upper", frameon=False)
+    points = (row.point for lines in setups.values() for line in lines.values() for row in line)
+    sizes = sorted({f"scale {point.scale:g} at speed {point.speed:g}" for point in points})
+    figure.supxlabel(f"Live sessions, before scaling. Run as {'; '.join(sizes)}", size="medium")
     try:
         figure.savefig(path, dpi=100)
     except (OSError, ValueError) as error:
         raise ConfigError(f"cannot write {path}: {error}") from None
 
 
-def _limits(row: Row) -> dict[str, float | None]:
-    """The figures by which this row's scenario is judged."""
+def _figures(row: Row) -> dict[str, tuple[str, float | None]]:
+    """The figures by which this row's scenario is judged, each with its limit."""
     short = "short_p99_warm" if row.engine == "lane" else "short_p99"
-    return {"slowdown_p99": row.slowdown_limit, short: SHORT_STEPS_MAX, "turns_per_hour": None}
+    return {
+        "slowdown": ("slowdown_p99", row.slowdown_limit),
+        "short-steps": (short, SHORT_STEPS_MAX),
+        "throughput": ("turns_per_hour", None),
+    }
 
 
-def _line_name(point: Point) -> str:
-    notes = [*point.sets, *(["simulated"] if point.mode == "sim" else [])]
-    return point.label + (f" ({', '.join(notes)})" if notes else "")
+def _setup_name(point: Point) -> str:
+    """Runs of different lengths share a panel."""
+    return "\n".join([point.scenario, *(s for s in point.setup if not s.startswith("run."))])
 
 
-def _plot(axes: Axes, name: str, rows: Sequence[Row], key: str, colour: str) -> None:
+def _line_name(point: Point, best: bool) -> str:
+    notes = [*(() if best else point.options), *(["simulated"] if point.mode == "sim" else [])]
+    return (point.policy if best else point.label) + (f" ({', '.join(notes)})" if notes else "")
+
+
+def _plot(axes: Axes, rows: Sequence[Row], key: str, colour: str, style: str) -> Line2D:
     by_load: dict[int, list[float]] = {}
     for row in sorted(rows, key=lambda row: row.point.sessions):
         if (value := getattr(row, key)) is not None:
             by_load.setdefault(row.point.sessions, []).append(value)
-    loads, values, point = list(by_load), by_load.values(), rows[0].point
-    style = "--" if point.cap else ":" if point.mode == "sim" else "-"
-    width = 2.6 if point.policy == "aware" else 1.4
-    axes.plot(loads, list(map(median, values)), f"o{style}", c=colour, lw=width, ms=4, label=name)
+    loads, values = list(by_load), by_load.values()
+    width = 2.6 if rows[0].point.policy == "aware" else 1.4
     axes.vlines(loads, list(map(min, values)), list(map(max, values)), colors=colour, lw=1)
+    return axes.plot(loads, list(map(median, values)), f"o{style}", c=colour, lw=width, ms=4)[0]
 
 
-def _dress(axes: Axes, title: str, limit: float | None) -> None:
-    axes.set(title=title, xlabel="Live sessions")
+def _dress(axes: Axes, title: str, label: str, limit: float | None) -> None:
+    axes.set(title=title, ylabel=label)
     axes.xaxis.set_major_formatter(EngFormatter(sep=""))
     axes.spines[["top", "right"]].set_visible(False)
     axes.grid(alpha=0.25)

@@ -13,9 +13,8 @@ from stoker.bench.runs import POOLED
 MARGIN = 1.05
 """For ties, and for `slowdown.p999`."""
 _THROUGHPUT_LEAST = 0.97
-_PEERS = {"sticky", "blind", *NAMES} - {"gateway"}
+PEERS = {"sticky", "blind", *NAMES} - {"gateway"}
 """The gateway is Stoker's own."""
-_SETTINGS = ("cluster.peer_options", "cluster.policy_options")
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,23 +78,39 @@ def contests(rows: Iterable[Row]) -> list[Contest]:
     for row in rows:
         if row.sound and row.slowdown_p99 is not None:
             point = row.point
-            hardware = tuple(each for each in point.sets if not each.startswith(_SETTINGS))
             where = structs.replace(
-                point, policy="", cap=None, cap_factor=None, seed=0, sets=hardware
+                point, policy="", cap=None, cap_factor=None, seed=0, sets=point.setup
             )
-            name = " ".join([point.label, *(each for each in point.sets if each not in hardware)])
+            name = " ".join([point.label, *point.options])
             groups.setdefault(where, {}).setdefault(name, {})[point.seed] = row
     return [_contest(where, runs) for where, runs in groups.items()]
+
+
+def at_their_best(rows: Iterable[Row]) -> list[Row]:
+    """For each policy or peer at each load, the runs of its cap and options with the lowest median
+    `slowdown.p99`. Only those that ran on the most seeds compete, since one seed can be lucky."""
+    loads: dict[tuple[object, ...], dict[Point, dict[int, Row]]] = {}
+    for row in rows:
+        if row.sound and row.slowdown_p99 is not None:
+            at = row.point
+            choices = loads.setdefault((at.scenario, at.setup, at.sessions, at.policy, at.mode), {})
+            choices.setdefault(structs.replace(at, seed=0), {})[at.seed] = row
+
+    def rank(runs: list[Row]) -> tuple[int, float]:
+        return -len(runs), _entry("", runs).slowdown_p99
+
+    best = (min((list(s.values()) for s in each.values()), key=rank) for each in loads.values())
+    return [row for runs in best for row in runs]
 
 
 def _contest(where: Point, runs: dict[str, dict[int, Row]]) -> Contest:
     policies = {name: next(iter(rows.values())).point.policy for name, rows in runs.items()}
     entries, verdicts = [_entry(name, list(rows.values())) for name, rows in runs.items()], []
-    for entry in (each for each in entries if policies[each.name] not in {POOLED, *_PEERS}):
+    for entry in (each for each in entries if policies[each.name] not in {POOLED, *PEERS}):
         peers = [
             _entry(name, [rows[seed] for seed in entry.seeds])
             for name, rows in runs.items()
-            if policies[name] in _PEERS and rows.keys() >= set(entry.seeds)
+            if policies[name] in PEERS and rows.keys() >= set(entry.seeds)
         ]
         peers.sort(key=lambda peer: peer.slowdown_p99)
         prompt = next((peer for peer in peers if peer.short_p99 <= SHORT_STEPS_MAX), None)

@@ -12,6 +12,7 @@ from stoker.cluster.configuration.inputs import read_limited
 from stoker.errors import ConfigError
 
 SHORT_STEPS_MAX = 3.0
+_OPTIONS = ("cluster.peer_options", "cluster.policy_options")
 
 
 class Point(Struct, frozen=True, kw_only=True):
@@ -37,6 +38,16 @@ class Point(Struct, frozen=True, kw_only=True):
             return f"{self.policy}, cap {self.cap_factor:g}x"
         return self.policy + (f", cap {self.cap:,}" if self.cap else "")
 
+    @property
+    def options(self) -> tuple[str, ...]:
+        """The `sets` that tune the policy or the peer."""
+        return tuple(each for each in self.sets if each.startswith(_OPTIONS))
+
+    @property
+    def setup(self) -> tuple[str, ...]:
+        """The `sets` that change the scenario."""
+        return tuple(each for each in self.sets if not each.startswith(_OPTIONS))
+
 
 _FILE_MIB_MAX = 64
 
@@ -55,6 +66,8 @@ class Row(Struct, kw_only=True):
     short_p99_warm: float | None
     turns_per_hour: float
     cache_hit_rate: float | None
+    turns: int | None = None
+    """Those that were measured, finished or not."""
     engine: str = "lane"
     slowdown_limit: float = 1.2
     p99_by_kind: dict[str, float | None] = {}
@@ -68,6 +81,7 @@ def row_of(report: Mapping[str, Any]) -> Row:
     return Row(
         point=msgspec.convert({**report, "scenario": report["name"], **report["asked"]}, Point),
         sound=passed(report),
+        turns=report["turns"]["asked"],
         unfinished=report["turns"]["unfinished"],
         refusals=report["turns"]["refusals"],
         slowdown_p50=slowdown["p50"],
