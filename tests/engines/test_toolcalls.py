@@ -65,6 +65,15 @@ async def test_a_call_that_used_all_its_tokens_says_so(answer, limit):
     assert (result.finish_reason, len(mock.chats)) == ("length", 1)
 
 
+@pytest.mark.parametrize("kind", ["openai", "vllm"])
+@pytest.mark.parametrize(("context", "reason"), [(11, "length"), (12, "tool_calls")])
+async def test_calls_that_reached_the_end_of_the_context_say_so(kind, context, reason):
+    answer = said(None, "tool_calls", tool_calls=[call(WHOLE)])
+    models = [{"id": "p", "max_model_len": context}, {"id": "other", "max_model_len": 1}]
+    async with engine_on(answer, kind=kind, pages={"/v1/models": {"data": models}}) as (engine, _):
+        assert (await ask_with_tools(engine)).finish_reason == reason
+
+
 async def test_arguments_that_come_as_an_object_and_calls_with_no_id_are_put_right():
     odd = {"function": {"name": "write", "arguments": {"text": "é"}}}
     async with engine_on(said(None, "tool_calls", tool_calls=[odd, odd])) as (engine, _):

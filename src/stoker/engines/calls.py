@@ -35,6 +35,7 @@ class Adapter(Protocol):
     known_quirks: tuple[str, ...]
     backoff: Backoff
     takes_salt: bool | None
+    context_tokens: int
 
     def send(
         self, exchange: Exchange, completion: Completion, quirks: frozenset[str], now: float
@@ -94,7 +95,7 @@ class Call(asyncio.Future[Result]):
                 reply.feed_whole(outcome.body)
             else:
                 raise from_status(outcome.status, outcome.body, retry_after_s(outcome.headers))
-            result = reply.result(self._bytes)
+            result = reply.result(self._bytes, adapter.context_tokens)
         except Exception as error:
             return self._on_error(error.with_traceback(None), streaming=outcome.body is None)
         if reply.in_doubt and self._doubts < DOUBTS_MAX:

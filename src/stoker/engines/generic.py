@@ -47,6 +47,15 @@ class Activity(NamedTuple):
     """Running or waiting."""
 
 
+class _Model(msgspec.Struct):
+    id: str = ""
+    max_model_len: int | None = None
+
+
+class _Models(msgspec.Struct):
+    data: list[_Model]
+
+
 class OpenAIEngine:
     """Sends standard fields only, because some servers reject any other."""
 
@@ -71,6 +80,8 @@ class OpenAIEngine:
         self._http = HttpClient(_base_url(config), self._key, self.keepalive_s)
         self._cache: Cache | None = None
         self._trouble = ""
+        self.context_tokens = 0
+        """The most that a prompt and its reply may have together. 0: the server does not say."""
         self.quirks: frozenset[str] = frozenset()
         """Those that its refusals have shown."""
         self.backoff = Backoff()
@@ -191,7 +202,14 @@ class OpenAIEngine:
     async def _check_health(self) -> None:
         if self._died and await self.has_died():
             raise ConnectionError("its engine has died")
-        await self._call("v1/models")
+        await self._read_models()
+
+    async def _read_models(self) -> None:
+        """Whatever the adapter, the server may be a vLLM, which lists its context's length."""
+        with suppress(msgspec.DecodeError):
+            for model in msgspec.json.decode(await self._call("v1/models"), type=_Models).data:
+                if model.id == self._model:
+                    self.context_tokens = model.max_model_len or 0
 
     async def _works(self) -> bool | None:
         """Whether its scheduler runs, as the engine's own pages tell. None: they do not."""

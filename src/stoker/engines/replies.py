@@ -248,7 +248,7 @@ class Reply(Struct, eq=False):
         if kept:
             self._pieces.append(kept)
 
-    def result(self, prompt_bytes: int) -> Result:
+    def result(self, prompt_bytes: int, context_tokens: int = 0) -> Result:
         """Counts that the engine left out are estimated. May also raise `ReplyTooLarge`."""
         if not (self.begun or self._finish_reason):
             raise EngineError(EMPTY_REPLY, "the engine answered with nothing", Retry.COUNTED)
@@ -258,6 +258,9 @@ class Reply(Struct, eq=False):
             if self._pieces:
                 message |= join_fields([*self._pieces, {"content": message["content"]}])
             if self._calls:
+                used = self._timing.prompt_tokens + self._timing.output_tokens
+                if reason in WHOLE and 0 < context_tokens <= used:
+                    reason = LENGTH
                 reason = self._add_calls(message, reason, prompt_bytes)
             elif reason == TOOL_CALLS:
                 raise EngineError(BAD_REPLY, "it ended for a tool call, with none", Retry.COUNTED)

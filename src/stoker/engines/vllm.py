@@ -51,7 +51,7 @@ class VllmEngine(OpenAIEngine):
         return tuple(line for line in lines if line.startswith(names))
 
     async def _read_cache(self) -> Cache:
-        await self._call("v1/models")  # Unlike /health, it checks the key.
+        await self._read_models()  # Unlike /health, it checks the key.
         self.quirks -= {_NO_PRIORITY}
         build = await self._ask("version", _Build) or _Build()
         self.takes_salt = at_least(build.version, _SALTS_SINCE)
