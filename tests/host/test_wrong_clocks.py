@@ -155,6 +155,24 @@ async def test_a_lone_host_and_a_member_with_wrong_clocks_are_reported(c):
     assert "The clock of ledger-2 is 30 s ahead of" in warnings(c)
 
 
+@pytest.mark.parametrize("hosts", [["host-0"], ["host-0", "host-1"]])
+@simulated()
+async def test_hosts_that_start_behind_the_members_ring_timers_on_time(c, hosts):
+    offsets = await wind_clocks(c)
+    sleeper = await c.user.open("sleeper", {"seconds": 600})
+    await asyncio.sleep(200)
+    for name in list(c.hosts):
+        c.kill(name)
+    for name in hosts:
+        offsets[name] = -2 * DAY
+        c.start(name)
+    session = await c.user.open("mirror", {})
+    await session.send(1)
+    assert abs((await session.next_event()).at - c.wall()) < 2
+    await reach_state(sleeper, "done", within_s=410)
+    assert 598 < await sleeper.result() < 603
+
+
 def test_uptime_counts_only_what_both_clocks_have_seen():
     uptime = Uptime(100, now=0, wall=0)
     readings = [(1, 1), (2, DAY), (3, 3), (DAY, 4), (DAY + 1, 4), (2 * DAY, DAY)]
