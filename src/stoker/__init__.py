@@ -20,6 +20,7 @@ if TYPE_CHECKING:
         ConfigError,
         Conflict,
         Forbidden,
+        Gone,
         NotFound,
         Refused,
         StokerError,
@@ -40,7 +41,7 @@ __version__ = "0.3.0"
 
 __all__ = [
     "Agent", "App", "AsyncClient", "AsyncSession", "BadRequest", "CallFailed", "Chat", "Client",
-    "ConfigError", "Conflict", "Event", "Forbidden", "Future", "Info", "Model", "NotFound",
+    "ConfigError", "Conflict", "Event", "Forbidden", "Future", "Gone", "Info", "Model", "NotFound",
     "Provisional", "Refused", "Reply", "Session", "SessionEnded", "SessionFailed", "Status", "Step",
     "StokerError", "TooLarge", "Tool", "ToolCall", "Unauthorized", "Unavailable", "emit", "info",
     "now", "random", "receive", "restart", "step", "uuid",
@@ -50,8 +51,8 @@ __all__ = [
 _HOMES = {
     "client": "AsyncClient AsyncSession Client Event Provisional Session Status",
     "client.errors": "SessionEnded SessionFailed",
-    "errors": "BadRequest ConfigError Conflict Forbidden NotFound Refused StokerError TooLarge "
-    "Unauthorized Unavailable",
+    "errors": "BadRequest ConfigError Conflict Forbidden Gone NotFound Refused StokerError "
+    "TooLarge Unauthorized Unavailable",
     "workflow.app": "App",
     "workflow.chats": "Chat Model",
     "workflow.failures": "CallFailed",

@@ -38,6 +38,18 @@ class Conflict(StokerError):
     code, http_status = "conflict", 409
 
 
+class Stale(StokerError):
+    """The id has another generation than the request names. Nothing was done: ask for it again."""
+
+    code, http_status = "stale", 412
+
+
+class Gone(StokerError):
+    """The generation that the request names may have been opened and deleted already."""
+
+    code, http_status = "gone", 410
+
+
 class TooLarge(StokerError):
     """A stated limit was passed. The message names it."""
 

@@ -44,7 +44,7 @@ async def test_a_dead_host_is_passed_over(rig):
 )
 async def test_a_proxy_that_turns_a_request_away_is_passed_over(rig, answer):
     async with (
-        mocked(pages={"/v1/sessions/s": answer}) as proxy,
+        mocked(pages={"/v1/sessions/s/generation": answer, "/v1/sessions/s": answer}) as proxy,
         AsyncClient([proxy.url, rig.url], rng=First()) as client,
     ):
         assert await (await client.open("same", {"value": 4}, id="s")).result() == 4
@@ -145,9 +145,23 @@ async def test_two_failures_far_apart_are_not_one_long_outage(rig):
         assert await (await client.open("echo", id="s")).result() == 0
 
 
+async def test_the_limit_on_connecting_does_not_end_a_wait_that_a_host_has_explained(rig):
+    async def take_over(request, ask):
+        if len(front.seen) < 4:
+            raise Unavailable("no owner yet")
+        return await ask(request)
+
+    front = Meddling(rig.host, take_over)
+    async with AsyncClient(front, connect_timeout_s=0) as client:
+        assert await (await client.open("same", {"value": 4})).result() == 4
+    async with AsyncClient(f"127.0.0.1:{free_port()}", timeout_s=None, connect_timeout_s=0) as lost:
+        with pytest.raises(Unreachable):
+            await lost.open("same")
+
+
 async def test_the_door_is_waited_at_with_the_ticket(rig):
     async def door(request, ask):
-        if len(request.ticket) < 3:
+        if isinstance(request, requests.Open) and len(request.ticket) < 3:
             raise Refused("full", 0.02, request.ticket + "t")
         return await ask(request)
 

@@ -136,6 +136,16 @@ def make_app(evidence, previous=()):
             evidence.saw(source, value, player.witness.run)
         return await player.play(acts=2)
 
+    @app.tool
+    async def move_in(life: str) -> None:
+        evidence.keys[life].add(stoker.step().key)
+
+    @app.agent
+    async def lodger(life: str) -> None:
+        await move_in(life)
+        while True:
+            stoker.emit(await stoker.receive(str))
+
     @app.agent
     async def assistant(turn: int = 0) -> int:
         session = stoker.info().session

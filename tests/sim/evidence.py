@@ -58,6 +58,8 @@ class Evidence:
         self.mismatches: list[tuple[str, str]] = []
         self.transcripts: defaultdict[str, Transcript] = defaultdict(Transcript)
         self.refusals: list[str] = []
+        self.keys: defaultdict[str, set[str]] = defaultdict(set)
+        """The keys under which the first step of each opening ran."""
         self._serial = 0
 
     def serial(self):
@@ -73,7 +75,7 @@ class Evidence:
 
     def violations(self):
         """Each kind of violation that was found, with its first example."""
-        checkers = (two_values, double_delivery, lost_value, early_start, two_holders)
+        checkers = (two_values, double_delivery, lost_value, early_start, two_holders, opened_twice)
         found = [(check.__name__, detail) for check in checkers for detail in check(self)]
         found += self.mismatches
         found += [("refused_admitted", session) for session in self.refusals]
@@ -128,6 +130,12 @@ def early_start(evidence):
         for label in begun.needs:
             if evidence.resolved_at.get(label, float("inf")) > begun.at:
                 yield f"{begun} before {label} was resolved"
+
+
+def opened_twice(evidence):
+    yield from (
+        f"{life} as {sorted(keys)}" for life, keys in evidence.keys.items() if len(keys) > 1
+    )
 
 
 def two_holders(evidence):

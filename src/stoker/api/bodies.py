@@ -16,7 +16,7 @@ from stoker.errors import BadRequest
 from stoker.observe.account import Account, account_for
 from stoker.protocol import requests
 from stoker.protocol.outcomes import Failure
-from stoker.protocol.requests import ClusterStats, Drained, Provisional, State
+from stoker.protocol.requests import ClusterStats, Drained, Generation, Provisional, State
 
 _NULL = Raw(b"null")
 _HOLE = b"\0"
@@ -95,7 +95,7 @@ class ErrorBody(Struct):
     error: Problem
 
 
-Body = Status | EventPage | SessionPage | Timeline | ClusterStats | Drained
+Body = Status | EventPage | SessionPage | Timeline | Generation | ClusterStats | Drained
 StreamItem = Emitted | Provisional | Status
 """A `Status` is the last item of a stream: the session has stopped, and all its events are sent."""
 

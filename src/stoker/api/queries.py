@@ -14,6 +14,10 @@ Cursor = Annotated[int, Meta(ge=0, le=2**53, description="The last `seq` already
 Tenant = Annotated[
     str, Meta(description="For operators: act as this tenant.", pattern=f"^{NAME_PATTERN}$")
 ]
+Generation = Annotated[
+    str,
+    Meta(description="Find no other session that has this id.", pattern="^([0-9a-f]{10,26})?$"),
+]
 Wait = Annotated[float, Meta(ge=0, le=WAIT_MAX_S, description="How long to wait for news.")]
 
 
@@ -25,20 +29,28 @@ class Scoped(Query):
     tenant: Tenant | None = None
 
 
-class Writing(Scoped):
+class OfSession(Scoped):
+    generation: Generation = ""
+
+
+class OfGeneration(Scoped):
+    opening: Annotated[bool, Meta(description="If there is no session, make one for it.")] = False
+
+
+class Writing(OfSession):
     stream: Annotated[bool, Meta(description="Have this turn's model calls send tokens.")] = False
 
 
-class Describing(Scoped):
+class Describing(OfSession):
     wait_s: Wait = 0.0
 
 
-class Polling(Scoped):
+class Polling(OfSession):
     after: Cursor = 0
     wait_s: Wait = 0.0
 
 
-class Following(Scoped):
+class Following(OfSession):
     after: Cursor = 0
     tokens: Annotated[bool, Meta(description="Also send provisional model output.")] = False
 

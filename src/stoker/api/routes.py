@@ -44,6 +44,7 @@ WATCH = web.AppKey("watch", Watch)
 
 Handler = Callable[[web.Request, Any], Awaitable[web.StreamResponse]]
 H = TypeVar("H", bound=Handler)
+Q = TypeVar("Q", bound=requests.SessionRequest)
 
 
 class Route(NamedTuple):
@@ -84,6 +85,11 @@ def _route(
 
 def _session(request: web.Request, query: queries.Scoped) -> tuple[str, str | None]:
     return check_name("session id", request.match_info["id"]), request[CALLER].scope(query.tenant)
+
+
+def _pinned(question: Q, query: queries.OfSession) -> Q:
+    question.generation = query.generation
+    return question
 
 
 async def _ask(
@@ -151,7 +157,16 @@ async def open_session(request: web.Request, query: queries.Writing) -> web.Stre
     session, tenant = _session(request, query)
     agent, args, ticket = await parse(request, bodies.read_opening, await read_body(request))
     tenant = tenant or request[CALLER].tenant
-    return await _answer(request, requests.Open(session, tenant, agent, args, ticket, query.stream))
+    question = requests.Open(session, tenant, agent, args, ticket, query.stream)
+    return await _answer(request, _pinned(question, query))
+
+
+@_route("GET /v1/sessions/{id}/generation", queries.OfGeneration, requests.Generation)
+async def get_generation(request: web.Request, query: queries.OfGeneration) -> web.StreamResponse:
+    """Get the name of this life of the id. A request that carries it reaches no later session of
+    that id, and opens at most one, however late a copy of it arrives."""
+    question = requests.ReadGeneration(*_session(request, query), query.opening)
+    return await _answer(request, question)
 
 
 @_route("PUT /v1/sessions/{id}/messages/{message_id}", queries.Writing, bodies.Status, msgspec.Raw)
@@ -161,20 +176,22 @@ async def send_message(request: web.Request, query: queries.Writing) -> web.Stre
     session, tenant = _session(request, query)
     message_id = check_name("message id", request.match_info["message_id"])
     value = await parse(request, check_message, await read_body(request))
-    return await _answer(request, requests.Send(session, tenant, message_id, value, query.stream))
+    question = requests.Send(session, tenant, message_id, value, query.stream)
+    return await _answer(request, _pinned(question, query))
 
 
 @_route("GET /v1/sessions/{id}", queries.Describing, bodies.Status)
 async def get_session(request: web.Request, query: queries.Describing) -> web.StreamResponse:
     """Get a session's state and result, after waiting up to `wait_s` for it to end or park."""
-    return await _answer(request, requests.Describe(*_session(request, query), query.wait_s))
+    question = requests.Describe(*_session(request, query), query.wait_s)
+    return await _answer(request, _pinned(question, query))
 
 
 @_route("GET /v1/sessions/{id}/events", queries.Polling, bodies.EventPage)
 async def poll_events(request: web.Request, query: queries.Polling) -> web.StreamResponse:
     """Read events past a cursor, waiting up to `wait_s` for the first."""
     question = requests.ReadEvents(*_session(request, query), query.after, query.wait_s)
-    return await _answer(request, question)
+    return await _answer(request, _pinned(question, query))
 
 
 @_route("GET /v1/sessions/{id}/stream", queries.Following, None)
@@ -198,42 +215,43 @@ async def stream_events(request: web.Request, query: queries.Following) -> web.S
 
     # Until something is sent, an error can have its own status.
     first = requests.ReadEvents(*_session(request, query), query.after, 0.0, tokens_after)
-    question = await relay(first)
+    question = await relay(_pinned(first, query))
     with suppress(StokerError):
         while question:
             question = await relay(question)
     return response
 
 
-@_route("POST /v1/sessions/{id}/cancel", queries.Scoped, bodies.Status)
-async def cancel_session(request: web.Request, query: queries.Scoped) -> web.StreamResponse:
+@_route("POST /v1/sessions/{id}/cancel", queries.OfSession, bodies.Status)
+async def cancel_session(request: web.Request, query: queries.OfSession) -> web.StreamResponse:
     """Cancel the session's agent, and let it clean up."""
-    return await _answer(request, requests.Cancel(*_session(request, query)))
+    return await _answer(request, _pinned(requests.Cancel(*_session(request, query)), query))
 
 
-@_route("POST /v1/sessions/{id}/close", queries.Scoped, bodies.Status)
-async def close_session(request: web.Request, query: queries.Scoped) -> web.StreamResponse:
+@_route("POST /v1/sessions/{id}/close", queries.OfSession, bodies.Status)
+async def close_session(request: web.Request, query: queries.OfSession) -> web.StreamResponse:
     """End the session now, running none of its code."""
-    return await _answer(request, requests.Close(*_session(request, query)))
+    return await _answer(request, _pinned(requests.Close(*_session(request, query)), query))
 
 
-@_route("POST /v1/sessions/{id}/resume", queries.Scoped, bodies.Status)
-async def resume_session(request: web.Request, query: queries.Scoped) -> web.StreamResponse:
+@_route("POST /v1/sessions/{id}/resume", queries.OfSession, bodies.Status)
+async def resume_session(request: web.Request, query: queries.OfSession) -> web.StreamResponse:
     """Replay a parked session again."""
-    return await _answer(request, requests.Resume(*_session(request, query)))
+    return await _answer(request, _pinned(requests.Resume(*_session(request, query)), query))
 
 
-@_route("GET /v1/sessions/{id}/timeline", queries.Scoped, bodies.Timeline)
-async def get_timeline(request: web.Request, query: queries.Scoped) -> web.StreamResponse:
+@_route("GET /v1/sessions/{id}/timeline", queries.OfSession, bodies.Timeline)
+async def get_timeline(request: web.Request, query: queries.OfSession) -> web.StreamResponse:
     """Get the futures of the current turn, or else the last one, and where its time went."""
-    return await _survey(request, requests.ReadTimeline(*_session(request, query)))
+    return await _survey(request, _pinned(requests.ReadTimeline(*_session(request, query)), query))
 
 
-@_route("DELETE /v1/sessions/{id}", queries.Scoped, bodies.Status)
-async def delete_session(request: web.Request, query: queries.Scoped) -> web.StreamResponse:
+@_route("DELETE /v1/sessions/{id}", queries.OfSession, bodies.Status)
+async def delete_session(request: web.Request, query: queries.OfSession) -> web.StreamResponse:
     """Close the session if it has not ended, and delete it now with its events and result.
     The reply is its last status, without the result."""
-    return await _ask_once(request, requests.Close(*_session(request, query), delete=True))
+    question = requests.Close(*_session(request, query), delete=True)
+    return await _ask_once(request, _pinned(question, query))
 
 
 @_route("GET /v1/sessions", queries.Listing, bodies.SessionPage)

@@ -41,7 +41,7 @@ from stoker.context import NodeContext
 from stoker.errors import BadRequest, ConfigError, NotFound, StokerError, Unavailable
 from stoker.observe import metrics
 from stoker.observe.watch import Watch
-from stoker.protocol.requests import Sessions, Timeline
+from stoker.protocol.requests import CALLER_WAITS, Sessions, Timeline
 from stoker.timeshare import SLICE_S, TimeShare
 
 if TYPE_CHECKING:
@@ -109,6 +109,9 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
         tenant = f"{caller.tenant}/probes" if request.path in _OPEN_TO_ALL else caller.tenant
     cast(Requests, request.protocol).belong_to(tenant)
     request[ROOM] = app[_BUDGET].room(tenant)
+    if request.method != "GET" and (transport := request.transport):
+        # A handler is cancelled when its client leaves, but in a burst that waits for its turn.
+        CALLER_WAITS.set(lambda: not transport.is_closing())
     return await app[_TIMESHARE].run(tenant, _handle(request, handler))
 
 

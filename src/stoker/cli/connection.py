@@ -21,6 +21,8 @@ if TYPE_CHECKING:
 DEFAULT_URL = f"http://127.0.0.1:{DEFAULT_PORT}"
 DEFAULT_CONFIGS = Path("stoker-data/cluster.toml"), Path("cluster.toml")
 """Where `dev` and `up`, and where `init`, write theirs."""
+TIMEOUT_S, CONNECT_TIMEOUT_S = 20.0, 5.0
+"""A command outlasts the slowest takeover, and soon says so if no cluster runs."""
 
 _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _OPTIONS = [
@@ -39,9 +41,8 @@ _OPTIONS = [
     click.option(
         "--timeout",
         type=click.FloatRange(min=0),
-        default=5.0,
-        show_default=True,
-        help="Seconds to keep trying while no host serves.",
+        help="Seconds to keep trying while no host serves.  "
+        f"[default: {TIMEOUT_S:g}, or {CONNECT_TIMEOUT_S:g} if none answers]",
     ),
 ]
 
@@ -56,7 +57,7 @@ def connected(command: Callable[..., None]) -> Callable[..., None]:
         config: Path | None,
         ca: Path | None,
         tenant: str | None,
-        timeout: float,
+        timeout: float | None,
         **options: Any,
     ) -> None:
         from stoker.client import Client
@@ -71,7 +72,11 @@ def connected(command: Callable[..., None]) -> Callable[..., None]:
             config = next(filter(Path.exists, DEFAULT_CONFIGS), None)
         urls, config_ca = _read_hosts(config) if config else (DEFAULT_URL, None)
         token, trusted = os.environ.get("STOKER_TOKEN") or None, _trusting(ca or config_ca)
-        client = Client(url or urls, token=token, tenant=tenant, timeout_s=timeout, ssl=trusted)
+        timeout_s, connect_s = (TIMEOUT_S, CONNECT_TIMEOUT_S) if timeout is None else [timeout] * 2
+        client = Client(
+            url or urls, token=token, tenant=tenant, ssl=trusted,
+            timeout_s=timeout_s, connect_timeout_s=connect_s,
+        )  # fmt: skip
         with client:
             _run_with_hints(command, client, options)
 

@@ -6,6 +6,7 @@ import asyncio
 from collections.abc import AsyncGenerator, Mapping, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
+from math import inf
 from random import Random, SystemRandom
 from ssl import SSLContext
 from typing import TYPE_CHECKING, Any, Generic, Literal, Self, TypeVar, cast
@@ -18,7 +19,7 @@ from stoker.api.checks import PAGE_SESSIONS_MAX, check_name
 from stoker.client.errors import SessionFailed, why_stopped
 from stoker.client.failover import Failover
 from stoker.client.links import DirectLink, HttpLink, Link
-from stoker.errors import ConfigError, NotFound, Refused, Unavailable
+from stoker.errors import ConfigError, Gone, NotFound, Refused, Stale, Unavailable
 from stoker.limits import RETRY_AFTER_MAX_S
 from stoker.observe.overview import Overview
 from stoker.protocol import requests
@@ -51,7 +52,8 @@ class AsyncClient:
 
     `hosts` are URLs (a list, or one string with commas), or `Sessions` objects in this process.
     A request moves between hosts until it is served. It raises `Unavailable` once it has failed
-    for `timeout_s`; with None it never gives up. `tenant` is for operators who act for one.
+    for `timeout_s`; with None it never gives up. If no host has answered it at all,
+    `connect_timeout_s` is the limit too. `tenant` is for operators who act for one.
     """
 
     def __init__(
@@ -61,6 +63,7 @@ class AsyncClient:
         token: str | None = None,
         tenant: str | None = None,
         timeout_s: float | None = 60.0,
+        connect_timeout_s: float = inf,
         ssl: SSLContext | None = None,
         rng: Random | None = None,
     ) -> None:
@@ -74,7 +77,7 @@ class AsyncClient:
             raise ConfigError("a client needs the address of at least one host")
         self._tenant = tenant
         self._rng = rng or SystemRandom()
-        self._failover = Failover(links, timeout_s, self._rng)
+        self._failover = Failover(links, timeout_s, self._rng, connect_timeout_s)
 
     async def __aenter__(self) -> Self:
         return self
@@ -109,12 +112,29 @@ class AsyncClient:
         """
         session = self.session(self._new_id() if id is None else id, tenant=tenant)
         encoded = to_json(dict(args or {}), "the arguments")
-        waited_s = 0.0
+        waited_s, in_doubt = 0.0, False
+
+        async def once(link: Link) -> None:
+            """Every try names one generation, so however late they land, they open one session."""
+            nonlocal in_doubt
+            request = requests.Open(session.id, session.tenant, agent, encoded, ticket, stream)
+            request.generation, doubted, in_doubt = session._generation, in_doubt, True
+            try:
+                await link.ask(request)
+            except (Refused, Stale, Gone):
+                in_doubt = doubted
+                raise
+
         while True:
             try:
-                request = requests.Open(session.id, session.tenant, agent, encoded, ticket, stream)
-                await self._ask(request, Status)
+                await session._learn_generation(opening=True)
+                await self._failover.call(once)
                 return session
+            except (Stale, Gone) as error:
+                if in_doubt and isinstance(error, Gone):
+                    raise
+                session._generation, in_doubt = "", False
+                continue
             except Refused as refusal:
                 if not wait:
                     raise
@@ -180,12 +200,16 @@ class AsyncClient:
 
 class AsyncSession:
     """One session. `cursor` is the last event that this handle has given out; reading goes on
-    from there. `refusals` counts the times that it was turned away at the door."""
+    from there. `refusals` counts the times that it was turned away at the door.
 
-    __slots__ = ("_client", "_unread", "cursor", "id", "refusals", "tenant")
+    Once it has opened or changed its session, a handle never reaches a later one with the same id.
+    """
+
+    __slots__ = ("_client", "_generation", "_unread", "cursor", "id", "refusals", "tenant")
 
     def __init__(self, client: AsyncClient, id: str, tenant: str | None) -> None:
         self._client = client
+        self._generation = ""
         self._unread: dict[int, Emitted] = {}
         self.id = id
         self.tenant = tenant
@@ -200,13 +224,13 @@ class AsyncSession:
         message_id = self._client._new_id() if id is None else check_name("message id", id)
         encoded = to_json(value, "the message")
         request = requests.Send(self.id, self.tenant, message_id, encoded, stream)
-        return await self._client._ask(request, Status)
+        return await self._change(request)
 
     async def next_event(self, returns: type[T] = ANY) -> Event[T]:
         """Wait for the event after `cursor`. Raises `SessionEnded` if there will be none."""
         while (emitted := self._unread.pop(self.cursor + 1, None)) is None:
             request = requests.ReadEvents(self.id, self.tenant, self.cursor, POLL_S)
-            page = await self._client._ask(request, EventPage, POLL_S)
+            page = await self._ask(request, EventPage, POLL_S)
             if page.status.stopped and self.cursor >= page.status.events:
                 raise why_stopped(page.status)
             self._unread = {each.seq: each for each in page.events}
@@ -234,42 +258,58 @@ class AsyncSession:
         """Wait for what the agent returns. Raises `SessionFailed` if it will not."""
         while True:
             request = requests.Describe(self.id, self.tenant, POLL_S)
-            status = await self._client._ask(request, Status, POLL_S)
+            status = await self._ask(request, Status, POLL_S)
             if status.state == "done":
                 return _decode("the result", status.result, returns)
             if status.stopped:
                 raise SessionFailed(status)
 
     async def status(self) -> Status:
-        return await self._client._ask(requests.Describe(self.id, self.tenant), Status)
+        return await self._ask(requests.Describe(self.id, self.tenant), Status)
 
     async def timeline(self) -> Timeline:
         """The futures of the current turn, or else the last one, and where its time went."""
-        return await self._client._ask(requests.ReadTimeline(self.id, self.tenant), Timeline)
+        return await self._ask(requests.ReadTimeline(self.id, self.tenant), Timeline)
 
     async def cancel(self) -> Status:
         """Cancel the agent, and let it clean up."""
-        return await self._client._ask(requests.Cancel(self.id, self.tenant), Status)
+        return await self._change(requests.Cancel(self.id, self.tenant))
 
     async def close(self) -> Status:
         """End the session now, running none of its code."""
-        return await self._client._ask(requests.Close(self.id, self.tenant), Status)
+        return await self._change(requests.Close(self.id, self.tenant))
 
     async def delete(self) -> None:
         """Close the session if it has not ended, and delete it now with its events and result.
         It is no error if there is none, since a retry finds none."""
         with suppress(NotFound):
-            await self._client._ask(requests.Close(self.id, self.tenant, delete=True), Status)
+            await self._change(requests.Close(self.id, self.tenant, delete=True))
 
     async def resume(self) -> Status:
         """Replay a parked session again."""
-        return await self._client._ask(requests.Resume(self.id, self.tenant), Status)
+        return await self._change(requests.Resume(self.id, self.tenant))
+
+    async def _learn_generation(self, opening: bool = False) -> None:
+        if not self._generation:
+            request = requests.ReadGeneration(self.id, self.tenant, opening)
+            reply = await self._client._ask(request, requests.Generation)
+            self._generation = self._generation or reply.generation
+
+    async def _change(self, request: requests.OfSession) -> Status:
+        """A try that is given up on may land late, so each says which session it is for."""
+        await self._learn_generation()
+        return await self._ask(request, Status)
+
+    async def _ask(self, request: requests.OfSession, kind: type[B], wait_s: float = 0.0) -> B:
+        request.generation = self._generation
+        return await self._client._ask(request, kind, wait_s)
 
     async def _follow(
         self, returns: type[T], after: int | None, tokens_after: int | None
     ) -> AsyncGenerator[Event[T] | Provisional]:
         after = self.cursor if after is None else after
         request = requests.ReadEvents(self.id, self.tenant, after, 0.0, tokens_after)
+        request.generation = self._generation
         async with aclosing(self._client._failover.follow(request)) as items:
             async for item in items:
                 if isinstance(item, Emitted):

@@ -10,6 +10,7 @@ import atexit
 import threading
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Sequence
 from functools import wraps
+from math import inf
 from ssl import SSLContext
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
@@ -143,9 +144,17 @@ class Client(_Blocking):
         token: str | None = None,
         tenant: str | None = None,
         timeout_s: float | None = 60.0,
+        connect_timeout_s: float = inf,
         ssl: SSLContext | None = None,
     ) -> None:
-        self._twin = AsyncClient(hosts, token=token, tenant=tenant, timeout_s=timeout_s, ssl=ssl)
+        self._twin = AsyncClient(
+            hosts,
+            token=token,
+            tenant=tenant,
+            timeout_s=timeout_s,
+            connect_timeout_s=connect_timeout_s,
+            ssl=ssl,
+        )
         self._thread = _Thread()
         atexit.register(self.close)
 

@@ -127,9 +127,12 @@ class _Retries:
 class _Outage:
     """One request's run of failures."""
 
-    def __init__(self, timeout_s: float | None, rng: Random, retries: _Retries) -> None:
+    def __init__(
+        self, timeout_s: float | None, connect_timeout_s: float, rng: Random, retries: _Retries
+    ) -> None:
         self._retries = retries
         self._timeout_s = timeout_s
+        self._connect_timeout_s = connect_timeout_s
         self._rng = rng
         self._since = asyncio.get_running_loop().time()
         self._failures = 0
@@ -146,7 +149,8 @@ class _Outage:
             self.said = cause
         elif self.said:
             cause += f"; before that, {self.said}"
-        if self._timeout_s is not None and self.lasted_s >= self._timeout_s:
+        unheard = not self.said and self.lasted_s >= self._connect_timeout_s
+        if unheard or (self._timeout_s is not None and self.lasted_s >= self._timeout_s):
             lasted = f"no host served the request for {self.lasted_s:.0f} s"
             raise type(error)(f"{lasted}; last, {cause}")
         self._failures += 1
@@ -162,7 +166,14 @@ class _Outage:
 
 
 class Failover:
-    def __init__(self, links: Sequence[Link], timeout_s: float | None, rng: Random) -> None:
+    def __init__(
+        self,
+        links: Sequence[Link],
+        timeout_s: float | None,
+        rng: Random,
+        connect_timeout_s: float = math.inf,
+    ) -> None:
+        self._connect_timeout_s = connect_timeout_s
         self._hosts = [_Host(link) for link in links]
         self._timeout_s = timeout_s
         self._rng = rng
@@ -216,7 +227,9 @@ class Failover:
                 outage = await self._back_off(outage, host, error)
 
     async def _back_off(self, outage: _Outage | None, host: _Host, error: Unavailable) -> _Outage:
-        outage = outage or _Outage(self._timeout_s, self._rng, self._retries)
+        outage = outage or _Outage(
+            self._timeout_s, self._connect_timeout_s, self._rng, self._retries
+        )
         await outage.back_off(host, error)
         self.explain(outage.lasted_s, outage.said)
         self._watch()

@@ -102,7 +102,11 @@ def _call_for(request: Request) -> _Call:
             path = f"drains/{quote(name, safe='')}"
             return _Call("DELETE" if undo else "PUT", path, requests.Drained, {})
     path, query = f"sessions/{request.session}", dict[str, Any](tenant=request.tenant)
+    query["generation"] = request.generation
     match request:
+        case requests.ReadGeneration(opening=opening):
+            query["opening"] = int(opening)
+            return _Call("GET", f"{path}/generation", requests.Generation, query)
         case requests.Open(agent=agent, args=args, ticket=ticket, stream=stream):
             body = msgspec.json.encode(bodies.Opening(agent, msgspec.Raw(args), ticket))
             return _Call("PUT", path, bodies.Status, query | {"stream": int(stream)}, body)
@@ -212,6 +216,7 @@ class HttpLink:
     async def follow(self, request: ReadEvents) -> AsyncGenerator[list[StreamItem]]:
         tokens = int(request.tokens_after is not None)
         query = {"tenant": request.tenant, "after": request.after, "tokens": tokens}
+        query["generation"] = request.generation
         url = self._url(f"sessions/{request.session}/stream", query)
         with self._translating():
             async with self._pool("waiting").get(url, allow_redirects=False) as response:

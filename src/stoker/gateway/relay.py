@@ -6,6 +6,7 @@ import sys
 from collections import OrderedDict, defaultdict
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, suppress
+from contextvars import Context
 from itertools import chain, islice
 from typing import NamedTuple, Protocol
 
@@ -201,7 +202,7 @@ class Relay:
             with suppress(StokerError):
                 await patiently(self._sessions, request)
 
-        chore = asyncio.create_task(tidy())
+        chore = asyncio.create_task(tidy(), context=Context())  # The caller has left.
         self._chores.add(chore)
         chore.add_done_callback(self._chores.discard)
 

@@ -1,6 +1,7 @@
 """What clients ask of sessions, and the replies. Any host takes any request (`Sessions.ask`)."""
 
 from collections.abc import Callable
+from contextvars import ContextVar
 from typing import Literal, Protocol
 
 from msgspec import Struct
@@ -13,15 +14,28 @@ State = Literal["working", "waiting", "parked", "done", "failed", "cancelled", "
 """`waiting`: for a message or a timer. `parked`: its code cannot replay its journal."""
 
 
+CALLER_WAITS = ContextVar[Callable[[], bool]]("caller_waits", default=lambda: True)
+"""Whether whoever sent the request that this task serves is still connected."""
+
+
 class _Bounded(Wire, kw_only=True):
     reply_bytes_max: int | None = None
     """Another host answers `Oversize` in place of a reply whose `value_bytes` are more."""
+    generation: str = ""
+    """From `ReadGeneration`. The request then finds no other session that has, or gets, the id."""
 
 
 class SessionRequest(_Bounded):
     session: str
     tenant: str | None
     """Another tenant's session is not found. None, for operators, matches any."""
+
+
+class ReadGeneration(SessionRequest):
+    """Replies with `Generation`."""
+
+    opening: bool = False
+    """If there is no such session, make a generation for one."""
 
 
 class Open(SessionRequest):
@@ -115,6 +129,12 @@ class SessionStatus(Struct, tag=True, tag_field="type"):
     pending: int = 0
     result: bytes | None = None
     error: Failure | None = None
+
+
+class Generation(Struct, tag=True, tag_field="type"):
+    """Names one life of a session's id. It tells that session from any later one."""
+
+    generation: str
 
 
 class Event(Struct):
@@ -222,11 +242,13 @@ class Oversize(Struct, tag=True, tag_field="type"):
     value_bytes: int
 
 
-Request = (
-    Open | Send | Cancel | Close | Resume | Describe | ReadEvents | ReadTimeline
-    | ListSessions | ReadStats | Drain
-)  # fmt: skip
-Reply = SessionStatus | Events | Timeline | SessionList | ClusterStats | Drained | Oversize
+OfSession = (
+    Open | Send | Cancel | Close | Resume | Describe | ReadEvents | ReadTimeline | ReadGeneration
+)
+Request = OfSession | ListSessions | ReadStats | Drain
+Reply = (
+    SessionStatus | Events | Timeline | Generation | SessionList | ClusterStats | Drained | Oversize
+)
 
 _ITEM_BYTES = 64
 

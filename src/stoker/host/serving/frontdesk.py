@@ -7,7 +7,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from stoker.context import NodeContext
-from stoker.errors import BadRequest, NotFound, StokerError, Unavailable
+from stoker.errors import BadRequest, NotFound, Stale, StokerError, Unavailable
 from stoker.host.runtime import Runtime
 from stoker.host.serving import overview
 from stoker.host.serving.forwarding import CHASE_S, Forwarder
@@ -61,6 +61,27 @@ class FrontDesk:
             raise BadRequest(
                 f"a session id has 1 to {NAME_CHARS_MAX} letters, digits or characters of ._:@-"
             )
+        asked = request
+        while True:
+            try:
+                return await self._route(asked)
+            except Stale:
+                if request.generation:
+                    raise
+            asked = replace(request, generation=await self._confirm(request))
+
+    async def _confirm(self, request: rq.SessionRequest) -> str:
+        """The generation for a request that came without one, to an id that has been used before.
+        Its sender must still be waiting once that is known, or this may be a try that it gave up
+        on. The owner commits before it answers, which gives us time to read that it has left."""
+        opening = isinstance(request, rq.Open)
+        reply = await self._route(rq.ReadGeneration(request.session, request.tenant, opening))
+        assert isinstance(reply, rq.Generation)
+        if not rq.CALLER_WAITS.get()():
+            raise Unavailable("the request's sender has left")
+        return reply.generation
+
+    async def _route(self, request: rq.OfSession) -> rq.Reply:
         shard = shard_of(request.session, self._ctx.cluster.shards)
         wait_s = request.wait_s if isinstance(request, rq.Describe | rq.ReadEvents) else 0.0
         due_s, retry_s = self._rt.now() + wait_s, RETRY_S

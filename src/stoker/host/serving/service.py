@@ -8,7 +8,7 @@ import asyncio
 from collections.abc import Callable
 from itertools import islice
 
-from stoker.errors import Conflict, NotFound, StokerError, TooLarge, Unavailable
+from stoker.errors import Conflict, Gone, NotFound, Stale, StokerError, TooLarge, Unavailable
 from stoker.host.core import events
 from stoker.host.core.state import Session
 from stoker.host.runtime import Runtime
@@ -17,6 +17,7 @@ from stoker.host.serving.views import Listing, status_of, timeline_of
 from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.shard import BARRIER, ENDINGS, Shard
 from stoker.host.shards.steward import Steward
+from stoker.host.shards.tombstones import generation_of, uid_of
 from stoker.host.storage.history import message_digest
 from stoker.host.storage.records import Opened, Row
 from stoker.limits import INBOX_MESSAGES_MAX, MIB, SESSION_BYTES_MAX, VALUE_BYTES_MAX
@@ -61,7 +62,7 @@ class Service:
     async def serve(self, steward: Steward, request: rq.SessionRequest) -> rq.Reply:
         try:
             return await self._serve(steward, request)
-        except (ShardMoved, Unavailable):
+        except (ShardMoved, Stale, Unavailable):
             raise
         except StokerError:
             await self._barrier(steward.shard, request.session)
@@ -93,7 +94,11 @@ class Service:
             return await self._poll(steward, request)
         if isinstance(request, rq.Describe):
             return await self._describe(steward, request)
+        if isinstance(request, rq.ReadGeneration):
+            return await self._generation(steward, request)
         shard, session = steward.shard, await self._session(steward, request)
+        if not isinstance(request, rq.ReadTimeline):
+            _require_confirmed(shard, request)
         match request:
             case rq.Send():
                 await self._send(shard, session, request)
@@ -166,16 +171,37 @@ class Service:
         self, steward: Steward, request: rq.SessionRequest, load: bool
     ) -> Session | Row:
         found = await self._find(steward, request.session, load=False)
-        if load and found is not None and request.tenant in (None, found.tenant):
-            found = await self._find(steward, request.session, load=True)
+        if isinstance(found, Row) and request.tenant in (None, found.tenant):
+            # A row does not say which generation it is of.
+            deleted = steward.shard.tombstones.was_deleted
+            if load or (request.generation and deleted(request.session, request.generation)):
+                found = await self._find(steward, request.session, load=True)
+        elif load and isinstance(found, Session):
+            found.touched_s = self._rt.now()
         if found is None or request.tenant not in (None, found.tenant):
             raise NotFound(f"there is no session {request.session!r}")
+        if isinstance(found, Session) and not _is_meant(found, request):
+            raise NotFound(f"session {request.session!r} was deleted, and another now has its id")
         return found
 
     async def _session(self, steward: Steward, request: rq.SessionRequest) -> Session:
         session = await self._look_up(steward, request, load=True)
         assert isinstance(session, Session)
         return session
+
+    async def _generation(self, steward: Steward, request: rq.ReadGeneration) -> rq.Generation:
+        """For an id with no known past it needs no proof, since `_open` checks it anyway."""
+        shard, id = steward.shard, request.session
+        try:
+            generation = generation_of((await self._session(steward, request)).uid)
+        except NotFound:
+            if not request.opening:
+                raise
+            generation = shard.tombstones.new_generation(self._rt.rng)
+            if not shard.tombstones.was_deleted(id):
+                return rq.Generation(generation)
+        await self._barrier(shard, id)
+        return rq.Generation(generation)
 
     # Writing
 
@@ -184,17 +210,20 @@ class Service:
         _check_size(request.args)
         session, waited_s = await self._find(steward, request.session, load=True), 0.0
         while session is None:
+            _require_unused(steward.shard, request)
             program = self._program_for(request.agent)
             if not waited_s:
                 await rt.executor.check_args(tenant, program.version, request.agent, request.args)
                 if session := await self._find(steward, request.session, load=True):
                     break  # A copy of this request got there first.
+                _require_unused(steward.shard, request)
             if moment_s := self._door.admit(request.session, tenant, request.ticket, waited_s):
                 await asyncio.sleep(moment_s)
                 waited_s += moment_s
                 session = await self._find(steward, request.session, load=True)
                 continue
-            uid = f"{request.session}~{rt.rng.getrandbits(40):010x}"
+            generation = request.generation or steward.shard.tombstones.new_generation(rt.rng)
+            uid = uid_of(request.session, generation)
             opened = Opened(
                 uid, tenant, request.agent, request.args, program.version, LOOP_RULES, rt.wall()
             )
@@ -206,6 +235,9 @@ class Service:
             opened.args, request.args
         ):
             raise Conflict(f"the id {request.session!r} belongs to a session opened differently")
+        if not _is_meant(session, request):
+            _require_unused(steward.shard, request)
+            raise Stale(f"another request has opened session {request.session!r} meanwhile")
         if request.stream:
             rt.handle(events.Listen(session))
         await self._barrier(steward.shard, request.session)
@@ -263,10 +295,9 @@ class Service:
     # Reading
 
     async def _describe(self, steward: Steward, request: rq.Describe) -> rq.SessionStatus:
-        page = await self._poll(
-            steward, rq.ReadEvents(request.session, request.tenant, _NO_EVENTS, request.wait_s)
-        )
-        return page.status
+        poll = rq.ReadEvents(request.session, request.tenant, _NO_EVENTS, request.wait_s)
+        poll.generation = request.generation
+        return (await self._poll(steward, poll)).status
 
     async def _poll(self, steward: Steward, request: rq.ReadEvents) -> rq.Events:
         """A poll that waits is mostly ended by the commit that it needs, and so costs none."""
@@ -318,6 +349,25 @@ def _require_owned(shard: Shard) -> None:
 def _require_resident(shard: Shard, session: Session) -> None:
     if shard.sessions.get(session.id) is not session:
         raise ShardMoved(f"session {session.id!r} has left this host's memory")
+
+
+def _is_meant(session: Session, request: rq.SessionRequest) -> bool:
+    return not request.generation or request.generation == generation_of(session.uid)
+
+
+def _require_confirmed(shard: Shard, request: rq.SessionRequest) -> None:
+    """A change that names no generation could be a late copy of one for an earlier session."""
+    if not request.generation and shard.tombstones.was_deleted(request.session):
+        raise Stale(f"the id {request.session!r} has been used before")
+
+
+def _require_unused(shard: Shard, request: rq.Open) -> None:
+    _require_confirmed(shard, request)
+    if request.generation and not shard.tombstones.is_unused(request.session, request.generation):
+        raise Gone(
+            f"session {request.session!r} may have run and been deleted since this request was "
+            "first sent, so it was not opened. To run it again, open it anew"
+        )
 
 
 def _is_repeat(session: Session, message_id: str, digest: int) -> bool:

@@ -58,9 +58,10 @@ class Recovery:
         """Fill the backlog. From then on, the sessions that are not in it are served."""
         shard, prefix = self._shard, row_prefix(self._shard.number)
         # The head has moved, so nothing that an earlier owner sent can change what is read.
-        found, log = await self._read(
-            [Range.prefix(prefix), Range.prefix(log_prefix(shard.number))]
+        found, log, tombstones = await self._read(
+            [Range.prefix(prefix), Range.prefix(log_prefix(shard.number)), shard.tombstones.keys]
         )
+        shard.tombstones.inherit(tombstones)
         contents = _Contents()
         await self._in_slices(contents.sort(len(prefix), found, log, folder.usage))
         folder.inherit(log, contents.weights)

@@ -7,6 +7,7 @@ from typing import get_args
 from xxhash import xxh3_64_intdigest
 
 from stoker.host.core.state import ShardState
+from stoker.host.shards.tombstones import Tombstones
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Ending
 
@@ -26,6 +27,7 @@ class Shard:
         self.log = log
         self.state = state = ShardState(self.number, self.epoch)
         self.sessions, self.rows, self.backlog = state.sessions, state.rows, state.backlog
+        self.tombstones = Tombstones(self.number)
         self.alarms: dict[str, asyncio.TimerHandle] = {}
         """For the timers of the sessions that are not in memory."""
         self.unheard: set[str] = set()

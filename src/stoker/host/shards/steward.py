@@ -22,7 +22,7 @@ from stoker.host.storage.folding import Folder, commit_chores
 from stoker.host.storage.log import Chore, ShardLog
 from stoker.host.storage.records import Row, row_key
 from stoker.host.storage.slicing import drive
-from stoker.ledger.interface import Ledger, Range
+from stoker.ledger.interface import Ledger, Range, Write
 
 logger = logging.getLogger(__name__)
 
@@ -38,6 +38,8 @@ EVICTION_BYTES = 30_000
 """What an eviction counts for, of a slice."""
 SLICE_ROWS = 2000
 DELETES_AT_ONCE = 500
+DELETES_A_CHORE = 8
+"""With their tombstone, they must fit in a commit's `SHARD_OPS_MAX` writes."""
 CLOSES_MAX = 1000
 """Of idle sessions, in one pass. Each stays in memory until the next."""
 
@@ -244,19 +246,19 @@ class Steward:
         """A session is deleted once the log has none of its records, which would bring it back."""
         config, uptime_s, trimmed = self._rt.config, self._uptime_s(), self._folder.trimmed
         oldest_s = uptime_s - min(config.retention_s, config.idle_expiry_s)
-        deletes: list[Chore] = []
+        deletes: list[tuple[str, Row | None]] = []
         closes = 0
         async for id, row in self._rows(self.shard.rows, lambda row: row.since_s < oldest_s):
             if has_expired(row, uptime_s, config) and row.through <= trimmed:
-                deletes.append(self._deletion(id, row, purge=False))
+                deletes.append((id, row))
             elif seems_idle(row, uptime_s, config) and closes < CLOSES_MAX:
                 closes += 1
                 await self._close_if_idle(id, row)
             if len(deletes) == DELETES_AT_ONCE:
-                await commit_chores(self.shard.log, deletes)
+                await self._delete(deletes, purge=False)
                 deletes = []
         if deletes:
-            await commit_chores(self.shard.log, deletes)
+            await self._delete(deletes, purge=False)
 
     async def _close_if_idle(self, id: str, row: Row) -> None:
         with suppress(Unavailable):
@@ -268,28 +270,42 @@ class Steward:
 
     async def _delete_doomed(self) -> None:
         """A session that still has a sandbox waits until it has given that up."""
-        deletes: list[Chore] = []
+        deletes: list[tuple[str, Row | None]] = []
         for id in self._doomed:
             if (session := self.shard.sessions.get(id)) is None:
-                deletes.append(self._deletion(id, self.shard.rows[id], purge=True))
+                deletes.append((id, self.shard.rows[id]))
             elif session.unbound:
-                deletes.append(self._deletion(id, session.row, purge=True))
+                deletes.append((id, session.row))
         if deletes:
-            await commit_chores(self.shard.log, deletes)
+            await self._delete(deletes, purge=True)
             self._space.store(self._folder.usage)
 
-    def _deletion(self, id: str, row: Row | None, purge: bool) -> Chore:
+    async def _delete(self, sessions: list[tuple[str, Row | None]], purge: bool) -> None:
+        starts = enumerate(
+            range(0, len(sessions), DELETES_A_CHORE), self.shard.tombstones.count + 1
+        )
+        chores = [
+            self._deletion(n, dict(sessions[at : at + DELETES_A_CHORE]), purge) for n, at in starts
+        ]
+        await commit_chores(self.shard.log, chores)
+
+    def _deletion(self, number: int, rows: dict[str, Row | None], purge: bool) -> Chore:
         shard = self.shard
+        tombstone, put = shard.tombstones.prepare(number, rows)
 
         def on_deleted() -> None:
             if not shard.owned:
                 return
-            self._folder.forget(id, row)
-            self._doomed.pop(id, None)
-            self._rt.handle(Deleted(shard.state, id))
-            if purge:
-                shard.log.purge(id)
-            shard.notify(id)
+            shard.tombstones.on_committed(tombstone)
+            for id, row in rows.items():
+                self._folder.forget(id, row)
+                self._doomed.pop(id, None)
+                self._rt.handle(Deleted(shard.state, id))
+                if purge:
+                    shard.log.purge(id)
+                shard.notify(id)
 
-        keys = [chunks.chunks_of(shard.number, id), Range.key(row_key(shard.number, id))]
-        return Chore([*keys], 0, on_deleted)
+        writes: list[Write] = [put]
+        for id in rows:
+            writes += chunks.chunks_of(shard.number, id), Range.key(row_key(shard.number, id))
+        return Chore(writes, len(put.value), on_deleted)

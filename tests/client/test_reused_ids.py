@@ -1,0 +1,126 @@
+"""Over HTTP: an id can be used again knowingly, and never by a late copy of a request."""
+
+import asyncio
+from random import Random
+
+import aiohttp
+import pytest
+
+from stoker.api.connections import Requests
+from stoker.client import AsyncClient
+from stoker.errors import Conflict, Gone, NotFound, Unavailable
+from stoker.host.shards import tombstones
+from stoker.protocol import requests as rq
+from tests.api.rig import Meddling, running, wait_for
+
+OPENING = {"agent": "same", "args": {"value": 1}}
+
+
+@pytest.fixture
+async def rig():
+    async with running() as rig, AsyncClient(rig.url) as client, aiohttp.ClientSession() as http:
+        rig.client, rig.http, rig.path = client, http, f"{rig.url}/v1/sessions/s"
+        yield rig
+
+
+async def live_once(rig, value=1):
+    session = await rig.client.open("same", {"value": value}, id="s")
+    assert await session.result() == value
+    await session.delete()
+    return session
+
+
+async def test_a_handle_does_not_reach_the_next_session_of_its_id(rig):
+    old = await live_once(rig)
+    new = await rig.client.open("same", {"value": 2}, id="s")
+    for ask in (old.result, old.status, old.next_event, old.close, old.cancel, old.timeline):
+        with pytest.raises(NotFound, match="another now has its id"):
+            await ask()
+    with pytest.raises(NotFound):
+        await anext(old.events())
+    await old.delete()
+    assert await new.result() == await rig.client.session("s").result() == 2
+
+
+async def test_a_generation_opens_one_session(rig):
+    assert (await rig.http.get(f"{rig.path}/generation")).status == 404
+    named = await (await rig.http.get(f"{rig.path}/generation?opening=1")).json()
+    path = f"{rig.path}?generation={named['generation']}"
+    for _ in range(2):
+        assert (await rig.http.put(path, json=OPENING)).status == 200
+    assert (await rig.http.delete(path)).status == 200
+    assert (await rig.http.put(path, json=OPENING)).status == 410
+    assert (await rig.http.put(rig.path, json=OPENING)).status == 200
+    assert (await rig.http.delete(path)).status == 404
+    assert (await rig.http.get(f"{rig.path}?generation=no")).status == 400
+
+
+async def test_a_plain_request_whose_sender_has_left_does_not_reopen_an_id(rig, monkeypatch):
+    """Not even while the host is too busy to have cancelled its handler."""
+    monkeypatch.setattr(Requests, "connection_lost", lambda self, error: None)
+    outcomes = []
+
+    async def late(request, ask):
+        await wait_for(lambda: not rq.CALLER_WAITS.get()())
+        outcomes.extend(await asyncio.gather(ask(request), return_exceptions=True))
+        raise Unavailable("late")
+
+    await live_once(rig)
+    front = Meddling(rig.host, late)
+    url = f"{await rig.front(front)}/v1/sessions/s"
+    trying = asyncio.ensure_future(rig.http.put(url, json=OPENING))
+    await wait_for(lambda: front.seen)
+    trying.cancel()
+    await wait_for(lambda: outcomes)
+    assert isinstance(outcomes[0], Unavailable)
+    assert (await rig.http.get(rig.path)).status == 404
+
+
+async def test_an_open_whose_reply_was_lost_is_not_repeated_after_a_deletion(rig):
+    async def lose_the_reply(request, ask):
+        reply = await ask(request)
+        if isinstance(request, rq.Open):
+            await rig.client.session("s").delete()
+            raise Unavailable("lost")
+        return reply
+
+    async with AsyncClient(Meddling(rig.host, lose_the_reply)) as client:
+        with pytest.raises(Gone, match="may have run"):
+            await client.open("same", {"value": 1}, id="s")
+    assert (await rig.http.get(rig.path)).status == 404
+
+
+@pytest.mark.parametrize("deleted", [False, True])
+async def test_an_open_goes_on_if_another_client_got_there_first(rig, deleted):
+    async def overtake(request, ask):
+        if isinstance(request, rq.Open) and len(front.seen) == 2:
+            other = await rig.client.open("same", {"value": 1}, id="s")
+            await (other.delete if deleted else other.status)()
+        return await ask(request)
+
+    front = Meddling(rig.host, overtake)
+    async with AsyncClient(front) as client:
+        assert await (await client.open("same", {"value": 1}, id="s")).result() == 1
+        with pytest.raises(Conflict):
+            await client.open("same", {"value": 1}, id="s", tenant="other")
+
+
+def test_tombstones_are_bounded_and_what_is_forgotten_is_never_taken_for_unused(monkeypatch):
+    monkeypatch.setattr(tombstones, "TOMBSTONES_MAX", 4)
+    rng, ledger, kept = Random(1), {}, tombstones.Tombstones(0)
+    made, deleted_at = [], {}
+    for number in range(1, 200):
+        made.append((kept.count, kept.new_generation(rng)))
+        ids = rng.sample("abcdefghijklmnop", 2)
+        tombstone, put = kept.prepare(number, ids)
+        ledger[put.key] = put.value
+        kept.on_committed(tombstone)
+        deleted_at |= dict.fromkeys(ids, number)
+        if rng.random() < 0.2:
+            kept = tombstones.Tombstones(0)
+            kept.inherit(sorted(ledger.items()))
+        for count, generation in made[-8:]:
+            for id in "abcd":
+                expected = number - count <= 4 and deleted_at.get(id, 0) <= count
+                assert kept.is_unused(id, generation) == expected
+    assert len(ledger) == 4

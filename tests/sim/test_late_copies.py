@@ -1,0 +1,142 @@
+"""Seeded trials in which ids are deleted and used again, while copies of requests land late."""
+
+import asyncio
+from collections import Counter
+from contextlib import suppress
+from functools import partial
+from itertools import count
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from stoker.client import AsyncClient
+from stoker.client.errors import SessionEnded
+from stoker.errors import Conflict, NotFound, StokerError
+from stoker.host.shards.tombstones import Tombstones
+from stoker.protocol import requests as rq
+from tests.sim.trial import run_trial
+
+SEEDS = 24
+LATE_S_MAX = 12.0
+
+
+class Echoing:
+    """A host that gets a second copy of each change, long after its sender has left. A `plain`
+    client names no generation."""
+
+    def __init__(self, sessions, copies, plain):
+        self._sessions, self._copies, self._plain = sessions, copies, plain
+
+    def __getattr__(self, name):
+        return getattr(self._sessions, name)
+
+    async def ask(self, request):
+        if self._plain:
+            request = replace(request, generation="")
+        if isinstance(request, rq.Open | rq.Send | rq.Cancel | rq.Close):
+            self._copies(replace(request))
+        return await self._sessions.ask(request)
+
+
+async def land_late(trial, rng, request):
+    async def ask(host):
+        rq.CALLER_WAITS.set(lambda: False)
+        with suppress(StokerError):
+            await host.ask(request)
+
+    await asyncio.sleep(rng.uniform(0, LATE_S_MAX))
+    if name := rng.choice([*trial.cluster.hosts] or [None]):
+        up = trial.cluster.running[name]
+        asyncio.get_running_loop().create_task(ask(up.node), context=up.process.context.copy())
+
+
+async def lodge(trial, name, plain, storm, tasks):
+    """Each life of the id hears only its own message, and lasts until it is ended."""
+    rng, expect = Random(trial.rng.random()), trial.evidence.expect
+    hosts = [
+        Echoing(each, lambda copy: tasks.create_task(land_late(trial, rng, copy)), plain)
+        for each in trial.cluster.sessions(name)
+    ]
+    async with AsyncClient(hosts, timeout_s=None, rng=rng) as client:
+        for life in (f"{name}/{n}" for n in count()):
+            try:
+                session = await client.open("lodger", {"life": life}, id=name)
+                session = rng.choice((session, client.session(name)))
+                await asyncio.sleep(rng.uniform(0, 1))
+                await session.send(life, id="only")
+                expect("wrong_session", life, (await session.next_event()).value, life)
+                await asyncio.sleep(rng.uniform(0, 1))
+                expect("wrong_session", life, (await session.status()).stopped, False)
+                await rng.choice((session.cancel, session.close, session.status))()
+            except (Conflict, NotFound, SessionEnded) as error:
+                expect("wrong_session", life, error, None)
+            await client.session(name).delete()
+            if storm.done():
+                return
+            await asyncio.sleep(rng.choice((0, 0, 4)))
+
+
+async def storm_with_lodgers(trial, kinds=(False, True)):
+    async with asyncio.TaskGroup() as tasks:
+
+        async def storm():
+            await trial.storm()
+            trial.lasting.close()
+
+        storming = tasks.create_task(storm())
+        for n, plain in enumerate(kinds * 2):
+            tasks.create_task(lodge(trial, f"lodger{n}", plain, storming, tasks))
+
+
+@pytest.mark.timeout(900)
+def test_no_late_copy_opens_a_session_or_reaches_a_later_one():
+    reached = Counter()
+    for seed in range(SEEDS):
+        verdict = run_trial(seed, storm_with_lodgers)
+        assert not verdict.violations, f"seed {seed}"
+        reached += verdict.counters + Counter(lives=len(verdict.evidence.keys))
+    assert reached["takeovers"] and reached["lives"] > 10 * SEEDS
+
+
+def open_a_generation_again(patch):
+    patch.setattr("stoker.host.serving.service._require_unused", lambda shard, request: None)
+    serial = count()  # or the second opening would have the first one's keys
+    patch.setattr("stoker.host.serving.service.uid_of", lambda id, g: f"{id}.{next(serial)}~{g}")
+
+
+def take_any_session_for_the_one_meant(patch):
+    patch.setattr("stoker.host.serving.service._is_meant", lambda session, request: True)
+
+
+def confirm_for_a_sender_that_has_left(patch):
+    patch.setattr(rq, "CALLER_WAITS", Always())
+
+
+def forget_tombstones_in_a_takeover(patch):
+    patch.setattr(Tombstones, "inherit", lambda self, found: None)
+
+
+class Always:
+    def set(self, _):
+        pass
+
+    def get(self):
+        return lambda: True
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize(
+    ("mutate", "plain", "kind"),
+    [
+        (open_a_generation_again, False, "opened_twice"),
+        (take_any_session_for_the_one_meant, False, "wrong_session"),
+        (confirm_for_a_sender_that_has_left, True, "opened_twice"),
+        (confirm_for_a_sender_that_has_left, True, "wrong_session"),
+        (forget_tombstones_in_a_takeover, True, "opened_twice"),
+    ],
+)
+def test_a_checker_catches(mutate, plain, kind, monkeypatch):
+    mutate(monkeypatch)
+    script = partial(storm_with_lodgers, kinds=(plain,))
+    assert any(kind in run_trial(seed, script).violations for seed in range(SEEDS))
