@@ -25,6 +25,8 @@ class NodeContext:
     policy: Policy
     rng: Random = field(default_factory=Random)
     wall: Callable[[], float] = time.time
+    cpu_s: Callable[[], float] = float
+    """The CPU time that the node's event loop has used. Always 0 in a simulation."""
     counters: Counter[str] = field(default_factory=Counter)
     """Events by name, rare paths above all. Metrics show them, and fault tests demand them."""
     warnings: dict[str, str] = field(default_factory=dict)

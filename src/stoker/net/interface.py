@@ -19,4 +19,7 @@ class Endpoint(Protocol):
     def send(self, address: str, message: Message) -> None:
         """Queue a message for this loop turn's write. The caller must not change it afterwards."""
 
+    def refused(self, address: str) -> bool:
+        """Whether the last try to connect there found a machine with no such process."""
+
     async def close(self) -> None: ...

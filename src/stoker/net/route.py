@@ -20,6 +20,8 @@ class Route:
         self._targets: list[tuple[int, Any]] = []
         self._lookup: asyncio.Task[None] | None = None
         self._failure = ""
+        self.refused = False
+        """Whether, at the last try, something answered that nothing listens there."""
 
     async def open(self) -> socket.socket:
         """Raises `socket.gaierror` if the name has never been found, or else `ConnectionError`."""
@@ -28,9 +30,15 @@ class Route:
         await asyncio.wait([self._lookup], timeout=LOOKUP_S if self._targets else None)
         if not self._targets:
             raise socket.gaierror(self._failure)
+        refused = False
         for family, target in self._targets:
-            if (sock := await _connect(family, target)) is not None:
-                return sock
+            try:
+                if (sock := await _connect(family, target)) is not None:
+                    self.refused = False
+                    return sock
+            except ConnectionRefusedError:
+                refused = True
+        self.refused = refused
         raise ConnectionError(f"{self._address} does not answer")
 
     def close(self) -> None:
@@ -59,7 +67,7 @@ async def _connect(family: int, target: Any) -> socket.socket | None:
             await asyncio.get_running_loop().sock_connect(sock, target)
     except BaseException as error:
         sock.close()
-        if isinstance(error, OSError):
+        if isinstance(error, OSError) and not isinstance(error, ConnectionRefusedError):
             return None
         raise
     return sock

@@ -127,6 +127,10 @@ class TcpEndpoint:
         else:
             peer.outbox.add(encoded)
 
+    def refused(self, address: str) -> bool:
+        peer = self._peers.get(address)
+        return peer is not None and not peer.links and peer.route.refused
+
     async def reaches(self, address: str) -> bool:
         """Whether a node of this cluster answers there now."""
         peer = self._peer(address)

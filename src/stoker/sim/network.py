@@ -145,6 +145,9 @@ class SimEndpoint:
         if not self._process.dead:
             self._network.send(self, address, message)
 
+    def refused(self, address: str) -> bool:
+        return address not in self._network.endpoints
+
     def deliver(self, sender: str, batch: list[Message]) -> None:
         messages = batch[:]
         batch.clear()

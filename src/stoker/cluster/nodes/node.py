@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import secrets
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -60,6 +61,7 @@ async def run_nodes(
                 endpoint,
                 ledgers,
                 policy,
+                cpu_s=time.thread_time,
                 counters=endpoint.counters,
                 warnings=endpoint.warnings,
             )

@@ -15,7 +15,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from stoker.context import NodeContext
-from stoker.host.core.patience import Patience
+from stoker.host.core.patience import Patience, Strain
 from stoker.host.shards import placement
 from stoker.host.shards.clocks import ClusterClock, Reading
 from stoker.host.storage.records import HEADS, Head, head_key
@@ -56,6 +56,7 @@ class Beat(Struct, array_like=True):
     recovering: bool = False
     wall: float = 0.0
     """Its own clock, right or wrong."""
+    strained: bool = False
 
 
 @dataclass(slots=True)
@@ -94,6 +95,7 @@ class Ownership:
         self._values: list[bytes | None] = [None] * ctx.cluster.shards
         self._watches: dict[bytes, _Watch] = {}
         self._patience = Patience(SUSPECT_S)
+        self._strain = Strain()
         self._moved_s = -BALANCE_GAP_S
         self._heads_read_s = -inf
         self._count = 0
@@ -107,6 +109,8 @@ class Ownership:
         self._now = asyncio.get_running_loop().time
         self._clock = ClusterClock(ctx.node.name, self._now(), ctx.wall())
         self._full = False
+        self._beaten = (self._now(), ctx.cpu_s())
+        """When the last beat that landed was sent, and the CPU time used by then."""
 
     def wall(self) -> float:
         """The cluster's time of day: this host's, unless other clocks outvote it."""
@@ -167,11 +171,16 @@ class Ownership:
         proven = self._holder.proven_reach(self._now()) if able else {}
         beat = Beat(ctx.incarnation, ctx.endpoint.address, self._count, fit, self._home, proven)
         beat.cut_off, beat.recovering = self.cut_off, self._holder.recovering()
-        beat.wall = ctx.wall()
+        cpu_s, gap_s = ctx.cpu_s(), asked_s - self._beaten[0]
+        if self._count:
+            self._strain.on_work(gap_s, cpu_s - self._beaten[1])
+        beat.wall, beat.strained = ctx.wall(), self._strain.strained
         put = Put(_BEATS + ctx.node.name.encode(), stored.encode(beat))
         reads = [Range.prefix(_BEATS), heads, Range.prefix(CLOCKS)]
         beats, found, clocks = (await ctx.ledgers[0].txn([], [put], reads)).reads
         self._count += 1  # only now, so that a host which hears no answers looks dead
+        self._beaten = (asked_s, cpu_s)
+        self._strain.on_beat(gap_s)
         self._observe_beats(beats)
         self._confirmed_s = self._now()
         self._observe_heads(found)
@@ -232,26 +241,36 @@ class Ownership:
     def _observe_beats(self, beats: list[tuple[bytes, bytes]]) -> None:
         now = self._now()
         gap_s = self.silent_s
-        if self.hosts:
+        if self.hosts and self._strain.strained:
             self._patience.heard_after(gap_s, now)  # what slowed our beat may slow theirs
         elapsed_s = min(gap_s, 1.5 * BEAT_S)
-        limit_s = self._patience.limit_s(now)
         before, self.hosts = self.hosts, {}
         for key, value in beats:
             beat, watch = stored.decode(value, Beat), self._watches.get(key)
             if watch is None or watch.beat.incarnation != beat.incarnation:
                 watch = self._watches[key] = _Watch(beat)
             elif watch.beat.count != beat.count:
-                self._patience.heard_after(inf if watch.dead else watch.silent_s, now)
+                if self._may_be_starved(beat):
+                    self._patience.heard_after(inf if watch.dead else watch.silent_s, now)
                 watch.silent_s, watch.dead = 0.0, False
             else:
                 watch.silent_s += elapsed_s
-                watch.dead = watch.dead or watch.silent_s > limit_s
+                watch.dead = watch.dead or watch.silent_s > self._limit_s(beat, now)
             watch.beat = beat
             if not watch.dead:
                 self.hosts[beat.incarnation] = beat
         if before.keys() != self.hosts.keys() or any(b.recovering for b in self.hosts.values()):
             self._moved_s = now
+
+    def _may_be_starved(self, beat: Beat) -> bool:
+        """A replay can starve a host with no warning, and what slows us may slow it too."""
+        return beat.strained or beat.recovering or self._strain.strained
+
+    def _limit_s(self, beat: Beat, now: float) -> float:
+        """How long a host may be silent. One that was prompt until then is absent, not slow."""
+        if self._may_be_starved(beat) and not self._ctx.endpoint.refused(beat.address):
+            return self._patience.limit_s(now)
+        return SUSPECT_S
 
     def _observe_head(self, shard: int, value: bytes) -> None:
         if value == self._values[shard]:
