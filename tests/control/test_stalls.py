@@ -253,6 +253,21 @@ def test_a_server_that_answers_no_probe_while_it_generates_gets_to_finish(size):
     on_fleet(size, main)
 
 
+@pytest.mark.parametrize("size", [1, 3])
+@pytest.mark.parametrize("blocks", [False, True], ids=["alone", "with its server"])
+def test_a_request_that_hangs_on_every_attempt_fails_at_last(size, blocks, monkeypatch):
+    monkeypatch.setattr("stoker.control.stalls.HUNG_S", 600)
+
+    async def main(fleet):
+        for server in fleet if blocks else ():
+            server.lane = asyncio.Lock()
+        result, took = await fleet.ask(inf)
+        assert result.startswith("Timeout") and 600 <= took < 3000
+        assert max(await fleet.ask_many(3)) < 65
+
+    on_fleet(size, main)
+
+
 def test_requests_that_always_hang_do_not_keep_the_slots():
     async def main(fleet):
         for _ in range(2):

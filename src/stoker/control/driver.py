@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import re
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 from math import inf
@@ -17,7 +17,7 @@ from stoker.control.blame import CLEAN, SUSPECT_CRASHES, aborted, crashed, excus
 from stoker.control.controller import Controller
 from stoker.control.effects import Start, StartWarm
 from stoker.control.executors import Completion, Engine, RemoteEngine
-from stoker.control.stalls import OVERDUE_S, STUCK_S, Silence, StallDetector
+from stoker.control.stalls import HUNG_S, OVERDUE_S, STUCK_S, Silence, StallDetector
 from stoker.control.switchboard import Switchboard
 from stoker.protocol.outcomes import OK, Failure, Result, Retry, Suspicion, failed
 from stoker.protocol.steps import Prompt, Run
@@ -118,7 +118,10 @@ class EngineDriver:
             run.timeout_s, on_text, prompt.salt_optional, on_text and partial(on_text, ""),
         )  # fmt: skip
         suspicion, now = prompt.suspicion or CLEAN, self._now()
-        if suspicion.crashes < SUSPECT_CRASHES:
+        reply: Awaitable[Result]
+        if self._has_hung(run, 0.0):
+            reply, sent_s = asyncio.sleep(0, self._hung()), now
+        elif suspicion.crashes < SUSPECT_CRASHES:
             reply, sent_s = self.engine.complete(completion), now
             self._stalls.on_sent(now)
         else:
@@ -132,6 +135,7 @@ class EngineDriver:
     def abort(self, run: Run) -> None:
         request = self._requests.pop(run.key)
         request.cancel()
+        self._stalls.on_withdrawn(run.key, request.silence, self._now())
         if request.silence.copies:
             self._hung_s = self._now()
             self._stalls.on_lost(request.silence, self._hung_s)
@@ -283,9 +287,21 @@ class EngineDriver:
         """Their connections may stay silent long after the engine is back. A host that is cut off
         too would never recall them."""
         for request in sorted(self._requests.values(), key=lambda request: request.sent_s):
-            if self._requests.get(request.run.key) is request:
-                self._requests.pop(request.run.key).cancel()
-                self._finish(request, self._down())
+            self._end(request, self._down())
+
+    def _end(self, request: _Request, failure: Result) -> None:
+        if self._requests.get(key := request.run.key) is request:
+            self._requests.pop(key).cancel()
+            self._stalls.on_withdrawn(key, request.silence, self._now())
+            self._finish(request, failure)
+
+    def _has_hung(self, run: Run, silent_s: float) -> bool:
+        return run.timeout_s is None and self._stalls.has_hung(run.key, silent_s)
+
+    def _hung(self) -> Result:
+        """Its copies were its retries."""
+        said = f"no reply in {HUNG_S / 3600:g} hours. To wait longer, give the call a `timeout`"
+        return failed("Timeout", f"{self._name}: {said}", Retry.NEVER)
 
     def _choose_part(self, controller: Controller, now: float) -> None:
         """Leave the work to peers while the server is stuck or refuses it, if there are any.
@@ -320,6 +336,9 @@ class EngineDriver:
             return []
         if stalls.gives_up(oldest.began_s, now):
             self._give_up_requests()
+        for request in list(requests.values()):
+            if self._has_hung(request.run, now - request.silence.since_s):
+                self._end(request, self._hung())
         patience_s = stalls.patience_s(now)
         late = [each for each in requests.values() if now - each.silence.since_s >= patience_s]
         if self._count is None and any(stalls.wants_count(each.silence, now) for each in late):

@@ -23,6 +23,9 @@ MARGIN = 3.0
 MEMORY_S = 600.0
 GIVE_UP_S = 300.0
 """A stuck server's requests are aborted after this, since one of them may be what blocks it."""
+HUNG_S = 10_800.0
+"""A request with no `timeout` fails once one server has been silent on it for this long in all."""
+UNANSWERED_MAX = 1024
 LOSSES_MAX = 2
 BENCH_S, BENCH_MAX_S = 30.0, 960.0
 
@@ -63,6 +66,8 @@ class StallDetector:
         self._give_up_s = GIVE_UP_S
         self._unresponsive_s = -inf
         self._counted_s, self._all_held = -inf, False
+        self._unanswered: dict[str, float] = {}
+        """How long it was silent on the earlier attempts of steps, oldest first."""
         self._losses = 0
         self._benched_until_s, self._bench_s = -inf, BENCH_S
 
@@ -99,6 +104,16 @@ class StallDetector:
             if self._losses >= LOSSES_MAX:
                 self._benched_until_s = now + self._bench_s
                 self._bench_s = min(2 * self._bench_s, BENCH_MAX_S)
+
+    def on_withdrawn(self, key: str, silence: Silence, now: float) -> None:
+        """A request that blocks its server is sent round the pool, and may come back."""
+        if (silent_s := now - silence.since_s) >= STUCK_S:
+            self._unanswered[key] = self._unanswered.pop(key, 0.0) + silent_s
+            if len(self._unanswered) > UNANSWERED_MAX:
+                del self._unanswered[next(iter(self._unanswered))]
+
+    def has_hung(self, key: str, silent_s: float) -> bool:
+        return self._unanswered.get(key, 0.0) + silent_s >= HUNG_S
 
     def excuses_probe(self, now: float) -> bool:
         """A probe has timed out while it had requests. The first time it is taken for paused. But
