@@ -41,7 +41,9 @@ Two hosts cannot outvote each other, which is why the members vote. I first mean
 only host's clock, which is how a user tests a 45-day sleep, would do nothing. So a host takes only another host's time, or keeps what it had.
 Seniority among hosts was the other candidate for breaking ties. It spreads a wrong clock if that host happens to start first.
 
-What is left: a host that starts with no other host running uses its own clock for timers, and so does `stoker dev`, which also follows a
+That reason holds in one direction only, since nobody moves a clock back to let time pass. So hosts that are all behind the median now take the members' time.
+
+What is left: a host that starts ahead, with no other host running, uses its own clock for timers. So does `stoker dev`, which also follows a
 jump because a laptop's sleep looks the same. Both are reported where there is anything to compare with, and neither deletes anything.
 
 `tests/host/test_wrong_clocks.py` has each case. The corrected clock costs two more calls for each event of the core. `benchmarks/host_cost.py no-op` could not tell it

@@ -63,8 +63,13 @@ Each of these rules answers a case in `tests/control/test_stalls.py`:
 With one slot and an unstreamed reply that was still going after 200 s, in one run each: the `llamacpp` adapter made no copy and gave no warning. The `openai` adapter's
 one-token request waited behind the reply, so it warned, and left the reply running. vLLM's and SGLang's counts were tested only against mocks.
 
+## A request that hangs on every attempt
+
+It fails once one server has been silent on it for three hours, unless the call sets a `timeout`. A shorter limit fails honest work: an hour's reply on a server that answers nothing else is
+aborted four times before it gets its hour, which is 2.25 hours of silence. The first version timed one attempt. That never fired in a pool of three whose servers the request blocked, since the
+host moved it on every 16 s. So each server adds up the silences of a step's attempts.
+
 ## Left
 
-- A request that hangs on every attempt never fails by itself. No limit was found that a slow CPU server could not honestly pass.
 - Waits are learned for each server and not for each kind of request, so one long reply slows the detection of a hung short one for 10 to 20 minutes.
 - A gateway stream that hangs after some text ends with an error if its copy says something else.

@@ -55,3 +55,25 @@ requests make under 10,000 tries in a 20 s outage, and all are served within 1 s
 **That alone did not help.** With 5,000 sessions and the ledger killed, two generators still used 95% of a core each, and the run was
 invalid (0.81 s late). Hosts closed the connection after every 503, so each of the 400 retries a second was a TLS handshake, at about 5 ms
 a side. They now close one in ten, and the client keeps idle sockets for 55 s in place of 15.
+
+## Absent is not starved
+
+The doubled wait had two faults, which the audit and a new test found.
+
+**Any host that came back was a scare.** After three hosts had each been paused and cut off for 3 s, the next takeover took 6 to 8 s, and `stoker start` gave up after 5.
+Nothing was starved. So a host now says in its beat whether it is **strained**: three of its beats were late within 5 s of prompt ones, or it computed through a late one.
+A pause or a cut makes one late beat and uses no CPU.
+
+| A silent host | Its wait | Its return |
+|---|---|---|
+| was strained or replaying, or the observer is strained | the doubled one | is a scare |
+| was prompt | 1 s | counts for nothing |
+| has a port that refuses | 1 s | is a new incarnation |
+
+The same holds for instance nodes, judged by the gaps between their reports. A wait for each host by its own scares alone was the other candidate. It still gives 8 s to a host that is paused
+four times, and none to the next host that a replay starves. The price of the rule is that a machine which freezes whole now and then, with no CPU used, loses its shards each time.
+
+**The wait fell back during steady starvation.** At 8 s, stalls of 3 s were no scares, so after 30 s the old ones expired faster than new ones came. A simulated host that stalled ever longer, up to 3 s,
+lost its shards within 40 s under the old rule too. The wait now stays at 1.5 times the longest silence that it has lately sat out.
+
+A starved host can still take 8 s, so commands now try for 20 s once any host has answered. `tests/host/test_patience.py` has each case. The runs on starved cores above were not repeated.

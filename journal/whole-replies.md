@@ -28,6 +28,8 @@ The same path settles a stream that could mean one call or two, such as two equa
 a call. A seeded test plays 400 streams that mix the known styles of index, id and repeated name.
 
 An abort exactly between two calls that the server still labels `tool_calls` is the same bytes as a whole reply. Nothing was found that tells them apart.
+In vLLM's source `stop_reason` is null both for an abort and for the model's end token, and `usage` counts what was made either way. vLLM 0.36.0 and SGLang 1.0.1 turn only `stop` into `tool_calls`, so
+they are safe. vLLM's issues 53269 and 58228 show earlier releases relabelling any ending. For those, a cut at the end of the context is caught by `usage` and `max_model_len`.
 
 ## Fields
 

@@ -241,3 +241,13 @@ async def test_an_engine_counts_its_requests_only_while_it_makes_progress(kind, 
         assert await engine.active_requests() is None
         mock.pages[path] = page
         assert [await engine.active_requests() for _ in range(2)] == [2, None]
+
+
+@pytest.mark.parametrize("kind", ["openai", "vllm"])
+@pytest.mark.parametrize(("health", "crashes"), [(502, 1), (200, 0), (404, 0)])
+async def test_a_crash_behind_a_proxy_is_counted_and_a_passing_502_is_not(kind, health, crashes):
+    async with engine_on((502, "Bad Gateway"), kind=kind) as (engine, mock):
+        mock.pages["/health"] = (health, "")
+        result = await ask(engine)
+    assert result.retry is Retry.FREE
+    assert (result.suspicion.crashes if result.suspicion else 0) == crashes

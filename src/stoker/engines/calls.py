@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from stoker.control.executors import Completion
 from stoker.engines.backoff import Backoff, retry_after_s
 from stoker.engines.failures import (
+    BAD_GATEWAY,
     BAD_REQUEST,
     BROKEN_STREAM,
     ENGINE_DOWN,
@@ -113,9 +114,8 @@ class Call(asyncio.Future[Result]):
         if self.done():
             return
         if isinstance(error, EngineError):
-            if error.kind in (ENGINE_ERROR, ENGINE_DOWN) or (
-                streaming and error.kind == BAD_REQUEST
-            ):
+            vague = error.kind in (ENGINE_ERROR, ENGINE_DOWN) or error.status == BAD_GATEWAY
+            if vague or (streaming and error.kind == BAD_REQUEST):
                 self._check = asyncio.create_task(self._check_server(error))
             else:
                 self._on_refusal(error)

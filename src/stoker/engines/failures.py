@@ -13,7 +13,9 @@ UNAUTHORIZED, BAD_REQUEST, BAD_REPLY = "Unauthorized", "BadRequest", "BadReply"
 BROKEN_STREAM, ENGINE_DOWN, ENGINE_ERROR = "BrokenStream", "EngineDown", "EngineError"
 EMPTY_REPLY, OVERLOADED, QUOTA_SPENT = "EmptyReply", "Overloaded", "QuotaSpent"
 
-_BUSY = frozenset({429, 502, 503, 529})
+BAD_GATEWAY = 502
+"""What a proxy says when the server behind it has gone."""
+_BUSY = frozenset({429, BAD_GATEWAY, 503, 529})
 """Not 504: a proxy that gave up on a long reply will give up on it again."""
 _TOO_LONG = re.compile(
     r"context[ _]?(length|size|window|limit)"

@@ -14,7 +14,13 @@ from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
 from stoker.engines.backoff import Backoff, retry_after_s
 from stoker.engines.calls import Call
-from stoker.engines.failures import MESSAGE_CHARS_MAX, UNAUTHORIZED, EngineError, from_status
+from stoker.engines.failures import (
+    BAD_GATEWAY,
+    MESSAGE_CHARS_MAX,
+    UNAUTHORIZED,
+    EngineError,
+    from_status,
+)
 from stoker.engines.http import Exchange, HttpClient, ReplyTooLarge, Response
 from stoker.engines.turns import ALTERNATES, join_turns
 from stoker.errors import ConfigError
@@ -179,7 +185,8 @@ class OpenAIEngine:
         """Whatever the adapter, the server may be a vLLM, whose list of models outlives it."""
         try:
             async with asyncio.timeout(DEATH_CHECK_S):
-                self._died = (await self._http.request(b"health")).status in self.dead_statuses
+                status = (await self._http.request(b"health")).status
+                self._died = status in (BAD_GATEWAY, *self.dead_statuses)
         except (TimeoutError, ReplyTooLarge):
             return False
         except OSError as error:

@@ -1,0 +1,54 @@
+# Late copies of requests, and ids that are used again
+
+## The problem
+
+Every request is safe to repeat only while its session exists. The audit saw a session that had ended and expired come back 0.15 s after a paused host woke.
+That host still held a try of the `open` which its client had given up on. The copy opened a new session, with a new uid, and so ran the tools again under new step keys.
+`DELETE` made that reachable in seconds. A late `send`, `cancel`, `close` or `DELETE` could likewise reach the next session of the id.
+
+A late copy has the same bytes as a user's decision to use the id again. Something that is not in those bytes must tell them apart.
+
+## Options
+
+None but the last was built.
+
+| Option | Why not |
+|---|---|
+| Never free an id | The ledger grows for ever, and ids such as the gateway's must be reusable |
+| Refuse a deleted id for some minutes | A pause can be longer, and a user who deletes and reopens would wait |
+| A deadline in each request | It trusts the client's clock and the host's |
+| A random id for each `open`, remembered after deletion | A caller that gets `Unavailable` and calls again has a new one, so the first call's try still reopens. Nothing covers the time after it is forgotten |
+| The same uid for both openings, so that keys repeat | Controllers and sandboxes would take the second session for the first |
+| **A generation that the owner makes before the first try** | Chosen |
+
+## The design
+
+The client first asks which generation the id has, or would get. A new one is 40 random bits and the shard's count of tombstones, and it becomes the end of the session's uid.
+So no record changed, and the uids of 0.3.0 are generations with a count of 0.
+
+A tombstone is written in the transaction that deletes up to eight sessions, and holds digests of their ids. A shard keeps 1,024 in a ring of keys, which is at most about 200 KB. A generation opens a
+session only if the ring reaches back to its count and has no later tombstone for the id. Forgetting therefore refuses more, never less, and no clock is involved.
+A client that is refused asks for a new generation, unless one of its own tries may have landed. Then it raises `Gone`.
+
+A plain HTTP client names no generation. If the id has a tombstone, the host that took the request asks for the generation on its behalf. The owner commits before it answers, and the host goes on only if the
+connection is still open. A try that was given up on has its close right behind it in the socket, so the host has read that by then. Cancelling the handler was not enough: a host paces the cleaning up of
+closed connections, and one that wakes from a pause has many.
+
+## What it costs
+
+| Request | Extra |
+|---|---|
+| `open` by Stoker's client | One request, with no commit unless the id has a past |
+| The first change through `client.session(id)` | One request and one commit |
+| A plain request that changes a reused id | One commit |
+| Any other request, and every step | Nothing |
+
+A commit deletes at most eight sessions of a shard, where it deleted eleven.
+
+## What is left
+
+A plain request is not protected if a proxy keeps its connection open after the client has left, or if 1,024 later tombstones have pushed its id out. Such a client can name a generation.
+
+## How it is tested
+
+`tests/sim/test_late_copies.py` runs the seeded storms with clients that reuse one id each, while a copy of every change lands up to 12 s late. Each of four safeguards is removed in turn, and a checker notices.
