@@ -9,14 +9,18 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stoker.limits import FRAME_BYTES_MAX
+from stoker.net.bulk import BETWEEN_NODES, COPIED_BYTES_MAX
 from stoker.net.frames import (
+    ACK_FRAME,
     BATCH,
     BODY_BYTES_MAX,
     PIECE,
     PIECE_BYTES,
+    START,
     BadFrame,
     FrameDecoder,
     Outbox,
+    encode,
 )
 from stoker.net.link import Hello, read_hello
 from stoker.protocol.messages import Message
@@ -33,7 +37,9 @@ SAMPLES = [
     Publish(1, 2, Directive()),
     Ask(1, Open("s", None, "agent", b"{}")),
 ]
-sizes = st.integers(0, 300) | st.sampled_from([PIECE_BYTES + n for n in (-20, -8, 0, 1, 300_000)])
+sizes = st.integers(0, 300) | st.sampled_from(
+    [PIECE_BYTES + n for n in (-20, -8, 0, 1, 300_000, COPIED_BYTES_MAX)]
+)
 unhurried = settings(deadline=None)
 
 
@@ -41,11 +47,19 @@ def frame(kind, body):
     return struct.pack("!IB", len(body), kind) + body
 
 
+def start(*sizes):
+    return frame(START, msgspec.msgpack.encode([b"mark", sizes]))
+
+
 def stream_of(messages):
     outbox = Outbox()
     for message in messages:
-        outbox.add(msgspec.msgpack.encode(message))
-    return b"".join(iter(outbox.take, b""))
+        outbox.add(encode(message, BETWEEN_NODES))
+    return b"".join(taken(outbox))
+
+
+def taken(outbox):
+    return map(b"".join, iter(outbox.take, []))
 
 
 def decode(*chunks):
@@ -68,19 +82,36 @@ def test_every_message_arrives_once_however_the_stream_is_split(lengths, cuts):
 
 def test_a_small_message_passes_a_large_one_that_is_under_way():
     outbox = Outbox()
-    outbox.add(msgspec.msgpack.encode(Told(1, bytes(20 * PIECE_BYTES))))
-    first = outbox.take()
-    outbox.add(msgspec.msgpack.encode(Told(2, b"")))
-    assert decode(first, outbox.take()) == [Told(2, b"")]
+    outbox.add(encode(Told(1, bytes(20 * PIECE_BYTES)), BETWEEN_NODES))
+    first = outbox.take() + outbox.take()
+    outbox.add(encode(Told(2, b""), BETWEEN_NODES))
+    assert decode(*map(bytes, first + outbox.take())) == [Told(2, b"")]
 
 
-def test_a_large_message_starts_again_on_a_new_connection():
+@pytest.mark.parametrize("back_on_the_first", [False, True])
+def test_a_large_message_starts_again_on_a_new_connection(back_on_the_first):
     outbox, message = Outbox(), Told(1, bytes(3 * PIECE_BYTES))
-    outbox.add(msgspec.msgpack.encode(message))
-    outbox.take()
+    outbox.add(encode(message, BETWEEN_NODES))
+    begun = b"".join(outbox.take() + outbox.take())
     outbox.rewind()
-    assert decode(*iter(outbox.take, b"")) == [message]
+    assert decode(begun * back_on_the_first, *taken(outbox)) == [message]
     assert outbox.size == 0
+
+
+def test_a_large_message_waits_for_its_acks_and_small_ones_do_not():
+    outbox, decoder = Outbox(window=3), FrameDecoder(DECODER)
+    large, small = Told(1, bytes(20 * PIECE_BYTES)), Told(2, b"")
+    outbox.add(encode(large, BETWEEN_NODES))
+    got = []
+    while outbox.size:
+        outbox.add(encode(small, BETWEEN_NODES))
+        got += [m for data in taken(outbox) for batch in decoder.feed(data) for m in batch]
+        assert decoder.acks_owed == 3 or not outbox.size
+        sender = FrameDecoder(DECODER)
+        assert not list(sender.feed(ACK_FRAME * decoder.acks_owed))
+        outbox.acknowledge(sender.acks)
+        decoder.acks_owed = 0
+    assert got == [small] * 8 + [large]
 
 
 @settings(deadline=None, max_examples=2000)
@@ -107,8 +138,21 @@ def test_a_frame_of_noise_gives_a_bad_frame_at_worst(kind, body):
         frame(BATCH, b"\xdd\xff\xff\xff\xff"),
         frame(BATCH, b"\x91\x92\xa4Poke" + b"\x91" * 200_000 + b"\x00"),
         frame(BATCH, b"\x91\x91\xa7Unknown"),
+        frame(PIECE, b"\x90"),
+        start(1) + frame(PIECE, b"\x90\x90"),
+        start(),
+        start(-1),
     ],
-    ids=["long body", "huge count", "deep nesting", "unknown message"],
+    ids=[
+        "long body",
+        "huge count",
+        "deep nesting",
+        "unknown message",
+        "no start",
+        "overrun",
+        "no parts",
+        "negative size",
+    ],
 )
 def test_known_kinds_of_bad_frame_are_refused(data):
     with pytest.raises(BadFrame):
@@ -116,9 +160,8 @@ def test_known_kinds_of_bad_frame_are_refused(data):
 
 
 def test_pieces_cannot_pile_up_past_the_limit():
-    piece = frame(PIECE, bytes(BODY_BYTES_MAX))
     with pytest.raises(BadFrame, match=str(FRAME_BYTES_MAX)):
-        decode(*[piece] * (FRAME_BYTES_MAX // BODY_BYTES_MAX + 1))
+        decode(start(*[BODY_BYTES_MAX] * (FRAME_BYTES_MAX // BODY_BYTES_MAX + 1)))
 
 
 @unhurried

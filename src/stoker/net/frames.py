@@ -1,28 +1,37 @@
 """Batches of messages on a byte stream. No I/O.
 
 A frame is a length, a kind and a body. A `BATCH` is a MessagePack array of messages. A large
-batch travels as `PIECE`s and one `LAST`, so that small batches can pass between them.
+message travels as a `START` and then `PIECE`s, so that small batches can pass between them. The
+pieces hold its large values and then the rest of it, and `START` gives the size of each. So
+neither end ever copies more than a piece at a time. Between nodes, each of those frames is
+answered by an `ACK`, with which the receiver sets their pace.
 """
 
 import struct
 from collections import deque
-from collections.abc import Iterator
-from typing import Generic, TypeVar
+from collections.abc import Iterator, Sequence
+from io import BytesIO
+from math import inf
+from typing import Annotated, Generic, TypeVar
 
 import msgspec
 
 from stoker.limits import FRAME_BYTES_MAX, MIB
+from stoker.net import bulk
 
 PIECE_BYTES = MIB // 4
 """Larger messages are cut to this size, and batches stop growing at it."""
 BODY_BYTES_MAX = 4 * PIECE_BYTES
 
-BATCH, PIECE, LAST = 1, 2, 3
+BATCH, PIECE, START, ACK = 1, 2, 3, 4
 _HEAD = struct.Struct("!IB")
 _ARRAY_HEAD = struct.Struct("!BI")
 _ARRAY_32 = 0xDD
 
 T = TypeVar("T")
+Buffer = bytes | memoryview
+
+_encode = msgspec.msgpack.Encoder().encode
 
 
 class BadFrame(Exception):
@@ -35,23 +44,62 @@ def batch_frame(encoded: list[bytes], size: int) -> bytes:
 
 
 PING = batch_frame([], 0)
+ACK_FRAME = _HEAD.pack(0, ACK)
+
+
+class _Start(msgspec.Struct, array_like=True):
+    mark: bytes
+    sizes: Annotated[list[Annotated[int, msgspec.Meta(gt=0)]], msgspec.Meta(min_length=1)]
+
+
+_decode_start = msgspec.msgpack.Decoder(_Start).decode
+
+
+class LargeMessage:
+    def __init__(self, encoded: bytes, values: Sequence[bytes] = ()) -> None:
+        self._parts = [*values, _ARRAY_HEAD.pack(_ARRAY_32, 1) + encoded]
+        self._size = sum(map(len, self._parts))
+
+    def __len__(self) -> int:
+        return self._size
+
+    def frames(self) -> deque[list[Buffer]]:
+        start = _encode(_Start(bulk.MARK, [*map(len, self._parts)]))
+        frames = deque[list[Buffer]]([[_HEAD.pack(len(start), START), start]])
+        for part in self._parts:
+            for at in range(0, len(part), PIECE_BYTES):
+                piece = memoryview(part)[at : at + PIECE_BYTES]
+                frames.append([_HEAD.pack(len(piece), PIECE), piece])
+        return frames
+
+
+def encode(message: object, weighers: bulk.Weighers) -> bytes | LargeMessage:
+    if (weigh := weighers.get(type(message))) and weigh(message) > bulk.COPIED_BYTES_MAX:
+        marked, values = bulk.detach(message)
+        return LargeMessage(_encode(marked), values)
+    encoded = _encode(message)
+    return encoded if len(encoded) <= PIECE_BYTES else LargeMessage(encoded)
 
 
 class Outbox:
     """Encoded messages that wait for a connection, or for room in it."""
 
-    def __init__(self) -> None:
+    def __init__(self, window: float = inf) -> None:
+        """At most `window` frames of large messages are out with no `ACK`."""
         self.size = 0
+        self._window = window
+        self._unacknowledged = 0
         self._batches: deque[bytes] = deque()
         self._open: list[bytes] = []
         self._open_size = 0
-        self._large: deque[bytes] = deque()
-        self._large_sent = 0
+        self._large: deque[LargeMessage] = deque()
+        self._unsent: deque[list[Buffer]] = deque()
+        """The frames that are left of the first large message, once it has begun."""
 
-    def add(self, encoded: bytes) -> None:
+    def add(self, encoded: bytes | LargeMessage) -> None:
         size = len(encoded)
         self.size += size
-        if size > PIECE_BYTES:
+        if isinstance(encoded, LargeMessage):
             self._large.append(encoded)
             return
         self._open.append(encoded)
@@ -59,35 +107,61 @@ class Outbox:
         if self._open_size > PIECE_BYTES:
             self._close_batch()
 
-    def take(self) -> bytes:
-        """The next write: one batch of small messages, then one piece of a large one."""
+    def take(self) -> list[Buffer]:
+        """The next write: one batch of small messages, then one frame of a large one."""
         if self._open and not self._batches:
             self._close_batch()
-        data = b""
+        data: list[Buffer] = []
         if self._batches:
-            data = self._batches.popleft()
-            self.size -= len(data) - len(PING)
-        return data + self._next_piece() if self._large else data
+            data.append(self._batches.popleft())
+            self.size -= len(data[0]) - len(PING)
+        if self._large and self._unacknowledged < self._window:
+            self._unacknowledged += 1
+            data += self._next_frame()
+        return data
+
+    def acknowledge(self, frames: int) -> None:
+        self._unacknowledged = max(self._unacknowledged - frames, 0)
 
     def rewind(self) -> None:
         """The connection has changed, so a message that was partly sent starts again."""
-        self._large_sent = 0
+        self._unsent.clear()
+        self._unacknowledged = 0
 
     def _close_batch(self) -> None:
         self._batches.append(batch_frame(self._open, self._open_size))
         self._open, self._open_size = [], 0
 
-    def _next_piece(self) -> bytes:
-        message, start = self._large[0], self._large_sent
-        body = message[start : start + PIECE_BYTES]
-        self._large_sent += len(body)
-        if start == 0:
-            body = _ARRAY_HEAD.pack(_ARRAY_32, 1) + body
-        if self._large_sent < len(message):
-            return _HEAD.pack(len(body), PIECE) + body
-        self.size -= len(self._large.popleft())
-        self._large_sent = 0
-        return _HEAD.pack(len(body), LAST) + body
+    def _next_frame(self) -> list[Buffer]:
+        self._unsent = self._unsent or self._large[0].frames()
+        if len(self._unsent) == 1:
+            self.size -= len(self._large.popleft())
+        return self._unsent.popleft()
+
+
+class _Arriving:
+    """A large message. Its parts are filled in place, and `getvalue` then copies nothing."""
+
+    def __init__(self, start: _Start) -> None:
+        if sum(start.sizes) > FRAME_BYTES_MAX:
+            raise BadFrame(f"a message above the limit of {FRAME_BYTES_MAX} bytes")
+        self.mark = start.mark
+        self.parts: list[bytes] = []
+        self._sizes = start.sizes
+        self._filling = BytesIO(bytes(start.sizes[0]))
+
+    def add(self, piece: memoryview) -> bool:
+        """Returns whether the message is now whole."""
+        size = self._sizes[len(self.parts)]
+        if self._filling.tell() + len(piece) > size:
+            raise BadFrame("a piece that is longer than its message said")
+        self._filling.write(piece)
+        if self._filling.tell() == size:
+            self.parts.append(self._filling.getvalue())
+            if len(self.parts) == len(self._sizes):
+                return True
+            self._filling = BytesIO(bytes(self._sizes[len(self.parts)]))
+        return False
 
 
 class FrameDecoder(Generic[T]):
@@ -96,7 +170,9 @@ class FrameDecoder(Generic[T]):
     def __init__(self, decoder: "msgspec.msgpack.Decoder[list[T]]") -> None:
         self._decode = decoder.decode
         self._rest = b""
-        self._large = bytearray()
+        self._large: _Arriving | None = None
+        self.acks = self.acks_owed = 0
+        """Counts of frames, which whoever acts on them resets."""
 
     def feed(self, data: bytes) -> Iterator[list[T]]:
         """Yield each batch that `data` completes. Raises `BadFrame`."""
@@ -105,29 +181,31 @@ class FrameDecoder(Generic[T]):
         view, at = memoryview(data), 0
         while len(data) - at >= _HEAD.size:
             size, kind = _HEAD.unpack_from(data, at)
-            if size > BODY_BYTES_MAX or not BATCH <= kind <= LAST:
+            if size > BODY_BYTES_MAX or not BATCH <= kind <= ACK:
                 raise BadFrame(f"a frame of kind {kind} and {size} bytes")
             end = at + _HEAD.size + size
             if end > len(data):
                 break
             body, at = view[at + _HEAD.size : end], end
-            if kind == BATCH:
-                yield self._messages(body)
-            elif kind == PIECE:
-                self._extend(body)
-            else:
-                self._extend(body)
-                whole, self._large = self._large, bytearray()
-                yield self._messages(whole)
+            try:
+                messages = self._decode(body) if kind == BATCH else self._feed_large(kind, body)
+            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+                raise BadFrame(f"a batch that cannot be decoded ({type(error).__name__})") from None
+            if messages is not None:
+                yield messages
         self._rest = data[at:]
 
-    def _extend(self, body: memoryview) -> None:
-        if len(self._large) + len(body) > FRAME_BYTES_MAX + _ARRAY_HEAD.size:
-            raise BadFrame(f"a message above the limit of {FRAME_BYTES_MAX} bytes")
-        self._large += body
-
-    def _messages(self, body: memoryview | bytearray) -> list[T]:
-        try:
-            return self._decode(body)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            raise BadFrame(f"a batch that cannot be decoded ({type(error).__name__})") from None
+    def _feed_large(self, kind: int, body: memoryview) -> list[T] | None:
+        if kind == ACK:
+            self.acks += 1
+            return None
+        self.acks_owed += 1
+        if kind == START:
+            self._large = _Arriving(_decode_start(body))
+        elif (large := self._large) is None:
+            raise BadFrame("a piece of a message that has not begun")
+        elif large.add(body):
+            self._large = None
+            messages = self._decode(large.parts.pop())
+            return bulk.attach(messages, large.mark, large.parts) if large.parts else messages
+        return None

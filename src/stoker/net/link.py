@@ -5,11 +5,12 @@ from __future__ import annotations
 import asyncio
 import socket
 import struct
+from time import perf_counter
 from typing import NamedTuple, Protocol, cast
 
 import msgspec
 
-from stoker.net.frames import PIECE_BYTES, BadFrame, FrameDecoder
+from stoker.net.frames import ACK_FRAME, PIECE_BYTES, BadFrame, Buffer, FrameDecoder
 from stoker.protocol.messages import Message
 
 PROTOCOL_VERSION = 3
@@ -62,6 +63,8 @@ class LinkOwner(Protocol):
 
     def link_ready(self, link: Link) -> None: ...
     def link_writable(self, link: Link) -> None: ...
+    def link_acknowledged(self, link: Link, frames: int) -> None: ...
+    def rest_after(self, took_s: float) -> float: ...
     def link_closed(self, link: Link) -> None: ...
     def link_refused(self, link: Link, reason: str) -> None: ...
     def link_foreign(self, address: str) -> None: ...
@@ -97,15 +100,24 @@ class Link(asyncio.Protocol):
             self._say_hello()
 
     def data_received(self, data: bytes) -> None:
-        self.heard_at = self._loop.time()
+        self.heard_at, frames = self._loop.time(), self._frames
         try:
             if not self.ready:
                 data = self._greet(data)
-            for messages in self._frames.feed(data):
-                self._owner.deliver(self.peer, messages)
+            began_s = perf_counter()
+            batches = list(frames.feed(data))
         except BadFrame as error:
             self._owner.link_refused(self, str(error))
             self.transport.abort()
+            return
+        if frames.acks_owed:
+            rest_s = self._owner.rest_after(perf_counter() - began_s)
+            self._loop.call_later(rest_s, self.write, ACK_FRAME * frames.acks_owed)
+        if frames.acks:
+            self._owner.link_acknowledged(self, frames.acks)
+        frames.acks = frames.acks_owed = 0
+        for messages in batches:
+            self._owner.deliver(self.peer, messages)
 
     def _say_hello(self) -> None:
         self.write(Hello(self._owner.address, self.rank, cluster=self._owner.cluster).encode())
@@ -135,12 +147,12 @@ class Link(asyncio.Protocol):
         self._owner.link_ready(self)
         return rest
 
-    def write(self, data: bytes) -> None:
+    def write(self, *data: Buffer) -> None:
         if self.transport.is_closing():
             self.full = True
         else:
             self.wrote_at = self._loop.time()
-            self.transport.write(data)
+            self.transport.writelines(data)
 
     def pause_writing(self) -> None:
         self.full = True

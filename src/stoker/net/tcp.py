@@ -13,12 +13,11 @@ import socket
 import ssl
 from collections import Counter
 
-import msgspec
-
 from stoker.config import TlsConfig, split_address
 from stoker.errors import ConfigError
 from stoker.limits import FRAME_BYTES_MAX
-from stoker.net.frames import PING, Outbox
+from stoker.net.bulk import BETWEEN_NODES
+from stoker.net.frames import PING, Outbox, encode
 from stoker.net.interface import Receiver
 from stoker.net.link import GREETING_S, Link
 from stoker.net.route import Route
@@ -40,6 +39,12 @@ SPARE_S = 3.0
 FORGET_S = 30.0
 """A peer that is neither heard nor written to is forgotten."""
 WRITES_PER_TURN = 8
+WINDOW_FRAMES = 8
+"""Of large messages, on their way to one peer. Small messages wait behind no more than these."""
+LARGE_SHARE = 0.25
+"""Of a node's time, for taking large messages in. Their pieces fill fresh memory, which is slow."""
+REST_MAX_S = 0.1
+"""So that a pause of the process is not taken for work."""
 WARN_EVERY_S = 10.0
 FOREIGN_TOPIC = "foreign node"
 
@@ -50,7 +55,7 @@ class _Peer:
     def __init__(self, address: str, now: float) -> None:
         self.address = address
         self.route = Route(address)
-        self.outbox = Outbox()
+        self.outbox = Outbox(WINDOW_FRAMES)
         self.links: list[Link] = []
         self.link: Link | None = None
         self.dialler: asyncio.Task[None] | None = None
@@ -84,13 +89,13 @@ class TcpEndpoint:
         self.counters: Counter[str] = Counter()
         self._server_tls = server_context(tls) if tls else None
         self._client_tls = client_context(tls) if tls else None
-        self._encode = msgspec.msgpack.Encoder().encode
         self._receiver: Receiver | None = None
         self._server: asyncio.Server | None = None
         self._peers: dict[str, _Peer] = {}
         self._dirty: dict[str, _Peer] = {}
         self._ticker: asyncio.TimerHandle | None = None
         self._warned_at: dict[str, float] = {}
+        self._rested_at = 0.0
         self._closed = False
 
     async def listen(self, receiver: Receiver) -> None:
@@ -118,7 +123,7 @@ class TcpEndpoint:
                 return
             peer = self._peer(address)
             self._flush_soon(peer)
-        encoded = self._encode(message)
+        encoded = encode(message, BETWEEN_NODES)
         size = len(encoded)
         if size > FRAME_BYTES_MAX:
             self._warn("net_oversized", f"a message of {size} bytes passes {FRAME_BYTES_MAX}")
@@ -182,6 +187,18 @@ class TcpEndpoint:
         if (peer := self._peers.get(link.peer)) and peer.outbox.size:
             self._flush_soon(peer)
 
+    def link_acknowledged(self, link: Link, frames: int) -> None:
+        if (peer := self._peers.get(link.peer)) and link is peer.link:
+            peer.outbox.acknowledge(frames)
+            self.link_writable(link)
+
+    def rest_after(self, took_s: float) -> float:
+        """How long to hold back the `ACK` of frames that took this long. All senders share it."""
+        now = asyncio.get_running_loop().time()
+        rest_s = min(max(self._rested_at - now, 0.0) + took_s / LARGE_SHARE, REST_MAX_S)
+        self._rested_at = now + rest_s
+        return rest_s
+
     def link_closed(self, link: Link) -> None:
         if (peer := self._peers.get(link.peer)) and link in peer.links:
             peer.links.remove(link)
@@ -229,9 +246,9 @@ class TcpEndpoint:
                 self._dial_soon(peer)
                 continue
             for _ in range(WRITES_PER_TURN):
-                if link.full or not outbox.size:
+                if link.full or not outbox.size or not (data := outbox.take()):
                     break
-                link.write(outbox.take())
+                link.write(*data)
             else:
                 self._flush_soon(peer)
 
@@ -258,7 +275,7 @@ class TcpEndpoint:
             if not peer.outbox.size:
                 peer.waiting_since = now
             elif now - peer.waiting_since > UNSENT_S:
-                peer.outbox = Outbox()
+                peer.outbox = Outbox(WINDOW_FRAMES)
                 self.counters["net_undelivered"] += 1
         if peer.needs_link(now):
             self._dial_soon(peer)

@@ -8,7 +8,8 @@ from typing import Any, Generic, TypeVar, cast
 import msgspec
 from msgspec import Struct
 
-from stoker.net.frames import PIECE_BYTES, FrameDecoder, Outbox
+from stoker.net.bulk import Weighers, result_bytes, work_bytes
+from stoker.net.frames import FrameDecoder, LargeMessage, Outbox, encode
 from stoker.protocol.outcomes import Result
 from stoker.protocol.steps import Run, Wire
 from stoker.sandbox.jobs import Prepare
@@ -88,6 +89,10 @@ class Stopped(Wire, tag=8):
 
 ToWorker = Begin | Stop | Forget
 FromWorker = Catalog | Broken | Prepared | Ended | Stopped | Gone
+_WEIGHERS: Weighers = {
+    Begin: lambda begin: work_bytes(begin.run.work),
+    Ended: lambda ended: result_bytes(ended.result),
+}
 
 T = TypeVar("T")
 
@@ -101,7 +106,6 @@ class Pipe(asyncio.Protocol, Generic[T]):
         self._socket = sock
         self._transport: asyncio.Transport | None = None
         self._frames: FrameDecoder[T] = FrameDecoder(msgspec.msgpack.Decoder(list[kind]))
-        self._encode = msgspec.msgpack.Encoder().encode
         self._receive, self._lost = receive, lost
         self._loop = asyncio.get_running_loop()
         self.outbox = Outbox()
@@ -127,8 +131,8 @@ class Pipe(asyncio.Protocol, Generic[T]):
         self._lost()
 
     def send(self, message: Wire) -> None:
-        encoded = self._encode(message)
-        if len(encoded) > PIECE_BYTES:
+        encoded = encode(message, _WEIGHERS)
+        if isinstance(encoded, LargeMessage):
             # Alone in the outbox, it can neither overtake nor be overtaken.
             self.flush()
             self.outbox.add(encoded)
@@ -141,4 +145,4 @@ class Pipe(asyncio.Protocol, Generic[T]):
         while self.outbox.size:
             data = self.outbox.take()
             if self._transport and not self._transport.is_closing():
-                self._transport.write(data)
+                self._transport.writelines(data)

@@ -12,6 +12,7 @@ import msgspec
 from stoker.errors import Refused, StokerError, Unavailable, error_for
 from stoker.host.serving.service import ShardMoved
 from stoker.limits import MIB
+from stoker.net.bulk import request_bytes
 from stoker.net.interface import Endpoint
 from stoker.protocol import requests as rq
 from stoker.protocol.requests import Ask, Chase, Chased, Reply, Request, Told
@@ -233,7 +234,4 @@ def _told(ask: Ask, reply: Reply) -> Told:
 def _bytes_moved(request: Request) -> int:
     if not isinstance(request, rq.SessionRequest):
         return 0
-    size = request.reply_bytes_max or 0
-    if isinstance(request, rq.Open):
-        return size + len(request.args)
-    return size + len(request.value) if isinstance(request, rq.Send) else size
+    return (request.reply_bytes_max or 0) + request_bytes(request)

@@ -7,6 +7,8 @@ from typing import Any, TypeVar
 import msgspec
 import zstandard
 
+from stoker.net.bulk import fragments
+
 T = TypeVar("T")
 
 SLICE_BYTES = 250_000
@@ -39,8 +41,9 @@ class Pieces:
     """What `pack` gives, compressed only as each piece of it is taken."""
 
     def __init__(self, value: object, piece_bytes: int) -> None:
-        data = encode(value)
-        self._reader = zstandard.ZstdCompressor(level=1).stream_reader(data, size=len(data))
+        data = fragments(value, encode)
+        source: Any = _PartsFile(_sliced(data))
+        self._reader = zstandard.ZstdCompressor(level=1).stream_reader(source, sum(map(len, data)))
         self._piece_bytes = piece_bytes
         self._next = self._reader.read(piece_bytes)
 
@@ -53,14 +56,18 @@ class Pieces:
         return piece
 
 
-def compressing(fragments: Iterable[bytes], part_bytes: int) -> Iterator[tuple[int, list[bytes]]]:
+def compressing(whole: Iterable[bytes], part_bytes: int) -> Iterator[tuple[int, list[bytes]]]:
     """One compressed stream, in slices: how many bytes each took in, and the parts that it made."""
     chunker: Any = zstandard.ZstdCompressor(level=1).chunker(chunk_size=part_bytes)
-    for fragment in fragments:
-        for start in range(0, len(fragment), SLICE_BYTES):
-            data = memoryview(fragment)[start : start + SLICE_BYTES]
-            yield len(data), list(chunker.compress(data))
+    for data in _sliced(whole):
+        yield len(data), list(chunker.compress(data))
     yield 0, list(chunker.finish())
+
+
+def _sliced(whole: Iterable[bytes]) -> Iterator[bytes]:
+    for fragment in whole:
+        for start in range(0, len(fragment), SLICE_BYTES):
+            yield fragment[start : start + SLICE_BYTES]
 
 
 class _PartsFile:

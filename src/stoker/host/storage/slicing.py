@@ -10,6 +10,7 @@ from msgspec.structs import asdict
 from stoker.host.storage import packing
 from stoker.host.storage.history import RECORD_BYTES, History, weight
 from stoker.host.storage.records import Record
+from stoker.net import bulk
 from stoker.protocol.outcomes import Entry
 
 T = TypeVar("T")
@@ -50,9 +51,11 @@ def _weigh_bytes(value: bytes | Raw) -> int:
     return RECORD_BYTES + len(value)
 
 
-def _members(run: Sequence[Any] | dict[str, Any]) -> bytes:
-    """An array or map without its header, whose size depends on its length."""
-    return packing.encode(run)[1 if len(run) < 16 else 3 if len(run) < 1 << 16 else 5 :]
+def _members(run: Sequence[Any] | dict[str, Any], size: int) -> list[bytes]:
+    """An array or map of about `size` bytes, without its header, which depends on its length."""
+    large = size > bulk.COPIED_BYTES_MAX
+    first, *rest = bulk.fragments(run, packing.encode) if large else [packing.encode(run)]
+    return [first[1 if len(run) < 16 else 3 if len(run) < 1 << 16 else 5 :], *rest]
 
 
 def _array(values: list[T], weigh: Callable[[T], int]) -> Generator[bytes, None, int]:
@@ -61,7 +64,7 @@ def _array(values: list[T], weigh: Callable[[T], int]) -> Generator[bytes, None,
     total = 0
     for run, size in slices(values, weigh):
         total += size
-        yield _members(run)
+        yield from _members(run, size)
     return total
 
 
@@ -88,7 +91,7 @@ def _history_fields(fields: dict[str, Any]) -> Iterator[bytes]:
     yield packing.encode("restarts") + _MAP + len(restarts).to_bytes(4)
     for agent, restart in restarts.items():
         size += weight(restart)
-        yield _members({agent: restart})
+        yield from _members({agent: restart}, weight(restart))
     yield packing.encode("events")
     size += yield from _array(fields.pop("events"), lambda event: _weigh_bytes(event[1]))
     yield packing.encode("inbox")
@@ -97,9 +100,9 @@ def _history_fields(fields: dict[str, Any]) -> Iterator[bytes]:
     yield packing.encode("message_ids") + _MAP + len(ids).to_bytes(4)
     for run, run_size in slices(ids.items(), lambda _: RECORD_BYTES):
         size += run_size
-        yield _members(dict(run))
-    ends = (fields["opened"], fields["finished"])
-    yield _members(fields | {"size": size + sum(weight(record) for record in ends if record)})
+        yield from _members(dict(run), run_size)
+    ends_size = sum(weight(record) for record in (fields["opened"], fields["finished"]) if record)
+    yield from _members(fields | {"size": size + ends_size}, ends_size)
 
 
 def _decoding(array: bytearray | Raw, kind: Any) -> Sliced[list[Any]]:
