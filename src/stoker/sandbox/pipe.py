@@ -1,15 +1,11 @@
-"""What a node and one of its workers say to each other, in order, one write a loop turn."""
+"""What a node and one of its workers say to each other."""
 
-import asyncio
-import socket
-from collections.abc import Callable
-from typing import Any, Generic, TypeVar, cast
+from typing import TypeVar
 
-import msgspec
 from msgspec import Struct
 
+from stoker.net import pipe
 from stoker.net.bulk import Weighers, result_bytes, work_bytes
-from stoker.net.frames import FrameDecoder, LargeMessage, Outbox, encode
 from stoker.protocol.outcomes import Result
 from stoker.protocol.steps import Run, Wire
 from stoker.sandbox.jobs import Prepare
@@ -97,52 +93,7 @@ _WEIGHERS: Weighers = {
 T = TypeVar("T")
 
 
-class Pipe(asyncio.Protocol, Generic[T]):
+class Pipe(pipe.Pipe[T]):
     """It holds a few messages for each running job, so the slots bound its buffer."""
 
-    def __init__(
-        self, sock: socket.socket, kind: Any, receive: Callable[[T], None], lost: Callable[[], None]
-    ) -> None:
-        self._socket = sock
-        self._transport: asyncio.Transport | None = None
-        self._frames: FrameDecoder[T] = FrameDecoder(msgspec.msgpack.Decoder(list[kind]))
-        self._receive, self._lost = receive, lost
-        self._loop = asyncio.get_running_loop()
-        self.outbox = Outbox()
-
-    async def open(self) -> None:
-        await self._loop.create_unix_connection(lambda: self, sock=self._socket)
-
-    def close(self) -> None:
-        if self._transport:
-            self._transport.abort()
-        else:
-            self._socket.close()
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-
-    def data_received(self, data: bytes) -> None:
-        for messages in self._frames.feed(data):
-            for message in messages:
-                self._receive(message)
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._lost()
-
-    def send(self, message: Wire) -> None:
-        encoded = encode(message, _WEIGHERS)
-        if isinstance(encoded, LargeMessage):
-            # Alone in the outbox, it can neither overtake nor be overtaken.
-            self.flush()
-            self.outbox.add(encoded)
-            return self.flush()
-        if not self.outbox.size:
-            self._loop.call_soon(self.flush)
-        self.outbox.add(encoded)
-
-    def flush(self) -> None:
-        while self.outbox.size:
-            data = self.outbox.take()
-            if self._transport and not self._transport.is_closing():
-                self._transport.writelines(data)
+    weighers = _WEIGHERS
