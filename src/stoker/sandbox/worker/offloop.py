@@ -10,7 +10,7 @@ from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from contextvars import copy_context
 from dataclasses import replace
-from functools import partial
+from functools import partial, update_wrapper
 from typing import Any
 
 from stoker.workflow.app import App
@@ -26,6 +26,7 @@ class OffLoop:
             for name, routine in code.routines.items():
                 if not inspect.iscoroutinefunction(routine.function):
                     wrapped = partial(self._call, routine.function)
+                    update_wrapper(wrapped, routine.function, updated=())
                     code.routines[name] = replace(routine, function=wrapped)
 
     def run(self, main: Coroutine[Any, Any, None]) -> None:

@@ -1,26 +1,12 @@
 """The settings of a whole process that one tool could change, to the harm of the next."""
 
-import _signal  # type: ignore[import-not-found]  # `signal` makes an enum of each answer, slowly.
 import asyncio
-import gc
-import locale
 import os
-import resource
-import socket
 import sys
 from collections.abc import Callable
 from typing import Any
 
-_LIMITS = [
-    getattr(resource, f"RLIMIT_{name}")
-    for name in ("AS", "CPU", "DATA", "FSIZE", "NOFILE", "NPROC", "STACK")
-]
-_SIGNALS = range(1, 32)
-
-
-def _umask() -> int:
-    os.umask(mask := os.umask(0o077))
-    return mask
+from stoker.workflow.objects.settings import SETTINGS
 
 
 def _streams() -> object:
@@ -35,20 +21,10 @@ def _loop() -> object:
 
 
 _READERS: dict[str, Callable[[], object]] = {
-    "working directory": lambda: os.stat(".").st_ino,
-    "environment": lambda: vars(os.environ)["_data"].copy(),
-    "resource limit": lambda: list(map(resource.getrlimit, _LIMITS)),
-    "signal handler": lambda: list(map(_signal.getsignal, _SIGNALS)),
-    "signal mask": lambda: _signal.pthread_sigmask(_signal.SIG_BLOCK, ()),
-    "umask": _umask,
-    "priority": lambda: os.getpriority(os.PRIO_PROCESS, 0),
+    **{name: setting.read for name, setting in SETTINGS.items()},
     "user": lambda: (os.geteuid(), os.getegid()),
     "standard stream": _streams,
-    "recursion limit": sys.getrecursionlimit,
     "trace function": lambda: (sys.gettrace(), sys.getprofile()),
-    "socket timeout": socket.getdefaulttimeout,
-    "garbage collector": gc.isenabled,
-    "locale": lambda: locale.setlocale(locale.LC_ALL),
     "event loop": _loop,
 }
 

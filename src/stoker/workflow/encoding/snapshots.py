@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import typing
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import cache
 from typing import Any, ClassVar, Final
 
@@ -101,6 +101,12 @@ def _values(saved: dict[str, Any], codecs: Codecs) -> dict[str, Any]:
         elif (codec := codecs(name)) is not None:
             values[name] = codec.decode(packed[1], f"the saved `{name}`")
     return values
+
+
+def untyped(data: bytes, names: Collection[str]) -> dict[str, Any]:
+    """Every name in a snapshot. Only `names`, which must be plain data, have their values."""
+    saved = stored.decode(data, dict[str, Any])
+    return {name: plain.unpack(packed) if name in names else None for name, packed in saved.items()}
 
 
 def decode(data: bytes, codecs: Codecs) -> dict[str, Any]:

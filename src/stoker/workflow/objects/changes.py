@@ -3,16 +3,22 @@
 from __future__ import annotations
 
 import gc
+import marshal
 import sys
 from collections import deque
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
+from contextlib import suppress
 from enum import Enum
 from functools import cached_property
 from inspect import isroutine
 from itertools import chain
+from math import inf
 from operator import is_
 from types import GeneratorType
 from typing import Any
+
+import msgspec
+from xxhash import xxh3_128_digest
 
 from stoker.workflow.encoding.mends import is_a_record
 from stoker.workflow.encoding.plain import attributes
@@ -28,9 +34,6 @@ from stoker.workflow.objects.kinds import (
 
 _IMMUTABLE = frozenset({str, bytes, int, float, bool, complex, type(None)})
 _CONTAINERS = frozenset({dict, list, tuple, set, frozenset})
-_SIZED = (list, dict, set, deque)
-_SECTIONS_MAX = 32
-"""In a large container with no more items than this, the length of each is compared too."""
 
 Kinds = dict[int, tuple[Any, Kind]]
 """By id, with the object so that the id stays its own."""
@@ -60,6 +63,8 @@ def _parts(value: Any, package: str) -> list[Any]:
     try:
         if hasattr(kind, "hexdigest"):
             return [value.digest(*([] if value.digest_size else [16]))]
+        if (view := _buffer(value)) is not None:
+            return [view.format, view.shape, view.readonly or xxh3_128_digest(view.cast("B"))]
         reduced = value.__reduce_ex__(4)  # As `copy` takes an object apart.
         _, arguments, state, *items = (*reduced, None) if len(reduced) == 2 else reduced
         if type(state) is dict:
@@ -67,6 +72,27 @@ def _parts(value: Any, package: str) -> list[Any]:
         return [arguments, state, *(list(each or ()) for each in items[:2])]
     except Exception:  # A type's own `__reduce__` may raise anything.
         return list(attributes(value).values())
+
+
+def _buffer(value: Any) -> memoryview | None:
+    """The memory of an array of numbers, which is hashed where it lies."""
+    if type(value).__name__ in ("ndarray", "array", "bytearray"):
+        with suppress(TypeError, ValueError):
+            if (view := memoryview(value)).c_contiguous and view.nbytes and len(view.format) == 1:
+                return None if view.format == "O" else view
+    return None
+
+
+def _digest(value: Any) -> bytes | None:
+    """Of built-in data. Unlike a walk, it writes no reference counts, so a forked worker goes on
+    sharing the data's memory. See journal/state-outside-objects.md."""
+    if type(value) not in _CONTAINERS:
+        return None
+    try:
+        msgspec.msgpack.encode(value)  # It stops at a cycle, where `marshal` might never return.
+        return xxh3_128_digest(marshal.dumps(value, 2))
+    except (TypeError, ValueError, OverflowError, RecursionError, msgspec.EncodeError):
+        return None
 
 
 def _is_derived(cls: type, name: Any, package: str) -> bool:
@@ -78,11 +104,11 @@ def _is_derived(cls: type, name: Any, package: str) -> bool:
 
 
 class Fingerprint:
-    """Stands for a value's contents at one moment. If it is `large`, only for its length."""
+    """Stands for a value's contents at one moment. It is `large` above `bytes_max`."""
 
     __slots__ = (
-        "_bytes_max", "_contents", "_dicts", "_kinds", "_leaves", "_package", "_plain", "empty",
-        "entries", "foreign", "large", "things",
+        "_bytes_max", "_contents", "_dicts", "_digest", "_kinds", "_leaves", "_package",
+        "_plain", "empty", "entries", "foreign", "large", "things",
     )  # fmt: skip
 
     def __init__(self, value: Any, package: str, bytes_max: int, kinds: Kinds | None = None):
@@ -95,16 +121,19 @@ class Fingerprint:
         """It holds something other than the app's records, classes and Python's own data."""
         self._plain: list[Any] = []
         """All its containers, itself first, if they are all built-in ones."""
-        self.large = not self._walk(value)
+        self.large = not self._walk(value, bytes_max)
+        self._digest = _digest(value) if self.large else None
         if self.large:
-            self._leaves = _lengths(value)
+            self._leaves, self.things = [], []
+            if self._digest is None:
+                self._walk(value, inf)
         self.empty = isinstance(value, Mapping | list | set | deque) and not value
         self.entries = dict(value) if type(value) is dict and not self.large else {}
         self._dicts = [each for each in self._plain if type(each) is dict]
         self._contents = self._list_contents()
 
-    def _walk(self, value: Any) -> bool:
-        leaves, waiting, room = self._leaves, [value], self._bytes_max
+    def _walk(self, value: Any, room: float) -> bool:
+        leaves, waiting = self._leaves, [value]
         met: dict[int, Any] = {}
         while waiting:
             item = waiting.pop()
@@ -113,9 +142,9 @@ class Fingerprint:
                 leaves.append(item)
             elif kind is not tuple and id(item) in met:
                 leaves.append(None)
-            elif isinstance(item, Enum):
-                leaves.append(item)
-            elif (kind not in _CONTAINERS or id(item) in self._kinds) and not self._is_data(item):
+            elif isinstance(item, Enum) or (
+                (kind not in _CONTAINERS or id(item) in self._kinds) and not self._is_data(item)
+            ):
                 self.things.append(item)
                 leaves.append(_Identity(item))
             elif (room := room - sys.getsizeof(item, 0)) < 0:
@@ -148,17 +177,18 @@ class Fingerprint:
         return self.large or sum(map(sys.getsizeof, self._leaves)) > size
 
     def holds_a_resource(self) -> bool:
-        return any(self._kinds[id(thing)][1] is Kind.RESOURCE for thing in self.things)
+        known = filter(None, map(self._kinds.get, map(id, self.things)))
+        return any(kind is Kind.RESOURCE for _, kind in known)
 
     def differs(self, value: Any) -> bool:
-        if self.large:
-            return _lengths(value) != self._leaves
+        if self._digest is not None:
+            return _digest(value) != self._digest
         if self._plain and value is self._plain[0]:
             lengths, items = self._list_contents()
             if lengths == self._contents[0] and all(map(is_, items, self._contents[1])):
                 return False
         now = Fingerprint(value, self._package, self._bytes_max, self._kinds)
-        return now._leaves != self._leaves
+        return now._digest is not None or now._leaves != self._leaves
 
 
 class _Identity:
@@ -174,16 +204,8 @@ class _Identity:
         return self.thing is other.thing or (isroutine(self.thing) and self.thing == other.thing)
 
 
-def _lengths(value: Any) -> list[Any]:
-    if not isinstance(value, _SIZED):
-        return []
-    items: Collection[Any] = value.values() if isinstance(value, dict) else value
-    sections = items if len(items) <= _SECTIONS_MAX else ()
-    return [len(items), *(len(each) for each in sections if isinstance(each, _SIZED))]
-
-
 def can_change(value: Any) -> bool:
     kind = type(value)
     if kind is tuple or kind is frozenset:
         return any(map(can_change, value))
-    return kind not in _IMMUTABLE and not issubclass(kind, Enum)
+    return kind not in _IMMUTABLE

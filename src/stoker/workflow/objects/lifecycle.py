@@ -10,9 +10,8 @@ from __future__ import annotations
 import copy
 import inspect
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
 from itertools import filterfalse
-from random import Random
 from types import CoroutineType
 from typing import Any
 
@@ -29,16 +28,13 @@ from stoker.workflow.objects.kinds import (
     is_the_apps,
     kind_of,
 )
-from stoker.workflow.objects.resources import Resources, Variable
-from stoker.workflow.objects.variables import ABSENT, Bindings, Scope, Search
+from stoker.workflow.objects.outside import UNSET, Outside
+from stoker.workflow.objects.search import Search
+from stoker.workflow.objects.variables import ABSENT, Bindings, Scope
 
 Arguments = Callable[[], dict[str, Any]]
 """Decodes the constructor's arguments afresh."""
 
-_UNSET = "~unset-1"
-"""In a snapshot: what `__init__` or the import can set, but did not or was since deleted."""
-_DICE = "~random-1"
-"""In a snapshot: the state of a random generator that the import made."""
 _alone = False
 
 
@@ -58,7 +54,7 @@ class Lifecycle:
         self._has_slots = any("__slots__" in vars(base) for base in cls.__mro__)
         self._search = Search(cls, everywhere=alone and not self._saves_itself)
         self._scopes = self._search.scopes
-        self._resources = Resources(self._search)
+        self._outside = Outside(self._search) if alone and not self._saves_itself else None
         self._initialised = additions.initialised(cls)
         self._caches = [
             member
@@ -115,6 +111,8 @@ class Lifecycle:
         instance = await self.run(self._construct, arguments)
         if state is not None:
             await self.run(instance.restore, state)
+        elif self._outside:
+            self._outside.constructed()
         return instance
 
     async def snapshot(self, instance: Any) -> bytes:
@@ -129,7 +127,9 @@ class Lifecycle:
 
         If a shared class changes meanwhile this is refused, since it may have seen another's data.
         """
-        refusals = self._refusals
+        refusals, outside = self._refusals, self._outside
+        if outside:
+            outside.begin_call(getattr(function, "__name__", ""))
         try:
             value = function(*args, **kwargs)
             kind = type(value)
@@ -138,6 +138,9 @@ class Lifecycle:
         except Exception:
             self._finish(refusals)
             raise
+        finally:
+            if outside:
+                outside.end_call()
         self._finish(refusals)
         return value
 
@@ -185,10 +188,11 @@ class Lifecycle:
         for name, fingerprint in self._copied.items():
             if name in live and not fingerprint.differs(live[name]):
                 idle[name] = live.pop(name)
-        if self._alone:
-            self._add_variables(live, idle, unset)
+        outside = self._outside
+        if outside:
+            outside.add_to(live, idle, unset)
         if self._initialised or unset:
-            live[_UNSET] = " ".join(unset)
+            live[UNSET] = " ".join(unset)
         while True:
             try:
                 data, exact = snapshots.encode(live, self._codec, idle)
@@ -198,7 +202,8 @@ class Lifecycle:
                     del idle[error.name]
                     continue
                 scope, name = self._variable(error.name)
-                if scope is None or not self._resources.take(scope, name, live[error.name]):
+                value = live.get(error.name)
+                if not (scope and outside and outside.resources.take(scope, name, value)):
                     raise self._refusal(error) from None
                 return self._save(instance)
         if len(data) > VALUE_BYTES_MAX:
@@ -207,25 +212,7 @@ class Lifecycle:
             check_size(data, f"{self._what}, whose largest part is {largest},")
         if not exact:
             self._fill(instance, snapshots.decode(data, self._codec))
-        return data
-
-    def _add_variables(self, live: dict[str, Any], idle: dict[str, Any], unset: list[str]) -> None:
-        values: dict[Variable, Any] = {}
-        for key, scope in self._scopes.items():
-            changed = scope.changed()
-            for name, fingerprint in scope.fingerprints.items():
-                mutable = type(scope.first[name]).__hash__ is None
-                if mutable and name not in changed and not fingerprint.large:
-                    idle[f"{key}.{name}"] = scope.first[name]
-            for name, value in changed.items():
-                if value is ABSENT:
-                    unset.append(f"{key}.{name}")
-                elif _is_dice(scope, name) and value is scope.first[name]:
-                    live[f"{key}.{name}"] = {_DICE: _state_of(value)}
-                else:
-                    values[scope, name] = value
-        for scope, name in self._resources.to_save(values) if values else ():
-            live[f"{scope.key}.{name}"] = values[scope, name]
+        return outside.secrets.hide(data) if outside else data
 
     def _variable(self, key: str) -> tuple[Scope | None, str]:
         """The scope is None for an attribute, and for a variable that is no longer used."""
@@ -253,12 +240,14 @@ class Lifecycle:
     # Restoring
 
     def _restore(self, data: bytes, arguments: Arguments) -> Any:
+        if self._outside:
+            data = self._outside.prepare(data, partial(self._construct, arguments))
         values = snapshots.decode(data, self._codec)
         added = {name for name in self._initialised if name not in values}
         if added:
             # A snapshot from before 0.4 does not say what had been deleted.
             added -= (
-                set(values[_UNSET].split()) if _UNSET in values else additions.deletable(self._cls)
+                set(values[UNSET].split()) if UNSET in values else additions.deletable(self._cls)
             )
         if added:
             values |= self._added_values(data, added, values, arguments)
@@ -283,16 +272,12 @@ class Lifecycle:
         return {name: real.get(id(value), value) for name, value in made.items() if name in added}
 
     def _fill(self, instance: Any, values: dict[str, Any]) -> None:
-        gone = dict.fromkeys((key for key in values.get(_UNSET, "").split() if ":" in key), ABSENT)
+        gone = dict.fromkeys((key for key in values.get(UNSET, "").split() if ":" in key), ABSENT)
         for key, value in (values | gone).items():
             scope, name = self._variable(key)
-            if scope is not None and self._alone:
-                self._resources.restored(scope, name)
-                if _is_dice(scope, name) and type(value) is dict and _DICE in value:
-                    _set_state(scope.first[name], value[_DICE])
-                else:
-                    scope.write(name, value)
-            elif key != _UNSET and value is not ABSENT and self._is_attribute(key, scope):
+            if scope is not None and self._outside:
+                self._outside.restore(scope, name, value)
+            elif key != UNSET and value is not ABSENT and self._is_attribute(key, scope):
                 assign(instance, name, value)
 
     def _is_attribute(self, key: str, scope: Scope | None) -> bool:
@@ -300,22 +285,6 @@ class Lifecycle:
         if scope is None:
             return ":" not in key and additions.can_hold(self._cls, key)
         return scope.owner is not None and additions.can_hold(self._cls, key.rpartition(".")[2])
-
-
-def _is_dice(scope: Scope, name: str) -> bool:
-    first = scope.first.get(name)
-    return not scope.of_class and (type(first) is Random or hasattr(type(first), "bit_generator"))
-
-
-def _state_of(dice: Any) -> Any:
-    return dice.getstate() if type(dice) is Random else dice.bit_generator.state
-
-
-def _set_state(dice: Any, state: Any) -> None:
-    if type(dice) is Random:
-        dice.setstate(state)
-    else:
-        dice.bit_generator.state = state
 
 
 def _copy(value: Any, fingerprint: Fingerprint) -> Any:

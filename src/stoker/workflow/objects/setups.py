@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import dis
+import re
 from collections.abc import Collection, Iterable, Iterator
 from itertools import dropwhile, pairwise
 from types import CodeType, FunctionType
@@ -27,6 +28,13 @@ _CHANGING_METHODS = frozenset(
         "update",
     }
 )
+_PUBLIC_METHOD = re.compile(r"\w\.[^_<.][^.]*$")
+READS_A_FILE = frozenset({"open", "read_text", "read_bytes", "dotenv_values"})
+_READS = READS_A_FILE | {"environ", "environb", "getenv"}
+_CHANCE = re.compile(
+    r"u?random|uuid|token_[bhu]|time|(utc)?now$|today|tempfile|mk.temp|getpid|step$"
+)
+"""The start of a name by which a block could make another value each time."""
 
 
 class Setup(NamedTuple):
@@ -39,6 +47,17 @@ class Setup(NamedTuple):
     local variable, since it may then do something else the next time."""
     acts_outside: bool
     """It calls or sets something, takes no argument, returns nothing and leaves `self` alone."""
+    code: CodeType
+    offsets: range
+    """Of the block's instructions in `code`."""
+
+    @property
+    def reads_configuration(self) -> bool:
+        return not _READS.isdisjoint(self.names)
+
+    @property
+    def has_chance(self) -> bool:
+        return any(map(_CHANCE.match, self.names - {"timeout"}))
 
 
 def find(functions: list[FunctionType], guards: Collection[str]) -> list[Setup]:
@@ -61,8 +80,57 @@ def find(functions: list[FunctionType], guards: Collection[str]) -> list[Setup]:
             bodies = [block, *(list(dis.get_instructions(each)) for each in called)]
             outside = not takes_input and _only_acts(block, guard)
             outside = outside and not any(_changes_self(body, guard) for body in bodies)
-            setups.append(Setup(guard, frozenset(names), frozenset(makes), outside))
+            offsets = range(block[0].offset, block[-1].offset + 1)
+            setups.append(Setup(guard, frozenset(names), frozenset(makes), outside, code, offsets))
     return setups
+
+
+def reached_from(method: str, functions: list[FunctionType]) -> set[CodeType]:
+    """The code that a method may run: all but the other methods, and what only they name."""
+    uses = {function: set(all_names(function.__code__)) for function in functions}
+    if all(function.__name__ != method for function in functions):
+        return {code for function in functions for code in codes(function.__code__)}
+    named = set[str]().union(*uses.values())
+    reached = [
+        function
+        for function in functions
+        if function.__name__ == method
+        or (function.__name__ not in named and not _PUBLIC_METHOD.search(function.__qualname__))
+    ]
+    for function in reached:
+        reached += [f for f in functions if f.__name__ in uses[function] and f not in reached]
+    return {code for function in reached for code in codes(function.__code__)}
+
+
+class Changes(NamedTuple):
+    """What some code may do to variables other than those of `self`, by their names."""
+
+    assigned: set[str]
+    edited: set[str]
+    """It changes them in place, or keeps them in a local variable through which it could."""
+
+
+def changes(functions: list[FunctionType]) -> Changes:
+    found = Changes(set(), set())
+    for code in (code for function in functions for code in codes(function.__code__)):
+        steps = list(dis.get_instructions(code))
+        on_self = {_start(step) for step in steps if step.argval == "self"}
+        steps = [step for step in steps if _start(step) not in on_self]
+        found.assigned.update(s.argval for s in steps if s.opname in ("STORE_ATTR", "DELETE_ATTR"))
+        kept = (a for a, b in pairwise(steps) if b.opname.startswith("STORE_FAST"))
+        found.edited.update(_changed(steps), _names(kept))
+    return found
+
+
+def set_by_any_name(function: FunctionType) -> set[str]:
+    """The `a` of `setattr(a, ...)`, `delattr(a, ...)`, `vars(a)` and `a.__dict__`."""
+    found = set()
+    for code in codes(function.__code__):
+        named = (s.argval for s in dis.get_instructions(code) if s.opname.startswith("LOAD_"))
+        for first, second in pairwise(named):
+            if first in ("setattr", "delattr", "vars") or second == "__dict__":
+                found.add(first if second == "__dict__" else second)
+    return found
 
 
 def _only_acts(block: list[dis.Instruction], guard: str) -> bool:
