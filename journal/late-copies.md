@@ -43,6 +43,9 @@ closed connections, and one that wakes from a pause has many.
 | A plain request that changes a reused id | One commit |
 | Any other request, and every step | Nothing |
 
+With a client and a host in one process, opening a trivial agent and reading its result took 3.1, 2.6 and 2.1 ms of CPU, against 2.7, 1.9 and 1.3 before (alternating, on a busy machine).
+A client could reuse a shard's count for ids that it draws itself, and skip the request. That needs the shard map in the client, and was not built.
+
 A commit deletes at most eight sessions of a shard, where it deleted eleven.
 
 ## What is left

@@ -90,3 +90,14 @@ async def test_a_starved_host_earns_no_patience_for_another(c):
     await starve(c, ["host-0"], 40)
     await asyncio.sleep(7)
     assert await seconds_to_take_over(c, "pause", "host-1") < 1.6
+
+
+@simulated()
+async def test_nodes_that_were_absent_before_do_not_delay_sending_steps_elsewhere(c):
+    for victim in ["instances-0", "instances-1"] * 3:
+        await c.fault("pause", "node", [victim], 3)
+        await asyncio.sleep(2)
+    with c.faulty("pause", "node", ["instances-0"]):
+        await asyncio.sleep(1.6)
+        states = {each.name: each.state for each in (await c.user.stats()).instances}
+    assert states["box-0"] == "lost"

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from math import inf
 
-from stoker.host.core.patience import Patience
+from stoker.host.core.patience import Patience, Strain
 from stoker.ledger.directory import Member
 from stoker.limits import SILENCE_S
 from stoker.policy.interface import Dispatcher
@@ -27,6 +27,7 @@ class Node:
     servers: list["Server"] = field(default_factory=list)
     warnings: list[str] = field(default_factory=list)
     reported_s: float = -inf
+    strain: Strain = field(default_factory=Strain)
 
     @property
     def heard(self) -> bool:
@@ -84,13 +85,14 @@ class Fleet:
         node = self.nodes.get(address)
         if node is None or node.member.incarnation != report.incarnation:
             return
+        node.strain.on_beat(now - max(node.reported_s, node.joined_s))
         node.warnings, node.reported_s = report.warnings, now
         loads = {load.instance: load for load in report.loads}
         hears_us = now - node.answered_s < UNANSWERED_S
         for server in node.servers:
             server.load = load = loads.get(server.instance.name)
             if load is not None and hears_us:
-                if server.heard_s > node.joined_s:
+                if server.heard_s > node.joined_s and node.strain.strained:
                     self._patience.heard_after(inf if server.lost else now - server.heard_s, now)
                 server.heard_s = now
                 server.lost = False
@@ -110,8 +112,9 @@ class Fleet:
 
     def take_lost(self, now: float) -> set[str]:
         """The instances that were lost since the last call."""
-        limit_s = self._patience.limit_s(now)
+        patient_s = self._patience.limit_s(now)
         for name, server in self.servers.items():
+            limit_s = patient_s if server.node.strain.strained else SILENCE_S
             if not server.lost and now - server.heard_s > limit_s:
                 server.lost = True
                 self._newly_lost.add(name)
