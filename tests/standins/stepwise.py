@@ -2,8 +2,7 @@
 
 from math import ceil, inf
 
-from stoker.standins.blocks import BlockCache
-from stoker.standins.tiers import HostTier
+from tests.standins.blockwise import BlockCache, HostTier
 
 
 class Job:
@@ -75,16 +74,16 @@ class Stepwise:
         job = min(self.waiting, key=lambda job: job.order)
         names = job.names[: (job.length - 1) // self.size]
         hit = self.cache.longest_prefix(names, len(names))
-        spare = ceil(job.length / self.size) - hit.depth
+        spare = ceil(job.length / self.size) - len(hit)
         for other in self.loading + [job for job in self.running if not job.decoding]:
-            spare += ceil(other.length / self.size) - other.tip.depth - other.reserved
+            spare += ceil(other.length / self.size) - len(other.tip) - other.reserved
         if len(self.running) + len(self.loading) == self.spec.slots:
             return False
         if not self.cache.acquire(hit, 0, None, spare):
             return False
         self.waiting.remove(job)
-        job.tip, job.computed = hit, hit.depth * self.size
-        job.to_load = len(self.tier.read(names, hit.depth)) * self.size
+        job.tip, job.computed = hit, len(hit) * self.size
+        job.to_load = self.tier.read(names, len(hit)) * self.size
         if job.cached is None:
             job.cached = job.computed + job.to_load
         if job.to_load:
@@ -104,7 +103,7 @@ class Stepwise:
             self.step[job] = range(job.computed, end)
 
     def grow(self, job, tokens, now):
-        more = ceil(tokens / self.size) - job.tip.depth - job.reserved
+        more = ceil(tokens / self.size) - len(job.tip) - job.reserved
         while not self.cache.reserve(more):
             victim = max(self.running, key=lambda job: job.order)
             self.stop(victim, now)
@@ -145,10 +144,10 @@ class Stepwise:
         self.begin_load(now)
 
     def keep(self, job, tokens):
-        names = job.names[job.tip.depth : tokens // self.size]
-        job.tip = self.cache.extend(job.tip, ((name, 0) for name in names))
+        names = job.names[len(job.tip) : tokens // self.size]
+        job.tip = self.cache.extend(job.tip, names)
         job.reserved -= len(names)
-        self.tier.write(names, [0] * len(names))
+        self.tier.write(names)
 
     def stop(self, job, now):
         was_loading = self.loading[:1] == [job]
@@ -158,5 +157,5 @@ class Stepwise:
         self.step.pop(job, None)
         self.keep(job, job.computed)
         self.cache.finish(job.tip, job.reserved, None, job.tip)
-        self.tier.touch(job.names[: job.tip.depth])
+        self.tier.touch(job.names[: len(job.tip)])
         job.reached, job.reserved, job.decoding = max(job.reached, job.computed), 0, False

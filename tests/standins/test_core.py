@@ -30,7 +30,7 @@ def serve(model, path, **rest):
 
 
 def cached(model, path):
-    return model.cache.longest_prefix(request(path).names, len(path)).depth
+    return model.cache.longest_prefix(request(path).names, len(path)).end
 
 
 def test_prefills_take_turns_and_decodes_overlap():
@@ -138,7 +138,7 @@ def test_without_ranks_it_is_a_plain_lru(paths, named):
         recent = ([held for held in recent if held not in prefixes] + prefixes)[-8:]
         if len(model.cache._contexts) == 16:
             return  # The bound on contexts may evict early from here on.
-        assert len(model.cache.blocks) == len(recent)
+        assert model.cache.size == len(recent)
         assert all(cached(model, held) == len(held) for held in recent)
 
 
@@ -165,7 +165,7 @@ def test_blocks_are_conserved_whatever_happens(actions):
     model.advance(1e9)
     model.drop_cache()
     assert all(each.phase in (Phase.FINISHED, Phase.ABORTED) for each in asked)
-    assert (model.running, model.waiting, model.cache.in_use, model.cache.blocks) == (0, 0, 0, {})
+    assert (model.running, model.waiting, model.cache.in_use, model.cache.size) == (0, 0, 0, 0)
 
 
 def test_tokens_are_counted_as_they_are_decoded():

@@ -5,57 +5,47 @@ have begun, and what is then left to waiting requests. The step that ends a pref
 reply's first token, and the reply's last token is never fed back.
 
 While nothing else happens, each decode step takes longer than the last by the same amount. So a
-whole run of them is one event, which lasts until some request needs a block, ends or arrives.
+whole run of them is one event, which lasts until some request needs a block, ends or arrives. No
+event visits the other decoders: they follow one count of steps.
 """
 
-from bisect import bisect_right
+import heapq
 from collections import deque
-from typing import NamedTuple
+from math import inf
+from operator import attrgetter
 
-from stoker.standins.core import Phase, Request, Server
+from stoker.standins.core import DECODING, FINISHED, PREFILLING, Request, Server
 from stoker.standins.spec import ModelSpec
 from stoker.standins.tiers import Pool, Tier
-
-
-class _Run(NamedTuple):
-    """Steps in a row."""
-
-    began_s: float
-    first_s: float
-    growth_s: float
-    steps: int
-
-    def end_s(self, steps: int) -> float:
-        return self.began_s + steps * (self.first_s + self.growth_s * (steps - 1) / 2)
-
-    def steps_done(self, now: float) -> int:
-        """While it lasts."""
-        return bisect_right(range(1, self.steps), now, key=self.end_s)
 
 
 class BatchedServer(Server):
     def __init__(self, spec: ModelSpec, shared: Tier | None = None) -> None:
         super().__init__(spec, shared)
+        self._ms_s = spec.time_factor / 1000
+        """What a millisecond of the spec takes here."""
+        self._pool = shared if isinstance(shared, Pool) else None
         self._loading: deque[Request] = deque()
         """The first is being loaded from the host tier, and the others wait their turn."""
-        self._loaded_s = 0.0
+        self._loaded_s = inf
         self._prefilling: list[Request] = []
-        self._decoding: dict[Request, int] = {}
-        """For each, the count of steps at which it ends or needs another block."""
+        self._chunks: dict[Request, range] = {}
+        """The tokens that this step prefills."""
+        self._budget = 0
+        """The tokens left in the step that is being put together."""
+        self._decoding: list[tuple[int, bool, int, Request]] = []
+        """A heap: the count of steps at which each ends or needs another block, whether it is the
+        latter, and the order in which they began."""
+        self._decodes = 0
         self._steps = 0
         self._offsets = 0
         """The sum of the decoders' `offset`."""
-        self._run: _Run | None = None
-        self._chunks: dict[Request, range] = {}
-        """The tokens that this step prefills."""
         self._decoded_tokens = 0
 
-    @property
-    def wake_s(self) -> float | None:
-        if self._run is None:
-            return self._loaded_s if self._loading else None
-        end_s = self._run.end_s(self._run.steps)
-        return min(end_s, self._loaded_s) if self._loading else end_s
+        # The run of steps that is under way.
+        self._run_steps = 0
+        self._began_s = self._first_s = self._growth_s = 0.0
+        self._ends_s = inf
 
     @property
     def running(self) -> int:
@@ -67,26 +57,21 @@ class BatchedServer(Server):
         return len(self._queue) + len(self._loading)
 
     def generated_tokens(self, now: float) -> int:
-        steps = self._run.steps_done(now) if self._run else 0
-        return self._decoded_tokens + steps * len(self._decoding)
+        return self._decoded_tokens + self._steps_done(now) * len(self._decoding)
 
     def decoded_s(self, request: Request, share: float, now: float) -> float:
-        if request.phase is not Phase.DECODING:
+        if request.phase is not DECODING:
             return now
         length, next_s = request.length, self.wake_s or now
-        if self._run and request in self._decoding:
-            done = self._run.steps_done(now)
-            length, next_s = self._steps + done + request.offset + 1, self._run.end_s(done + 1)
+        if request.computed >= length and request not in self._chunks:
+            done = self._steps_done(now)
+            length, next_s = self._steps + done + request.offset + 1, self._step_ends_s(done + 1)
         missing = request.prompt_tokens + int(request.reply_tokens * share) - length
-        return next_s + self._seconds((missing - 1) * self.spec.step_ms) if missing > 0 else now
-
-    def submit(self, request: Request, now: float) -> None:
-        request.length = max(1, request.prompt_tokens)
-        super().submit(request, now)
+        return next_s + (missing - 1) * self.spec.step_ms * self._ms_s if missing > 0 else now
 
     def advance(self, now: float) -> None:
         while (at := self.wake_s) is not None and at <= now:
-            if self._loading and self._loaded_s == at:
+            if at == self._loaded_s:
                 self._end_load(at)
             else:
                 self._end_run(at)
@@ -94,143 +79,227 @@ class BatchedServer(Server):
 
     def _schedule(self, now: float) -> None:
         """Begin the next step, or have the steps that are under way end with this one."""
-        if self._run:
-            return self._cut_run(now)
-        preemptions = self.preemptions
-        for request in [each for each, due in self._decoding.items() if due == self._steps]:
-            if request in self._decoding:
-                self._next_block(request, now)
-        for request in list(self._prefilling):
-            if request in self._prefilling and self._budget():
-                self._take_chunk(request, now)
-        for request, chunk in self._chunks.items():
-            self._prefill(request, chunk)
-        preempted = self.preemptions > preemptions
-        if not preempted or not self.running:
-            while self._queue and self._budget() and self._start(self._queue.first, now):
-                pass
-        if self.running:
-            self._begin_run(now, 1 if self._chunks or preempted else None)
+        if not self._run_steps:
+            self._begin_run(now)
+        elif self._run_steps > 1:
+            self._cut_run(now)
+        wake_s = self._ends_s if self._ends_s < self._loaded_s else self._loaded_s
+        self.wake_s = wake_s if wake_s < inf else None
 
-    def _budget(self) -> int:
-        return self.spec.step_tokens - len(self._decoding) - sum(map(len, self._chunks.values()))
+    # Runs of steps
+
+    def _begin_run(self, now: float) -> None:
+        spec, decoding, preemptions = self.spec, self._decoding, self.preemptions
+        while decoding and decoding[0][0] == self._steps:
+            self._next_block(now)
+        first_ms = spec.step_ms
+        if self._prefilling or self._queue:
+            first_ms += self._fill_step(now, preemptions)
+        decoders = len(decoding)
+        if not decoders and not self._chunks:
+            return
+        first_ms += spec.decode_ms(decoders, self._offsets + decoders * (self._steps + 1))
+        self._began_s, self._first_s = now, first_ms * self._ms_s
+        if self._chunks or self.preemptions > preemptions:
+            self._run_steps, self._ends_s = 1, now + self._first_s
+        else:
+            self._run_steps = decoding[0][0] - self._steps
+            self._growth_s = spec.decode_ms(0, decoders) * self._ms_s
+            self._ends_s = self._step_ends_s(self._run_steps)
+
+    def _step_ends_s(self, step: int) -> float:
+        """Of the run's steps, which count from 1."""
+        return self._began_s + step * (self._first_s + self._growth_s * (step - 1) / 2)
+
+    def _steps_done(self, now: float) -> int:
+        """Of the run, while it lasts."""
+        done = self._run_steps - 1
+        if done <= 0:
+            return 0
+        if now - self._began_s < done * self._first_s:  # No step is shorter than the first.
+            done = int((now - self._began_s) / self._first_s) + 1 if now > self._began_s else 0
+        while done and self._step_ends_s(done) > now:
+            done -= 1
+        return done
+
+    def _cut_run(self, now: float) -> None:
+        done = self._steps_done(now)
+        self._steps += done
+        self._decoded_tokens += done * len(self._decoding)
+        self._began_s = self._step_ends_s(done)
+        self._first_s += done * self._growth_s
+        self._run_steps, self._ends_s = 1, self._began_s + self._first_s
+
+    def _end_run(self, now: float) -> None:
+        decoding = self._decoding
+        self._steps += self._run_steps
+        self._decoded_tokens += self._run_steps * len(decoding)
+        self._run_steps, self._ends_s = 0, inf
+        if self._chunks:
+            for request, chunk in self._chunks.items():
+                fresh = (
+                    range(request.reached, chunk.stop) if request.reached > chunk.start else chunk
+                )
+                request.service_s += self._first_s * len(fresh) / len(chunk)
+                if chunk.stop == request.length:
+                    self._decode(request, now)
+            self._chunks.clear()
+        while decoding and decoding[0][0] == self._steps and not decoding[0][1]:
+            request = heapq.heappop(decoding)[3]
+            self._end_decode(request, now)
+            self._release(request)
+            request.ended_s = now
+            self._enter(request, FINISHED)
+
+    # Prefill
+
+    def _fill_step(self, now: float, preemptions: int) -> float:
+        """Give prefills the tokens that decoders leave. Returns the milliseconds that they add."""
+        queue, added_ms = self._queue, 0.0
+        self._budget = self.spec.step_tokens - len(self._decoding)
+        if self._prefilling:
+            for request in self._prefilling.copy():
+                if self._budget and request in self._prefilling:
+                    self._take_chunk(request, now)
+            for request in self._chunks:
+                added_ms += self._prefill(request)
+        if self.preemptions == preemptions or not self.running:
+            while queue and self._budget and self._start(request := queue[0][1], now):
+                if request in self._chunks:
+                    added_ms += self._prefill(request)
+        return added_ms
 
     def _start(self, request: Request, now: float) -> bool:
         """It starts only if its whole prompt would fit beside those that have begun, though it
         takes blocks chunk by chunk."""
-        spec = self.spec
-        if self.running + len(self._loading) >= spec.slots:
+        spec, loading, prefilling = self.spec, self._loading, self._prefilling
+        if len(self._decoding) + len(prefilling) + len(loading) >= spec.slots:
             return False
-        reusable = min((request.length - 1) // spec.block_tokens, len(request.names))
+        last_block = (request.length - 1) // spec.block_tokens
+        reusable = min(last_block, len(request.names))
         hit = self.cache.longest_prefix(request.names, reusable)
-        spare = spec.blocks_in(request.length) - hit.depth
-        spare += sum(self._lacks(each, each.length) for each in (*self._loading, *self._prefilling))
+        spare = last_block + 1 - hit.end
+        for other in (*loading, *prefilling):
+            spare += max(0, spec.blocks_in(other.length) - other.tip.end - other.reserved)
         if not self.cache.acquire(hit, 0, None, spare):
             return False
-        loaded = self._admit(request, hit, reusable, now)
-        request.computed = hit.depth * spec.block_tokens
-        if loaded and not isinstance(self.tier, Pool):
+        request.computed = hit.end * spec.block_tokens
+        if (loaded := self._admit(request, hit, reusable, now)) and not self._pool:
             request.loading_tokens = loaded * spec.block_tokens
             self._grow(request, request.computed + request.loading_tokens, now)
-            self._loading.append(request)
-            if len(self._loading) == 1:
+            loading.append(request)
+            if len(loading) == 1:
                 self._begin_load(now)
         else:
-            self._prefilling.append(request)
+            prefilling.append(request)
             self._take_chunk(request, now)
-            self._prefill(request, self._chunks[request])
         return True
 
     def _take_chunk(self, request: Request, now: float) -> None:
-        start, size = request.computed, self.spec.block_tokens
-        if isinstance(self.tier, Pool):  # Another server may have gone further in the meantime.
-            names = request.names[: (request.length - 1) // size]
-            if pooled := len(self.tier.read(names, start // size)):
-                start = (start // size + pooled) * size
-        end = min(request.length, start + self._budget())
+        start, end = request.computed, request.length
+        if self._pool:  # Another server may have gone further in the meantime.
+            size = self.spec.block_tokens
+            reusable = min((end - 1) // size, len(request.names))
+            start = len(self._pool.read(request.names, start // size, reusable)) * size or start
+        if end > start + self._budget:
+            end = start + self._budget
         if self._grow(request, end, now):
             self._chunks[request] = range(start, end)
+            self._budget -= end - start
 
-    def _prefill(self, request: Request, chunk: range) -> None:
+    def _prefill(self, request: Request) -> float:
         """As in vLLM, the chunk's blocks can serve another request in the very same step."""
+        chunk = self._chunks[request]
+        added_ms = self.spec.prefill_ms(chunk.start, chunk.stop)
         request.computed = chunk.stop
         request.prefilled_tokens += len(chunk)
-        request.busy_s += self._seconds(self.spec.prefill_ms(chunk.start, chunk.stop))
+        request.busy_s += added_ms * self._ms_s
         self._cache(request, chunk.stop)
+        return added_ms
 
-    def _next_block(self, request: Request, now: float) -> None:
+    # Decode
+
+    def _decode(self, request: Request, now: float) -> None:
+        self._prefilling.remove(request)
+        self._decoded_tokens += 1
+        self._decodes += 1
+        request.offset, request.decoding_s = request.computed - self._steps, now
+        self._offsets += request.offset
+        heapq.heappush(self._decoding, self._due(request, self._decodes))
+        if request.phase is PREFILLING:
+            self._enter(request, DECODING)
+
+    def _next_block(self, now: float) -> None:
+        _, _, place, request = self._decoding[0]
         computed = self._steps + request.offset
         self._cache(request, computed)
         if self._grow(request, computed + 1, now):
-            self._set_due(request)
+            heapq.heapreplace(self._decoding, self._due(request, place))
+
+    def _due(self, request: Request, place: int) -> tuple[int, bool, int, Request]:
+        room = (request.tip.end + request.reserved) * self.spec.block_tokens
+        last = request.total_tokens - 1
+        if last < request.computed:
+            last = request.computed
+        return (room if room < last else last) - request.offset, room < last, place, request
+
+    def _end_decode(self, request: Request, now: float) -> None:
+        self._offsets -= request.offset
+        began, request.computed = request.computed, self._steps + request.offset
+        request.length = request.computed + 1
+        request.service_s += now - request.decoding_s
+        request.busy_s += self.spec.decoding_ms(began, request.computed) * self._ms_s
+
+    # Blocks
 
     def _grow(self, request: Request, tokens: int, now: float) -> bool:
         """Take blocks for so many tokens. False if the request itself had to be pre-empted."""
-        more = self._lacks(request, tokens)
+        more = (tokens - 1) // self.spec.block_tokens + 1 - request.tip.end - request.reserved
+        if more <= 0:
+            return True
         while not self.cache.reserve(more):
-            victim = max((*self._prefilling, *self._decoding), key=lambda each: each.order)
+            running = *self._prefilling, *(due[3] for due in self._decoding)
+            victim = max(running, key=attrgetter("order"))
             self._stop(victim, now)
-            victim.remember_states()
             victim.preemptions += 1
             self.preemptions += 1
-            self._queue.push(victim)
+            heapq.heappush(self._queue, (victim.order, victim))
             if victim is request:
                 return False
         request.reserved += more
         return True
 
-    def _lacks(self, request: Request, tokens: int) -> int:
-        return max(0, self.spec.blocks_in(tokens) - request.tip.depth - request.reserved)
+    def _stop(self, request: Request, now: float) -> None:
+        """A step under way takes no less."""
+        if self._run_steps > 1:
+            self._cut_run(now)
+        if request in self._prefilling:
+            self._prefilling.remove(request)
+            self._budget += len(self._chunks.pop(request, ()))
+        elif request in self._loading:
+            was_loading = request is self._loading[0]
+            self._loading.remove(request)
+            if was_loading:
+                self._begin_load(now)
+        else:
+            self._decoding[:] = sorted(due for due in self._decoding if due[3] is not request)
+            self._budget += 1
+            self._end_decode(request, now)
+        request.reached = max(request.reached, request.computed)
+        self._release(request)
 
-    def _begin_run(self, now: float, steps: int | None) -> None:
-        spec, decoders = self.spec, len(self._decoding)
-        contexts = self._offsets + decoders * (self._steps + 1)
-        first_ms = spec.step_ms + spec.decode_ms(decoders, contexts)
-        first_ms += sum(spec.prefill_ms(each.start, each.stop) for each in self._chunks.values())
-        growth_ms = spec.decode_ms(0, decoders)
-        steps = steps or min(self._decoding.values()) - self._steps
-        self._run = _Run(now, self._seconds(first_ms), self._seconds(growth_ms), steps)
+    def _release(self, request: Request) -> None:
+        """The whole blocks that it computed stay cached."""
+        self._cache(request, request.computed)
+        self.cache.finish(request.tip, request.reserved, None, request.tip)
+        request.reserved = 0
+        if self.tier:
+            self.tier.touch(request.names, request.tip.end)
 
-    def _cut_run(self, now: float) -> None:
-        if (run := self._run) and run.steps > 1:
-            done = run.steps_done(now)
-            self._count_steps(done)
-            self._run = _Run(run.end_s(done), run.first_s + done * run.growth_s, 0.0, 1)
-
-    def _end_run(self, now: float) -> None:
-        assert self._run
-        run, chunks, self._run, self._chunks = self._run, self._chunks, None, {}
-        self._count_steps(run.steps)
-        for request, chunk in chunks.items():
-            fresh = range(max(chunk.start, request.reached), chunk.stop)
-            request.service_s += run.first_s * len(fresh) / len(chunk)
-            if chunk.stop == request.length:
-                self._decode(request, now)
-        for request in [each for each, due in self._decoding.items() if due == self._steps]:
-            if self._steps + request.offset >= request.total_tokens - 1:
-                self._stop(request, now)
-                self._end(request, Phase.FINISHED, now)
-
-    def _count_steps(self, steps: int) -> None:
-        self._steps += steps
-        self._decoded_tokens += steps * len(self._decoding)
-
-    def _decode(self, request: Request, now: float) -> None:
-        self._prefilling.remove(request)
-        self._decoded_tokens += 1
-        request.offset, request.decoding_s = request.computed - self._steps, now
-        self._offsets += request.offset
-        self._set_due(request)
-        if request.phase is Phase.PREFILLING:
-            self._enter(request, Phase.DECODING)
-
-    def _set_due(self, request: Request) -> None:
-        room = (request.tip.depth + request.reserved) * self.spec.block_tokens
-        last = max(request.computed, request.total_tokens - 1)
-        self._decoding[request] = min(room, last) - request.offset
+    # Loads from the host tier
 
     def _begin_load(self, now: float) -> None:
-        self._loaded_s = now + self._load_s(self._loading[0])
+        self._loaded_s = now + self._load_s(self._loading[0]) if self._loading else inf
 
     def _end_load(self, now: float) -> None:
         request = self._loading.popleft()
@@ -240,39 +309,7 @@ class BatchedServer(Server):
             request.service_s += self._load_s(request)
         self._cache(request, request.computed)
         self._prefilling.append(request)
-        if self._loading:
-            self._begin_load(now)
+        self._begin_load(now)
 
     def _load_s(self, request: Request) -> float:
-        return self._seconds(1000 * request.loading_tokens / self.spec.host_load_tokens_per_s)
-
-    def _stop(self, request: Request, now: float) -> None:
-        """The whole blocks that it computed stay cached. A step under way takes no less."""
-        self._cut_run(now)
-        if request in self._decoding:
-            del self._decoding[request]
-            self._offsets -= request.offset
-            began, request.computed = request.computed, self._steps + request.offset
-            request.length = request.computed + 1
-            request.service_s += now - request.decoding_s
-            request.busy_s += self._seconds(self.spec.decoding_ms(began, request.computed))
-        elif request in self._prefilling:
-            self._prefilling.remove(request)
-            self._chunks.pop(request, None)
-        else:
-            was_loading = request is self._loading[0]
-            self._loading.remove(request)
-            if was_loading and self._loading:
-                self._begin_load(now)
-        request.reached = max(request.reached, request.computed)
-        self._cache(request, request.computed)
-        self.cache.finish(request.tip, request.reserved, None, request.tip)
-        request.reserved = 0
-        if self.tier:
-            self.tier.touch(request.names[: request.tip.depth])
-
-    def _cache(self, request: Request, tokens: int) -> None:
-        self._extend(request, min(tokens // self.spec.block_tokens, len(request.names)))
-
-    def _seconds(self, ms: float) -> float:
-        return ms / 1000 * self.spec.time_factor
+        return request.loading_tokens / self.spec.host_load_tokens_per_s * self.spec.time_factor

@@ -1,15 +1,17 @@
-"""A prefix cache: a tree of whole blocks, each named by the hash of all the text up to its end.
+"""A prefix cache: a radix tree of whole blocks.
 
-A context is what a finished request leaves behind. It holds only its last block, and a block
-holds its parent, so a block lives exactly as long as the best context that runs through it.
+A context is what a finished request leaves behind. It holds only its last node, and a node holds
+its parent, so a block lives exactly as long as the best context that runs through it.
 """
 
 from __future__ import annotations
 
 import heapq
 from collections import OrderedDict
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from math import inf
+
+from stoker.standins.segments import Segment
 
 RANKS_MAX = 65_536
 UNRANKED, RELEASED = inf, -inf
@@ -18,15 +20,19 @@ _Key = str | int
 """A context's name or, if it has none, its last block's."""
 
 
-class Block:
-    __slots__ = ("depth", "holders", "name", "parent", "pins", "state")
+class Node(Segment):
+    """Children, contexts and running requests hold on only at its end."""
 
-    def __init__(self, name: int, parent: Block | None, state: int) -> None:
-        self.name = name
+    __slots__ = ("holders", "parent", "pins")
+
+    def __init__(
+        self, parent: Node | None, names: Sequence[int], states: Sequence[int], end: int
+    ) -> None:
         self.parent = parent
-        self.depth: int = parent.depth + 1 if parent else 0
-        self.state = state
-        """What the model computed from the text up to here."""
+        self.names = names
+        self.states = states
+        self.start = parent.end if parent else 0
+        self.end = end
         self.holders = 0
         """Children, and contexts and running requests that end here."""
         self.pins = 0
@@ -38,14 +44,17 @@ class BlockCache:
 
     def __init__(self, capacity: int) -> None:
         self.capacity = capacity
-        self.root = Block(0, None, 0)
+        self.root = Node(None, (), (), 0)
         self.root.holders = self.root.pins = 1
-        self.blocks: dict[int, Block] = {}
+        self.size = 0
+        """The blocks in the tree."""
         self.pinned = 0
         self.reserved = 0
         """Promised to running requests, and not yet in the tree."""
-        self._contexts: dict[_Key, tuple[Block, float, int]] = {}
-        """Each one's last block, rank and time of use."""
+        self._nodes: dict[int, Node] = {}
+        """By the name of each one's first block."""
+        self._contexts: dict[_Key, tuple[Node, float, int]] = {}
+        """Each one's last node, rank and time of use."""
         self._order: list[tuple[float, int, _Key]] = []
         self._ranks: OrderedDict[str, float] = OrderedDict()
         self._uses = 0
@@ -54,60 +63,69 @@ class BlockCache:
     def in_use(self) -> int:
         return self.pinned + self.reserved
 
-    def longest_prefix(self, names: Sequence[int], count: int) -> Block:
-        """The last cached block among the first `count` names, or the root."""
-        low, high = 0, count
-        while low < high:
-            middle = (low + high + 1) // 2
-            if names[middle - 1] in self.blocks:
-                low = middle
-            else:
-                high = middle - 1
-        return self.blocks[names[low - 1]] if low else self.root
+    def longest_prefix(self, names: Sequence[int], count: int, known: Node | None = None) -> Node:
+        """The node that ends with the last cached block among the first `count`, or the root."""
+        nodes, last = self._nodes, known or self.root
+        end = last.end
+        while end < count and (node := nodes.get(names[end])):
+            end = node.end
+            if end > count or node.names[end - 1] != names[end - 1]:
+                node = self._split(node, end := node.overlap(names, count))
+            last = node
+        return last
 
-    def acquire(self, tip: Block, more: int, context: str | None, spare: int = 0) -> bool:
+    def acquire(self, tip: Node, more: int, context: str | None, spare: int = 0) -> bool:
         """Pin a cached prefix and reserve `more` blocks after it, if that leaves `spare` ones."""
         self._pin(tip)
-        if self.in_use + more + spare > self.capacity:
+        if self.pinned + self.reserved + more + spare > self.capacity:
             self._unpin(tip)
             return False
         tip.holders += 1
         if context is not None:
             self._supersede(context, tip)
-        return self.reserve(more)
+        elif tip.end and (held := self._contexts.pop(tip.names[tip.end - 1], None)):
+            self._let_go(held[0])  # The request will leave a later context with all its blocks.
+        return not more or self.reserve(more)
 
     def reserve(self, more: int) -> bool:
         """Evict idle blocks to make room, unless running requests leave too little."""
-        if self.in_use + more > self.capacity:
+        room = self.capacity - self.reserved - more
+        if self.pinned > room:
             return False
         self.reserved += more
-        while len(self.blocks) + self.reserved > self.capacity:
-            self._trim_worst(len(self.blocks) + self.reserved - self.capacity)
+        while self.size > room:
+            self._trim_worst(self.size - room)
         return True
 
-    def extend(self, tip: Block, computed: Iterable[tuple[int, int]]) -> Block:
-        """Turn reserved blocks into cached ones, from (name, state) pairs. Returns the new tip."""
-        last = tip
-        for name, state in computed:
-            block = self.blocks.get(name)
-            if block is None:
-                block = self.blocks[name] = Block(name, last, state)
-                last.holders += 1
-            self.reserved -= 1
-            last = block
+    def extend(self, tip: Node, names: Sequence[int], states: Sequence[int], end: int) -> Node:
+        """Turn a request's reserved blocks into cached ones, up to `end`. Returns its new tip."""
+        more = end - tip.end
+        self.reserved -= more
+        if tip.holders == 1:
+            tip.names, tip.states, tip.end = names, states, end
+            self.size += more
+            self.pinned += more
+            return tip
+        last = self.longest_prefix(names, end, tip)
+        if last.end < end:
+            last.holders += 1
+            self.size += end - last.end
+            last = Node(last, names, states, end)
+            self._nodes[names[last.start]] = last
         self._pin(last)
         last.holders += 1
-        self._unpin(tip)
-        self._let_go(tip)
+        tip.pins -= 1
+        tip.holders -= 1
         return last
 
-    def finish(self, tip: Block, reserved: int, context: str | None, keep: Block) -> None:
+    def finish(self, tip: Node, reserved: int, context: str | None, keep: Node) -> None:
         """End a request. The blocks up to `keep` stay, idle, as its context."""
         self.reserved -= reserved
         self._unpin(tip)
-        if keep is not self.root:
-            rank = UNRANKED if context is None else self._ranks.get(context, UNRANKED)
-            self._keep(keep.name if context is None else context, keep, rank)
+        if keep.end and context is None:
+            self._keep(keep.names[keep.end - 1], keep, UNRANKED)
+        elif keep.end and context is not None:
+            self._keep(context, keep, self._ranks.get(context, UNRANKED))
         self._let_go(tip)
         if len(self._contexts) > 2 * self.capacity:
             self._trim_worst(self.capacity)
@@ -126,29 +144,41 @@ class BlockCache:
             self._trim_worst(self.capacity)
 
     def check_invariants(self) -> None:
-        assert len(self.blocks) + self.reserved <= self.capacity
-        assert self.pinned == sum(block.pins > 0 for block in self.blocks.values())
-        for block in self.blocks.values():
-            assert block.parent and block.holders > 0
-            assert block.parent is self.root or self.blocks[block.parent.name] is block.parent
+        nodes = self._nodes.values()
+        assert self.size + self.reserved <= self.capacity
+        assert self.size == sum(node.end - node.start for node in nodes)
+        assert self.pinned == sum(node.end - node.start for node in nodes if node.pins)
+        for node in nodes:
+            parent = node.parent
+            assert parent and node.holders > 0 and parent.end == node.start < node.end
+            assert parent is self.root or self._nodes[parent.names[parent.start]] is parent
 
-    def _supersede(self, context: str, tip: Block) -> None:
+    def _split(self, node: Node, end: int) -> Node:
+        """Returns a new node for its blocks up to `end`. Its holders keep the rest."""
+        head = Node(node.parent, node.names, node.states, end)
+        head.holders, head.pins = 1, min(1, node.pins)
+        node.parent, node.start = head, end
+        self._nodes[node.names[head.start]], self._nodes[node.names[end]] = head, node
+        return head
+
+    def _supersede(self, context: str, tip: Node) -> None:
         """A context's new request makes what it held before worthless, but for their overlap."""
         if self._ranks.get(context) == RELEASED:
             del self._ranks[context]
         if held := self._contexts.pop(context, None):
-            if held[0] is not tip and held[0].name not in self._contexts:
-                self._keep(held[0].name, held[0], RELEASED)
-            self._let_go(held[0])
+            old = held[0]
+            if old is not tip and (name := old.names[old.end - 1]) not in self._contexts:
+                self._keep(name, old, RELEASED)
+            self._let_go(old)
 
-    def _keep(self, key: _Key, tip: Block, rank: float) -> None:
+    def _keep(self, key: _Key, tip: Node, rank: float) -> None:
         tip.holders += 1
         if held := self._contexts.get(key):
             self._let_go(held[0])
         self._uses += 1
         self._file(key, tip, rank, self._uses)
 
-    def _file(self, key: _Key, tip: Block, rank: float, used: int) -> None:
+    def _file(self, key: _Key, tip: Node, rank: float, used: int) -> None:
         self._contexts[key] = (tip, rank, used)
         heapq.heappush(self._order, (rank, used, key))
         if len(self._order) > 4 * len(self._contexts) + 64:
@@ -161,8 +191,15 @@ class BlockCache:
         if held and held[1] == rank and held[2] == used:
             tip = held[0]
             while wanted and tip.holders == 1 and tip.parent:
-                del self.blocks[tip.name]
-                tip, wanted = tip.parent, wanted - 1
+                freed = tip.end - tip.start
+                if freed > wanted:
+                    freed = wanted
+                    tip.end -= freed
+                else:
+                    del self._nodes[tip.names[tip.start]]
+                    tip = tip.parent
+                self.size -= freed
+                wanted -= freed
             if tip.holders == 1:
                 self._contexts[key] = (tip, rank, used)
                 return
@@ -170,23 +207,24 @@ class BlockCache:
             del self._contexts[key]
         heapq.heappop(self._order)
 
-    def _let_go(self, block: Block) -> None:
-        block.holders -= 1
-        while not block.holders and block.parent:
-            del self.blocks[block.name]
-            block = block.parent
-            block.holders -= 1
+    def _let_go(self, node: Node) -> None:
+        node.holders -= 1
+        while not node.holders and node.parent:
+            del self._nodes[node.names[node.start]]
+            self.size -= node.end - node.start
+            node = node.parent
+            node.holders -= 1
 
-    def _pin(self, block: Block) -> None:
-        block.pins += 1
-        while block.pins == 1 and block.parent:
-            self.pinned += 1
-            block = block.parent
-            block.pins += 1
+    def _pin(self, node: Node) -> None:
+        node.pins += 1
+        while node.pins == 1 and node.parent:
+            self.pinned += node.end - node.start
+            node = node.parent
+            node.pins += 1
 
-    def _unpin(self, block: Block) -> None:
-        block.pins -= 1
-        while not block.pins and block.parent:
-            self.pinned -= 1
-            block = block.parent
-            block.pins -= 1
+    def _unpin(self, node: Node) -> None:
+        node.pins -= 1
+        while not node.pins and node.parent:
+            self.pinned -= node.end - node.start
+            node = node.parent
+            node.pins -= 1

@@ -12,7 +12,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from enum import Enum
 
-from stoker.standins.blocks import RELEASED, Block, BlockCache
+from stoker.standins.blocks import RELEASED, BlockCache, Node
 from stoker.standins.spec import ModelSpec
 from stoker.standins.tiers import HostTier, Tier
 
@@ -27,36 +27,32 @@ class Phase(Enum):
     ABORTED = "aborted"
 
 
+# A member is slow to fetch from its class.
+WAITING, PREFILLING, DECODING, FINISHED, ABORTED = Phase
+
+
 class Request:
     """`names` are the chained hashes of the whole blocks of the prompt and then the reply."""
 
+    __slots__ = (
+        "arrived_s", "busy_s", "cached_tokens", "computed", "context", "decoding_s", "ended_s",
+        "hit_blocks", "length", "loaded_tokens", "loading_tokens", "names", "offset", "order",
+        "phase", "preemptions", "prefilled_tokens", "priority", "prompt_tokens", "reached",
+        "reply_tokens", "reserved", "service_s", "started_s", "states", "tip", "total_tokens",
+    )  # fmt: skip
+
     order: tuple[float, int]
     """Its place in the queue: by priority, and then by arrival."""
-    hit: Block
-    """The last block that it first found in the server's own cache."""
-    tip: Block
-    """The last whole block that it holds."""
-    reserved = 0
-    """The blocks that it holds after `tip`."""
+    hit_blocks: int
+    """How many it first found in the server's own cache."""
+    tip: Node
+    """It ends with the last whole block that the request holds."""
     states: Sequence[int]
-    """Those of the last so many blocks of `names`."""
-
-    arrived_s = started_s = decoding_s = ended_s = service_s = busy_s = 0.0
-    cached_tokens = prefilled_tokens = loaded_tokens = preemptions = 0
-
-    # Only a batched server uses the rest. They count tokens.
-    length = 0
-    """The prompt, and the part of the reply that it had when it was last pre-empted."""
-    computed = 0
-    """Those in its blocks. While it decodes, they are `offset` plus the server's count of steps."""
-    offset = 0
-    reached = 0
-    """The most that it had computed before a pre-emption."""
-    loading_tokens = 0
+    """One for each of `names`, once it has started."""
 
     def __init__(
         self,
-        names: list[int],
+        names: Sequence[int],
         prompt_tokens: int,
         reply_tokens: int,
         priority: float = 0,
@@ -68,51 +64,32 @@ class Request:
         self.total_tokens = prompt_tokens + reply_tokens
         self.priority = priority
         self.context = context
-        self.phase = Phase.WAITING
+        self.phase = WAITING
+        self.reserved = 0
+        """The blocks that it holds after `tip`."""
+        self.arrived_s = self.started_s = self.decoding_s = self.ended_s = 0.0
+        self.service_s = self.busy_s = 0.0
+        self.cached_tokens = self.prefilled_tokens = self.loaded_tokens = self.preemptions = 0
+
+        # Only a batched server uses the rest. They count tokens.
+        self.length = prompt_tokens or 1
+        """The prompt, and the part of the reply that it had when it was last pre-empted."""
+        self.computed = 0
+        """Those in its blocks. While it decodes, they are `offset` plus the count of steps."""
+        self.offset = 0
+        self.reached = 0
+        """The most that it had computed before a pre-emption."""
+        self.loading_tokens = 0
 
     def prompt_blocks(self, block_tokens: int) -> int:
+        """Before it starts."""
         return self.prompt_tokens // block_tokens
 
-    def compute(self, depth: int, state: int) -> Sequence[int]:
-        """Called at the start, with the number of blocks that were found and the last one's state.
-        Returns the state of each later block in `names`. A request with real text works out its
-        reply here, and only now names the reply's blocks."""
-        return [0] * (len(self.names) - depth)
-
-    def remember_states(self) -> None:
-        """Its text is gone, so one that may compute its first blocks again keeps their states."""
-        block, earlier = self.hit, list[int]()
-        while block.parent and len(earlier) + len(self.states) < len(self.names):
-            earlier.append(block.state)
-            block = block.parent
-        self.states = [*reversed(earlier), *self.states]
-
-
-class Queue:
-    """Waiting requests in their `order`. One that was removed may not be pushed again."""
-
-    def __init__(self) -> None:
-        self._heap: list[tuple[tuple[float, int], Request]] = []
-        self._members: set[Request] = set()
-
-    def __len__(self) -> int:
-        return len(self._members)
-
-    def __contains__(self, request: Request) -> bool:
-        return request in self._members
-
-    @property
-    def first(self) -> Request:
-        return self._heap[0][1]
-
-    def push(self, request: Request) -> None:
-        self._members.add(request)
-        heapq.heappush(self._heap, (request.order, request))
-
-    def remove(self, request: Request) -> None:
-        self._members.remove(request)
-        while self._heap and self.first not in self._members:
-            heapq.heappop(self._heap)
+    def compute(self, cached: Sequence[int], blocks: int) -> Sequence[int]:
+        """Called at the start, with the states of its first `blocks`, as they were found. Returns
+        `states`. A request with real text works out its reply here, and only now names the reply's
+        blocks."""
+        return bytes(len(self.names))
 
 
 class Server(ABC):
@@ -129,12 +106,10 @@ class Server(ABC):
         self.tier = shared or (self._own_tier if spec.host_blocks else None)
         self.changes: list[tuple[Phase, Request]] = []
         self.preemptions = 0
-        self._queue = Queue()
+        self.wake_s: float | None = None
+        self._queue: list[tuple[tuple[float, int], Request]] = []
+        """A heap of the waiting requests."""
         self._arrivals = 0
-
-    @property
-    @abstractmethod
-    def wake_s(self) -> float | None: ...
 
     @property
     @abstractmethod
@@ -156,26 +131,29 @@ class Server(ABC):
 
     def fits(self, request: Request) -> bool:
         """Whether it could ever run. One that does not must not be submitted."""
-        return self.spec.blocks_in(request.total_tokens) <= self.cache.capacity
+        return request.total_tokens <= self.cache.capacity * self.spec.block_tokens
 
     def submit(self, request: Request, now: float) -> None:
         assert self.fits(request)
-        self.advance(now)
+        if self.wake_s is not None and self.wake_s <= now:
+            self.advance(now)
         self._arrivals += 1
         request.arrived_s, request.order = now, (request.priority, self._arrivals)
-        self._queue.push(request)
+        heapq.heappush(self._queue, (request.order, request))
         self._schedule(now)
 
     def abort(self, request: Request, now: float) -> None:
         self.advance(now)
-        if request in self._queue:
-            self._queue.remove(request)
-        elif request.phase in (Phase.PREFILLING, Phase.DECODING):
+        if (request.order, request) in self._queue:
+            self._queue.remove((request.order, request))
+            heapq.heapify(self._queue)
+        elif request.phase in (PREFILLING, DECODING):
             self._stop(request, now)
-        if request.phase is Phase.WAITING:
-            request.phase = Phase.ABORTED
-        elif request.phase in (Phase.PREFILLING, Phase.DECODING):
-            self._end(request, Phase.ABORTED, now)
+        if request.phase is WAITING:
+            request.phase = ABORTED
+        elif request.phase in (PREFILLING, DECODING):
+            request.ended_s = now
+            self._enter(request, ABORTED)
         self._schedule(now)
 
     def rank(self, context: str, rank: float) -> None:
@@ -189,44 +167,40 @@ class Server(ABC):
 
     def drop_cache(self) -> None:
         self.cache.drop_idle()
-        self._own_tier.blocks.clear()
+        self._own_tier.clear()
 
     @abstractmethod
     def _schedule(self, now: float) -> None:
-        """Start what can start."""
+        """Start what can start, and set `wake_s`."""
 
     @abstractmethod
     def _stop(self, request: Request, now: float) -> None:
         """Take its slot and its blocks."""
 
-    def _admit(self, request: Request, hit: Block, reusable: int, now: float) -> int:
-        """Take it from the queue, with the blocks up to `hit`. Returns how many more of its first
-        `reusable` blocks the tier has."""
-        self._queue.remove(request)
-        request.tip = hit
-        found = self.tier.read(request.names[:reusable], hit.depth) if self.tier else []
-        if request.phase is Phase.WAITING:
-            depth = hit.depth + len(found)
-            request.hit, request.started_s = hit, now
-            request.cached_tokens = depth * self.spec.block_tokens
-            request.states = [*found, *request.compute(depth, found[-1] if found else hit.state)]
-            self._enter(request, Phase.PREFILLING)
-        return len(found)
+    def _admit(self, request: Request, hit: Node, reusable: int, now: float) -> int:
+        """Take it from the head of the queue, with the blocks up to `hit`. Returns how many more of
+        its first `reusable` blocks the tier has."""
+        heapq.heappop(self._queue)
+        request.tip, states, blocks = hit, hit.states, hit.end
+        if self.tier and (found := self.tier.read(request.names, blocks, reusable)):
+            states, blocks = found, len(found)
+        if request.phase is WAITING:
+            request.hit_blocks, request.started_s = hit.end, now
+            request.cached_tokens = blocks * self.spec.block_tokens
+            request.states = request.compute(states, blocks)
+            self._enter(request, PREFILLING)
+        return blocks - hit.end
 
-    def _extend(self, request: Request, depth: int) -> None:
-        """Its first `depth` blocks are computed."""
-        have, skipped = request.tip.depth, len(request.names) - len(request.states)
-        if depth > have:
-            names = request.names[have:depth]
-            states = request.states[have - skipped : depth - skipped]
-            request.tip = self.cache.extend(request.tip, zip(names, states, strict=True))
-            request.reserved -= depth - have
+    def _cache(self, request: Request, tokens: int) -> None:
+        """Its first `tokens` are computed."""
+        names, start, end = request.names, request.tip.end, tokens // self.spec.block_tokens
+        if end > len(names):
+            end = len(names)
+        if end > start:
+            request.tip = self.cache.extend(request.tip, names, request.states, end)
+            request.reserved -= end - start
             if self.tier:
-                self.tier.write(names, states)
-
-    def _end(self, request: Request, phase: Phase, now: float) -> None:
-        request.ended_s = now
-        self._enter(request, phase)
+                self.tier.write(names, request.states, start, end)
 
     def _enter(self, request: Request, phase: Phase) -> None:
         request.phase = phase

@@ -1,7 +1,8 @@
 """A request with real text: it names its blocks, and computes its reply through the cache."""
 
-from collections.abc import Callable, Sequence
-from typing import Any, NamedTuple
+from array import array
+from collections.abc import MutableSequence, Sequence
+from typing import Any
 
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
@@ -9,7 +10,7 @@ from xxhash import xxh3_64_intdigest
 from stoker.standins.core import Request
 from stoker.standins.samples import sample_json
 from stoker.standins.spec import ModelSpec
-from stoker.standins.text import absorb, find_instruction, reply_from
+from stoker.standins.text import absorb, find_instruction, text
 
 REPLY_TOKENS_DEFAULT = 24
 
@@ -35,78 +36,103 @@ class Options(Struct, gc=False, kw_only=True):
     response_format: dict[str, Any] | None = None
 
 
-class Prompt(NamedTuple):
-    """Text whose whole blocks are named. `read(offset)` gives its bytes from there to the end."""
-
-    names: list[int]
-    size: int
-    salt: int
-    last_message: bytes
-    read: Callable[[int], bytes | memoryview]
-
-
-def name_blocks(names: list[int], rest: bytes | memoryview, salt: int, block_bytes: int) -> None:
+def name_blocks(names: MutableSequence[int], rest: bytes, salt: int, block_bytes: int) -> None:
     """Extend `names` over `rest`, the text that follows the blocks already named."""
-    name, view = names[-1] if names else salt, memoryview(rest)
-    for end in range(block_bytes, len(view) + 1, block_bytes):
-        name = xxh3_64_intdigest(view[end - block_bytes : end], name)
+    name = names[-1] if names else salt
+    for end in range(block_bytes, len(rest) + 1, block_bytes):
+        name = xxh3_64_intdigest(rest[end - block_bytes : end], name)
         names.append(name)
 
 
-def salt_of(cache_salt: str | None) -> int:
-    return xxh3_64_intdigest(cache_salt.encode()) if cache_salt else 0
+class Prompt:
+    """A chat's text. Its reply joins it, so the chat's next request need add only what is new."""
 
+    __slots__ = ("_block_bytes", "_rest", "_salt", "names", "size", "states")
 
-def read_prompt(messages: Sequence[Message], cache_salt: str | None, spec: ModelSpec) -> Prompt:
-    contents = [message.encoded() for message in messages]
-    whole, salt = memoryview(b"".join(contents)), salt_of(cache_salt)
-    names: list[int] = []
-    name_blocks(names, whole, salt, spec.block_bytes)
-    return Prompt(names, len(whole), salt, contents[-1], lambda offset: whole[offset:])
+    def __init__(self, cache_salt: str | None, block_bytes: int) -> None:
+        self.names = array("Q")
+        """Of its whole blocks."""
+        self.states = array("Q")
+        """Of the blocks that a request has computed or found."""
+        self.size = 0
+        self._rest = b""
+        """The text after those blocks."""
+        self._salt = xxh3_64_intdigest(cache_salt.encode()) if cache_salt else 0
+        self._block_bytes = block_bytes
+
+    def add(self, content: bytes) -> None:
+        self.size += len(content)
+        self._rest += content
+        names, size = self.names, self._block_bytes
+        if self.size // size > len(names):
+            name_blocks(
+                names, self._rest[(len(names) - len(self.states)) * size :], self._salt, size
+            )
+
+    def resume(self, cached: Sequence[int], blocks: int) -> None:
+        """Take the states of the first `blocks` from a cache, and go on from the last of them.
+
+        The cached text is not read, so a wrong block makes a wrong reply. Text that an earlier
+        request has read is not read again: it changes a state by as much as it did then.
+        """
+        states = self.states
+        if blocks > len(states):
+            self._rest = self._rest[(blocks - len(states)) * self._block_bytes :]
+            self.states = array("Q", cached[:blocks])
+        elif blocks and (error := cached[blocks - 1] ^ states[blocks - 1]):
+            self.states = array(
+                "Q", [*cached[:blocks], *(each ^ error for each in states[blocks:])]
+            )
+
+    def absorb_blocks(self) -> None:
+        rest, states, size = self._rest, self.states, self._block_bytes
+        if len(rest) >= size:
+            state = states[-1] if states else 0
+            for end in range(size, len(rest) + 1, size):
+                state = absorb(rest[end - size : end], state)
+                states.append(state)
+            self._rest = rest[end:]
+
+    def final_state(self) -> int:
+        self.absorb_blocks()
+        return absorb(self._rest, self.states[-1] if self.states else 0)
 
 
 class Generation(Request):
+    __slots__ = ("_bytes_per_token", "_prompt", "_sample", "finish_reason", "reply", "tag")
+
     def __init__(
-        self, prompt: Prompt, options: Options, spec: ModelSpec, priority: int, context: str | None
+        self,
+        prompt: Prompt,
+        last_message: bytes,
+        options: Options,
+        spec: ModelSpec,
+        priority: int,
+        context: str | None,
     ) -> None:
-        wanted, self.tag = find_instruction(prompt.last_message) or (REPLY_TOKENS_DEFAULT, "")
-        self._sample = sample_json(options.response_format)
+        wanted, self.tag = find_instruction(last_message) or (REPLY_TOKENS_DEFAULT, "")
+        self._sample = sample_json(options.response_format) if options.response_format else None
         if self._sample is not None:
             wanted = spec.tokens_in(len(self._sample))
         most = options.max_completion_tokens or options.max_tokens
         self.finish_reason = "stop"
         if most is not None and 0 < most < wanted:
             wanted, self.tag, self.finish_reason = most, "", "length"
-        super().__init__(prompt.names, spec.tokens_in(prompt.size), wanted, priority, context)
+        Request.__init__(self, prompt.names, spec.tokens_in(prompt.size), wanted, priority, context)
         self.reply = ""
         self._prompt = prompt
-        self._spec = spec
+        self._bytes_per_token = spec.bytes_per_token
 
     def prompt_blocks(self, block_tokens: int) -> int:
-        return self._prompt.size // self._spec.block_bytes
+        return len(self.names)
 
-    def compute(self, depth: int, state: int) -> Sequence[int]:
-        """The cached text is never read, so a wrong block makes a wrong reply."""
-        spec, size = self._spec, self._spec.block_bytes
-        states: list[int] = []
-        state, tail = _absorb_blocks(state, self._prompt.read(depth * size), size, states)
+    def compute(self, cached: Sequence[int], blocks: int) -> Sequence[int]:
+        prompt = self._prompt
+        prompt.resume(cached, blocks)
         if self._sample is None:
-            self.reply = reply_from(absorb(state, tail), self.reply_tokens, spec.bytes_per_token)
+            self.reply = text(prompt.final_state(), self.reply_tokens, self._bytes_per_token)
         else:
-            self.reply = self._sample[: self.reply_tokens * spec.bytes_per_token]
-        rest = tail + self.reply.encode()
-        name_blocks(self.names, rest, self._prompt.salt, size)
-        _absorb_blocks(state, rest, size, states)
-        del self._prompt  # Its text would be most of a server's memory.
-        return states
-
-
-def _absorb_blocks(
-    state: int, content: bytes | memoryview, size: int, states: list[int]
-) -> tuple[int, bytes]:
-    """Append the state after each whole block. Returns the last, and the text left over."""
-    whole = len(content) - len(content) % size
-    for start in range(0, whole, size):
-        state = absorb(state, content[start : start + size])
-        states.append(state)
-    return state, bytes(content[whole:])
+            self.reply = self._sample[: self.reply_tokens * self._bytes_per_token]
+        prompt.add(self.reply.encode())
+        prompt.absorb_blocks()
+        return prompt.states

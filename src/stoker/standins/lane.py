@@ -6,7 +6,7 @@ holds nothing.
 
 import heapq
 
-from stoker.standins.core import Phase, Request, Server
+from stoker.standins.core import DECODING, FINISHED, PREFILLING, Request, Server
 from stoker.standins.spec import ModelSpec
 from stoker.standins.tiers import Tier
 
@@ -21,15 +21,11 @@ class LaneServer(Server):
         self._ended_tokens = 0
 
     @property
-    def wake_s(self) -> float | None:
-        return self._due[0][0] if self._due else None
-
-    @property
     def running(self) -> int:
         return self._running
 
     def generated_tokens(self, now: float) -> int:
-        decoding = (request for _, _, request in self._due if request.phase is Phase.DECODING)
+        decoding = (request for _, _, request in self._due if request.phase is DECODING)
         return self._ended_tokens + sum(_decoded_tokens(request, now) for request in decoding)
 
     def decoded_s(self, request: Request, share: float, now: float) -> float:
@@ -38,28 +34,31 @@ class LaneServer(Server):
     def advance(self, now: float) -> None:
         while self._due and self._due[0][0] <= now:
             at, _, request = heapq.heappop(self._due)
-            if request.phase is Phase.PREFILLING:
+            if request.phase is PREFILLING:
                 self._decode(request, at)
-            elif request.phase is Phase.DECODING:
-                self._extend(request, len(request.names))
+            elif request.phase is DECODING:
+                self._cache(request, request.total_tokens)
                 self._stop(request, at)
-                self._end(request, Phase.FINISHED, at)
+                self._enter(request, FINISHED)
             self._schedule(at)
 
     def _schedule(self, now: float) -> None:
-        if not self._queue or self._lane or self._running >= self.spec.slots:
-            return
-        spec, request = self.spec, self._queue.first
+        if self._queue and not self._lane and self._running < self.spec.slots:
+            self._start(self._queue[0][1], now)
+        self.wake_s = self._due[0][0] if self._due else None
+
+    def _start(self, request: Request, now: float) -> None:
+        spec = self.spec
         prompt_blocks = request.prompt_blocks(spec.block_tokens)
         hit = self.cache.longest_prefix(request.names, prompt_blocks)
-        more = spec.blocks_in(request.total_tokens) - hit.depth
+        more = spec.blocks_in(request.total_tokens) - hit.end
         if not self.cache.acquire(hit, more, self._context(request)):
             return
         self._running += 1
         self._lane = request
         request.reserved = more
         self._admit(request, hit, prompt_blocks, now)
-        self._extend(request, prompt_blocks)
+        self._cache(request, prompt_blocks * spec.block_tokens)
         request.prefilled_tokens = request.prompt_tokens - request.cached_tokens
         request.busy_s = request.prefilled_tokens / spec.prefill_tokens_per_s * spec.time_factor
         self._wake_at(now + request.busy_s, request)
@@ -71,12 +70,12 @@ class LaneServer(Server):
         request.decoding_s = now
         request.ended_s = now + request.reply_tokens * token_ms / 1000 * spec.time_factor
         self._wake_at(request.ended_s, request)
-        self._enter(request, Phase.DECODING)
+        self._enter(request, DECODING)
 
     def _stop(self, request: Request, now: float) -> None:
         request.service_s, keep = now - request.started_s, request.tip
         if request is self._lane:
-            self._lane, keep = None, request.hit
+            self._lane, keep = None, self.cache.longest_prefix(request.names, request.hit_blocks)
             share = request.service_s / request.busy_s
             request.prefilled_tokens = int(request.prefilled_tokens * share)
             request.busy_s = request.service_s

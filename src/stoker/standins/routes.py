@@ -12,7 +12,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from stoker.standins.core import Phase
-from stoker.standins.generation import Generation, Message, Options, read_prompt
+from stoker.standins.generation import Generation, Message, Options, Prompt
 from stoker.standins.http import TEXT, Connection
 from stoker.standins.runner import Runner
 
@@ -101,8 +101,10 @@ class Routes:
     def _chat(self, client: Connection, body: bytes) -> None:
         runner, chat = self._runner, _decode_chat(body)
         self._apply(chat.ranks or {})
-        prompt = read_prompt(chat.messages, chat.cache_salt, runner.spec)
-        generation = Generation(prompt, chat, runner.spec, chat.priority or 0, chat.context)
+        spec, contents = runner.spec, [message.encoded() for message in chat.messages]
+        prompt = Prompt(chat.cache_salt, spec.block_bytes)
+        prompt.add(b"".join(contents))
+        generation = Generation(prompt, contents[-1], chat, spec, chat.priority or 0, chat.context)
         if refusal := runner.refusal(generation):
             return _refuse(client, refusal)
         self._requests += 1

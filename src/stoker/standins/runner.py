@@ -1,12 +1,11 @@
 """Drives a model server's core from an event loop's timers, real or virtual."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Callable, Iterator
-from contextlib import contextmanager
-from typing import Literal
+from collections.abc import AsyncGenerator, Callable
+from math import inf
 
 from stoker.standins.batched import BatchedServer
-from stoker.standins.core import Phase, Server
+from stoker.standins.core import DECODING, FINISHED, PREFILLING, Phase, Server
 from stoker.standins.generation import Generation
 from stoker.standins.lane import LaneServer
 from stoker.standins.spec import ModelSpec, Record
@@ -15,11 +14,6 @@ from stoker.standins.tiers import Tier
 STREAM_PIECES_MAX = 20
 _TIMER_GRAIN_S = 0.001
 _ROUNDING_S = 1e-9
-_EVENTS: dict[Phase, Literal["started", "finished", "aborted"]] = {
-    Phase.PREFILLING: "started",
-    Phase.FINISHED: "finished",
-    Phase.ABORTED: "aborted",
-}
 
 
 class Runner:
@@ -44,8 +38,9 @@ class Runner:
         self._wall = wall
         self._record = record
         self._waiters: dict[Generation, tuple[Phase, Callable[[], None]]] = {}
-        self._timer: asyncio.TimerHandle | None = None
-        self._timer_s = 0.0
+        self._call_later = asyncio.get_running_loop().call_later
+        self._timer: asyncio.TimerHandle
+        self._timer_s = inf
         self._round_up_s = 0.0 if wall else _TIMER_GRAIN_S / 2
         """A real timer that rounds down rings twice."""
 
@@ -63,8 +58,8 @@ class Runner:
         )
 
     def submit(self, generation: Generation) -> None:
-        self.core.submit(generation, self._clock())
-        self._settle()
+        self.core.submit(generation, now := self._clock())
+        self._settle(now)
 
     def watch(self, generation: Generation, phase: Phase, reached: Callable[[], None]) -> None:
         """`reached` is called once, and may not call the runner."""
@@ -73,18 +68,15 @@ class Runner:
     def leave(self, generation: Generation) -> None:
         """Aborts it, unless it has finished."""
         self._waiters.pop(generation, None)
-        if generation.phase is not Phase.FINISHED:
-            self.core.abort(generation, self._clock())
-            self._settle()
-
-    async def complete(self, generation: Generation) -> None:
-        with self._serving(generation):
-            await self._until(generation, Phase.FINISHED)
+        if generation.phase is not FINISHED:
+            self.core.abort(generation, now := self._clock())
+            self._settle(now)
 
     async def stream(self, generation: Generation) -> AsyncGenerator[str, None]:
         """The reply in pieces, as it is decoded. Closing the iterator aborts the request."""
-        with self._serving(generation):
-            await self._until(generation, Phase.DECODING)
+        self.submit(generation)
+        try:
+            await self._until(generation, DECODING)
             reply = generation.reply
             pieces, sent = min(generation.reply_tokens, STREAM_PIECES_MAX), 0
             for piece in range(1, pieces):
@@ -92,19 +84,13 @@ class Runner:
                 end = len(reply) * piece // pieces
                 yield reply[sent:end]
                 sent = end
-            await self._until(generation, Phase.FINISHED)
+            await self._until(generation, FINISHED)
             yield reply[sent:]
-
-    @contextmanager
-    def _serving(self, generation: Generation) -> Iterator[None]:
-        self.submit(generation)
-        try:
-            yield
         finally:
             self.leave(generation)
 
     async def _until(self, generation: Generation, phase: Phase) -> None:
-        if generation.phase is not phase and generation.phase is not Phase.FINISHED:
+        if generation.phase is not phase and generation.phase is not FINISHED:
             reached = asyncio.Event()
             self.watch(generation, phase, reached.set)
             await reached.wait()
@@ -119,50 +105,59 @@ class Runner:
             await asyncio.sleep(wait_s)
 
     def _wake(self) -> None:
-        self._timer = None
-        self._settle(least_s=_TIMER_GRAIN_S)
+        self._timer_s = inf
+        # uvloop's timers can fire up to a millisecond early; the least delay stops a spin.
+        self._settle(self._clock(), _TIMER_GRAIN_S)
 
-    def _settle(self, least_s: float = 0.0) -> None:
-        core, now = self.core, self._clock()
+    def _settle(self, now: float, least_s: float = 0.0) -> None:
+        core = self.core
         core.advance(now + _ROUNDING_S)
-        for phase, generation in core.changes:
+        if core.changes:
+            self._report(now)
+        wake_s = core.wake_s
+        if wake_s is not None and wake_s < self._timer_s:
+            if self._timer_s < inf:
+                self._timer.cancel()
+            delay_s, self._timer_s = wake_s - now + self._round_up_s, wake_s
+            self._timer = self._call_later(delay_s if delay_s > least_s else least_s, self._wake)
+
+    def _report(self, now: float) -> None:
+        for phase, generation in self.core.changes:
             assert isinstance(generation, Generation)
-            if phase in _EVENTS:
+            if phase is not DECODING:
                 self._note(phase, generation, now)
             waiter = self._waiters.get(generation)
             if waiter and waiter[0] is phase:
                 del self._waiters[generation]
                 waiter[1]()
-        core.changes.clear()
-        wake_s = core.wake_s
-        if wake_s is not None and (self._timer is None or wake_s < self._timer_s):
-            if self._timer:
-                self._timer.cancel()
-            # uvloop's timers can fire up to a millisecond early; `least_s` stops a spin.
-            delay_s, self._timer_s = max(wake_s - now + self._round_up_s, least_s), wake_s
-            self._timer = asyncio.get_running_loop().call_later(delay_s, self._wake)
+        self.core.changes.clear()
 
     def _note(self, phase: Phase, generation: Generation, now: float) -> None:
         due_s = generation.ended_s
-        if phase is Phase.PREFILLING:
+        if phase is PREFILLING:
             due_s = generation.started_s
             self.prompt_tokens += generation.prompt_tokens
             self.cached_tokens += generation.cached_tokens
         if self._record:
             offset = self._wall() - self._clock() if self._wall else 0.0
+            paused_s = due_s - generation.started_s - generation.service_s
             self._record(
                 Record(
-                    _EVENTS[phase],
+                    "started"
+                    if phase is PREFILLING
+                    else "finished"
+                    if phase is FINISHED
+                    else "aborted",
                     generation.tag,
                     self.name,
                     generation.arrived_s + offset,
                     generation.started_s + offset,
                     due_s + offset,
-                    max(now - due_s, 0.0),
+                    now - due_s if now > due_s else 0.0,
                     generation.prompt_tokens,
                     generation.cached_tokens,
                     generation.reply_tokens,
-                    max(due_s - generation.started_s - generation.service_s, 0.0),
+                    paused_s if paused_s > 0 else 0.0,
                     generation.busy_s,
                     generation.prefilled_tokens,
                     generation.loaded_tokens,

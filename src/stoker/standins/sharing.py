@@ -6,6 +6,7 @@ into every network namespace. A stand-in that is killed or paused in mid-call ha
 
 import socketserver
 import threading
+from array import array
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from multiprocessing.connection import Client, Connection
@@ -16,8 +17,8 @@ import msgspec
 
 from stoker.standins.tiers import HostTier
 
-_Call = tuple[list[int], int | list[int] | None]
-"""The arguments of `read`, `write` or `touch`, which the second one tells apart."""
+_Call = tuple[list[int], list[int] | None, int | None]
+"""Names, states and a start. `read` sends no states, and `touch` only the names."""
 
 _encode = msgspec.msgpack.encode
 _decode_call = msgspec.msgpack.Decoder(_Call).decode
@@ -30,15 +31,15 @@ class RemoteTier:
     def __init__(self, address: str) -> None:
         self._connection = Client(address)
 
-    def read(self, names: Sequence[int], start: int) -> list[int]:
-        self._connection.send_bytes(_encode((names, start)))
+    def read(self, names: Sequence[int], start: int, stop: int) -> Sequence[int]:
+        self._connection.send_bytes(_encode((list(names[:stop]), None, start)))
         return _decode_states(self._connection.recv_bytes())
 
-    def write(self, names: Sequence[int], states: Sequence[int]) -> None:
-        self._connection.send_bytes(_encode((names, states)))
+    def write(self, names: Sequence[int], states: Sequence[int], start: int, stop: int) -> None:
+        self._connection.send_bytes(_encode((list(names[:stop]), list(states[:stop]), start)))
 
-    def touch(self, names: Sequence[int]) -> None:
-        self._connection.send_bytes(_encode((names, None)))
+    def touch(self, names: Sequence[int], stop: int) -> None:
+        self._connection.send_bytes(_encode((list(names[:stop]), None, None)))
 
     def close(self) -> None:
         self._connection.close()
@@ -53,9 +54,9 @@ def sharing(tier: HostTier) -> Iterator[str]:
         def handle(self) -> None:
             with Connection(self.request.detach()) as peer, suppress(EOFError, OSError):
                 while True:
-                    names, other = _decode_call(peer.recv_bytes())
+                    call = _decode_call(peer.recv_bytes())
                     with lock:
-                        states = _apply(tier, names, other)
+                        states = _apply(tier, call)
                     if states is not None:
                         peer.send_bytes(_encode(states))
 
@@ -70,11 +71,12 @@ def sharing(tier: HostTier) -> Iterator[str]:
                 server.shutdown()
 
 
-def _apply(tier: HostTier, names: list[int], other: int | list[int] | None) -> list[int] | None:
-    if isinstance(other, int):
-        return tier.read(names, other)
-    if other is None:
-        tier.touch(names)
+def _apply(tier: HostTier, call: _Call) -> list[int] | None:
+    names, states, start = array("Q", call[0]), call[1], call[2]
+    if start is None:
+        tier.touch(names, len(names))
+    elif states is None:
+        return list(tier.read(names, start, len(names)))
     else:
-        tier.write(names, other)
+        tier.write(names, array("Q", states), start, len(names))
     return None

@@ -61,13 +61,9 @@ def find_instruction(content: bytes) -> Instruction | None:
     return Instruction(int(found[1]), found[2].decode()) if found else None
 
 
-def absorb(state: int, content: bytes | memoryview) -> int:
-    """The model's state after reading more text. Where the text is cut makes no difference."""
-    return crc32(content, state)
-
-
-def reply_from(state: int, tokens: int, bytes_per_token: int = BYTES_PER_TOKEN) -> str:
-    return text(state, tokens, bytes_per_token)
+absorb = crc32
+"""The model's state after reading more text from a state. Where the text is cut makes no
+difference. A reply is the `text` whose seed is the state at the prompt's end."""
 
 
 class Conversation:
@@ -87,10 +83,10 @@ class Conversation:
     def add(self, content: str) -> None:
         encoded = content.encode()
         self.size += len(encoded)
-        self.state = absorb(self.state, encoded)
+        self.state = absorb(encoded, self.state)
 
     def reply(self, tokens: int) -> str:
         """The reply to all that was added. It joins the conversation."""
-        reply = reply_from(self.state, tokens, self.bytes_per_token)
+        reply = text(self.state, tokens, self.bytes_per_token)
         self.add(reply)
         return reply

@@ -1,18 +1,41 @@
-"""Where computed blocks are kept besides a server's own cache: each block's state, by its name."""
+"""Where computed blocks are kept besides a server's own cache."""
 
-from collections import OrderedDict
+import heapq
+import sys
 from collections.abc import Sequence
 from typing import Protocol
 
+from stoker.standins.segments import Segment
+
 
 class Tier(Protocol):
-    def read(self, names: Sequence[int], start: int) -> list[int]:
-        """The states of a context's blocks from `start` up to the first that is missing."""
+    """Each call is about the blocks of one context, whose `names` count from its first."""
 
-    def write(self, names: Sequence[int], states: Sequence[int]) -> None: ...
+    def read(self, names: Sequence[int], start: int, stop: int) -> Sequence[int]:
+        """Use the blocks from `start` up to the first that is missing, and those before them.
+        Returns the context's states that far, or nothing if block `start` is missing."""
 
-    def touch(self, names: Sequence[int]) -> None:
-        """A context was used."""
+    def write(self, names: Sequence[int], states: Sequence[int], start: int, stop: int) -> None: ...
+
+    def touch(self, names: Sequence[int], stop: int) -> None:
+        """The context was used."""
+
+
+class _Stored(Segment):
+    """Blocks that were last used together."""
+
+    __slots__ = ("forks", "used")
+
+    def __init__(
+        self, names: Sequence[int], states: Sequence[int], start: int, end: int, used: int
+    ) -> None:
+        self.names = names
+        self.states = states
+        self.start = start
+        self.end = end
+        self.used = used
+        self.forks = False
+        """Contexts part at its end, so joining it to what follows would not last."""
 
 
 class HostTier:
@@ -21,48 +44,104 @@ class HostTier:
 
     def __init__(self, capacity: int) -> None:
         self.capacity = capacity
-        self.blocks: OrderedDict[int, int] = OrderedDict()
+        self.size = 0
+        self._segments: dict[int, _Stored] = {}
+        """By the name of each one's first block."""
+        self._order: list[tuple[int, int, int]] = []
+        """A heap of uses, starts and names. A later use is entered only when the earlier is due."""
+        self._uses = 0
 
-    def read(self, names: Sequence[int], start: int) -> list[int]:
-        states = _leading(self.blocks, names[start:])
-        self.touch(names[: start + len(states)])
-        return states
+    def read(self, names: Sequence[int], start: int, stop: int) -> Sequence[int]:
+        last = self._use(names, start, stop)
+        return last.states[: last.end] if last and last.end > start else ()
 
-    def write(self, names: Sequence[int], states: Sequence[int]) -> None:
-        blocks = self.blocks
-        for name, state in zip(reversed(names), reversed(states), strict=True):
-            blocks[name] = state
-            blocks.move_to_end(name)
-        while len(blocks) > self.capacity:
-            blocks.popitem(last=False)
+    def write(self, names: Sequence[int], states: Sequence[int], start: int, stop: int) -> None:
+        segments, at = self._segments, 0
+        while at < stop:
+            segment = segments.get(names[at])
+            if segment is None:
+                at += 1
+                continue
+            end, limit = segment.end, start if at < start else stop
+            if end > limit or segment.names[end - 1] != names[end - 1]:
+                end = self._cut(segment, names, limit)
+            if at >= start:
+                del segments[names[at]]
+                self.size -= end - at
+            at = end
+        self._uses += 1
+        self._add(_Stored(names, states, start, stop, self._uses))
+        self.size += stop - start
+        if self.size > self.capacity:
+            self._evict()
 
-    def touch(self, names: Sequence[int]) -> None:
-        blocks = self.blocks
-        for name in reversed(names):
-            if name in blocks:
-                blocks.move_to_end(name)
+    def touch(self, names: Sequence[int], stop: int) -> None:
+        self._use(names, stop, stop)
+
+    def clear(self) -> None:
+        self.size = 0
+        self._segments.clear()
+        self._order.clear()
+
+    def _use(self, names: Sequence[int], unbroken_from: int, stop: int) -> _Stored | None:
+        """Mark a context's blocks as used, up to the first that is missing from `unbroken_from`
+        on. Returns the last segment."""
+        segments, at, last = self._segments, 0, None
+        used = self._uses = self._uses + 1
+        while at < stop:
+            segment = segments.get(names[at])
+            if segment is None:
+                if at >= unbroken_from:
+                    break
+                at += 1
+                continue
+            end = segment.end
+            if end > stop or segment.names[end - 1] != names[end - 1]:
+                end = self._cut(segment, names, stop)
+            if last is None or last.forks or last.end < at:
+                segment.used, last = used, segment
+            else:
+                del segments[names[at]]
+                last.names, last.states = segment.names, segment.states
+                last.end, last.forks = end, segment.forks
+            at = end
+        return last
+
+    def _cut(self, segment: _Stored, names: Sequence[int], stop: int) -> int:
+        """Split off what lies beyond a context's first `stop` blocks. Returns the new end."""
+        end = segment.overlap(names, stop)
+        rest = _Stored(segment.names, segment.states, end, segment.end, segment.used)
+        rest.forks, segment.forks, segment.end = segment.forks, end < stop, end
+        self._add(rest)
+        return end
+
+    def _add(self, segment: _Stored) -> None:
+        segments, name = self._segments, segment.names[segment.start]
+        segments[name] = segment
+        heapq.heappush(self._order, (segment.used, -segment.start, name))
+        if len(self._order) > 4 * len(segments) + 64:
+            self._order = sorted((each.used, -each.start, key) for key, each in segments.items())
+
+    def _evict(self) -> None:
+        segments, order, excess = self._segments, self._order, self.size - self.capacity
+        self.size = self.capacity
+        while excess:
+            used, _, name = order[0]
+            segment = segments.get(name)
+            if segment is None:
+                heapq.heappop(order)
+            elif segment.used != used:
+                heapq.heapreplace(order, (segment.used, -segment.start, name))
+            elif segment.end - segment.start > excess:
+                segment.end -= excess
+                segment.forks, excess = False, 0
+            else:
+                excess -= segment.end - segment.start
+                del segments[name]
 
 
-class Pool:
+class Pool(HostTier):
     """The `pooled` yardstick: every block that any server has computed, for ever and at no cost."""
 
     def __init__(self) -> None:
-        self.blocks: dict[int, int] = {}
-
-    def read(self, names: Sequence[int], start: int) -> list[int]:
-        return _leading(self.blocks, names[start:])
-
-    def write(self, names: Sequence[int], states: Sequence[int]) -> None:
-        self.blocks.update(zip(names, states, strict=True))
-
-    def touch(self, names: Sequence[int]) -> None:
-        pass
-
-
-def _leading(blocks: dict[int, int], names: Sequence[int]) -> list[int]:
-    states = []
-    for name in names:
-        if name not in blocks:
-            break
-        states.append(blocks[name])
-    return states
+        super().__init__(sys.maxsize)
