@@ -54,7 +54,8 @@ def test_the_tree_keeps_what_its_best_contexts_cover(seed, capacity, keys):
             tip, path = cache.longest_prefix(names, count), plain.longest_prefix(names, count)
             assert list(tip.states[: tip.end]) == list(path)
             more = rng.randint(0, 10 - tip.end)
-            assert cache.acquire(tip, more, key) == (started := plain.acquire(path, more, key))
+            started = plain.acquire(path, more, key)
+            assert cache.acquire(tip, more, key) == started
             running += [(names, key, tip, path, more)] * started
         elif verb == "r" and key:
             rank = rng.choice([-inf, 1, 2, 3])

@@ -5,11 +5,14 @@ import re
 import time
 import zlib
 from contextlib import asynccontextmanager
+from random import Random
 
 import aiohttp
 import msgspec
 import pytest
 import zstandard
+from hypothesis import given, settings
+from hypothesis import strategies as st
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
@@ -19,7 +22,7 @@ from stoker.control.executors import Completion
 from stoker.engines import open_engine
 from stoker.policy.interface import Evict, Rank
 from stoker.standins import generation
-from stoker.standins.engine import StandinEngine
+from stoker.standins.engine import IdleChats, StandinEngine
 from stoker.standins.samples import sample_json
 from stoker.standins.server import Fleet, Served, serving
 from stoker.standins.sharing import sharing
@@ -103,6 +106,45 @@ async def test_a_wrongly_reused_block_makes_a_wrong_answer(monkeypatch, spec):
     monkeypatch.setattr(generation, "name_blocks", by_position)
     async with opened("http", spec) as engine:
         assert [(await Chat(engine, n).ask(text(n, 99)))[1] for n in "ab"] == [True, False]
+
+
+@settings(max_examples=60, derandomize=True, deadline=None)
+@given(st.integers(0, 1 << 32), st.sampled_from([SPEC, BATCHED]))
+def test_chats_that_are_edited_and_moved_are_answered_as_if_read_whole(seed, spec):
+    async def main():
+        rng, chats, messages = Random(seed), IdleChats([spec]), []
+        config = InstanceConfig(name="m", pool="p")
+        keeping = [StandinEngine(config, spec, time.time, chats=chats) for _ in range(2)]
+        reading = [StandinEngine(config, spec, time.time) for _ in range(2)]
+        for turn in range(25):
+            del messages[rng.choice([99, 99, -1, -2, rng.randint(0, 9)]) :]
+            for _ in range(rng.randint(not messages, 2)):
+                content = text(rng.randrange(3), 60)[: rng.choice([0, 64, rng.randint(1, 99)])]
+                messages.append(msgspec.json.encode({"role": "user", "content": content}))
+            server, salt = rng.randrange(2), rng.choice(["", "", "", "salt"])
+            kept = await keeping[server].complete(Completion("a", messages, b"{}", 0, salt))
+            read = await reading[server].complete(Completion(str(turn), messages, b"{}", 0, salt))
+            assert kept == read and kept.timing.output_tokens
+            messages.append(kept.value)
+
+    sim.run(main())
+
+
+async def test_a_wrong_block_spoils_the_answer_of_a_chat_that_was_read_before(monkeypatch):
+    read = HostTier.read
+    monkeypatch.setattr(HostTier, "read", lambda *given: [state ^ 1 for state in read(*given)])
+    async with opened("inline", replace(BATCHED, host_cache_tokens=16_000)) as engine:
+        chat = Chat(engine, "a")
+        assert (await chat.ask(text("a", 800)))[1]
+        await Chat(engine, "b").ask(text("b", 1570))
+        assert not (await chat.ask("on"))[1]
+
+
+async def test_a_deadline_aborts_a_request():
+    async with opened("inline", replace(BATCHED, time_factor=1e5)) as engine:
+        result, _ = await Chat(engine, "a").ask("hello", timeout_s=0.01)
+        assert msgspec.json.decode(result.value)["kind"] == "Timeout"
+        assert [record.event for record in engine.records] == ["started", "aborted"]
 
 
 async def test_a_stream_adds_up_to_the_reply(face, spec):

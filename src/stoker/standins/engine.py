@@ -1,10 +1,14 @@
 """A stand-in model server in the controller's own process, for simulations and tests."""
 
 import asyncio
+from array import array
+from bisect import bisect_right
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing
 from functools import lru_cache
+from itertools import takewhile
+from operator import eq
 from typing import Any
 
 import msgspec
@@ -20,7 +24,7 @@ from stoker.standins.runner import Runner
 from stoker.standins.spec import ModelSpec, Record
 from stoker.standins.tiers import Tier
 
-_CHAT_BYTES_PER_CACHE_BYTE = 2
+_CHAT_BYTES_PER_CACHE_BYTE = 4
 _CHAT_OVERHEAD_BYTES = 1024
 _OK = Status.OK
 
@@ -30,11 +34,39 @@ _encode = msgspec.json.encode
 
 
 class _Chat(Prompt):
-    __slots__ = ("cache_salt", "messages", "name")
+    """A prompt with the messages that it was read from."""
 
-    name: str
-    cache_salt: str
-    messages: list[bytes]
+    __slots__ = ("_ends", "_messages", "cache_salt", "name")
+
+    def __init__(self, name: str, cache_salt: str, block_bytes: int) -> None:
+        super().__init__(cache_salt, block_bytes)
+        self.name = name
+        self.cache_salt = cache_salt
+        self._messages: list[bytes] = []
+        self._ends = array("q", [0])
+        """The size of the text of the first so many messages."""
+
+    def become(self, messages: Sequence[bytes]) -> bytes:
+        """Read what differs from the messages that it has. Returns the text of the last."""
+        ends, known = self._ends, len(self._messages)
+        self._messages += messages[known:]
+        if self._messages != messages:
+            same = len(list(takewhile(bool, map(eq, self._messages[:known], messages))))
+            self.keep_blocks_within(ends[same])
+            known = bisect_right(ends, self.size, hi=same + 1) - 1
+            del ends[known + 1 :]
+            self._messages = list(messages)
+        contents = []
+        for message in messages[known:]:
+            contents.append(content := _decode_message(message).encoded())
+            ends.append(ends[-1] + len(content))
+        self.add(b"".join(contents)[self.size - ends[known] :])
+        return contents[-1] if contents else _decode_message(messages[-1]).encoded()
+
+    def end_with(self, reply: bytes) -> None:
+        """The text of this message has joined it already."""
+        self._messages.append(reply)
+        self._ends.append(self.size)
 
 
 class IdleChats:
@@ -47,35 +79,23 @@ class IdleChats:
         self._block_bytes = specs[0].block_bytes
         self._chats: OrderedDict[str, _Chat] = OrderedDict()
 
-    def read(self, completion: Completion) -> tuple[_Chat, bytes]:
-        """The request's prompt, which is no longer idle, and the text of its last message."""
-        messages, salt, chat = (
-            completion.messages,
-            completion.cache_salt,
-            self.take(completion.chat),
-        )
-        if chat:
-            chat.messages += (new := messages[len(chat.messages) :])
-        if not chat or chat.messages != messages or chat.cache_salt != salt:
-            chat, new = _Chat(salt, self._block_bytes), messages
-            chat.name, chat.cache_salt, chat.messages = completion.chat, salt, list(messages)
-        last = _decode_message(messages[-1]).encoded()
-        if len(new) > 1:
-            chat.add(b"".join([_decode_message(message).encoded() for message in new[:-1]]))
-        if new:
-            chat.add(last)
-        return chat, last
-
-    def take(self, name: str) -> _Chat | None:
-        if chat := self._chats.pop(name, None):
-            self._room_bytes += chat.size + _CHAT_OVERHEAD_BYTES
-        return chat
+    def take(self, name: str, cache_salt: str) -> _Chat:
+        """It is no longer idle. One that is not here starts empty."""
+        chat = self.remove(name)
+        if chat and chat.cache_salt == cache_salt:
+            return chat
+        return _Chat(name, cache_salt, self._block_bytes)
 
     def keep(self, chat: _Chat) -> None:
         if self._chats.setdefault(chat.name, chat) is chat:
             self._room_bytes -= chat.size + _CHAT_OVERHEAD_BYTES
         while self._room_bytes < 0:
-            self.take(next(iter(self._chats)))
+            self.remove(next(iter(self._chats)))
+
+    def remove(self, name: str) -> _Chat | None:
+        if chat := self._chats.pop(name, None):
+            self._room_bytes += chat.size + _CHAT_OVERHEAD_BYTES
+        return chat
 
 
 class _Call(asyncio.Future[Result]):
@@ -128,11 +148,9 @@ class StandinEngine:
         )
 
     def complete(self, completion: Completion) -> Awaitable[Result]:
+        chat = self._chats.take(completion.chat, completion.cache_salt)
         try:
-            (chat, last), options = (
-                self._chats.read(completion),
-                _decode_options(completion.options),
-            )
+            last, options = chat.become(completion.messages), _decode_options(completion.options)
         except msgspec.DecodeError as error:
             return _refuse("BadRequest", str(error))
         generation = Generation(chat, last, options, self._spec, completion.priority, chat.name)
@@ -148,6 +166,7 @@ class StandinEngine:
                 self._runner.core.rank(order.chat, order.rank)
             else:
                 self._runner.core.release(order.chat)
+                self._chats.remove(order.chat)
 
     def drop_cache(self) -> None:
         self._runner.core.drop_cache()
@@ -178,7 +197,7 @@ class StandinEngine:
 
     def _answer(self, chat: _Chat, generation: Generation) -> Result:
         value = _encode({"role": "assistant", "content": generation.reply})
-        chat.messages.append(value)
+        chat.end_with(value)
         self._chats.keep(chat)
         timing = Timing(
             prompt_tokens=generation.prompt_tokens,

@@ -69,6 +69,12 @@ class Prompt:
                 names, self._rest[(len(names) - len(self.states)) * size :], self._salt, size
             )
 
+    def keep_blocks_within(self, size: int) -> None:
+        """After a reply. Caches hold the old names and states, so those are left as they are."""
+        blocks = size // self._block_bytes
+        self.names, self.states = self.names[:blocks], self.states[:blocks]
+        self.size, self._rest = blocks * self._block_bytes, b""
+
     def resume(self, cached: Sequence[int], blocks: int) -> None:
         """Take the states of the first `blocks` from a cache, and go on from the last of them.
 

@@ -26,8 +26,8 @@ def _corpus() -> str:
     """About 5 MB. A word carries two bytes of entropy in five, which bounds compression."""
     letters = shake_128(b"letters").digest(6 * _VOCABULARY_WORDS).translate(_LETTERS).decode()
     words = [letters[6 * i : 6 * i + 2 + i % 5] for i in range(_VOCABULARY_WORDS)]
-    picks = struct.iter_unpack("<H", shake_128(b"words").digest(2 * _CORPUS_WORDS))
-    return " ".join([words[pick] for (pick,) in picks])
+    picks = struct.unpack(f"<{_CORPUS_WORDS}H", shake_128(b"words").digest(2 * _CORPUS_WORDS))
+    return " ".join([words[pick] for pick in picks])
 
 
 def text(seed: int | str, tokens: int, bytes_per_token: int = BYTES_PER_TOKEN) -> str:
@@ -36,7 +36,7 @@ def text(seed: int | str, tokens: int, bytes_per_token: int = BYTES_PER_TOKEN) -
     corpus, size = _corpus(), tokens * bytes_per_token
     stamp = xxh3_64_intdigest(str(seed).encode())
     start = stamp % len(corpus)
-    made = f"{stamp >> 16:012x} {corpus[start : start + size]}"
+    made = f"{stamp.to_bytes(8).hex()[:12]} {corpus[start : start + size]}"
     while len(made) < size:
         made += corpus[: size - len(made)]
     return made[:size]

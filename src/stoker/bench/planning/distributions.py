@@ -83,7 +83,12 @@ def sampler(distribution: Distribution, whole: bool = False) -> Sampler:
 def counter(distribution: Distribution, least: int, most: int = TOKENS_MAX) -> Counter:
     """A sampler of whole numbers, for a key that counts things."""
     draw = sampler(distribution, whole=True)
-    return lambda rng: max(least, int(min(most, draw(rng)) + 0.5))
+
+    def count(rng: Random) -> int:
+        drawn = draw(rng)
+        return least if drawn < least else most if drawn > most else int(drawn + 0.5)
+
+    return count
 
 
 def _table_sampler(table: Table, whole: bool) -> Sampler:
@@ -94,9 +99,14 @@ def _table_sampler(table: Table, whole: bool) -> Sampler:
         return lambda rng: min(high, max(low, mean * rng.expovariate(1.0)))
     if median is not None and sigma is not None:
         mu = log(median)
-        return lambda rng: min(
-            high, max(low, exp(min(_EXPONENT_MAX, rng.normalvariate(mu, sigma))))
-        )
+
+        def log_normal(rng: Random) -> float:
+            """Most steps draw two of these, and `min` and `max` would take half of the time."""
+            exponent = rng.normalvariate(mu, sigma)
+            drawn = exp(exponent if exponent < _EXPONENT_MAX else _EXPONENT_MAX)
+            return low if drawn < low else high if drawn > high else drawn
+
+        return log_normal
     if alpha is not None:
         return lambda rng: min(high, low * exp(min(_EXPONENT_MAX, rng.expovariate(alpha))))
     if whole:
