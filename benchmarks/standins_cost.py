@@ -14,6 +14,7 @@ import resource
 import tempfile
 import time
 from collections import Counter
+from contextlib import suppress
 from itertools import count, cycle
 from pathlib import Path
 
@@ -104,9 +105,10 @@ async def play(plan, records, seconds, shared):
         for config, spec in zip(configs, model_specs(plan, 1.0), strict=False)
     )
     seats = range(plan.scenario.load.sessions)
-    sitting = asyncio.gather(*(sit(seat, plan, kit, engines) for seat in seats))
-    await asyncio.wait([sitting], timeout=seconds)
-    sitting.add_done_callback(asyncio.Future.exception)
+    with suppress(TimeoutError):
+        async with asyncio.timeout(seconds), asyncio.TaskGroup() as group:
+            for seat in seats:
+                group.create_task(sit(seat, plan, kit, engines))
 
 
 def main():
