@@ -27,6 +27,7 @@ from stoker.errors import BadRequest, NotFound, StokerError, TooLarge
 from stoker.protocol.outcomes import Result, Retry, failed
 from stoker.workflow.encoding.signatures import Signature
 from stoker.workflow.failures import describe
+from stoker.workflow.objects.additions import initialised
 from stoker.workflow.objects.lifecycle import lifecycle_of
 
 RESTORE_LEAST_S, RESTORE_UNTIMED_S = 120.0, 600.0
@@ -83,6 +84,13 @@ class Routine:
     cls: type | None = None
     constructor: Signature | None = None
     restore_timeout_s: float | None = None
+
+    def prepare(self) -> None:
+        """Do now what the first call would work out from the code alone."""
+        self.signature.prepare()
+        if self.cls is not None and self.constructor is not None:
+            self.constructor.prepare()
+            initialised(self.cls)
 
     async def call(self, args: bytes, instance: object = None) -> bytes:
         """Decode the arguments, run the body, and encode its result."""

@@ -140,6 +140,8 @@ class _Worker:
             self._loop.call_later(hold_s, self.pipe.send, ended)
         else:
             self.pipe.send(ended)
+            if self._only:
+                self.pipe.flush()  # No other result can join it, so it waits for no further turn.
 
     async def _report_failures(self) -> None:
         """The node stops a call that has left something, as if it had timed out. Calls that fail

@@ -64,10 +64,10 @@ class _Forker:
         """Serve the node's requests. It returns only in a new worker."""
         try:
             self._generators.find()
+            importlib.invalidate_caches()
             gc.freeze()  # Or a worker's first collection would copy every page that has objects.
             shared, given = self._serve()
             self._generators.renew()
-            importlib.invalidate_caches()
             self.link = become_worker(shared, given)
         except BaseException:  # The app's import may be below us, and must not see this.
             traceback.print_exc()

@@ -10,10 +10,13 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, NoReturn
 
+import msgspec
+
 from stoker.errors import ConfigError
+from stoker.sandbox.pipe import ToWorker
 from stoker.sandbox.worker.hazards import Hazards
 from stoker.workflow.app import App
 from stoker.workflow.loading import load_app
@@ -45,6 +48,7 @@ class Preloader:
             app = _load(spec)
         if not self._forked:
             if isinstance(app, App):
+                _warm_up(app)
                 self._insist_on_safety()
             self._fork()
         return app
@@ -64,6 +68,15 @@ class Preloader:
     def _insist_on_safety(self) -> None:
         if self._hazards.find() and (hazard := self._hazards.find_after_collecting()):
             self._again(self._last_safe, hazard)
+
+
+def _warm_up(app: App) -> None:
+    """Read the annotations once, where each worker would copy about 1 MB of pages to do so."""
+    msgspec.msgpack.Decoder(ToWorker)
+    for code in app.versions().values():
+        for routine in code.routines.values():
+            with suppress(Exception):  # The call that needs it will say what is wrong.
+                routine.prepare()
 
 
 def _load(spec: str) -> App | ConfigError:

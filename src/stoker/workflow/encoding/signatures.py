@@ -71,6 +71,10 @@ class Signature:
     def result(self) -> Codec:
         return self._codecs["return"]
 
+    def prepare(self) -> None:
+        """Read the annotations now. Raises `ConfigError`."""
+        _ = self._decode_at_once, self._parameters, self.result
+
     def _check_names(self, given: dict[str, Any]) -> None:
         if given.keys() == self._parameters.keys():
             return
