@@ -152,7 +152,8 @@ def test_a_standby_takes_over_with_a_higher_election(fault):
         process = world.processes[first]
         if fault == "kill":
             running_loop().kill(process)
-        process.paused = fault == "pause"
+        elif fault == "pause":
+            running_loop().pause(process)
         with world.network.cut(
             {"no ledger": [LEDGER], "no hosts": ["host"]}.get(fault, []), [first]
         ):

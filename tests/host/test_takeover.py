@@ -177,8 +177,6 @@ async def test_a_lost_shards_records_are_freed_without_the_collector(c):
     try:
         await c.fault("pause", "host", [name], 5)
         await asyncio.sleep(5)
-        process = c.running[name].process  # The simulator keeps ended tasks for a while.
-        process.tasks = [task for task in process.tasks if not task.done()]
         assert folder() is None
     finally:
         gc.enable()

@@ -25,6 +25,46 @@ def test_waiting_costs_nothing_and_timeouts_work():
     assert sim.run(main()) == 86_400
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_timers_ring_on_time_and_ties_keep_their_order(seed):
+    rng, set_for, rung = Random(seed), {}, []
+
+    def set_some(count):
+        loop = running_loop()
+        for _ in range(count):
+            delay_s = rng.choice([0, 1 / 16, 1, rng.random() / 100, 50 * rng.random()])
+            timer = loop.call_later(delay_s, ring, number := len(set_for))
+            set_for[number] = timer
+            if rng.random() < 0.2:
+                rng.choice(list(set_for.values())[-3:]).cancel()
+
+    def ring(number):
+        rung.append((running_loop().time(), number))
+        assert not set_for[number].cancelled()
+        set_some(2 * (len(set_for) < 2000))
+
+    async def main():
+        set_some(20)
+        await asyncio.sleep(1e6)
+
+    sim.run(main())
+    assert len(rung) > 1000 and rung == sorted(rung)
+    assert all(set_for[number].when() == at_s for at_s, number in rung)
+    live = {number for number, timer in set_for.items() if not timer.cancelled()}
+    assert live <= {number for _, number in rung}
+
+
+def test_a_loop_that_spins_at_one_instant_is_an_error(monkeypatch):
+    monkeypatch.setattr("stoker.sim.loop._CALLBACKS_AT_ONCE_MAX", 1000)
+
+    async def main():
+        while True:  # noqa: ASYNC110
+            await asyncio.sleep(0)
+
+    with pytest.raises(sim.SimulationError, match="time has stopped"):
+        sim.run(main())
+
+
 def test_a_deadlock_is_an_error():
     async def main():
         await asyncio.Event().wait()
@@ -57,7 +97,7 @@ def test_a_pause_stops_a_process_and_its_children_but_not_the_clock():
         process = Process("p")
         spawn(process, parent())
         await asyncio.sleep(1.5)
-        process.paused = True
+        running_loop().pause(process)
         await asyncio.sleep(10)
         running_loop().resume(process)
         await asyncio.sleep(1.25)

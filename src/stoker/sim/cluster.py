@@ -84,6 +84,7 @@ class SimCluster:
         self.weather = weather or Weather()
         self.running: dict[str, Running] = {}
         self._loop = running_loop()
+        self.wall = self._loop.clock_from(EPOCH)
         self._rng = Random(seed)
         self.network = Network(self.weather, self._fork())
         count = len(config.ledgers) or 1
@@ -108,9 +109,6 @@ class SimCluster:
         self._stopped = True
         for name in list(self.running):
             self.kill(name)
-
-    def wall(self) -> float:
-        return EPOCH + self._loop.time()
 
     def counters(self) -> Counter[str]:
         """The sum over every process that ever ran."""
@@ -150,7 +148,7 @@ class SimCluster:
             [LedgerClient(ledger, name, process) for ledger in self.ledgers],
             self._policy,
             self._fork(),
-            lambda: self.wall() + skew_s,
+            self._loop.clock_from(EPOCH + skew_s),
         )
         self._counters.append(ctx.counters)
         node = process.context.copy().run(self._build, ctx)
@@ -185,7 +183,7 @@ class SimCluster:
 
     def pause(self, name: str) -> None:
         if running := self.running.get(name):
-            running.process.paused = True
+            self._loop.pause(running.process)
 
     def resume(self, name: str) -> None:
         if running := self.running.get(name):

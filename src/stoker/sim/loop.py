@@ -7,14 +7,20 @@ import sys
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Coroutine
 from contextvars import Context, ContextVar, copy_context
+from functools import partial
 from heapq import heapify, heappop, heappush
+from math import inf
 from typing import Any, TypeVar
+
+from msgspec import Struct
 
 T = TypeVar("T")
 
-_SPINS_MAX = 1_000_000
-"""Turns of the loop at one instant after which it is taken to be stuck."""
-_PRUNE_MIN = 1024
+_CALLBACKS_AT_ONCE_MAX = 5_000_000
+"""After this many at one instant, the loop is taken to be stuck."""
+_UNWIND_MAX = 1_000_000
+_WINDOW_S = 1 / 16
+"""Only the timers of the present window are kept in order. A power of two, so it divides exactly."""
 
 
 class SimulationError(Exception):
@@ -31,8 +37,7 @@ class Process:
         self.context = Context()
         self.context.run(_PROCESS.set, self)
         self.deferred: list[_Callback] = []
-        self.tasks: list[asyncio.Task[Any]] = []
-        self.prune_at = _PRUNE_MIN
+        self.tasks: dict[asyncio.Task[Any], None] = {}
 
 
 _PROCESS: ContextVar[Process | None] = ContextVar("process", default=None)
@@ -44,18 +49,13 @@ def current_node() -> str:
     return "" if process is None else process.name
 
 
-class _Callback:
-    """Stands in for asyncio's `Handle` and `TimerHandle`, at a third of their cost."""
+class _Callback(Struct, eq=False):
+    """Stands in for asyncio's `Handle` and `TimerHandle`, at a tenth of their cost."""
 
-    __slots__ = ("args", "at_s", "context", "function")
-
-    def __init__(
-        self, function: Callable[..., object], args: tuple[Any, ...], context: Context, at_s: float
-    ) -> None:
-        self.function: Callable[..., object] | None = function
-        self.args = args
-        self.context = context
-        self.at_s = at_s
+    function: Callable[..., object] | None
+    args: tuple[Any, ...]
+    context: Context
+    at_s: float = 0.0
 
     def cancel(self) -> None:
         self.function, self.args = None, ()
@@ -67,6 +67,9 @@ class _Callback:
         return self.at_s
 
 
+_Timer = tuple[float, int, _Callback]
+
+
 class VirtualLoop(asyncio.AbstractEventLoop):
     """The clock jumps to the next timer when nothing is ready. Ties keep their order.
 
@@ -76,52 +79,79 @@ class VirtualLoop(asyncio.AbstractEventLoop):
     def __init__(self) -> None:
         self._now = 0.0
         self._ready: deque[_Callback] = deque()
-        self._timers: list[tuple[float, int, _Callback]] = []
+        self._timers: list[_Timer] = []
+        """A heap of those that are due before `_horizon_s`."""
+        self._horizon_s = _WINDOW_S
+        self._later: dict[float, list[_Timer]] = {}
+        """The rest, by the start of their window. Most are cancelled before it comes."""
+        self._windows: list[float] = []
         self._count = 0
-        self._prune_at = _PRUNE_MIN
+        self._harmed = False
+        """Whether any process has been paused or killed."""
+        self._running = True
         self._failure: BaseException | None = None
         self._closed = False
         self._outside = Process("")
+        self._nobody = Context()
         self._processes: dict[Process, None] = {}
+        # Every future calls these two, and a method written in Python costs more than the future.
+        self.create_future = partial(asyncio.Future, loop=self)  # type: ignore[method-assign]
+        self.get_debug = bool  # type: ignore[method-assign]
 
     def time(self) -> float:
         return self._now
 
+    def clock_from(self, start_s: float) -> Callable[[], float]:
+        """A clock that showed `start_s` when the simulation began."""
+        return lambda: start_s + self._now
+
     def call_soon(  # type: ignore[override]
         self, callback: Any, *args: Any, context: Context | None = None
     ) -> Any:
-        handle = _Callback(callback, args, copy_context() if context is None else context, 0.0)
+        handle = _Callback(callback, args, copy_context() if context is None else context)
         self._ready.append(handle)
         return handle
 
     def call_at(  # type: ignore[override]
         self, when: float, callback: Any, *args: Any, context: Context | None = None
     ) -> Any:
-        handle = _Callback(callback, args, copy_context() if context is None else context, when)
-        self._count += 1
-        heappush(self._timers, (when, self._count, handle))
-        return handle
+        return self.call_in(copy_context() if context is None else context, when, callback, args)
 
     def call_later(  # type: ignore[override]
         self, delay: float, callback: Any, *args: Any, context: Context | None = None
     ) -> Any:
-        return self.call_at(self._now + delay, callback, *args, context=context)
+        when = self._now + delay
+        return self.call_in(copy_context() if context is None else context, when, callback, args)
 
-    def create_future(self) -> asyncio.Future[Any]:
-        return asyncio.Future(loop=self)
+    def call_in(
+        self, context: Context, when: float, callback: Callable[..., object], args: tuple[Any, ...]
+    ) -> _Callback:
+        """`call_at`, without the cost of its variable arguments."""
+        handle = _Callback(callback, args, context, when)
+        self._count = count = self._count + 1
+        if when < self._horizon_s:
+            heappush(self._timers, (when, count, handle))
+        elif when < inf:
+            window_s = when - when % _WINDOW_S
+            if (timers := self._later.get(window_s)) is None:
+                timers = self._later[window_s] = []
+                heappush(self._windows, window_s)
+            timers.append((when, count, handle))
+        return handle
 
     def create_task(self, coro: Any, **options: Any) -> asyncio.Task[Any]:
         task: asyncio.Task[Any] = asyncio.Task(coro, loop=self, **options)
         context = options.get("context")
         process = (_PROCESS.get() if context is None else context.get(_PROCESS)) or self._outside
         self._processes[process] = None
-        process.tasks.append(task)
+        process.tasks[task] = None
+        task.add_done_callback(process.tasks.pop, context=self._nobody)
         if process.dead:
             abandon(task)
-        if len(process.tasks) > process.prune_at:
-            process.tasks = [task for task in process.tasks if not task.done()]
-            process.prune_at = 2 * len(process.tasks) + _PRUNE_MIN
         return task
+
+    def pause(self, process: Process) -> None:
+        process.paused = self._harmed = True
 
     def resume(self, process: Process) -> None:
         process.paused = False
@@ -133,21 +163,17 @@ class VirtualLoop(asyncio.AbstractEventLoop):
 
         Its network and ledger connections refuse a dead process, so the unwinding tells nobody.
         """
-        process.dead = True
+        process.dead = self._harmed = True
         process.deferred = [handle for handle in process.deferred if not handle.at_s]
         self.resume(process)
         for task in process.tasks:
             abandon(task)
-        process.tasks = []
 
     def fail(self, error: BaseException) -> None:
-        self._failure = self._failure or error
+        self._failure, self._running = self._failure or error, False
 
     def call_exception_handler(self, context: dict[str, Any]) -> None:
         self.fail(context.get("exception") or SimulationError(context["message"]))
-
-    def get_debug(self) -> bool:
-        return False
 
     def is_running(self) -> bool:
         return not self._closed
@@ -161,65 +187,70 @@ class VirtualLoop(asyncio.AbstractEventLoop):
         sys.set_asyncgen_hooks(firstiter=None, finalizer=self._finalize)
         asyncio._set_running_loop(self)
         task: asyncio.Task[T] = self.create_task(main)
+        task.add_done_callback(self._on_main_done)
         try:
-            self._spin(task)
+            self._spin()
             return task.result()
         finally:
             self._unwind()
             asyncio._set_running_loop(outer)
             sys.set_asyncgen_hooks(*hooks)
 
-    def _spin(self, main: asyncio.Task[Any]) -> None:
-        spins = 0
-        while not main.done():
-            if self._ready:
-                spins += 1
-                if spins > _SPINS_MAX:
-                    raise SimulationError(f"time has stopped at {self._now:.6f} s")
-            elif self._ring_timers():
-                spins = 0
-            self._run_ready()
-            if self._failure is not None:
-                raise self._failure
+    def _on_main_done(self, _: object) -> None:
+        self._running = False
 
-    def _run_ready(self) -> None:
-        ready = self._ready
-        for _ in range(len(ready)):
-            handle = ready.popleft()
-            if handle.function is None:
-                continue
-            process = handle.context.get(_PROCESS)
-            if process is not None:
-                if process.paused:
-                    process.deferred.append(handle)
+    def _spin(self) -> None:
+        ready, timers, at_once = self._ready, self._timers, 0
+        while self._running:
+            if not ready:
+                while not timers:
+                    self._open_window()
+                when, _, handle = heappop(timers)
+                if handle.function is None:
                     continue
-                if process.dead and handle.at_s:
-                    continue
-            handle.context.run(handle.function, *handle.args)
+                if when > self._now:
+                    self._now, at_once = when, 0
+                while timers and timers[0][0] <= self._now:
+                    ready.append(heappop(timers)[2])
+            else:
+                handle = ready.popleft()
+            if handle.function is not None and (not self._harmed or self._may_run(handle)):
+                handle.context.run(handle.function, *handle.args)
+            if (at_once := at_once + 1) > _CALLBACKS_AT_ONCE_MAX:
+                raise SimulationError(f"time has stopped at {self._now:.6f} s")
+        if self._failure is not None:
+            raise self._failure
 
-    def _ring_timers(self) -> bool:
-        """Move to the next timer, and say whether that took any time."""
-        timers = self._timers
-        if len(timers) > self._prune_at:
-            timers[:] = [timer for timer in timers if timer[2].function is not None]
-            heapify(timers)
-            self._prune_at = 2 * len(timers) + _PRUNE_MIN
-        if not timers:
+    def _may_run(self, handle: _Callback) -> bool:
+        """If its process is paused, it is put aside."""
+        process = handle.context.get(_PROCESS)
+        if process is None:
+            return True
+        if process.paused:
+            process.deferred.append(handle)
+            return False
+        return not (process.dead and handle.at_s)
+
+    def _open_window(self) -> None:
+        if not self._windows:
             raise SimulationError("every task is waiting, and no timer is set")
-        moved = timers[0][0] > self._now
-        if moved:
-            self._now = timers[0][0]
-        while timers and timers[0][0] <= self._now:
-            self._ready.append(heappop(timers)[2])
-        return moved
+        window_s = heappop(self._windows)
+        self._horizon_s = window_s + _WINDOW_S
+        self._timers += [each for each in self._later.pop(window_s) if each[2].function is not None]
+        heapify(self._timers)
 
     def _unwind(self) -> None:
         for process in list(self._processes):
             self.kill(process)
-        for _ in range(_PRUNE_MIN):
-            self._run_ready()
+        for _ in range(_UNWIND_MAX):
+            if not self._ready:
+                break
+            handle = self._ready.popleft()
+            if handle.function is not None and self._may_run(handle):
+                handle.context.run(handle.function, *handle.args)
         self._closed = True
         self._timers.clear()
+        self._later.clear()
 
     def _finalize(self, generator: AsyncGenerator[Any, Any]) -> None:
         if not self._closed:
