@@ -13,11 +13,13 @@ from stoker.bench.staging.conductor import Conductor, Say
 from stoker.bench.users.load import Users
 from stoker.bench.users.service import StokerService
 from stoker.bench.workload.app import Workload
+from stoker.cluster.nodes.hugepages import HugePages
 from stoker.config import InstanceConfig, LedgerConfig
 from stoker.standins.engine import StandinEngine
 from stoker.standins.tiers import HostTier, Pool, Tier
 
 _FOR_EVER_S = 1e9
+_PAGES_EVERY_S = 5.0
 
 
 async def simulate(job: Job, plan: Plan, layout: Layout, records: Path, say: Say) -> Course:
@@ -68,6 +70,7 @@ async def simulate(job: Job, plan: Plan, layout: Layout, records: Path, say: Say
         conductor = Conductor(course, kit.wall, lambda: [c.progress() for c in crowds], say)
         async with asyncio.TaskGroup() as group:
             playing = [group.create_task(users.play(course.epoch_at)) for users in crowds]
+            playing.append(group.create_task(_keep_on_huge_pages()))
             await conductor.conduct(layout.strikes, strike)
             for task in playing:
                 task.cancel()
@@ -75,6 +78,14 @@ async def simulate(job: Job, plan: Plan, layout: Layout, records: Path, say: Say
             await users.audit()
         course.extras["events"] = dict(sorted(cluster.counters().items()))
     return course
+
+
+async def _keep_on_huge_pages() -> None:
+    pages = HugePages()
+    while True:
+        if pages.due():
+            pages.move()
+        await asyncio.sleep(_PAGES_EVERY_S)
 
 
 def _shared_tier(job: Job) -> Tier | None:
