@@ -20,7 +20,7 @@ _CALLBACKS_AT_ONCE_MAX = 5_000_000
 """After this many at one instant, the loop is taken to be stuck."""
 _UNWIND_MAX = 1_000_000
 _WINDOW_S = 1 / 16
-"""Only the timers of the present window are kept in order. A power of two, so it divides exactly."""
+"""Only the present window's timers are kept in order. A power of two divides times exactly."""
 
 
 class SimulationError(Exception):
