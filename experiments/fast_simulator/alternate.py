@@ -16,7 +16,7 @@ TURN_S = 0.25
 
 
 def main(commands):
-    logs, running = [TemporaryFile("w+") for _ in commands], []
+    logs, running = [TemporaryFile("w+") for _ in commands], []  # noqa: SIM115
     for command, log in zip(commands, logs, strict=True):
         running.append(
             subprocess.Popen(command, shell=True, stdout=log, stderr=log, process_group=0)

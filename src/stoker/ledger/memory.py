@@ -31,19 +31,22 @@ class MemoryLedger:
     ) -> Committed:
         check_txn(guards, writes, reads)
         _check_disjoint(writes)
-        ok = all(self.items.get(key) == value for key, value in guards)
-        if ok and writes:
-            self.revision += 1
-            for write in writes:
-                if isinstance(write, Put):
-                    self._put(*write)
-                else:
-                    self._delete(write)
-        return Committed(ok, self.revision, [self.scan(span) for span in reads])
+        for key, value in guards:
+            if self.items.get(key) != value:
+                return Committed(False, self.revision, list(map(self.scan, reads)))
+        self.revision += bool(writes)
+        for write in writes:
+            if isinstance(write, Put):
+                self._put(*write)
+            else:
+                self._delete(write)
+        return Committed(True, self.revision, list(map(self.scan, reads)))
 
     def scan(self, span: Range) -> Items:
-        items = self.items
-        return [(key, items[key]) for key in items.irange(span.start, span.end, (True, False))]
+        items, (start, end) = self.items, span
+        if end == start + b"\0":
+            return [(start, items[start])] if start in items else []
+        return [(key, items[key]) for key in items.irange(start, end, (True, False))]
 
     def _put(self, key: bytes, value: bytes) -> None:
         old = self.items.get(key)
@@ -72,6 +75,8 @@ class MemoryLedger:
 
 
 def _check_disjoint(writes: Sequence[Write]) -> None:
+    if len(writes) < 2:
+        return
     keys = [write.key for write in writes if isinstance(write, Put)]
     spans = [write for write in writes if isinstance(write, Range)]
     deleted = any(start <= key < end for start, end in spans for key in keys)

@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import Context
+from functools import partial
 from random import Random
 from typing import Any, TypeVar
 
@@ -83,9 +84,9 @@ class SimLedger:
     def call(self, name: str, operation: Callable[[], T], writes: bool) -> asyncio.Future[T]:
         """Carry out `operation` at one instant, which is before the answer if there is one."""
         network, rng, loop = self.network, self._rng, self._loop
-        weather, answer = network.weather, loop.create_future()
+        weather, answer, now = network.weather, loop.create_future(), loop.time()
         there_s = network.delay_s() + (weather.commit_s * (1 + rng.random()) if writes else 0.0)
-        deadline_s = loop.time() + DEADLINE_S
+        deadline_s = now + DEADLINE_S
         reaches = network.reaches(name, LEDGER)
         if not reaches or not self.available or rng.random() < weather.ledger_timeouts:
             loop.call_at(deadline_s, _time_out, answer, context=self._context)
@@ -94,7 +95,7 @@ class SimLedger:
                 loop.call_later(late_s, self._land_late, operation, context=self._context)
         else:
             arguments = (name, operation, answer, deadline_s)
-            loop.call_later(there_s, self._land, *arguments, context=self._context)
+            loop.call_in(self._context, now + there_s, self._land, arguments)
         return answer
 
     def _land(
@@ -102,7 +103,8 @@ class SimLedger:
     ) -> None:
         outcome = operation()
         if self.network.reaches(LEDGER, name):
-            self._loop.call_later(self.network.delay_s(), _answer, answer, outcome)
+            back_s = self._loop.time() + self.network.delay_s()
+            self._loop.call_in(self._context, back_s, _answer, (answer, outcome))
         else:
             self._loop.call_at(deadline_s, _time_out, answer)
 
@@ -146,8 +148,8 @@ class LedgerClient:
     async def txn(
         self, guards: Sequence[Guard], writes: Sequence[Write], reads: Sequence[Range] = ()
     ) -> Committed:
-        request = (tuple(guards), tuple(writes), tuple(reads))
-        return await self._call(lambda: self._ledger.store.apply(*request), writes=True)
+        apply = partial(self._ledger.store.apply, tuple(guards), tuple(writes), tuple(reads))
+        return await self._call(apply, writes=True)
 
     async def read(self, ranges: Sequence[Range]) -> list[Items]:
         if len(ranges) > 1 and self._ledger.network.weather.torn_reads:

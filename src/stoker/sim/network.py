@@ -111,7 +111,7 @@ class Network:
             return
         batch, due_s = [message], max(due_s, now + self.delay_s())
         source.links[address] = (now, due_s, batch)
-        self._loop.call_at(due_s, target.deliver, source.address, batch, context=target.context)
+        self._loop.call_in(target.context, due_s, target.deliver, (source.address, batch))
 
     def _hold(self, source: SimEndpoint, target: SimEndpoint, message: Message) -> None:
         hold_s = self.delay_s() + self.weather.hold_max_s * self._rng.random() ** 4
