@@ -19,6 +19,9 @@ SLICE_S = 0.0005
 SLICE_MAX_S = 0.02
 SHARE_OF_OTHER_WORK = 0.5
 """On a busy host the slice grows with the rest of the turn, or requests would starve."""
+CAUSED_WORK_S = 0.002
+"""This much of the rest does not count. A slice causes about as much, outside any handler, and so
+would make the next one longer."""
 DEBT_MAX_S = 0.02
 """A longer stretch was probably a pause of the whole process, and not the tenant's doing."""
 CROWD = 4
@@ -56,13 +59,11 @@ class TimeShare:
         clock: Callable[[], float] = perf_counter,
         slice_s: float = SLICE_S,
         least_s: float = 1e-6,
-        share: float = SHARE_OF_OTHER_WORK,
     ) -> None:
         """No stretch is charged less than `least_s`, which matters if `clock` is coarse."""
         self._clock = clock
         self._slice_s = slice_s
         self._least_s = least_s
-        self._share = share
         self._accounts = defaultdict[str, _Account](lambda: _Account(slice_s))
         self._busy: dict[_Account, None] = {}
         """Those with a debt or a queue. While there are any, `_tick` runs in every turn."""
@@ -161,9 +162,9 @@ class TimeShare:
     def _tick(self) -> None:
         now = self._clock()
         turn_s = now - self._turn_began_s
-        other_work_s = turn_s - self._charged_s
+        other_work_s = turn_s - self._charged_s - CAUSED_WORK_S
         self._turn_began_s, self._charged_s = now, 0.0
-        slice_s = min(max(self._share * other_work_s, self._slice_s), SLICE_MAX_S)
+        slice_s = min(max(SHARE_OF_OTHER_WORK * other_work_s, self._slice_s), SLICE_MAX_S)
         slice_s /= len(self._busy)
         for account in self._busy:
             earned_s = slice_s

@@ -6,7 +6,6 @@ from collections import Counter
 import pytest
 
 from stoker.api.connections import Connection
-from stoker.api.server import CHURN_SHARE, SLICE_CONNECTIONS_S
 from stoker.timeshare import TimeShare
 
 CROWD = 2000
@@ -18,8 +17,7 @@ class Host:
 
     def __init__(self):
         self.now, self.turn, self.used = 0.0, 0, Counter()
-        self.heads = TimeShare(lambda: self.now, SLICE_CONNECTIONS_S)
-        self.churn = TimeShare(lambda: self.now, share=CHURN_SHARE)
+        self.timeshare = TimeShare(lambda: self.now)
         self.served, self.closed = [], []
         self._count()
 
@@ -38,7 +36,7 @@ class Host:
     def send(self, name, known=False):
         peer = Peer(self, name, known)
         connection = Connection(
-            lambda: peer, self.heads, self.churn, memoryview(name.encode()), bytes.decode
+            lambda: peer, self.timeshare, memoryview(name.encode()), bytes.decode
         )
         connection.connection_made(peer)
         connection.buffer_updated(len(name))

@@ -4,6 +4,7 @@ aiohttp has no option for most of this, so its protocol is extended, protected a
 """
 
 import asyncio
+import socket
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable
 from functools import partial
@@ -15,15 +16,18 @@ from stoker.timeshare import TimeShare, Turn
 
 HEAD_BYTES_MAX = 32 << 10
 """Of a request's line and headers, while they are unfinished."""
-READ_AHEAD_BYTES = 32 << 10
+READ_AHEAD_BYTES = 4 << 10
 """aiohttp stops reading a body that waits once it holds twice this, or 2,048 chunks."""
-READ_BYTES = 2 * READ_AHEAD_BYTES
+READ_BYTES = 64 << 10
+NARROW_WINDOW_BYTES = 16 << 10
+"""TCP's window on loopback, until a handler reads a body that is not all here yet."""
 PIPELINED_MAX = 2
 """Nothing more is read while this many requests wait behind the one in progress."""
 CLOSING_MAX = 10_000
 """How many closed connections may wait to be cleaned up. Accepting is quicker than that."""
 
-_CLOSING = "/closing"
+_HEADS, _CLOSING = "/heads", "/closing"
+"""These have shares of their own, so that they do not wait behind a tenant's handlers."""
 _SEARCHED_MAX = 256
 _TOO_LARGE = (
     b"HTTP/1.1 431 Request Header Fields Too Large\r\nContent-Type: text/plain\r\n"
@@ -39,8 +43,11 @@ class Census:
         self._max = connections_max
         self._by_tenant = defaultdict[str, OrderedDict["Requests", None]](OrderedDict)
 
+    def room(self) -> float:
+        return self._max - sum(map(len, self._by_tenant.values()))
+
     def add(self, connection: "Requests") -> None:
-        if sum(map(len, self._by_tenant.values())) >= self._max:
+        if self.room() <= 0:
             self._close_an_idle_one()
         self._by_tenant[connection.tenant][connection] = None
 
@@ -73,6 +80,7 @@ class Requests(web.RequestHandler):
         self._max_msg_queue_size, self._msg_queue_resume_size = PIPELINED_MAX, PIPELINED_MAX - 1
         self._last_body: StreamReader | None = None
         self._head_bytes = 0
+        self._narrow = hasattr(socket, "TCP_WINDOW_CLAMP")
         self._census = census
         self.tenant = ""
         """Whose the last request was. Empty for a stranger's, or before the first."""
@@ -86,6 +94,12 @@ class Requests(web.RequestHandler):
             self._census.remove(self)
             self.tenant = tenant
             self._census.add(self)
+
+    def widen_window(self) -> None:
+        if self._narrow and self.transport:
+            self._narrow, raw = False, self.transport.get_extra_info("socket")
+            if raw.getsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP) < READ_BYTES:
+                raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, READ_BYTES)
 
     @property
     def busy(self) -> bool:
@@ -121,18 +135,15 @@ class Connection(asyncio.BufferedProtocol):
     def __init__(
         self,
         make_requests: Callable[[], Requests],
-        heads: TimeShare,
-        churn: TimeShare,
+        timeshare: TimeShare,
         buffer: memoryview,
         tenant_named_in: Callable[[bytes], str],
     ) -> None:
-        """`churn` paces a connection's first request and its closing, and `heads` its other
-        requests. All of a server's connections share one `buffer`, of `READ_BYTES`."""
+        """All of a server's connections share one `buffer`, of `READ_BYTES`."""
         self._buffer = buffer
         self._tenant_named_in = tenant_named_in
         self._requests = make_requests()
-        self._heads = heads
-        self._churn = churn
+        self._timeshare = timeshare
         self._held = b""
         self._turn: Turn | None = None
 
@@ -149,11 +160,10 @@ class Connection(asyncio.BufferedProtocol):
             if not requests.awaits_head:
                 requests.data_received(data)
                 return
-            tenant = requests.tenant or self._tenant_named_in(data)
-            timeshare = self._heads if requests.tenant else self._churn
-            if timeshare.try_call(tenant, partial(requests.data_received, data)):
+            account = (requests.tenant or self._tenant_named_in(data)) + _HEADS
+            if self._timeshare.try_call(account, partial(requests.data_received, data)):
                 return
-            self._turn = timeshare.call_later(tenant, self._release)
+            self._turn = self._timeshare.call_later(account, self._release)
         self._held += data
         self._transport.pause_reading()
 
@@ -168,10 +178,10 @@ class Connection(asyncio.BufferedProtocol):
             self._turn.cancel()
             self._turn = None
         lost = partial(self._requests.connection_lost, exc)
-        if self._churn.waiting(_CLOSING) >= CLOSING_MAX:
+        if self._timeshare.waiting(_CLOSING) >= CLOSING_MAX:
             lost()
-        elif not self._churn.try_call(_CLOSING, lost):
-            self._churn.call_later(_CLOSING, lost)
+        elif not self._timeshare.try_call(_CLOSING, lost):
+            self._timeshare.call_later(_CLOSING, lost)
 
     def pause_writing(self) -> None:
         self._requests.pause_writing()

@@ -4,11 +4,10 @@ import asyncio
 import math
 import random
 import re
-import socket
 import zlib
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Iterator
 from contextlib import aclosing, suppress
-from typing import TypeVar
+from typing import TypeVar, cast
 
 import msgspec
 from aiohttp import web
@@ -18,6 +17,7 @@ from stoker.api.bodies import ErrorBody, Problem
 from stoker.api.budget import FREE_BYTES, Room
 from stoker.api.checks import decode_body as decode_body
 from stoker.api.checks import is_quick_to_parse, too_large
+from stoker.api.connections import Requests
 from stoker.api.parsing import Parsers, joined
 from stoker.errors import BadRequest, Refused, StokerError, Unauthorized, Unavailable
 from stoker.limits import VALUE_BYTES_MAX
@@ -79,6 +79,7 @@ def release_body(request: web.Request) -> None:
 
 async def _received(request: web.Request) -> AsyncGenerator[bytes]:
     content, room = request.content, request[ROOM]
+    cast(Requests, request.protocol).widen_window()
     while not content.at_eof():
         piece, goal = bytearray(), PIECE_BYTES if room.size else FREE_BYTES + 1
         try:
@@ -124,6 +125,7 @@ async def _inflated(pieces: AsyncIterator[bytes], encoding: str) -> AsyncIterato
 async def discard_body(request: web.Request, response: web.StreamResponse) -> None:
     """Answer, and then read what is left. Closing at once would reset the connection, and a
     client that is still sending would never see the answer."""
+    cast(Requests, request.protocol).widen_window()
     with suppress(TimeoutError, ConnectionError, web.RequestPayloadError):
         async with asyncio.timeout(LINGER_S):
             await response.prepare(request)
@@ -174,17 +176,6 @@ def _recut(parts: Iterable[bytes]) -> Iterator[bytearray]:
         piece += rest
     if piece:
         yield piece
-
-
-def drop_stalled_readers(listener: socket.socket) -> None:
-    """Connections inherit these options."""
-    # For what `write` cannot time: aiohttp sends small replies and the end of each itself, and
-    # waits for ever. Linux ends a connection whose peer takes nothing.
-    if hasattr(socket, "TCP_USER_TIMEOUT"):
-        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(budget.STALL_S * 1000))
-    # Or the kernel would hold megabytes for each, and show a reader's progress only in those steps.
-    if hasattr(socket, "TCP_NOTSENT_LOWAT"):
-        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, PIECE_BYTES // 2)
 
 
 async def reply(request: web.Request, body: object) -> web.StreamResponse:

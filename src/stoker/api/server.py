@@ -6,10 +6,9 @@ import asyncio
 import logging
 import os
 import resource
-import socket
 import ssl
 from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import ExitStack, asynccontextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from functools import cache, partial
 from importlib.resources import files
 from typing import TYPE_CHECKING, cast
@@ -20,6 +19,7 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from stoker.api import openapi
+from stoker.api.accepting import Acceptor, grow_file_table
 from stoker.api.access import CALLER, Access
 from stoker.api.budget import Budget
 from stoker.api.connections import READ_BYTES, Census, Connection, Requests
@@ -27,7 +27,6 @@ from stoker.api.exchange import (
     PARSERS,
     ROOM,
     discard_body,
-    drop_stalled_readers,
     error_reply,
     reply,
     reply_encoded,
@@ -57,16 +56,8 @@ log = logging.getLogger(__name__)
 log.addFilter(_is_our_fault)
 
 IDLE_CONNECTION_S = 75.0
-ACCEPTS_A_TURN = 32
-"""uvloop accepts one connection for each listening socket in a turn of the loop. With only one, a
-busy host would keep a new client waiting for seconds behind another's thousands."""
 SLICE_ALONE_S = 0.02
 """Without tokens there is one caller, and longer turns of the loop cost it less."""
-SLICE_CONNECTIONS_S = 0.003
-"""For requests' heads. Only a burst should have to wait."""
-CHURN_SHARE = 0.1
-"""Of a turn's other work, for opening and closing connections. It is small so that turns stay short
-and the kernel's queue, which all tenants share, empties first. See journal/latency-spikes.md."""
 
 Mount = Callable[[web.Application, NodeContext, Sessions], None]
 
@@ -281,40 +272,28 @@ def _open_traces(ctx: NodeContext) -> Traces | None:
     return Traces(ctx)
 
 
-async def _listen(ctx: NodeContext, runner: web.AppRunner, servers: ExitStack) -> None:
+def _acceptor(ctx: NodeContext, runner: web.AppRunner) -> Acceptor:
     assert runner.server
+    access, census = runner.app[_ACCESS], Census(runner.app[_OCCUPANCY].connections_max)
     make_requests = partial(
         Requests,
         runner.server,
-        Census(runner.app[_OCCUPANCY].connections_max),
+        census,
         logger=log,
         access_log=None,
         keepalive_timeout=IDLE_CONNECTION_S,
     )
-    if runner.app[_ACCESS].has_tokens:
-        heads, churn = TimeShare(slice_s=SLICE_CONNECTIONS_S), TimeShare(share=CHURN_SHARE)
-    else:
-        heads = churn = TimeShare(slice_s=SLICE_ALONE_S)
-    buffer = memoryview(bytearray(READ_BYTES))
-    accept = partial(
-        Connection,
-        make_requests,
-        heads,
-        churn,
-        buffer,
-        runner.app[_ACCESS].tenant_named_in,
-    )
+    timeshare, buffer = runner.app[_TIMESHARE], memoryview(bytearray(READ_BYTES))
+    protocol = partial(Connection, make_requests, timeshare, buffer, access.tenant_named_in)
+    connect = asyncio.get_running_loop().connect_accepted_socket
+    build = partial(connect, protocol, ssl=_https(ctx.cluster.tls))
+    return Acceptor(build, timeshare, access.tenant_named_in, census.room)
+
+
+async def _listen(ctx: NodeContext, runner: web.AppRunner, servers: ExitStack) -> None:
     try:
-        loop, https = asyncio.get_running_loop(), _https(ctx.cluster.tls)
-        create_server = partial(loop.create_server, accept, ssl=https, backlog=4096)
-        server = await create_server(*split_address(ctx.node.http), start_serving=False)
-        servers.callback(server.close)
-        for listener in server.sockets:
-            drop_stalled_readers(listener)
-            for _ in range(ACCEPTS_A_TURN - 1):
-                copy = socket.socket(fileno=os.dup(listener.fileno()))
-                servers.callback((await create_server(sock=copy)).close)
-        await server.start_serving()
+        acceptor = servers.enter_context(closing(_acceptor(ctx, runner)))
+        await acceptor.listen(*split_address(ctx.node.http))
     except OSError as error:
         raise ConfigError(f"{ctx.node.name} cannot serve {ctx.node.http}: {error}") from None
 
@@ -328,6 +307,8 @@ async def serve(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mo
             f"{ctx.node.name} would serve {ctx.node.http} to anyone: beyond loopback, give a"
             " tenant a `token_sha256`"
         )
+    if sessions is not None:
+        grow_file_table(int(app[_OCCUPANCY].connections_max))
     runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
     await runner.setup()
     try:
