@@ -1,0 +1,65 @@
+"""Compile the simulator's hot packages, unchanged, to see what the interpreter itself costs.
+
+    pip install cython setuptools
+    python experiments/compiled_sim/build.py cython out/cython     # or: mypyc out/mypyc
+    PYTHONPATH=out/cython python -m stoker bench gpu-peak --sim --scale 0.04 --out out/run
+
+journal/compiled-simulator.md has the figures, and why the product is not built this way.
+"""
+
+import io
+import os
+import re
+import shutil
+import sys
+from contextlib import redirect_stdout
+from pathlib import Path
+
+from setuptools import setup
+
+SOURCE = Path(__file__).parents[2] / "src" / "stoker"
+HOT = ["policy", "host/core", "host/storage", "control"]
+# msgspec reads annotations that a compiler takes away, and mypyc breaks a generic dataclass.
+REFLECTED = re.compile(r"\bStruct\b|@dataclass.*\nclass \w+\(Generic")
+
+
+def modules():
+    paths = [path for package in HOT for path in sorted(Path("stoker", package).rglob("*.py"))]
+    return [str(p) for p in paths if p.stem != "__init__" and not REFLECTED.search(p.read_text())]
+
+
+def with_mypyc(files):
+    """It covers only part of Python, so the files that it refuses stay interpreted."""
+    from mypyc.build import mypycify
+
+    for path in map(Path, files):
+        # A native class has slots already, and fails to load if a dataclass asks for them again.
+        path.write_text(re.sub(r"\bslots=True(, )?", "", path.read_text()))
+    while True:
+        said = io.StringIO()
+        try:
+            with redirect_stdout(said):
+                return mypycify(files, opt_level="2", debug_level="0", separate=True)
+        except SystemExit:
+            refused = set(re.findall(r"^(\S+):\d+: \w*[eE]rror", said.getvalue(), re.MULTILINE))
+            assert refused & set(files), said.getvalue()
+            print("left interpreted:", *sorted(refused))
+            files = [file for file in files if file not in refused]
+
+
+def main(compiler, folder):
+    shutil.copytree(SOURCE, Path(folder, "stoker"), dirs_exist_ok=True)
+    os.chdir(folder)
+    jobs = len(os.sched_getaffinity(0))
+    if compiler == "cython":
+        from Cython.Build import cythonize
+
+        directives = {"annotation_typing": False, "language_level": 3}
+        built = cythonize(modules(), compiler_directives=directives, nthreads=jobs)
+    else:
+        built = with_mypyc(modules())
+    setup(packages=[], ext_modules=built, script_args=["build_ext", "--inplace", f"-j{jobs}"])
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
