@@ -34,7 +34,19 @@ def with_mypyc(files):
 
     for path in map(Path, files):
         # A native class has slots already, and fails to load if a dataclass asks for them again.
-        path.write_text(re.sub(r"\bslots=True(, )?", "", path.read_text()))
+        text = re.sub(r"\bslots=True(, )?", "", path.read_text())
+        # A tuple of fixed length is unboxed, and so loses the identity that `KeyedHeap` tests.
+        path.write_text(text.replace("tuple[float, int, Item]", "tuple[Any, ...]"))
+    queues = Path("stoker/policy/queues.py")
+    text = queues.read_text().replace("import Generic", "import Any, Generic")
+    boxed_once = r"entry: Any = \1\n        self._live[item] = entry"
+    queues.write_text(re.sub(r"entry = self._live\[item\] = (.*)", boxed_once, text))
+    # Files that stay interpreted subclass these two.
+    interface = Path("stoker/policy/interface.py")
+    opened = r"@mypyc_attr(allow_interpreted_subclasses=True)\n\g<0>"
+    text = re.sub(r"@dataclass.*\nclass (StepInfo|Job):", opened, interface.read_text())
+    imports = "from mypy_extensions import mypyc_attr\nfrom random import"
+    interface.write_text(text.replace("from random import", imports))
     while True:
         said = io.StringIO()
         try:
