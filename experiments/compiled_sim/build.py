@@ -19,8 +19,9 @@ from setuptools import setup
 
 SOURCE = Path(__file__).parents[2] / "src" / "stoker"
 HOT = ["policy", "host/core", "host/storage", "control"]
-# msgspec reads annotations that a compiler takes away, and mypyc breaks a generic dataclass.
-REFLECTED = re.compile(r"\bStruct\b|@dataclass.*\nclass \w+\(Generic")
+# msgspec reads annotations that a compiler takes away. mypyc breaks a generic dataclass, and
+# enforces a cast.
+REFLECTED = re.compile(r"\bStruct\b|@dataclass.*\nclass \w+\(Generic|\bcast\(")
 
 
 def modules():
