@@ -1,6 +1,6 @@
 # What to keep in the cache, and how to prefill what was lost
 
-Figures are from the quick model (`experiments/policy_model`, simulated). What each mechanism is worth in
+Figures are from the quick model (simulated; `experiments/policy_model` in commit `0731c29`, [since retired](fast-simulator.md)). What each mechanism is worth in
 the final code is in [policy-results.md](policy-results.md).
 
 ## The bottleneck

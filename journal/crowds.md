@@ -1,7 +1,7 @@
 # Crowds that come, or wake, at once
 
 "Late" is a short step over 3x its service time; the promise allows 1%. Audit figures are from real processes on an 8-core
-VM. Scenario figures are from the quick model (`experiments/policy_model`, simulated), one seed each.
+VM. Scenario figures are from the quick model (simulated; `experiments/policy_model` in commit `0731c29`, [since retired](fast-simulator.md)), one seed each.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Where to make an agent wait
 
-Figures are from the quick model (`experiments/policy_model`, simulated) unless marked. "Late" is the
+Figures are from the quick model (simulated; `experiments/policy_model` in commit `0731c29`, [since retired](fast-simulator.md)) unless marked. "Late" is the
 share of short steps over 3x their warm time; the promise allows 1%.
 
 ## The problem

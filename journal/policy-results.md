@@ -130,6 +130,7 @@ second, and a session asks for one every 2,020 s. That is 51,000 sessions with e
 ## Each mechanism taken away (simulated)
 
 From the quick model, which drives the real policy objects and the stand-in's core, with no text, hosts or ledger.
+It has [been retired](fast-simulator.md), and commit `0731c29` still has it.
 Commit `8f8f256`, scale 0.04, seed 1, one run each, so differences under 0.05 in slowdown or 0.1 in short steps are
 noise.
 

@@ -14,6 +14,8 @@ it is worded, and at what price?
     OPEN_MAX=9 python benchmarks/crowds.py --first 1000 "waking=1 tidy=1 policy=strict:policy"
     OPEN_MAX=180 python experiments/policy_model/run.py "peak scale=0.02 policy=strict:policy run.warmup_s=15000"
 
+The last command needs commit `0731c29`, since that model has [been retired](fast-simulator.md).
+
 ## What it gives
 
 80 users on 9 slots, 20 seeds. With `tidy=1` every user ends its session.

@@ -48,7 +48,7 @@ def tool_job(expected_s, now=0.0, slack_s=0.0, movable=False, session="session",
 
 
 class Host:
-    """Plays a host's part for a dispatcher."""
+    """Builds a dispatcher's arguments. `test_on_hosts.py` has what hosts do with its answers."""
 
     def __init__(self, policy=AWARE, models=4, sandboxes=4, slots=None, **options):
         self.dispatcher = policy.dispatcher(setting(**options))
@@ -61,15 +61,15 @@ class Host:
         for instance in self.instances:
             self.dispatcher.instance_up(instance, 0.0)
 
-    def turn(self, woken="", age_s=0.0, idle_s=0.0):
+    def turn(self, woken="", idle_s=0.0):
         self.sessions += 1
         session = woken or f"session {self.sessions}"
-        turn = TurnInfo(session, "tenant", "root", self.now - age_s, not woken, idle_s)
+        turn = TurnInfo(session, "tenant", "root", self.now, not woken, idle_s)
         self.dispatcher.turn_began(turn, self.now)
         return turn
 
-    def agent(self, turn=None, parent=None, steps_done=0):
-        agent = AgentInfo(turn or self.turn(), parent, "child" if parent else "root", steps_done)
+    def agent(self, turn=None, parent=None):
+        agent = AgentInfo(turn or self.turn(), parent, "child" if parent else "root")
         self.dispatcher.agent_began(agent, self.now)
         return agent
 

@@ -76,16 +76,6 @@ def test_a_running_agent_is_held_only_before_a_long_tool():
     assert host.call(agent, "tests").instance is None
 
 
-def test_an_agent_that_was_taken_over_is_not_held():
-    host, _ = full_host()
-    assert host.call(host.agent(host.turn(age_s=5.0), steps_done=7)).instance
-
-
-def test_a_later_turn_of_a_session_is_held_like_its_first():
-    host, _ = full_host()
-    assert host.call(host.agent(host.turn("woken"), steps_done=7)).instance is None
-
-
 @pytest.mark.parametrize(("witnesses", "held"), [(1, True), (2, False)])
 def test_after_a_loss_of_servers_all_hosts_hold_turns_or_none_does(witnesses, held):
     """The others missed the loss: they were cut off, or have only just started."""

@@ -1,8 +1,8 @@
-"""Crowds that come, or wake, all at once."""
+"""What the dispatcher answers when crowds come, or wake, all at once."""
 
 import pytest
 
-from stoker.protocol.signals import Directive, Load
+from stoker.protocol.signals import Load
 from tests.policy.rig import Host
 
 
@@ -25,28 +25,10 @@ def end_turn(host, step):
     host.dispatcher.turn_ended(step.agent.turn, True, host.now)
 
 
-def begin_work(host):
-    """A turn that goes on, and whose load is only what the instances report. False if held."""
-    step = host.call(host.agent(), "tool")
-    host.dispatcher.step_ended(step, None, host.now)
-    return bool(step.instance)
-
-
 def small_fleet():
     host = Host(models=0, sandboxes=3, slots=3)
     host.tick()
     return host
-
-
-@pytest.mark.parametrize(("strain", "least", "most"), [(0.1, 80, 80), (2.0, 6, 9)])
-def test_a_crowd_at_a_cold_small_fleet_gets_in_only_as_fast_as_it_proves_light(strain, least, most):
-    host, admitted = small_fleet(), 0
-    for second in range(30):
-        for _ in range(knock(host, 80 - admitted)):
-            admitted += begin_work(host)
-        assert second or admitted == 6
-        pass_time(host, 1, strain)
-    assert least <= admitted <= most
 
 
 def test_sessions_that_open_and_wait_soon_take_no_place():
@@ -125,18 +107,6 @@ def test_a_host_that_has_only_just_started_does_not_let_in_the_whole_line():
     assert knock(Host(models=0, sandboxes=3, slots=3), 80) == 1
 
 
-def test_turns_that_are_stalled_by_a_fault_are_not_taken_for_light_ones():
-    host, admitted = small_fleet(), 0
-    for _ in range(30):
-        for _ in range(knock(host, 80 - admitted)):
-            agent = host.agent()
-            for _ in range(3):
-                host.call(agent, "tool")
-            admitted += 1
-        pass_time(host, 1, 0.0)
-    assert 6 <= admitted <= 18
-
-
 @pytest.mark.parametrize(("go_on", "admits"), [(True, False), (False, True)])
 def test_on_a_busy_small_fleet_sessions_that_think_keep_their_places(go_on, admits):
     """Five turns work at a time, and each session comes round again after 4 s, or never."""
@@ -148,18 +118,6 @@ def test_on_a_busy_small_fleet_sessions_that_think_keep_their_places(go_on, admi
         for step in steps:
             end_turn(host, step)
     assert bool(knock(host, 80)) is admits
-
-
-def test_hosts_take_their_share_of_a_small_fleet_whatever_they_have_had():
-    host = Host(models=0, sandboxes=3, slots=8)
-    for _ in range(240):
-        host.now += 0.25
-        directive = Directive(running_agents=12, pressure=0.5, strain=0.5, places_taken=40)
-        host.dispatcher.on_directive(directive, host.now)
-        host.dispatcher.summary(0.25, 0, host.now)
-        for _ in range(knock(host, 80)):
-            begin_work(host)
-    assert host.tick().places_taken >= 9
 
 
 def beside_a_crowd(tool):
