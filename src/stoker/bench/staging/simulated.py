@@ -15,7 +15,7 @@ from stoker.bench.users.service import StokerService
 from stoker.bench.workload.app import Workload
 from stoker.cluster.nodes.hugepages import HugePages
 from stoker.config import InstanceConfig, LedgerConfig
-from stoker.standins.engine import StandinEngine
+from stoker.standins.engine import IdleChats, StandinEngine
 from stoker.standins.tiers import HostTier, Pool, Tier
 
 _FOR_EVER_S = 1e9
@@ -26,11 +26,12 @@ async def simulate(job: Job, plan: Plan, layout: Layout, records: Path, say: Say
     scenario, specs = job.scenario, model_specs(plan, job.speed)
     kit = Kit(setup_for(plan, job.speed, str(records)), life=sim.current_node)
     engines: dict[int, StandinEngine] = {}
-    shared = _shared_tier(job)
+    shared, chats = _shared_tier(job), IdleChats(specs)
 
     def open_engine(instance: InstanceConfig) -> StandinEngine:
         index = instance_index(instance.name)
-        engines[index] = StandinEngine(instance, specs[index], kit.wall, kit.record_model, shared)
+        spec = specs[index]
+        engines[index] = StandinEngine(instance, spec, kit.wall, kit.record_model, shared, chats)
         return engines[index]
 
     async def strike(strike: Strike, for_s: float | None) -> list[str]:
