@@ -88,7 +88,8 @@ def test_a_backlog_of_cold_jobs_spreads_to_a_peer_that_comes_back():
 def test_slicing_stops_if_the_engine_keeps_nothing():
     server = trained()
     job = server.ask("huge", chat(("huge", 100_000)))
-    server.engine.cache.longest_prefix = lambda names, count: server.engine.cache.root
+    root = server.engine.cache.root
+    server.engine.cache.longest_prefix = lambda names, count, known=None: known or root
     server.warms = 0
     server.wait(8)
     assert job in server.results

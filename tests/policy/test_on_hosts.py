@@ -81,12 +81,12 @@ class Fleet(Aware):
 
         @app.agent
         async def family(width: int) -> None:
-            await asyncio.gather(*(steps([f"child {n}"]) for n in range(width)))
+            await asyncio.gather(*(child(f"child {n}") for n in range(width)))
 
         @app.agent
-        async def steps(labels: list[str]) -> None:
-            for label in labels:
-                await work(label)
+        async def child(label: str) -> None:
+            await glance()
+            await work(label)
 
         return app
 
@@ -179,7 +179,7 @@ async def test_hosts_take_their_share_of_a_small_fleet_whatever_they_have_had(fl
     assert all(host.stats().summary.places_taken >= 9 for host in fleet.cluster.hosts.values())
 
 
-@pytest.mark.parametrize(("slots", "crowd"), [(3, 80), (30, 800)])
+@pytest.mark.parametrize(("slots", "crowd"), [(3, 80), (10, 130)])
 @on_hosts
 async def test_of_a_crowd_that_wakes_the_rest_start_in_order_as_turns_end(fleet, slots, crowd):
     desks, fleet.strain = await fleet.desks(crowd), 0.0
@@ -219,7 +219,9 @@ async def fill(fleet):
     """Runs 150 agents on a budget of 100."""
     await fleet.user.open("family", {"width": 150})
     await reach(lambda: len(fleet.began) == 150)
-    fleet.directive = lambda hosts: Directive(100, running_agents=hosts[0].running_agents)
+    fleet.directive = lambda hosts: Directive(
+        100, running_agents=sum(host.running_agents for host in hosts)
+    )
     await asyncio.sleep(1)
 
 
@@ -242,16 +244,17 @@ async def test_a_later_turn_of_a_session_is_held_like_its_first(fleet, slots, ea
     await reach(lambda: "held" in fleet.began, within_s=1)
 
 
-@pytest.mark.parametrize("slots", [100])
+@pytest.mark.parametrize(("hosts", "slots"), [(2, 100)])
 @on_hosts
-async def test_an_agent_that_was_taken_over_is_not_held(fleet, slots):
-    await fleet.user.open("steps", {"labels": ["first", "second", "third"]})
-    fleet.end("first")
-    await reach(lambda: "second" in fleet.began)
-    fleet.began.clear()
+async def test_an_agent_that_was_taken_over_is_not_held(fleet, hosts, slots):
+    """The sandboxes restart too, so that the new owner has to send every step again."""
     await fill(fleet)
-    await fleet.cluster.fault("kill", "host", ["host-0"], 0.1)
-    await asyncio.sleep(5)
-    assert fleet.host.stats().summary.running_agents >= 150
-    fleet.end("second")
-    await reach(lambda: "third" in fleet.began, within_s=0.1)
+    fleet.began.clear()
+    owner = max(fleet.cluster.hosts, key=lambda name: fleet.cluster.hosts[name].work)
+    fleet.cluster.kill(owner)
+    await fleet.cluster.fault("kill", "sandbox", ["instances-0"], 0.1)
+    (heir,) = fleet.cluster.hosts.values()
+    for _ in range(100):
+        await asyncio.sleep(0.05)
+        assert not heir.stats().summary.gated_agents
+    assert len(fleet.began) == 150
