@@ -121,3 +121,13 @@ def test_a_shared_tier_gives_one_server_what_another_computed(tmp_path, etcd, si
     assert set(work["instance"]) == {0, 1}
     assert (work["prefilled_tokens"] > 1100).sum() == 1, "only the opening call is cold"
     assert work["loaded_tokens"].max() >= 1488
+
+
+def test_a_simulation_is_the_same_on_any_number_of_cores(tmp_path, monkeypatch):
+    monkeypatch.setattr("stoker.bench.planning.layout.step_rates", lambda *_: (5000.0, 5000.0))
+    reports = []
+    for cores in (1, 64):
+        monkeypatch.setattr("stoker.bench.harness.usable_cores", lambda cores=cores: cores)
+        report, _ = play(write_batched(tmp_path), tmp_path / str(cores), measure_s=20)
+        reports.append([report[key] for key in ("processes", "slowdown", "events")])
+    assert reports[0] == reports[1]

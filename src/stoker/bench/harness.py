@@ -21,13 +21,16 @@ from stoker.cluster.nodes.runtime import raise_file_limit
 from stoker.errors import ConfigError
 from stoker.policy.registry import load_policy
 
+SIM_CORES = 32
+"""A simulation has the processes of a machine of this size, whichever machine it runs on."""
+
 
 def run_job(job: Job, out: Path, say: Say, keep: bool = False) -> Figures:
     """Writes the report and the logs to `out`. The cluster's data and the records are removed,
     but for `keep`, and the records of a run that failed."""
     _check(job)
     plan = Plan(job.scenario)
-    layout = lay_out(job, plan, usable_cores())
+    layout = lay_out(job, plan, SIM_CORES if job.sim else usable_cores())
     try:
         out.mkdir(parents=True, exist_ok=True)
         folder = Path(tempfile.mkdtemp(prefix="run-", dir=out)).resolve()
