@@ -101,3 +101,52 @@ the usual case, and killed its servers each time. The limit is now 1,024 idle wo
 - **That catching `GeneratorExit` around the tool was enough.** If it comes from an awaited task, Python closes every inner coroutine and raises it in the outermost.
 - **That a paused worker could be killed only by its own timer in the test of a suspended machine.** Its alarm could ring first, which made that test fail on
   busy machines. The test now disarms the alarms, and checks that the worker is still alive before it wakes it.
+
+## A shared call that raises
+
+A call that timed out in a shared worker was reported only once the worker was quiet, but one that raised was reported at once, and its tasks ran beside
+its retry. Treating every exception as a timeout would kill the worker of any app that has a background thread, since a thread of unknown ownership makes a
+worker not quiet. So the worker first asks whether this call has started anything that may still run, and only then does the node stop it. Calls that fail in
+one turn are examined together, because each look goes through every connection.
+
+## What sharing cost in a full cluster
+
+In the early window of `peak --scale 0.1 --speed 3` the sandboxes used about 15% more CPU than in 0.3.0. We blamed the checks of the class before and after each call,
+and the scans in `to_json`. Those were under 2% of a profile. A fifth of the stateful worker's samples were in the search for timers that have no owner, which went through all
+the worker's thousands of timers each time that an object was dropped. The section above was wrong to say that a drop does not depend on how many calls sleep. Such a timer is now noted when it is set.
+
+PEAKS
+
+`python benchmarks/method_calls.py`, in microseconds of CPU on a busy machine, for a record with 2 KB of text:
+
+MICRO
+
+## A worker's memory
+
+A worker's 4 to 5 MB are pages that it has copied because it wrote a reference count on them. We measured them after each stage of its start: 0.9 MB by the fork itself, 1.2 MB
+by its set-up, 2 MB by its loop and pipe, and 1.1 MB by its first object.
+
+| change | a tool's worker | kept |
+|---|---|---|
+| none | 4.6 MB | |
+| fill the allocator's free slots before the fork, so that new objects lie together | 4.7 to 4.8 MB | no |
+| `PYTHONMALLOC=malloc` | 5.1 MB | no |
+| clear the import caches before the fork, and not after | 4.4 MB | yes |
+| and read the annotations of the pipe's messages and of the tools before it | 4.0 MB | yes |
+
+An object's worker went from 5.1 to 4.9 MB, since [watching more of its process](state-outside-objects.md) took back most of the gain. Much less would take a process that runs no Python loop of its own.
+
+## A descendant that has just left its group
+
+A group gets its alarm when the worker's patrol finds it, up to 0.5 s after it was made. `python -m experiments.worker_start.namespaces` freezes such a descendant with a cgroup v1 freezer, makes
+SIGKILL pending for one process, and counts the descendant's writes in the 0.1 s after the thaw.
+
+| SIGKILL is pending for | trials with a late write | most writes |
+|---|---|---|
+| the descendant itself, as with an alarm | 0 of 20 | 0 |
+| its parent | 20 of 20 | 19,292 |
+| its parent, which is the init of a PID namespace | 13 of 20 | 1,374 |
+
+A namespace's processes are killed by its init as that exits, so they run until it has been scheduled. It narrows the gap and does not close it. Without privileges it also needs a user namespace, which Docker's default
+profile forbids, and in which root's files seem to be `nobody`'s. The worker and the forker already are subreapers, but a subreaper has to run in order to kill, and so does whoever writes to `cgroup.kill`. A seccomp filter could hold
+`setsid` and `setpgid` until the group is covered. We did not build it, since it needs `no_new_privs`, which would stop `sudo` in every tool.

@@ -37,7 +37,7 @@ visibly changes it. It is then watched like a global of the import, and a later 
 
 A bare flag around a library's `configure()` was at first saved, so a new process silently skipped that call, which broke programs that worked in 0.3.0. It is told from `if not greeted:` by what
 the block does: if it only calls or sets things that no snapshot holds, and returns nothing, the flag is left out. A block that sends a greeting with no argument is so sent again after a restore, as in 0.3.0.
-The environment is not saved, because `load_dotenv()` would put secrets in the ledger.
+The environment, libraries' attributes and secrets came later: see [State outside an object's attributes](state-outside-objects.md).
 
 A library used to be recognised by Python's own list of package folders. One that a `.pth` file adds was taken for the app's, and a method
 that named a `requests` session and a metric then cost 2 to 3 ms a call. It now costs 9 to 18 µs.
@@ -86,5 +86,4 @@ The search costs about 0.5 ms once in each process, and 8 to 16 ms with that tab
 
 If an attribute is a second name for a list deep inside an unchanged global, a restore parts the two.
 
-An object that a method makes around a handle is left out whole, with any data beside the handle. If the call that loads a table also
-changes it through another name, that first change is lost. A table under 64 KiB that is loaded on first use is in every snapshot.
+An object that a method makes around a handle is left out whole, with any data beside the handle. A table under 64 KiB that is loaded on first use is in every snapshot.

@@ -39,6 +39,9 @@ SAVED = {
         "notes: list[Note]",
         "return type(self).__annotations__['notes'].__args__[0]().add(x)",
     ),
+    "client's attribute": in_a_global(
+        "requests.Session()", "IT.max_redirects += 1\nreturn IT.max_redirects", "import requests"
+    ),
     "same length": in_a_global("[''] * 200_000", "IT[7] += x\nreturn IT[7]"),
     "deep in a table": in_a_global(ROWS, "IT[7]['n'] += 1\nreturn IT[7]"),
     "another type": in_a_global(f"[[], {ROWS}]", "was, IT[0] = IT[0], ()\nreturn str(was)"),
@@ -144,6 +147,8 @@ SECRETS = {
     "copied": "if x == 'a': os.environ['B'] = os.environ['STOKER_TEST_KEY']\nreturn os.getenv('B')",
     "from a file": "global DB\nif DB is None: DB = json.load(open(HERE + '/key'))\nreturn DB['k']",
     "from a service": "global TOKEN\nif TOKEN is None: TOKEN = vault.fetch(HERE)\nreturn TOKEN",
+    "behind a flag": "global READY\nif not READY: json.api_key = vault.fetch(HERE); READY = True\n"
+    "return json.api_key",
     "by a loader": "vault.load(HERE); return os.environ['LOADED']",
     "by the app": "os.environ['MY_KEY'] = open(HERE + '/key').read()[7:-2]\n"
     "return os.environ['MY_KEY']",
@@ -164,7 +169,7 @@ HERE = os.path.dirname(__file__)
 sys.path += HERE, HERE + "/site-packages"
 import helper, stoker, vault
 app = stoker.App("outside")
-KEY, DB, TOKEN, HEADERS = "", None, None, {}
+KEY, DB, TOKEN, HEADERS, READY = "", None, None, {}, False
 
 def bump(module):
     module.count += 1

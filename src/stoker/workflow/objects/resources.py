@@ -1,4 +1,7 @@
-"""Decides which changed variables a snapshot leaves out. See journal/whole-snapshots.md."""
+"""Decides which changed variables a snapshot leaves out.
+
+See journal/whole-snapshots.md and journal/state-outside-objects.md.
+"""
 
 from __future__ import annotations
 
@@ -92,7 +95,8 @@ class Resources:
         self._saved.add((scope, name))
 
     def to_save(self, changed: dict[Variable, Any], attributes: Collection[str]) -> list[Variable]:
-        self._state = {*attributes, *(n for s, n in changed if n not in self._unset)}
+        others = (name for scope, name in changed if not scope.library and name not in self._unset)
+        self._state = {*attributes, *others}
         data = [each for each, value in changed.items() if not self._is_left(*each, value)]
         for scope, name in data:
             if changed[scope, name] is True and self._is_setup_flag(scope, name, changed):
@@ -112,7 +116,11 @@ class Resources:
         if (scope, name) in self._saved:
             return False
         if scope.library:
-            return not self._is_the_apps_doing(scope, name, value)
+            if not self._is_the_apps_doing(scope, name, value):
+                return True
+            blocks = [setup for setup in self._setups if name in setup.makes]
+            loaded = any(self._loads_configuration(setup, name) for setup in blocks)
+            return loaded and self._leave(scope, name, value, None)
         return self.take(scope, name, value) or self._take_loaded(scope, name, value)
 
     def _is_the_apps_doing(self, scope: Scope, name: str, value: Any) -> bool:

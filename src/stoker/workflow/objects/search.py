@@ -14,7 +14,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from enum import Enum
 from functools import cached_property, partial
-from types import FunctionType, MethodType, ModuleType
+from types import FunctionType, GetSetDescriptorType, MethodType, ModuleType
 from typing import Any
 
 from stoker.workflow.objects.changes import can_change, members
@@ -148,12 +148,12 @@ class Search:
                     )
 
     def _remember_a_librarys(self, scope: Scope, name: str, value: Any) -> None:
-        if isinstance(value, type | ModuleType):
+        if issubclass(type(value), type | ModuleType):  # `isinstance` would wake a lazy proxy.
             self._later.append((value, "", False))
         elif type(value) in _CONTAINERS:
             if value is not sys.modules and value is not sys.path:
                 scope.fingerprints[name] = scope.fingerprint(value, self.package)
-        elif not callable(value) and type(value).__dictoffset__ and name in self.names:
+        elif _has_attributes(value) and name in self.names:
             self._watch(value, scope.library, scope.title(name))
 
     def _is_watched_whole(self, value: Any, scope: Scope) -> bool:
@@ -186,6 +186,8 @@ class Search:
             scope = Scope(label, partial(members, value), partial(set_attribute, value), kind)
             self._add(self._home, scope, of_class=False)
             self._later.append((kind, "", False))
+        elif self._everywhere and _has_attributes(value) and kind.__module__[:7] != "stoker.":
+            self._watch(value, kind.__module__, label)
         inner = [getattr(value, name) for name in _WRAPPED.get(kind, ())]
         if callable(value) or kind is classmethod:
             inner.append(inspect.getattr_static(value, "__wrapped__", None))
@@ -239,7 +241,7 @@ class Search:
     def _watch(self, holder: Any, module: str, label: str, space: Any = None) -> _Namespace:
         """Only a library's has a label."""
         space = vars(holder) if space is None else space
-        key = id(holder if isinstance(holder, type) else space)
+        key = id(holder if issubclass(type(holder), type) else space)
         if key not in self._namespaces:
             self._namespaces[key] = _Namespace(label, holder, space, label and module)
             self._add(module, self._namespaces[key], of_class=False)
@@ -272,9 +274,11 @@ class Search:
         if _ANY_ATTRIBUTE.isdisjoint(names):
             return
         targets = set_by_any_name(function)
-        by_name = {name: space.get(name) for name in names} | {m.__name__: m for m in found}
+        by_name: dict[str, Any] = {name: space.get(name) for name in names} | {
+            m.__name__: m for m in found
+        }
         for name, value in by_name.items():
-            if isinstance(value, ModuleType):
+            if issubclass(type(value), ModuleType):
                 scope = self._visit_module(value)
                 if not scope.library or name in targets:
                     self._widen(scope)
@@ -291,6 +295,14 @@ class Search:
             if type(module) is ModuleType and name != "__main__" and self._is_the_apps(name)
             if str(vars(module).get("__file__")).startswith(path + os.sep)
         ]
+
+
+def _has_attributes(value: Any) -> bool:
+    """In a dictionary of its own, which a proxy only seems to have."""
+    kind = type(value)
+    if not kind.__dictoffset__ or callable(value) or hasattr(kind, "__get__"):
+        return False
+    return type(inspect.getattr_static(value, "__dict__", None)) is GetSetDescriptorType
 
 
 def _texts(function: FunctionType) -> list[str]:

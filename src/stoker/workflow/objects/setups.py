@@ -114,12 +114,18 @@ def changes(functions: list[FunctionType]) -> Changes:
     found = Changes(set(), set())
     for code in (code for function in functions for code in codes(function.__code__)):
         steps = list(dis.get_instructions(code))
-        on_self = {_start(step) for step in steps if step.argval == "self"}
+        on_self = {_start(b) for a, b in pairwise(steps) if _loads_self(a)}
         steps = [step for step in steps if _start(step) not in on_self]
         found.assigned.update(s.argval for s in steps if s.opname in ("STORE_ATTR", "DELETE_ATTR"))
         kept = (a for a, b in pairwise(steps) if b.opname.startswith("STORE_FAST"))
         found.edited.update(_changed(steps), _names(kept))
     return found
+
+
+def _loads_self(step: dis.Instruction) -> bool:
+    """One instruction may handle two variables."""
+    names = step.argval if isinstance(step.argval, tuple) else (step.argval,)
+    return step.opcode in dis.haslocal + dis.hasfree and names[-1] == "self"
 
 
 def set_by_any_name(function: FunctionType) -> set[str]:
