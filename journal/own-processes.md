@@ -115,12 +115,6 @@ In the early window of `peak --scale 0.1 --speed 3` the sandboxes used about 15%
 and the scans in `to_json`. Those were under 2% of a profile. A fifth of the stateful worker's samples were in the search for timers that have no owner, which went through all
 the worker's thousands of timers each time that an object was dropped. The section above was wrong to say that a drop does not depend on how many calls sleep. Such a timer is now noted when it is set.
 
-PEAKS
-
-`python benchmarks/method_calls.py`, in microseconds of CPU on a busy machine, for a record with 2 KB of text:
-
-MICRO
-
 ## A worker's memory
 
 A worker's 4 to 5 MB are pages that it has copied because it wrote a reference count on them. We measured them after each stage of its start: 0.9 MB by the fork itself, 1.2 MB

@@ -12,11 +12,17 @@ A secret that a method read into a global went to the ledger.
 
 **Watch and save.** Keep the warm process, and widen what is compared after each call.
 
-`python -m experiments.state.call_costs` measures both, in microseconds of CPU for a call and its snapshot, on a busy machine. The fork is a bare one. A real worker adds its loop and its lease, for about 9 ms in all.
+`python -m experiments.state.call_costs` measures both, in microseconds of CPU for a call and its snapshot, on a busy machine where repeats differ by up to twice. The fork is a bare one. A real worker adds its loop and its lease, for about 9 ms in all.
 
 | the method | before | watch and save | always restore |
 |---|---|---|---|
-COSTS
+| sets one attribute | 7 | 27 | 2,700 |
+| names six libraries | 15 | 79 | 4,300 |
+| names a global of 2,000 small dicts | 357 | 394 | 5,500 |
+| names a global of 100,000 texts | 7 | 6,100 | 4,300 |
+| loads a table on first use | 990 | 1,020 | 16,600 |
+| computes | 560 | 600 | 5,500 |
+| computes, and could reach a load that has yet to run | 590 | 1,880 | 5,600 |
 
 We chose to watch. Always restoring is a hundred times dearer for an ordinary call, but its behaviour decided the matter. It saves nothing more: it only makes the loss happen at every call, so a program that calls `load_dotenv()` or
 `logging.basicConfig()` in `__init__` breaks at its second call. It ends the servers and connections that the manual lets an object keep between calls, and it loads a lazily loaded model at every call.

@@ -11,6 +11,7 @@ import string
 import sys
 import typing
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from decimal import Decimal
 from enum import Enum
 from functools import lru_cache, partial
@@ -33,9 +34,10 @@ HOLE = b"\0"
 _LARGE_BYTES = 1 << 18
 _JSON_TYPES = (str, int, float, bool, list, dict)
 _NOT_NUMBERS = frozenset({str, int, bool, bytes, type(None)})
-_DIGITS = bytes(48 if chr(n) in string.digits else 46 if chr(n) == "." else 32 for n in range(256))
-"""Turns each digit into 0, and all else but a point into a space."""
+_SHAPES = bytes(48 if chr(n) in string.digits else n if n in b".e" else 32 for n in range(256))
+"""Turns each digit into 0, and all else but a point or an `e` into a space."""
 _LONG_INTEGER = b" " + b"0" * 16
+_LARGE_FLOATS = (b"0" * 16 + b".", b"0e00")
 _SEQUENCES = (list, tuple)
 _TEXT = frozenset({str})
 _MERGED_KEYS = "two keys of a dict would be the same text in JSON"
@@ -155,8 +157,12 @@ def to_json(value: Any, what: str, holes: list[Any] | None = None) -> bytes:
 
 def refuse_rounding(data: bytes, value: Any, what: str) -> None:
     """`value` was decoded from a client's `data`, in which an integer may have met a `float`."""
-    if _LONG_INTEGER not in b" " + data.translate(_DIGITS):
+    if _LONG_INTEGER not in b" " + data.translate(_SHAPES):
         return
+    with suppress(*_UNENCODABLE):
+        shapes = _encode_plain(value).translate(_SHAPES, b"+")
+        if not any(each in shapes for each in _LARGE_FLOATS):
+            return
     given = {n for n in _numbers(msgspec.json.decode(data)) if type(n) is int}
     taken = set(_numbers(value))
     for number in sorted(given - taken):
