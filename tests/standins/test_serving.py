@@ -140,9 +140,10 @@ async def test_a_wrong_block_spoils_the_answer_of_a_chat_that_was_read_before(mo
         assert not (await chat.ask("on"))[1]
 
 
-async def test_a_deadline_aborts_a_request():
+@pytest.mark.parametrize("on_text", [None, lambda _: None])
+async def test_a_deadline_aborts_a_request(on_text):
     async with opened("inline", replace(BATCHED, time_factor=1e5)) as engine:
-        result, _ = await Chat(engine, "a").ask("hello", timeout_s=0.01)
+        result, _ = await Chat(engine, "a").ask("hello", timeout_s=0.01, on_text=on_text)
         assert msgspec.json.decode(result.value)["kind"] == "Timeout"
         assert [record.event for record in engine.records] == ["started", "aborted"]
 

@@ -99,22 +99,35 @@ class IdleChats:
 
 
 class _Call(asyncio.Future[Result]):
-    """A request that is not streamed and has no deadline needs no task. Cancelling aborts it."""
+    """A request that is not streamed needs no task. Cancelling it aborts the request."""
 
-    __slots__ = ("chat", "engine", "generation")
+    __slots__ = ("_chat", "_engine", "_generation", "_timer")
 
-    engine: "StandinEngine"
-    chat: _Chat
-    generation: Generation
-
-    def finish(self) -> None:
-        if not self.done():
-            self.set_result(self.engine._answer(self.chat, self.generation))
+    def start(
+        self, engine: "StandinEngine", chat: _Chat, generation: Generation, timeout_s: float | None
+    ) -> None:
+        self._engine, self._chat, self._generation = engine, chat, generation
+        self._timer: asyncio.TimerHandle | None = None
+        if timeout_s is not None:
+            self._timer = self.get_loop().call_later(timeout_s, self._time_out, timeout_s)
+        engine._runner.watch(generation, FINISHED, self._finish)
+        engine._runner.submit(generation)
 
     def cancel(self, msg: Any = None) -> bool:
-        if cancelled := super().cancel(msg):
-            self.engine._runner.leave(self.generation)
-        return cancelled
+        if not self.done():
+            if self._timer:
+                self._timer.cancel()
+            self._engine._runner.leave(self._generation)
+        return super().cancel(msg)
+
+    def _finish(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self.set_result(self._engine._answer(self._chat, self._generation))
+
+    def _time_out(self, timeout_s: float) -> None:
+        self._engine._runner.leave(self._generation)
+        self.set_result(_timed_out(timeout_s))
 
 
 class StandinEngine:
@@ -156,9 +169,11 @@ class StandinEngine:
         generation = Generation(chat, last, options, self._spec, completion.priority, chat.name)
         if refusal := self._runner.refusal(generation):
             return _refuse("ContextTooLong", refusal)
-        if completion.on_text or completion.timeout_s is not None:
-            return self._supervise(completion, chat, generation)
-        return self._call(chat, generation)
+        if completion.on_text:
+            return self._stream(chat, generation, completion.on_text, completion.timeout_s)
+        call = _Call(loop=self._loop)
+        call.start(self, chat, generation, completion.timeout_s)
+        return call
 
     def order(self, orders: Sequence[Rank | Evict]) -> None:
         for order in orders:
@@ -174,25 +189,22 @@ class StandinEngine:
     async def close(self) -> None:
         """It holds nothing but memory."""
 
-    def _call(self, chat: _Chat, generation: Generation) -> _Call:
-        call = _Call(loop=self._loop)
-        call.engine, call.chat, call.generation = self, chat, generation
-        self._runner.watch(generation, FINISHED, call.finish)
-        self._runner.submit(generation)
-        return call
-
-    async def _supervise(
-        self, completion: Completion, chat: _Chat, generation: Generation
+    async def _stream(
+        self,
+        chat: _Chat,
+        generation: Generation,
+        on_text: Callable[[str], None],
+        timeout_s: float | None,
     ) -> Result:
         try:
-            async with asyncio.timeout(completion.timeout_s):
-                if completion.on_text is None:
-                    return await self._call(chat, generation)
-                async with aclosing(self._runner.stream(generation)) as pieces:
-                    async for piece in pieces:
-                        completion.on_text(piece)
+            async with (
+                asyncio.timeout(timeout_s),
+                aclosing(self._runner.stream(generation)) as pieces,
+            ):
+                async for piece in pieces:
+                    on_text(piece)
         except TimeoutError:
-            return failed("Timeout", f"no reply within {completion.timeout_s} s", Retry.COUNTED)
+            return _timed_out(timeout_s)
         return self._answer(chat, generation)
 
     def _answer(self, chat: _Chat, generation: Generation) -> Result:
@@ -209,3 +221,7 @@ class StandinEngine:
 
 async def _refuse(kind: str, message: str) -> Result:
     return failed(kind, message)
+
+
+def _timed_out(timeout_s: float | None) -> Result:
+    return failed("Timeout", f"no reply within {timeout_s} s", Retry.COUNTED)

@@ -10,9 +10,11 @@ from xxhash import xxh3_64_intdigest
 from stoker.standins.core import Request
 from stoker.standins.samples import sample_json
 from stoker.standins.spec import ModelSpec
-from stoker.standins.text import absorb, find_instruction, text
+from stoker.standins.text import Instruction, absorb, find_instruction, text
 
 REPLY_TOKENS_DEFAULT = 24
+
+_UNTOLD = Instruction(REPLY_TOKENS_DEFAULT, "")
 
 
 class Part(Struct, gc=False):
@@ -65,9 +67,8 @@ class Prompt:
         self._rest += content
         names, size = self.names, self._block_bytes
         if self.size // size > len(names):
-            name_blocks(
-                names, self._rest[(len(names) - len(self.states)) * size :], self._salt, size
-            )
+            unnamed = self._rest[(len(names) - len(self.states)) * size :]
+            name_blocks(names, unnamed, self._salt, size)
 
     def keep_blocks_within(self, size: int) -> None:
         """After a reply. Caches hold the old names and states, so those are left as they are."""
@@ -86,9 +87,8 @@ class Prompt:
             self._rest = self._rest[(blocks - len(states)) * self._block_bytes :]
             self.states = array("Q", cached[:blocks])
         elif blocks and (error := cached[blocks - 1] ^ states[blocks - 1]):
-            self.states = array(
-                "Q", [*cached[:blocks], *(each ^ error for each in states[blocks:])]
-            )
+            later = [state ^ error for state in states[blocks:]]
+            self.states = array("Q", [*cached[:blocks], *later])
 
     def absorb_blocks(self) -> None:
         rest, states, size = self._rest, self.states, self._block_bytes
@@ -116,7 +116,8 @@ class Generation(Request):
         priority: int,
         context: str | None,
     ) -> None:
-        wanted, self.tag = find_instruction(last_message) or (REPLY_TOKENS_DEFAULT, "")
+        told = find_instruction(last_message) or _UNTOLD
+        wanted, self.tag = told.reply_tokens, told.tag
         self._sample = sample_json(options.response_format) if options.response_format else None
         if self._sample is not None:
             wanted = spec.tokens_in(len(self._sample))

@@ -8,7 +8,7 @@ from stoker.standins.batched import BatchedServer
 from stoker.standins.core import DECODING, FINISHED, PREFILLING, Phase, Server
 from stoker.standins.generation import Generation
 from stoker.standins.lane import LaneServer
-from stoker.standins.spec import ModelSpec, Record
+from stoker.standins.spec import Event, ModelSpec, Record
 from stoker.standins.tiers import Tier
 
 STREAM_PIECES_MAX = 20
@@ -133,9 +133,10 @@ class Runner:
         self.core.changes.clear()
 
     def _note(self, phase: Phase, generation: Generation, now: float) -> None:
+        event: Event = "finished" if phase is FINISHED else "aborted"
         due_s = generation.ended_s
         if phase is PREFILLING:
-            due_s = generation.started_s
+            event, due_s = "started", generation.started_s
             self.prompt_tokens += generation.prompt_tokens
             self.cached_tokens += generation.cached_tokens
         if self._record:
@@ -143,11 +144,7 @@ class Runner:
             paused_s = due_s - generation.started_s - generation.service_s
             self._record(
                 Record(
-                    "started"
-                    if phase is PREFILLING
-                    else "finished"
-                    if phase is FINISHED
-                    else "aborted",
+                    event,
                     generation.tag,
                     self.name,
                     generation.arrived_s + offset,

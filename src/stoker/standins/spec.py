@@ -78,10 +78,13 @@ class ModelSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         return (steps * self.step_ms + self.work_ms(prompt_tokens, new_tokens, reply_tokens)) / 1000
 
 
+Event = Literal["started", "finished", "aborted"]
+
+
 class Record(Struct, array_like=True, gc=False):
     """Written when a request starts, and again when it ends. Times are real wall seconds."""
 
-    event: Literal["started", "finished", "aborted"]
+    event: Event
     tag: str
     """Empty without an instruction, or if `max_tokens` cut the reply short, as when warming."""
     instance: str

@@ -8,15 +8,16 @@ import re
 import struct
 from functools import cache
 from hashlib import shake_128
-from typing import NamedTuple
 from zlib import crc32
 
+from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
 BYTES_PER_TOKEN = 4
 
 _VOCABULARY_WORDS = 1 << 16
 _CORPUS_WORDS = 1 << 20
+_STAMP_CHARS = 13
 _LETTERS = (b"abcdefghijklmnopqrstuvwxyz" * 10)[:256]
 _INSTRUCTION = re.compile(rb"<<(\d{1,9}) ([^<>]*)>>")
 
@@ -35,14 +36,15 @@ def text(seed: int | str, tokens: int, bytes_per_token: int = BYTES_PER_TOKEN) -
     different seeds differ from their first bytes. Fewer tokens give a prefix of more."""
     corpus, size = _corpus(), tokens * bytes_per_token
     stamp = xxh3_64_intdigest(str(seed).encode())
-    start = stamp % len(corpus)
-    made = f"{stamp.to_bytes(8).hex()[:12]} {corpus[start : start + size]}"
+    head, start = (stamp >> 16).to_bytes(6).hex(), stamp % len(corpus)
+    words = corpus[start : start + size - _STAMP_CHARS] if size > _STAMP_CHARS else ""
+    made = f"{head} {words}"
     while len(made) < size:
         made += corpus[: size - len(made)]
     return made[:size]
 
 
-class Instruction(NamedTuple):
+class Instruction(Struct, frozen=True, gc=False):
     reply_tokens: int
     tag: str
 

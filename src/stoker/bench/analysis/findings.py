@@ -60,8 +60,12 @@ def find(course: Course, records: Path) -> Findings:
     if parts <= 1:
         return examine(course, read_evidence(course, records))
     parts = min(parts, 3 * cores) | 1  # Seats come in round numbers; an odd stride mixes them.
-    with ProcessPoolExecutor(min(parts, cores), get_context("spawn")) as pool:
-        found = list(pool.map(partial(_examine_part, course, records, parts), range(parts)))
+    examine_part = partial(_examine_part, course, records, parts)
+    if cores == 1:
+        found = list(map(examine_part, range(parts)))
+    else:
+        with ProcessPoolExecutor(min(parts, cores), get_context("spawn")) as pool:
+            found = list(pool.map(examine_part, range(parts)))
     return Findings(
         np.sort(np.concatenate([part.turns for part in found]), order="step"),
         np.concatenate([part.steps for part in found]),
