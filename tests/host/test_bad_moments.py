@@ -1,9 +1,13 @@
 """Requests that come at an awkward moment of a session's life."""
 
 import asyncio
+from functools import partial
+
+import pytest
 
 import stoker
-from stoker.host.execution.interface import StartAgent
+from stoker.config import SANDBOX_POOL
+from stoker.host.execution.interface import FeedAgent, StartAgent, StopAgent
 from stoker.host.serving.service import Service
 from stoker.host.shards.space import SpaceMonitor
 from stoker.host.shards.steward import Steward
@@ -103,3 +107,93 @@ async def test_a_sleeper_that_is_read_while_its_shard_is_taken_over_wakes_on_tim
     await crash_hosts(c)
     await asyncio.gather(*(sleeper.timeline() for sleeper in sleepers))
     assert all(slept_s < 601 for slept_s in [await sleeper.result() for sleeper in sleepers])
+
+
+@pytest.mark.parametrize("crash", [False, True])
+@pytest.mark.parametrize("as_child", [False, True])
+@simulated(hosts=1)
+async def test_one_cancel_is_enough_if_a_slow_replay_then_parks(c, monkeypatch, as_child, crash):
+    @c.app.tool
+    async def echo(mood: int) -> int:
+        return mood
+
+    @c.app.agent
+    async def moody(delegate: bool) -> None:
+        await (moody(False) if delegate else echo(c.runs["mood"]))
+        await asyncio.sleep(1e5)
+
+    await crash_hosts(c)
+    session = await c.user.open("moody", {"delegate": as_child})
+    await reach_state(session, "waiting")
+    await asyncio.sleep(200)
+    assert c.counters()["sessions_evicted"]
+    c.runs["mood"] = 1
+    held, performers = [], c.hosts["host-0"]._rt._performers
+
+    def slowly(perform, order):
+        if order.task.start.args == b'{"delegate":false}':
+            held.append(partial(perform, order))
+        else:
+            perform(order)
+
+    with monkeypatch.context() as patch:
+        for kind in (StartAgent, FeedAgent, StopAgent):
+            patch.setitem(performers, kind, partial(slowly, performers[kind]))
+        assert (await session.cancel()).state == "working" and held
+        if crash:
+            await crash_hosts(c)
+    for order in () if crash else held:
+        order()
+    await reach_state(session, "cancelled")
+
+
+@simulated(hosts=1)
+async def test_a_session_that_parks_part_way_through_its_clean_up_can_finish_it(c):
+    @c.app.tool
+    async def sweep(mood: int, seconds: float) -> None:
+        c.runs["sweep"] += 1
+        await asyncio.sleep(seconds)
+
+    @c.app.agent
+    async def neat() -> None:
+        try:
+            await stoker.receive()
+        finally:
+            await sweep(c.runs["mood"], 0)
+            await sweep(0, 20)
+
+    await crash_hosts(c)
+    session = await c.user.open("neat", {})
+    await session.cancel()
+    await reach(lambda: c.runs["sweep"] == 2)
+    c.runs["mood"] = 1
+    await crash_hosts(c)
+    await reach_state(session, "parked")
+    c.runs["mood"] = 0
+    await session.resume()
+    await reach_state(session, "cancelled")
+
+
+@simulated(hosts=1)
+async def test_a_paused_session_cleans_up_with_more_calls_than_its_pool_takes(c, monkeypatch):
+    monkeypatch.setattr("stoker.host.core.calls.STEPS_BEYOND_SLOTS", 0)
+
+    @c.app.tool
+    async def sweep(number: int) -> None:
+        c.runs["sweep"] += 1
+
+    @c.app.agent
+    async def neat(width: int) -> None:
+        try:
+            await stoker.receive()
+        finally:
+            await asyncio.gather(*map(sweep, range(width)))
+
+    await crash_hosts(c)
+    await reach(lambda: c.hosts["host-0"]._rt.fleet.slots[SANDBOX_POOL])
+    width = c.hosts["host-0"]._rt.fleet.slots[SANDBOX_POOL] + 5
+    session = await c.user.open("neat", {"width": width})
+    pause_everyone(c, monkeypatch)
+    await session.cancel()
+    await reach_state(session, "cancelled")
+    assert c.runs["sweep"] == width

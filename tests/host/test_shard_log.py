@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 
 from stoker.host.storage import chunks
 from stoker.host.storage.committer import Committer
+from stoker.host.storage.history import weight
 from stoker.host.storage.log import BULK_BYTES, PIECE_BYTES, Chore, ShardLog
 from stoker.host.storage.records import Head, Posted, Rebound, head_key, log_key, log_prefix
 from stoker.ledger.interface import Put, Range
@@ -29,8 +30,12 @@ ACTIONS = st.one_of(
 def take(ledger, head, confirmed):
     ledger.apply([], [Put(head_key(0), stored.encode(head))], [])
     log = ShardLog(0, head, lambda log: None)
-    log.on_items = confirmed.extend
+    log.on_items = lambda items, _: confirmed.extend(items)
     return log
+
+
+def append(log, item):
+    log.append(item, weight(item[1]))
 
 
 def commit(ledger, log):
@@ -53,19 +58,19 @@ def test_the_log_reads_back_as_what_was_confirmed(actions):
         elif action == "takeover":
             log = take(ledger, log.head.taken_by("b"), confirmed)
         elif action == "bind":
-            log.append((id, Rebound(Binding(id, "box", "one", 1), "bound")))
+            append(log, (id, Rebound(Binding(id, "box", "one", 1), "bound")))
         elif action == "chore":
             log.add_chore(Chore([Put(id.encode(), bytes(PIECE_BYTES))], PIECE_BYTES))
         elif action == "barrier":
             item = (id, Posted("m", b""))
-            log.append(item)
+            append(log, item)
 
             def check(item=item):
                 assert item in confirmed
 
             log.barrier(check)
         else:
-            log.append((id, Posted("m", Random(0).randbytes(action))))
+            append(log, (id, Posted("m", Random(0).randbytes(action))))
     while log.pending:
         commit(ledger, log)
 
@@ -78,7 +83,7 @@ def test_the_log_reads_back_as_what_was_confirmed(actions):
 def test_a_shard_is_let_go_only_with_its_last_record():
     ledger, confirmed, left = MemoryLedger(), [], []
     log = take(ledger, Head(1, "a", 1), confirmed)
-    log.append(("s", Posted("m", Random(0).randbytes(3 * PIECE_BYTES))))
+    append(log, ("s", Posted("m", Random(0).randbytes(3 * PIECE_BYTES))))
     log.leave(lambda: left.append(len(confirmed)))
     owners = []
     while log.pending:
@@ -91,10 +96,10 @@ def test_a_shard_is_let_go_only_with_its_last_record():
 def test_a_late_copy_does_nothing_even_once_its_log_key_is_trimmed():
     ledger, confirmed = MemoryLedger(), []
     log = take(ledger, Head(1, "a", 1), confirmed)
-    log.append(("s", Posted("m", b"1")))
+    append(log, ("s", Posted("m", b"1")))
     late = log.next_commit()
     commit(ledger, log)
-    log.append(("s", Posted("n", b"2")))
+    append(log, ("s", Posted("n", b"2")))
     log.add_chore(Chore([Range(log_prefix(0), log_key(0, late.seq + 1))], 0))
     commit(ledger, log)
     assert not ledger.scan(Range.key(log_key(0, late.seq)))
@@ -119,9 +124,9 @@ def test_a_light_session_is_in_the_next_commit_whatever_others_have_waiting(kind
     log, backlog = take(ledger, Head(1, "a", 1), confirmed), BACKLOGS[kind]()
     for number in range(sessions):
         for record in backlog:
-            log.append((f"heavy{number}", record))
+            append(log, (f"heavy{number}", record))
     for number in range(10):
-        log.append(item := ("light", Posted(str(number), b"1")))
+        append(log, item := ("light", Posted(str(number), b"1")))
         log.barrier(lambda: passed.append(True), "light")
         assert log.next_commit().size < 3 * PIECE_BYTES
         assert len(log.next_commit().batch.items) < 256
@@ -156,7 +161,7 @@ def test_each_session_keeps_its_order_and_its_barriers(actions):
             ledger.apply([], [Range(log_prefix(0), log_key(0, log.trimmable + 1))])
         else:
             sent.append((id, Posted(str(number), Random(0).randbytes(action))))
-            log.append(sent[-1])
+            append(log, sent[-1])
     trimmed = len(confirmed)
     while log.pending:
         commit(ledger, log)
@@ -172,7 +177,7 @@ async def test_shards_take_turns_with_a_transactions_room_for_bulk():
     def after_commit():
         sizes.append(ledger.used_bytes)
         for log in logs[2:]:
-            log.append(("chatty", Posted("m", b"1")))
+            append(log, ("chatty", Posted("m", b"1")))
         if sum(id == "heavy" for id, _ in confirmed) == len(logs):
             done.set()
 
@@ -180,8 +185,8 @@ async def test_shards_take_turns_with_a_transactions_room_for_bulk():
     for shard in range(4):
         ledger.apply([], [Put(head_key(shard), stored.encode(Head(1, "a", 1)))])
         logs.append(ShardLog(shard, Head(1, "a", 1), committer.wake))
-        logs[-1].on_items = confirmed.extend
-        logs[-1].append(("heavy", large(shard, 5)))
+        logs[-1].on_items = lambda items, _: confirmed.extend(items)
+        append(logs[-1], ("heavy", large(shard, 5)))
     running = asyncio.create_task(committer.run())
     await done.wait()
     running.cancel()

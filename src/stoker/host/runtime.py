@@ -3,10 +3,12 @@
 import asyncio
 from collections.abc import Callable, Collection, Mapping
 from functools import partial
+from math import inf
 from typing import Any
 
 from stoker.context import NodeContext
 from stoker.host.core import effects, events
+from stoker.host.core.effects import Append, Send
 from stoker.host.core.fleet import Fleet
 from stoker.host.core.machine import HostCore
 from stoker.host.core.state import HostState, Session, ShardState
@@ -56,13 +58,12 @@ class Runtime:
         self.timelines = Timelines()
         self.on_turn_finished: Callable[[Session, list[Span]], None] | None = None
         self._core = HostCore(self.state, raw_versions)
-        self._committed: list[tuple[ShardState, list[Item]]] = []
+        self._committed: list[tuple[ShardState, list[Item], list[int]]] = []
         """The records of a transaction, until `after_commit`."""
         self._flush_due = False
+        self._now_s = self._wall_s = -inf
         self._alarm: asyncio.TimerHandle | None = None
         self._performers: dict[type, Callable[[Any], None]] = {
-            effects.Send: lambda effect: self.send(effect.address, effect.message),
-            effects.Append: self._append,
             effects.Notify: lambda effect: self.shards[effect.shard].notify(effect.session),
             effects.Defer: self._defer,
             effects.WakeAt: self._wake_at,
@@ -73,11 +74,18 @@ class Runtime:
         }
 
     def handle(self, event: events.Event) -> None:
-        outbox, performers = self._core.outbox, self._performers
-        self._core.handle(event, self.now(), self.wall())
+        if (now := self.now()) != self._now_s:  # So the two are read as one pair.
+            self._now_s, self._wall_s = now, self.wall()
+        self._core.handle(event, now, self._wall_s)
+        outbox = self._core.outbox
         while outbox:
             effect = outbox.popleft()
-            performers[type(effect)](effect)
+            if type(effect) is Send:
+                self.send(effect.address, effect.message)
+            elif type(effect) is Append:
+                self.shards[effect.shard].log.append(effect.item, effect.weight)
+            else:
+                self._performers[type(effect)](effect)
 
     def wall_of(self, session: Session) -> float:
         return session.wall(self.now(), self.wall())
@@ -85,7 +93,7 @@ class Runtime:
     def take_shard(self, log: ShardLog) -> Shard:
         shard = self.shards[log.shard] = Shard(log)
         state = shard.state
-        log.on_items = lambda items: self._committed.append((state, items))
+        log.on_items = lambda items, weights: self._committed.append((state, items, weights))
         self.handle(events.ShardTaken(state))
         return shard
 
@@ -116,9 +124,6 @@ class Runtime:
         self.handle(_FLUSH)
 
     # Effects
-
-    def _append(self, effect: effects.Append) -> None:
-        self.shards[effect.shard].log.append((effect.session, effect.record))
 
     def _defer(self, effect: effects.Defer) -> None:
         session = effect.session

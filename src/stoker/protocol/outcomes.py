@@ -86,6 +86,10 @@ class Result(Struct, array_like=True, gc=False):
     cache_shared: bool = False
     """The prompt had an optional salt, and the engine is not known to honour salts."""
 
+    @property
+    def size(self) -> int:
+        return len(self.value) + len(self.state or b"")
+
 
 def failed(kind: str, message: str, retry: Retry = Retry.NEVER, traceback: str = "") -> Result:
     value = msgspec.json.encode(Failure(kind, message, traceback))

@@ -5,7 +5,7 @@ from operator import attrgetter
 from stoker.host.core import excerpts
 from stoker.host.core.bindings import Bindings
 from stoker.host.core.calls import Calls
-from stoker.host.core.effects import Notify, Outbox
+from stoker.host.core.effects import Outbox, notify
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.state import Agent, Future, HostState, Session, Tree
 from stoker.host.core.turns import Turns
@@ -77,7 +77,7 @@ class Agents:
 
     def launch(self, session: Session, tree: Tree) -> None:
         """While many of the session's calls wait, so do the agents that would make more."""
-        crowded = sum(map(len, tree.held.values())) >= PENDING_CALLS_MAX
+        crowded = tree.calls_waiting >= PENDING_CALLS_MAX
         while tree.unlaunched and tree.starting < LAUNCHES_MAX:
             if crowded and not tree.unlaunched[0].cancelled:
                 return
@@ -108,7 +108,7 @@ class Agents:
         """The entry has committed."""
         agent = tree.live[entry.agent]
         if (future := agent.futures.get(entry.index)) is not None:
-            future.span.committed_at = self._proposals.wall(session)
+            future.span.committed_at = session.wall(self._state.now, self._state.wall)
             agent.steps_done += entry.timing is not None
             if future.call.kind is _AGENT:
                 if (child := tree.live.get(f"{entry.agent}.{entry.index}")) is not None:
@@ -198,7 +198,7 @@ class Agents:
             future.ready_s = self._state.now
         tree.todo.extend(futures)
         if agent.caller is None:
-            self._outbox.append(Notify(session.shard.number, session.id))
+            notify(self._outbox, session)
 
     def _end(self, agent: Agent, ended: Ended) -> None:
         agent.ending = True
@@ -225,7 +225,8 @@ class Agents:
             self._stop(tree, agent)
             for future in agent.futures.values():
                 self._calls.freeze(future)
-        for queue in (tree.unlaunched, tree.todo, tree.held, tree.withheld, tree.receivers):
+        calls = (tree.todo, tree.held, tree.paused, tree.receivers)
+        for queue in (*calls, tree.unlaunched, tree.withheld):
             queue.clear()
 
     def abandon(self, tree: Tree, for_good: bool) -> None:

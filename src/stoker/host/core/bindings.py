@@ -136,6 +136,6 @@ class Bindings:
         self, session: Session, binding: Binding, change: Literal["bound", "revoked", "over"]
     ) -> None:
         session.lease.changing = True
-        self._proposals.append(session, Rebound(binding, change))
+        self._proposals.propose(session, Rebound(binding, change))
         for step in list(session.lease.running):
             self._dispatch.recall(step)

@@ -14,14 +14,12 @@ from stoker.host.core.state import OVER, SETTLED, Future, HostState, Session, St
 from stoker.host.core.turns import Turns
 from stoker.host.storage.records import Delivered, Emitted
 from stoker.protocol.outcomes import Status
-from stoker.workflow.calls import Kind
+from stoker.workflow.calls import Call, Kind
 
 STEPS_BEYOND_SLOTS = 32
 """So many more than its pool has slots, so that no slot idles while results are committed."""
-PAUSED = ""
-"""In `Tree.held`, the calls of a tenant that is paused."""
-
-_STEP_KINDS = (Kind.MODEL, Kind.TOOL, Kind.METHOD)
+STEP_KINDS = frozenset((Kind.MODEL, Kind.TOOL, Kind.METHOD))
+_ORDERED_KINDS = (Kind.EMIT, Kind.RECEIVE)
 
 
 class Calls:
@@ -34,13 +32,12 @@ class Calls:
         self._turns = turns
 
     def act(self, tree: Tree, future: Future) -> None:
+        """On any call but one that `offer` takes."""
         kind = future.call.kind
         if kind is Kind.EMIT:
             self._emit(future)
         elif future.unwanted:
             self._withdraw(tree, future)
-        elif kind in _STEP_KINDS:
-            self._offer(tree, future)
         elif kind is Kind.SLEEP:
             state = self._state
             delay_s = max(future.call.at - self._proposals.wall(future.owner.session), 0)
@@ -80,47 +77,50 @@ class Calls:
 
     # Holding calls back
 
-    def hold(self, tree: Tree, future: Future, queue: str) -> None:
-        tree.held.setdefault(queue, OrderedDict())[future] = None
+    def must_pause(self, session: Session, tree: Tree, call: Call) -> bool:
+        """Events and receives keep their order, so one also waits behind another of its kind."""
+        return not self._state.may_store(session, len(call.args)) or (
+            call.kind in _ORDERED_KINDS and any(each.call.kind is call.kind for each in tree.paused)
+        )
 
     def unhold(self, tree: Tree, future: Future) -> None:
+        tree.paused.pop(future, None)
         for name, queue in list(tree.held.items()):
             queue.pop(future, None)
             if not queue:
                 del tree.held[name]
 
     def may_release(self, session: Session, tree: Tree) -> bool:
-        paused = session.tenant in self._state.paused
-        return not paused and any(self._room(tree, pool) > 0 for pool in tree.held)
+        has_room = any(self._room(tree, pool) > 0 for pool in tree.held)
+        return has_room and self._state.may_store(session, 0)
 
     def release_held(self, tree: Tree, count: int) -> None:
         """Start up to `count` held steps of each pool."""
         for pool, queue in list(tree.held.items()):
             for _ in range(min(count, len(queue), self._room(tree, pool))):
-                self._start(tree, queue.popitem(last=False)[0], pool)
+                self._start(tree, queue.popitem(last=False)[0])
             if not queue:
                 del tree.held[pool]
 
     def _room(self, tree: Tree, pool: str) -> int:
         return self._state.fleet.slots[pool] + STEPS_BEYOND_SLOTS - tree.in_flight[pool]
 
-    def _offer(self, tree: Tree, future: Future) -> None:
-        call = future.call
-        pool = SANDBOX_POOL if call.chat is None else call.name
+    def offer(self, tree: Tree, future: Future) -> None:
+        """Start a model's or a tool's call, or hold it until its pool has room."""
         if tree.steps >= STEPS_BEYOND_SLOTS or tree.held:
+            call = future.call
+            pool = SANDBOX_POOL if call.chat is None else call.name
             running = tree.heard is not None and future.owner.key(".", call.index) in tree.heard
             if not running and (pool in tree.held or self._room(tree, pool) <= 0):
                 self._state.counters["steps_held"] += 1
-                self.hold(tree, future, pool)
+                tree.held.setdefault(pool, OrderedDict())[future] = None
                 return
-        self._start(tree, future, pool)
+        self._start(tree, future)
 
-    def _start(self, tree: Tree, future: Future, pool: str) -> None:
-        agent = future.owner
-        key = f"{agent.name}.{future.call.index}"
-        future.step = step = Step(agent.info or self._turns.join(agent), future, key)
+    def _start(self, tree: Tree, future: Future) -> None:
+        future.step = step = Step(future.owner.info or self._turns.join(future.owner), future)
         tree.steps += 1
-        tree.in_flight[pool] += 1
+        tree.in_flight[step.pool] += 1
         self._dispatch.submit(step, tree.heard)
 
     # Letting go

@@ -240,7 +240,8 @@ class Dispatch:
         return step if current else None
 
     def on_done(self, done: Done) -> None:
-        step, result = self._state.steps.get(done.key), done.result
+        state = self._state
+        step, result = state.steps.get(done.key), done.result
         if step is None:
             self._on_unknown_result(done)
             return
@@ -255,11 +256,8 @@ class Dispatch:
             if step.phase is SETTLED:
                 return
         if result.status is OK:
-            session = step.session
-            if session.tenant not in self._state.paused or session.may_clean_up(
-                len(result.value) + len(result.state or b"")
-            ):  # Or the controller repeats it later.
-                self._accept(step, done, result)
+            if not state.paused or state.may_store(step.session, result.size):
+                self._accept(step, done, result)  # Or the controller repeats it later.
         elif self.current(done.key, done.attempt):
             self._on_failure(step, done, result)
         elif step.instance != done.instance or step.phase is not SENT:

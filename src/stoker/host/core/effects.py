@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from stoker.host.core.state import Session
 from stoker.host.execution.interface import FeedAgent, StartAgent, StopAgent
-from stoker.host.storage.records import Record
+from stoker.host.storage.records import Item
 from stoker.protocol.messages import Message
 from stoker.protocol.requests import Span
 
@@ -20,8 +20,8 @@ class Append(Struct, gc=False):
     """Add a record to a shard's log. `Committed` follows, unless the shard is lost."""
 
     shard: int
-    session: str
-    record: Record
+    item: Item
+    weight: int
 
 
 class Notify(Struct, gc=False):
@@ -52,3 +52,8 @@ class TurnEnded(Struct, gc=False):
 
 Effect = Send | Append | Notify | Defer | WakeAt | TurnEnded | StartAgent | FeedAgent | StopAgent
 Outbox = deque[Effect]
+
+
+def notify(outbox: Outbox, session: Session) -> None:
+    if session.shard.owned:
+        outbox.append(Notify(session.shard.number, session.id))

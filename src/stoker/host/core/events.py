@@ -8,7 +8,7 @@ from stoker.host.core.backlog import Stored
 from stoker.host.core.state import Session, ShardState
 from stoker.host.execution.interface import AgentParked, AgentRan
 from stoker.host.storage.history import History
-from stoker.host.storage.records import Ending, Item, Opened, Record, Row
+from stoker.host.storage.records import Item, Opened, Record, Row
 from stoker.ledger.directory import Member
 from stoker.protocol.signals import Directive
 from stoker.protocol.steps import Done, Moved, Need, Released, Report, Returned, Tokens
@@ -43,9 +43,9 @@ class Unload(Struct):
 
 
 class Committed(Struct):
-    """The records of one transaction."""
+    """The records of one transaction, and the weights that their `Append`s gave."""
 
-    batches: list[tuple[ShardState, list[Item]]]
+    batches: list[tuple[ShardState, list[Item], list[int]]]
 
 
 # Sessions come into memory, and leave it
@@ -110,7 +110,6 @@ class Close(Struct):
     """End it without running any more of its code."""
 
     session: Session
-    state: Ending = "closed"
 
 
 class Unpark(Struct):

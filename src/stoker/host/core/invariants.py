@@ -2,7 +2,6 @@
 
 from collections import Counter
 
-from stoker.host.core.calls import PAUSED
 from stoker.host.core.state import (
     BACKOFF,
     NEW,
@@ -67,7 +66,7 @@ def _check_tree(state: HostState, session: Session, tree: Tree) -> None:
     assert tree.unfed == sum(agent.unfed for agent in agents)
     assert tree.starting == sum(a.launched and a.replayed_spans is not None for a in agents)
     assert tree.heard is None or tree.waking
-    assert all(tree.held.values()) and (PAUSED not in tree.held or session.tenant in state.paused)
+    assert all(tree.held.values()) and (not tree.paused or session.tenant in state.paused)
     assert not (tree.receivers and session.unclaimed_messages)
     if session.finishing:
         return
@@ -77,6 +76,7 @@ def _check_tree(state: HostState, session: Session, tree: Tree) -> None:
     assert set(tree.unlaunched) == {agent for agent in agents if not agent.launched}
     waiting = {
         *tree.todo,
+        *tree.paused,
         *tree.receivers,
         *tree.sleeps,
         *(f for q in tree.held.values() for f in q),

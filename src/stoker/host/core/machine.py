@@ -15,9 +15,10 @@ from stoker.host.core.effects import Outbox, WakeAt
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.salts import Salts
 from stoker.host.core.sessions import Sessions
-from stoker.host.core.state import Agent, Future, HostState, Step
+from stoker.host.core.state import Agent, Future, HostState, Session, Step
 from stoker.host.core.turns import Turns
 from stoker.host.execution.interface import AgentParked, AgentRan
+from stoker.host.storage.records import Record
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.requests import Provisional
 from stoker.protocol.steps import Done, Moved, Need, Released, Returned, Tokens
@@ -60,7 +61,7 @@ class HostCore:
             ev.Wake: lambda e: sessions.wake(e.session),
             ev.Post: lambda e: sessions.post(e.session, e.message_id, e.value, e.digest),
             ev.Cancel: lambda e: sessions.cancel(e.session),
-            ev.Close: lambda e: sessions.close(e.session, e.state),
+            ev.Close: lambda e: sessions.close(e.session, "closed"),
             ev.Unpark: lambda e: sessions.unpark(e.session),
             ev.Listen: lambda e: sessions.listen(e.session),
             ev.ReleaseSandbox: lambda e: bindings.release(e.session),
@@ -92,9 +93,9 @@ class HostCore:
         self._handlers[type(event)](event)
         while state.stirred or state.leases_due:
             self._follow_up()
-        if state.timers.live and (next_s := state.timers.next_s) < self._wake_s:
-            self._wake_s = next_s
-            self.outbox.append(WakeAt(next_s))
+        if state.timers.earliest_s < self._wake_s:
+            self._wake_s = state.timers.earliest_s
+            self.outbox.append(WakeAt(self._wake_s))
         self._handling = False
 
     def check_invariants(self) -> None:
@@ -135,27 +136,26 @@ class HostCore:
             self._sessions.forget(session)
 
     def _on_committed(self, event: ev.Committed) -> None:
-        records = [
-            (shard.sessions[id], record)
-            for shard, items in event.batches
-            if shard.owned
-            for id, record in items
-        ]
+        records: list[tuple[Session, Record, int]] = []
         answered: list[Step] = []
-        for session, record in records:
-            if type(record) is Entry and record.timing is not None and session.tree is not None:
-                future = session.tree.live[record.agent].futures.get(record.index)
-                if future is not None and future.step is not None:
-                    answered.append(future.step)
-        self._dispatch.finish_answered(answered)
-        on_committed = self._sessions.on_committed
-        for session, record in records:
-            on_committed(session, record)
+        for shard, items, weights in event.batches:
+            for number, (id, record) in enumerate(items if shard.owned else ()):
+                session = shard.sessions[id]
+                records.append((session, record, weights[number]))
+                if type(record) is Entry and record.timing is not None and session.tree:
+                    future = session.tree.live[record.agent].futures.get(record.index)
+                    if future is not None and future.step is not None:
+                        answered.append(future.step)
+        if answered:
+            self._dispatch.finish_answered(answered)
+        for session, record, size in records:
+            self._sessions.on_committed(session, record, size)
 
     # Agents
 
     def _on_ran(self, ran: AgentRan) -> None:
-        agent = cast(Agent, ran.task)
+        agent = ran.task
+        assert type(agent) is Agent
         session = agent.session
         tree = session.tree
         assert tree is not None and agent.launched

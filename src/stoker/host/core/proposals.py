@@ -6,7 +6,7 @@ from stoker.host.core.effects import Append, Outbox
 from stoker.host.core.lifecycle import move
 from stoker.host.core.state import SETTLED, Future, HostState, Session, Step, Tree
 from stoker.host.storage.history import weight
-from stoker.host.storage.records import Emitted, Record
+from stoker.host.storage.records import Emitted, Rebound, Record
 from stoker.limits import MIB, SESSION_BYTES_MAX
 from stoker.protocol.outcomes import Entry, Result, Status, failed
 
@@ -24,10 +24,14 @@ class Proposals:
         return session.wall(self._state.now, self._state.wall)
 
     def propose(self, session: Session, record: Record) -> None:
-        assert not session.finishing, "no record may follow a session's end"
-        session.unsettled += 1
-        session.unsettled_bytes += weight(record)
-        self.append(session, record)
+        """Its weight is worked out here, and comes back with it in `Committed`."""
+        size = weight(record)
+        if type(record) is not Rebound:  # A binding outlives its session.
+            assert not session.finishing, "no record may follow a session's end"
+            session.unsettled += 1
+            session.unsettled_bytes += size
+        if session.shard.owned:
+            self._outbox.append(Append(session.shard.number, (session.id, record), size))
 
     def offer(self, session: Session, record: Entry | Emitted) -> None:
         """Propose a result or an event, in order, once there is room for it."""
@@ -40,40 +44,31 @@ class Proposals:
             self.propose(session, record)
 
     def release_withheld(self, session: Session, tree: Tree) -> None:
-        paused = session.tenant in self._state.paused
         while tree.withheld and session.unsettled_bytes < UNSETTLED_BYTES_MAX:
-            if paused and not session.may_clean_up(weight(tree.withheld[0])):
+            if not self._state.may_store(session, weight(tree.withheld[0])):
                 return
             record = tree.withheld.popleft()
             record.at = self.wall(session)
             self.propose(session, record)
 
-    def append(self, session: Session, record: Record) -> None:
-        if session.shard.owned:
-            self._outbox.append(Append(session.shard.number, session.id, record))
-
     def settle(self, future: Future, status: Status, value: bytes, not_before: float = 0) -> None:
         if not self.refuse_if_full(future, len(value)):
-            self._enter(future, status, value, max(self.wall(future.owner.session), not_before))
+            session = future.owner.session
+            at = max(self.wall(session), not_before)
+            self.propose(session, _entry(future, status, value, at))
 
     def resolve(self, step: Step, result: Result) -> None:
-        state, session, future, snapshot = self._state, step.session, step.future, result.state
+        state, session, future = self._state, step.session, step.future
         move(state, step, SETTLED)
-        size = len(result.value) + (len(snapshot) if snapshot else 0)
-        if session.history.size + size > SESSION_BYTES_MAX and self.refuse_if_full(future, size):
+        if self.refuse_if_full(future, result.size):
             return
-        future.settled, step.result = True, result
-        call, timing = future.call, result.timing
+        step.result = result
+        entry = _entry(future, result.status, result.value, session.wall(state.now, state.wall))
+        entry.timing, entry.finish_reason = result.timing, result.finish_reason
+        entry.state, entry.state_version = result.state, result.state_version
         if result.cache_shared:  # These would tell one tenant what another has asked.
-            timing = replace(timing, cached_tokens=-1, recompute_s=0.0)
-        self.offer(
-            session,
-            Entry(
-                future.owner.start.agent, call.index, call.fingerprint, result.status,
-                result.value, session.wall(state.now, state.wall), timing, snapshot,
-                result.state_version, result.finish_reason,
-            ),
-        )  # fmt: skip
+            entry.timing = replace(result.timing, cached_tokens=-1, recompute_s=0.0)
+        self.offer(session, entry)
 
     def refuse_if_full(self, future: Future, size: int) -> bool:
         """Fail the call if its value would take the session past its limit."""
@@ -85,11 +80,11 @@ class Proposals:
         if session.history.size > 2 * SESSION_BYTES_MAX:  # the agent ignores these failures
             session.doom = value
             self._state.stirred[session] = None
-        self._enter(future, Status.FAILED, value, self.wall(session))
+        self.propose(session, _entry(future, Status.FAILED, value, self.wall(session)))
         return True
 
-    def _enter(self, future: Future, status: Status, value: bytes, at: float) -> None:
-        future.settled = True
-        agent, call = future.owner, future.call
-        entry = Entry(agent.start.agent, call.index, call.fingerprint, status, value, at)
-        self.propose(agent.session, entry)
+
+def _entry(future: Future, status: Status, value: bytes, at: float) -> Entry:
+    """Settle the call with this outcome."""
+    future.settled, call = True, future.call
+    return Entry(future.owner.start.agent, call.index, call.fingerprint, status, value, at)

@@ -6,12 +6,12 @@ from collections import deque
 from stoker.host.core.agents import Agents
 from stoker.host.core.backlog import Heard
 from stoker.host.core.bindings import Bindings
-from stoker.host.core.calls import PAUSED, Calls
-from stoker.host.core.effects import Defer, Notify, Outbox
+from stoker.host.core.calls import STEP_KINDS, Calls
+from stoker.host.core.effects import Defer, Outbox, notify
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.state import ROOT, Future, HostState, Session, ShardState, Tree
 from stoker.host.core.turns import Turns
-from stoker.host.storage.history import History, weight
+from stoker.host.storage.history import History
 from stoker.host.storage.records import (
     Delivered,
     Emitted,
@@ -25,7 +25,7 @@ from stoker.host.storage.records import (
     Restarted,
     Row,
 )
-from stoker.protocol.outcomes import Entry, Failure
+from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Failure
 from stoker.protocol.requests import Provisional
 from stoker.workflow.calls import KNOWN_LOOP_RULES, Blocking, Kind, Parked, Start
 
@@ -38,15 +38,6 @@ CALLS_AT_ONCE = 32
 CLEAN_UP_BYTES = 256_000
 """What a cancelled session may still store while its tenant is paused."""
 PROVISIONAL_MAX = 4096
-_AGENT = Kind.AGENT
-
-
-def _is_clean_up(session: Session, tree: Tree, future: Future) -> bool:
-    """Whether a call goes ahead in a pause. Events and receives must keep their order."""
-    kind, held = future.call.kind, tree.held.get(PAUSED, ())
-    if not session.may_clean_up(len(future.call.args)):
-        return False
-    return kind not in (Kind.EMIT, Kind.RECEIVE) or all(each.call.kind is not kind for each in held)
 
 
 class Sessions:
@@ -92,7 +83,7 @@ class Sessions:
         self.wake(session, in_turn=True, heard=shard.backlog.take(id))
         if session.tree is None:
             self._bindings.release(session)
-        self._notify(session)
+        notify(self._outbox, session)
 
     def evict(self, session: Session) -> None:
         assert session.row is not None and not session.unfolded and not session.unsettled
@@ -157,6 +148,7 @@ class Sessions:
             loop_rules=opened.loop_rules,
         )  # fmt: skip
         if self._agents.add(session, tree, start, None).cancelled:
+            tree.cancelled_unseen = history.journals[ROOT][-1].index == CANCEL_INDEX
             self._allow_clean_up(session)
         self._state.stirred[session] = None
 
@@ -174,7 +166,9 @@ class Sessions:
             if tree.held and self._calls.may_release(session, tree):
                 self._calls.release_held(tree, CALLS_AT_ONCE)
         if (todo := tree.todo) and not tree.deferred:
-            for _ in range(min(len(todo), CALLS_AT_ONCE)):
+            count = CALLS_AT_ONCE
+            while todo and count:
+                count -= 1
                 self._act(session, tree, todo.popleft())
         if tree.unlaunched:
             self._agents.launch(session, tree)
@@ -184,7 +178,7 @@ class Sessions:
                 self._outbox.append(Defer(session))
         elif tree.waking and not (tree.starting or tree.unlaunched):
             tree.waking, tree.heard = False, None
-            self._notify(session)
+            notify(self._outbox, session)
             self._review(session, tree, finished=False)
         elif not tree.steps:
             self._review(session, tree, finished=True)
@@ -193,12 +187,14 @@ class Sessions:
         if future.settled:
             return
         if future.unwanted:
-            if tree.held:
-                self._calls.unhold(tree, future)
-        elif session.tenant in self._state.paused and not _is_clean_up(session, tree, future):
-            self._calls.hold(tree, future, PAUSED)
+            self._calls.unhold(tree, future)
+        elif self._state.paused and self._calls.must_pause(session, tree, future.call):
+            tree.paused[future] = None
             return
-        if future.call.kind is _AGENT:
+        elif future.call.kind in STEP_KINDS:
+            self._calls.offer(tree, future)
+            return
+        if future.call.kind is Kind.AGENT:
             self._agents.call(tree, future)
         else:
             self._calls.act(tree, future)
@@ -215,18 +211,22 @@ class Sessions:
 
     def unpause(self, session: Session) -> None:
         if (tree := session.tree) is not None:
-            tree.todo.extendleft(reversed(tree.held.pop(PAUSED, ())))
+            tree.todo.extendleft(reversed(tree.paused))
+            tree.paused.clear()
             self._state.stirred[session] = None
 
     def park(self, session: Session, reason: Parked) -> None:
         logger.warning("session %s is parked: %s", session.id, reason)
+        if session.tree is not None and session.tree.waking and session.tree.cancelled_unseen:
+            self.close(session, "cancelled")  # as if the cancellation had come after the parking
+            return
         self._state.counters["parked"] += 1
         session.parked = Failure("Parked", str(reason))
         self._unload(session)
         if isinstance(reason, Blocking):
             self._proposals.propose(session, Halted(str(reason)))
         self._bindings.release(session)
-        self._notify(session)
+        notify(self._outbox, session)
 
     # Clients' requests
 
@@ -247,6 +247,7 @@ class Sessions:
     def cancel(self, session: Session) -> None:
         self.wake(session)
         if session.tree is not None and not session.finishing:
+            session.tree.cancelled_unseen = True
             self._agents.cancel(session.tree.live[ROOT])
             self._allow_clean_up(session)
         else:
@@ -277,13 +278,12 @@ class Sessions:
         if session.provisional is not None:
             session.provisional.append(piece)
             session.provisional_cursor += 1
-            self._notify(session)
+            notify(self._outbox, session)
 
     # After the commit
 
-    def on_committed(self, session: Session, record: Record) -> None:
-        size = weight(record)
-        entry = session.history.apply(record)
+    def on_committed(self, session: Session, record: Record, size: int) -> None:
+        entry = session.history.apply(record, size)
         session.unfolded.append(record)
         if type(record) is Rebound:
             self._bindings.on_committed(session)
@@ -312,7 +312,7 @@ class Sessions:
             case Delivered() if session.tree is not None:
                 self._turns.begin(session)
             case Emitted():
-                self._notify(session)
+                notify(self._outbox, session)
             case Restarted() if session.tree is not None and not session.finishing:
                 self._agents.restart(session.tree, record)
             case Finished():
@@ -322,8 +322,4 @@ class Sessions:
                 session.parked = None
                 session.shard.live -= 1
                 self._bindings.release(session)
-                self._notify(session)
-
-    def _notify(self, session: Session) -> None:
-        if session.shard.owned:
-            self._outbox.append(Notify(session.shard.number, session.id))
+                notify(self._outbox, session)

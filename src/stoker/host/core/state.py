@@ -82,7 +82,9 @@ class Tree:
     todo: deque[Future] = field(default_factory=deque)
     """Calls that were made or cancelled, and have yet to be acted on."""
     held: dict[str, OrderedDict[Future, None]] = field(default_factory=dict)
-    """Calls that must wait, by their pool. No queue here is empty."""
+    """Calls that wait for room in their pool, by its name. No queue here is empty."""
+    paused: dict[Future, None] = field(default_factory=dict)
+    """Calls that wait for their tenant's pause to end."""
     withheld: deque[Entry | Emitted] = field(default_factory=deque)
     """Results and events that wait for the session's earlier records to commit."""
     in_flight: defaultdict[str, int] = field(default_factory=lambda: defaultdict(int))
@@ -92,6 +94,8 @@ class Tree:
     sleeps: dict[Future, None] = field(default_factory=dict)
     waking: bool = True
     """The agents are still being replayed, so the rest of this is incomplete."""
+    cancelled_unseen: bool = False
+    """While it wakes: it is cancelled, and its agents have yet to act on that."""
     spans_from: float = inf
     """A replayed call belongs to the timeline if it ended at this wall time or later."""
     heard: Heard | None = None
@@ -102,9 +106,13 @@ class Tree:
     @property
     def busy(self) -> bool:
         """Something is under way besides timers and receives."""
-        return bool(
-            self.steps or self.unfed or self.todo or self.held or self.withheld or self.unlaunched
+        return bool(self.steps or self.unfed) or any(
+            (self.todo, self.held, self.paused, self.withheld, self.unlaunched)
         )
+
+    @property
+    def calls_waiting(self) -> int:
+        return len(self.paused) + sum(map(len, self.held.values()))
 
 
 @dataclass(slots=True, eq=False)
@@ -166,9 +174,6 @@ class Session:
             return "parked"
         working = self.turn is not None or self.unsettled or (self.tree and self.tree.busy)
         return "working" if working else "waiting"
-
-    def may_clean_up(self, size: int) -> bool:
-        return self.history.size + self.unsettled_bytes + size < self.clean_up_limit
 
     @property
     def unbound(self) -> bool:
@@ -257,7 +262,7 @@ class Step(StepInfo):
         "move", "phase", "result", "sends", "session", "story", "suspicion", "timer",
     )  # fmt: skip
 
-    def __init__(self, info: AgentInfo, future: Future, key: str) -> None:
+    def __init__(self, info: AgentInfo, future: Future) -> None:
         owner, call = future.owner, future.call
         self.agent, self.name, self.ready_s = info, call.name, future.ready_s
         self.stateful = call.object is not None
@@ -267,7 +272,7 @@ class Step(StepInfo):
         else:
             self.pool, self.transcript = call.name, chat.transcript
             self.chat = owner.key("#", chat.number)
-        self.key = key
+        self.key = owner.key(".", call.index)
         self.future = future
         self.session = owner.session
         self.phase = NEW
@@ -315,3 +320,9 @@ class HostState:
     """The same, for their bindings."""
     leases_stuck: dict[Session, None] = field(default_factory=dict)
     """Sessions whose bindings wait for something that sends no event. Each tick tries again."""
+
+    def may_store(self, session: Session, size: int) -> bool:
+        """While its tenant is paused, a session may store only what it needs to clean up."""
+        if session.tenant not in self.paused:
+            return True
+        return session.history.size + session.unsettled_bytes + size < session.clean_up_limit

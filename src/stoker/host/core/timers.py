@@ -19,20 +19,16 @@ class Timer(Generic[T]):
 class Timers(Generic[T]):
     def __init__(self) -> None:
         self.live = 0
+        self.earliest_s = inf
+        """No timer is due before this."""
         self._heap: list[tuple[float, int, Timer[T]]] = []
         self._count = 0
-
-    @property
-    def next_s(self) -> float:
-        heap = self._heap
-        while heap and heap[0][2].subject is None:
-            heappop(heap)
-        return heap[0][0] if heap else inf
 
     def set(self, at_s: float, subject: T) -> Timer[T]:
         timer = Timer(subject)
         self._count += 1
         self.live += 1
+        self.earliest_s = min(self.earliest_s, at_s)
         heappush(self._heap, (at_s, self._count, timer))
         return timer
 
@@ -46,9 +42,13 @@ class Timers(Generic[T]):
             heapify(self._heap)
 
     def take_due(self, now: float) -> T | None:
-        if self.next_s > now:
+        heap = self._heap
+        while heap and heap[0][2].subject is None:
+            heappop(heap)
+        self.earliest_s = heap[0][0] if heap else inf
+        if self.earliest_s > now:
             return None
-        timer = heappop(self._heap)[2]
+        timer = heappop(heap)[2]
         subject, timer.subject = timer.subject, None
         self.live -= 1
         return subject

@@ -30,7 +30,7 @@ def status_of(
     status = SessionStatus(
         id, opened.tenant, opened.agent, opened.version, found.state, opened.at,
         history.updated_at, history.turns, len(history.events), _turn_s(found, runtime.now()),
-        pending=tree.steps + sum(map(len, tree.held.values())) if tree else 0, error=found.parked,
+        pending=tree.steps + tree.calls_waiting if tree else 0, error=found.parked,
     )  # fmt: skip
     if finished is not None and finished.state == "failed":
         status.error = msgspec.json.decode(finished.value, type=Failure)

@@ -82,10 +82,11 @@ class History(Struct):
     def begin(cls, opened: Opened) -> "History":
         return cls(opened, opened.at, opened.at, weight(opened))
 
-    def apply(self, record: Record) -> Entry | None:
-        """Add a committed record. Returns the journal entry that it makes, if any."""
+    def apply(self, record: Record, size: int = 0) -> Entry | None:
+        """Add a committed record, whose weight is `size` if that is known. Returns the journal
+        entry that it makes, if any."""
         if type(record) is Entry:
-            return self._journal(record)
+            return self._journal(record, size)
         match record:
             case Emitted(agent, index, fingerprint, at, value):
                 self.events.append((at, value))
@@ -128,12 +129,12 @@ class History(Struct):
         self.size -= len(entry.state or b"")
         entry.state = b""
 
-    def _journal(self, entry: Entry) -> Entry:
+    def _journal(self, entry: Entry, size: int = 0) -> Entry:
         journal = self.journals.get(entry.agent)
         if journal is None:
             journal = self.journals[entry.agent] = []
         journal.append(entry)
-        self.size += weight(entry)
+        self.size += size or weight(entry)
         self.updated_at = entry.at
         if entry.timing is None:
             self._forget(f"{entry.agent}.{entry.index}")  # if this is a child's result

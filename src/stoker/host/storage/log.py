@@ -3,11 +3,14 @@
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from itertools import compress
 from math import inf
 from typing import Literal, NamedTuple
 
+from msgspec import Struct
+
 from stoker.host.storage import packing
-from stoker.host.storage.history import weight
+from stoker.host.storage.history import RECORD_BYTES
 from stoker.host.storage.queues import LIGHT_BYTES, RecordBatch, RecordQueues
 from stoker.host.storage.records import Head, Item, Piece, Purged, Rebound, head_key, log_key
 from stoker.ledger.interface import Guard, Put, Range, Write
@@ -34,7 +37,7 @@ class Chore(NamedTuple):
     done: Callable[[], None] | None = None
 
 
-class Commit(NamedTuple):
+class Commit(Struct):
     """A shard's part of a transaction. It is sent again, unchanged, until its fate is known: the
     guards let only one copy land, so it does not matter which.
 
@@ -46,7 +49,8 @@ class Commit(NamedTuple):
     guards: list[Guard]
     seq: int
     head: Head
-    head_value: bytes
+    head_guard: Guard
+    """For the commits after this one."""
     writes: list[Write]
     size: int
     bulk: int
@@ -57,7 +61,7 @@ class Commit(NamedTuple):
 
     def fate(self, found: list[bytes | None]) -> Literal["landed", "fenced", "open"]:
         """From the values that the guards' keys now have."""
-        if found[0] not in (self.guards[0].value, self.head_value):
+        if found[0] not in (self.guards[0].value, self.head_guard.value):
             return "fenced"
         return "open" if found == [guard.value for guard in self.guards] else "landed"
 
@@ -101,12 +105,12 @@ class ShardLog:
         self.bytes_until_notice = inf
         """When this much weight has been appended, `on_growth` is called."""
         self.on_growth: Callable[[], None] = lambda: None
-        self.on_items: Callable[[list[Item]], None] = lambda items: None
+        self.on_items: Callable[[list[Item], list[int]], None] = lambda items, weights: None
         self.on_lost: Callable[[], None] = lambda: None
         self.gone = False
         self.queues = RecordQueues(PIECE_BYTES)
         self._wake = wake
-        self._head_value = stored.encode(head)
+        self._head_guard = Guard(head_key(shard), stored.encode(head))
         self._chores: deque[Chore] = deque()
         self._large: _LargeRecord | None = None
         self._turn = self._purges = 0
@@ -120,7 +124,7 @@ class ShardLog:
 
     @property
     def backlogged(self) -> bool:
-        return not self.gone and bool(self._chores or self.queues.backlogged)
+        return not self.gone and bool(self._chores or self.queues.backlog)
 
     @property
     def needs_room(self) -> bool:
@@ -135,7 +139,8 @@ class ShardLog:
     @property
     def urgent(self) -> bool:
         """A step waits for a binding, and will need a commit of its own after it."""
-        return any(record.change == "bound" for record in self.queues.arrived.bindings)
+        bindings = self.queues.arrived.bindings
+        return bool(bindings) and any(record.change == "bound" for record in bindings)
 
     def waiting(self) -> Iterator[tuple[str, float]]:
         """Sessions, and at most how many bytes their records that have not committed will take."""
@@ -146,16 +151,14 @@ class ShardLog:
     def purge(self, session: str) -> None:
         """Its row is gone, and its records must not bring it back while they are in the log."""
         self._purges += 1
-        self.append((session, Purged()))
+        self.append((session, Purged()), RECORD_BYTES)
 
-    def append(self, item: Item) -> None:
+    def append(self, item: Item, weight: int) -> None:
         if self._leaving:
             return
-        arrived, size = self.queues.arrived, weight(item[1])
-        if not arrived.items:
-            self._wake(self)
-        arrived.add(item, size)
-        self.bytes_until_notice -= size
+        self.queues.arrived.add(item, weight)
+        self._wake(self)
+        self.bytes_until_notice -= weight
         if self.bytes_until_notice < 0:
             self.on_growth()
 
@@ -184,19 +187,20 @@ class ShardLog:
     def committed(self) -> None:
         commit, self._commit = self._commit, None
         assert commit is not None
-        self.head, self._head_value = commit.head, commit.head_value
+        self.head, self._head_guard = commit.head, commit.head_guard
         self.applied = commit.seq
         self.trimmable = self._large.first_seq - 1 if self._large else commit.seq
         self.gone = self.gone or not commit.head.owner
         if items := commit.batch.items:
-            self.grown_bytes += sum(commit.batch.weights)
-            written = self.written
-            for item, size in zip(items, commit.sizes, strict=True):
-                written[item[0]] += size
+            weights, written = commit.batch.weights, self.written
+            self.grown_bytes += sum(weights)
+            for number, size in enumerate(commit.sizes):
+                written[items[number][0]] += size
             if self._purges:
-                items = [item for item in items if type(item[1]) is not Purged]
-                self._purges -= len(commit.sizes) - len(items)
-            self.on_items(items)
+                kept = [type(record) is not Purged for _, record in items]
+                self._purges -= kept.count(False)
+                items, weights = [*compress(items, kept)], [*compress(weights, kept)]
+            self.on_items(items, weights)
         for callback in commit.batch.callbacks:
             callback()
 
@@ -209,51 +213,59 @@ class ShardLog:
     def _build(self, room: int) -> Commit:
         """Chores, batches and large records take turns to have the first claim on the room."""
         self._turn += room > 0
-        chores_first = self._turn % 3 == 0 and bool(self._chores)
-        large_first = self._turn % 3 == 1 and self._large is not None
-        batch = self.queues.take(0 if chores_first or large_first else max(room, 0))
-        writes = [write for record in batch.bindings for write in _binding_writes(record)]
-        pieces: list[Piece] = []
-        sizes: list[float] = []
+        chores, queues = self._chores, self.queues
+        chores_first = bool(chores) and self._turn % 3 == 0
+        large_first = self._large is not None and self._turn % 3 == 1
+        batch = queues.take(0 if chores_first or large_first or room < 0 else room)
+        guard, bulk = self._head_guard, max(batch.cost - LIGHT_BYTES, 0)
+        commit = Commit([guard], self.applied, self.head, guard, [], 0, bulk, batch, [])
+        for record in batch.bindings:
+            commit.writes += _binding_writes(record)
         if batch.items:
-            pieces.append(Piece(True, True, packing.pack(batch.items)))
-            ratio = (len(pieces[0].data) + KEY_BYTES) / sum(batch.weights)
-            sizes = [each * ratio for each in batch.weights]
-        bulk = max(batch.cost - LIGHT_BYTES, 0)
-        may_cut = bulk < room and not chores_first
-        if may_cut and (piece := self._next_piece(batch, sizes, self.applied + len(pieces) + 1)):
-            pieces.append(piece)
-            bulk += len(piece.data)
-        for seq, piece in enumerate(pieces, self.applied + 1):
-            writes.append(Put(log_key(self.shard, seq), stored.encode(piece)))
-        seq, size = self.applied + (len(pieces) or 1), sum(len(piece.data) for piece in pieces)
-        head, value = self.head, self._head_value
-        guards = [Guard(head_key(self.shard), value)]
-        if pieces and not self._chores and not self._leaving:
-            guards.append(Guard(log_key(self.shard, seq), None))
+            self._add_piece(commit, Piece(True, True, packing.pack(batch.items)))
+            ratio = (commit.size + KEY_BYTES) / sum(batch.weights)
+            commit.sizes = [each * ratio for each in batch.weights]
+        if queues.backlog and bulk < room and not chores_first:
+            self._add_large_piece(commit)
+        if commit.seq > self.applied and not chores and not self._leaving:
+            commit.guards.append(Guard(commit.writes[-1][0], None))
         else:
-            chores_size = self._take_chores(writes, batch.callbacks, bulk < room)
-            size, bulk = size + chores_size, bulk + chores_size
-            left = self._leaving and self.queues.empty
-            head = Head(head.epoch, "" if left else head.owner, seq, self.uptime_s)
-            value = stored.encode(head)
-            writes.append(Put(guards[0].key, value))
-        return Commit(guards, seq, head, value, writes, size, bulk, batch, sizes)
+            self._add_head(commit, room)
+        return commit
 
-    def _next_piece(self, batch: RecordBatch, sizes: list[float], seq: int) -> Piece | None:
+    def _add_piece(self, commit: Commit, piece: Piece) -> None:
+        commit.seq += 1
+        commit.size += len(piece.data)
+        commit.writes.append(Put(log_key(self.shard, commit.seq), stored.encode(piece)))
+
+    def _add_large_piece(self, commit: Commit) -> None:
         """With its last piece, the large record joins the batch."""
+        seq = commit.seq + 1
         if self._large is None:
             if (item := self.queues.next_large()) is None:
-                return None
+                return
             self._large = _LargeRecord(item[0], packing.Pieces([item], PIECE_BYTES), seq)
         large = self._large
         data = large.pieces.take()
         large.size += len(data) + KEY_BYTES
         if large.pieces.ended:
             self._large = None
-            self.queues.take_large(large.session, batch)
-            sizes.append(large.size)
-        return Piece(seq == large.first_seq, large.pieces.ended, data)
+            self.queues.take_large(large.session, commit.batch)
+            commit.sizes.append(large.size)
+        commit.bulk += len(data)
+        self._add_piece(commit, Piece(seq == large.first_seq, large.pieces.ended, data))
+
+    def _add_head(self, commit: Commit, room: int) -> None:
+        """With the chores that fit."""
+        size = self._take_chores(commit.writes, commit.batch.callbacks, commit.bulk < room)
+        commit.size += size
+        commit.bulk += size
+        commit.seq = max(commit.seq, self.applied + 1)
+        owner = "" if self._leaving and self.queues.empty else self.head.owner
+        commit.head = Head(self.head.epoch, owner, commit.seq, self.uptime_s)
+        key, value = self._head_guard.key, stored.encode(commit.head)
+        commit.head_guard = Guard(key, value)
+        commit.writes.append(Put(key, value))
 
     def _take_chores(
         self, writes: list[Write], callbacks: list[Callable[[], None]], has_room: bool

@@ -8,6 +8,8 @@ from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
+from msgspec import Struct
+
 from stoker.host.storage.records import Item, Rebound, Record
 
 LIGHT_BYTES = 32_000
@@ -20,14 +22,13 @@ BINDINGS_MAX = 6
 Callback = Callable[[], None]
 
 
-@dataclass(slots=True)
-class RecordBatch:
-    items: list[Item] = field(default_factory=list)
-    weights: list[int] = field(default_factory=list)
+class RecordBatch(Struct):
+    items: list[Item] = []
+    weights: list[int] = []
     cost: int = 0
     """The sum of the weights, with none counted as less than `RECORD_COST_MIN`."""
-    bindings: list[Rebound] = field(default_factory=list)
-    callbacks: list[Callback] = field(default_factory=list)
+    bindings: list[Rebound] = []
+    callbacks: list[Callback] = []
     """The barriers that are passed once it has committed."""
 
     def add(self, item: Item, weight: int) -> None:
@@ -59,7 +60,7 @@ class RecordQueues:
         """Since the last batch was taken."""
         self._large_bytes = large_bytes
         self._barriers: list[tuple[str | None, Callback]] = []
-        self._queues: OrderedDict[str, _SessionQueue] = OrderedDict()
+        self.backlog: OrderedDict[str, _SessionQueue] = OrderedDict()
         """Of the sessions whose records did not fit in a batch, in the order of their turns."""
 
     @property
@@ -67,16 +68,12 @@ class RecordQueues:
         return bool(self.arrived.items or self._barriers)
 
     @property
-    def backlogged(self) -> bool:
-        return bool(self._queues)
-
-    @property
     def empty(self) -> bool:
-        return not (self.arrived.items or self._barriers or self._queues)
+        return not (self.arrived.items or self._barriers or self.backlog)
 
     def waiting(self) -> Iterator[tuple[str, int]]:
         """Sessions, and weights that they have waiting."""
-        yield from ((id, queue.weight) for id, queue in self._queues.items())
+        yield from ((id, queue.weight) for id, queue in self.backlog.items())
         yield from zip((id for id, _ in self.arrived.items), self.arrived.weights, strict=True)
 
     def add_barrier(self, session: str | None, done: Callback) -> None:
@@ -88,12 +85,14 @@ class RecordQueues:
         arrived, barriers = self.arrived, self._barriers
         self.arrived, self._barriers = RecordBatch(), []
         fits = arrived.cost <= LIGHT_BYTES + room and len(arrived.bindings) <= BINDINGS_MAX
-        if fits and not self._queues and max(arrived.weights, default=0) <= self._large_bytes:
-            arrived.callbacks = [done for _, done in barriers]
+        small = arrived.cost <= self._large_bytes or max(arrived.weights) <= self._large_bytes
+        if fits and small and not self.backlog:
+            for _, done in barriers:
+                arrived.callbacks.append(done)
             return arrived
         for (id, record), weight in zip(arrived.items, arrived.weights, strict=True):
-            if (queue := self._queues.get(id)) is None:
-                queue = self._queues[id] = _SessionQueue()
+            if (queue := self.backlog.get(id)) is None:
+                queue = self.backlog[id] = _SessionQueue()
             queue.records.append((record, weight))
             queue.weight += weight
         batch = RecordBatch()
@@ -106,18 +105,18 @@ class RecordQueues:
 
     def next_large(self) -> Item | None:
         """It holds up the rest of its session until `take_large`."""
-        large = (id for id, queue in self._queues.items() if self._is_blocked(queue))
-        return None if (id := next(large, None)) is None else (id, self._queues[id].records[0][0])
+        large = (id for id, queue in self.backlog.items() if self._is_blocked(queue))
+        return None if (id := next(large, None)) is None else (id, self.backlog[id].records[0][0])
 
     def take_large(self, id: str, batch: RecordBatch) -> None:
-        self._queues.move_to_end(id)
+        self.backlog.move_to_end(id)
         self._move(id, batch)
 
     def _is_blocked(self, queue: _SessionQueue) -> bool:
         return queue.records[0][1] > self._large_bytes
 
     def _place(self, session: str | None, done: Callback, batch: RecordBatch) -> None:
-        ids = self._queues if session is None else self._queues.keys() & {session}
+        ids = self.backlog if session is None else self.backlog.keys() & {session}
         left = len(ids)
 
         def count_down() -> None:
@@ -125,13 +124,13 @@ class RecordQueues:
             if not (left := left - 1):
                 done()
 
-        for queue in map(self._queues.__getitem__, ids):
+        for queue in map(self.backlog.__getitem__, ids):
             queue.barriers.append((queue.taken + len(queue.records), count_down))
         if not ids:
             batch.callbacks.append(done)
 
     def _take_lightest(self, batch: RecordBatch) -> None:
-        for id, queue in sorted(self._queues.items(), key=lambda each: each[1].cost):
+        for id, queue in sorted(self.backlog.items(), key=lambda each: each[1].cost):
             if batch.cost + queue.cost > LIGHT_BYTES:
                 return
             while queue.records and not self._is_blocked(queue):
@@ -141,7 +140,7 @@ class RecordQueues:
 
     def _take_turns(self, batch: RecordBatch, limit: int) -> None:
         """One record from each session in turn, so that none is starved by lighter ones."""
-        turns = deque(self._queues.items())
+        turns = deque(self.backlog.items())
         moved = False
         while turns and len(batch.bindings) < BINDINGS_MAX:
             id, queue = turns.popleft()
@@ -150,13 +149,13 @@ class RecordQueues:
             if moved and batch.cost + queue.records[0][1] > limit:
                 return
             moved = True
-            self._queues.move_to_end(id)
+            self.backlog.move_to_end(id)
             self._move(id, batch)
             if queue.records:
                 turns.append((id, queue))
 
     def _move(self, id: str, batch: RecordBatch) -> None:
-        queue = self._queues[id]
+        queue = self.backlog[id]
         record, weight = queue.records.popleft()
         queue.weight -= weight
         queue.taken += 1
@@ -164,4 +163,4 @@ class RecordQueues:
         while queue.barriers and queue.barriers[0][0] <= queue.taken:
             batch.callbacks.append(queue.barriers.popleft()[1])
         if not queue.records:
-            del self._queues[id]
+            del self.backlog[id]
