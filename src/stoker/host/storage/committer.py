@@ -3,12 +3,23 @@
 import asyncio
 from collections import Counter, deque
 from collections.abc import Callable
+from contextvars import copy_context
+from operator import attrgetter
 
 from stoker.host.storage.log import BULK_BYTES, Commit, ShardLog
-from stoker.ledger.interface import TXN_BYTES_MAX, TXN_OPS_MAX, Ledger, LedgerUnavailable, Range
+from stoker.ledger.interface import (
+    TXN_BYTES_MAX,
+    TXN_OPS_MAX,
+    Guard,
+    Ledger,
+    LedgerUnavailable,
+    Range,
+    Write,
+)
 from stoker.net.beat import Beat
 
 RETRY_S = 0.02
+_URGENT, _BACKLOGGED = attrgetter("urgent"), attrgetter("backlogged")
 
 
 class Committer:
@@ -29,25 +40,31 @@ class Committer:
         self._after_commit = after_commit
         self._waiting: dict[ShardLog, None] = {}
         self._turns: dict[ShardLog, None] = {}
-        self._work = asyncio.Event()
+        self._loop = asyncio.get_running_loop()
+        self._context = copy_context()
+        self._due: asyncio.Future[None] = self._loop.create_future()
+        self._idle = False
+        """`run` waits for `_due`, and no timer is set for that."""
+        self._next_beat_s = 0.0
+        """The beat after the one that the next commit belongs to."""
 
     def wake(self, log: ShardLog) -> None:
         self._waiting[log] = None
-        self._work.set()
+        if self._idle:
+            self._idle = False
+            if not self._await_beat(behind=False):
+                self._ring()
 
     async def run(self) -> None:
-        loop = asyncio.get_running_loop()
-        behind = False
+        loop, behind = self._loop, False
         while True:
-            await self._work.wait()
-            pause_s = self._pause_s()
-            next_beat_s = loop.time() + pause_s
-            if pause_s and not behind and not any(log.urgent for log in self._waiting):
-                await asyncio.sleep(pause_s)
-                next_beat_s += self._beat.period_s
+            self._due, self._idle = loop.create_future(), not self._waiting
+            if self._idle or self._await_beat(behind):
+                await self._due
+            else:
+                await asyncio.sleep(0)  # What the last commit has set going comes first.
             batch, behind = self._next_batch()
             if not batch:
-                self._work.clear()
                 continue
             began = loop.time()
             if await self._commit(batch):
@@ -56,8 +73,21 @@ class Committer:
                 if log.pending:
                     self._waiting[log] = None
             self._after_commit()
-            await asyncio.sleep(0)
-            behind = behind or loop.time() > next_beat_s
+            behind = behind or loop.time() > self._next_beat_s
+
+    def _await_beat(self, behind: bool) -> bool:
+        """Set a timer for the next beat, unless the commit must not wait for it."""
+        pause_s = self._pause_s()
+        self._next_beat_s = self._loop.time() + pause_s
+        if behind or not pause_s or any(map(_URGENT, self._waiting)):
+            return False
+        self._next_beat_s += self._beat.period_s
+        self._loop.call_later(pause_s, self._ring, context=self._context)
+        return True
+
+    def _ring(self) -> None:
+        if not self._due.done():
+            self._due.set_result(None)
 
     def _next_batch(self) -> tuple[list[tuple[ShardLog, Commit]], bool]:
         """The shards that have waited longest, and whether any were left for lack of room."""
@@ -79,16 +109,18 @@ class Committer:
 
     def _in_order(self) -> list[ShardLog]:
         """Shards with a backlog take turns to come first, and so to have the room for bulk."""
-        turns = self._turns | dict.fromkeys(self._waiting)
-        self._turns = turns = {log: None for log in turns if log.backlogged}
+        self._turns = turns = dict.fromkeys(filter(_BACKLOGGED, self._turns | self._waiting))
         if (first := next(iter(turns), None)) is None:
             return list(self._waiting)
         turns[first] = turns.pop(first)
         return list({first: None} | self._waiting)
 
     async def _commit(self, batch: list[tuple[ShardLog, Commit]]) -> bool:
-        guards = [guard for _, commit in batch for guard in commit.guards]
-        writes = [write for _, commit in batch for write in commit.writes]
+        guards: list[Guard] = []
+        writes: list[Write] = []
+        for _, commit in batch:
+            guards += commit.guards
+            writes += commit.writes
         try:
             if (await self._ledger.txn(guards, writes)).ok:
                 self._counters["commits"] += 1
