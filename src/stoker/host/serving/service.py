@@ -272,8 +272,8 @@ class Service:
             raise TooLarge(f"a session may have {INBOX_MESSAGES_MAX} unread messages")
         if session.history.size + len(value) > SESSION_BYTES_MAX:
             raise TooLarge(f"a session may hold {SESSION_BYTES_MAX} bytes")
-        if reason := self._rt.state.paused.get(session.tenant):
-            raise Unavailable(reason)
+        if not self._rt.state.may_store(session, len(value)):
+            raise Unavailable(self._rt.state.paused[session.tenant])
 
     async def _delete(self, steward: Steward, session: Session) -> None:
         shard, deadline_s = steward.shard, self._rt.now() + DELETE_WAIT_S
