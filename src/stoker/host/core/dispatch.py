@@ -1,15 +1,12 @@
 """A step's way from ready to settled: the gate, placement, results, retries and reconciliation."""
 
 from collections import defaultdict
-from collections.abc import Iterable
-from typing import cast
 
 from stoker.host.core.backlog import Heard, session_of
 from stoker.host.core.effects import Outbox, Send
 from stoker.host.core.fleet import Node
 from stoker.host.core.lifecycle import move
 from stoker.host.core.proposals import Proposals
-from stoker.host.core.salts import Salts
 from stoker.host.core.state import (
     BACKOFF,
     GATED,
@@ -23,6 +20,7 @@ from stoker.host.core.state import (
     Session,
     Step,
 )
+from stoker.limits import MIB
 from stoker.protocol.outcomes import OK, Result, Retry, failed
 from stoker.protocol.steps import (
     Advise,
@@ -45,22 +43,25 @@ SHORT_STEP_S = 2.0
 SHORT_STEP_FLOOR_S = 0.05
 """For the count of late short steps: a step is never late before it is this old."""
 LISTENING_S = 60.0
+DROPS_BYTES_MAX = MIB
+"""Of committed results that controllers keep until the next tick."""
+_DROP_BYTES = 4000
 
 
 class Dispatch:
-    def __init__(
-        self, state: HostState, outbox: Outbox, proposals: Proposals, salts: Salts
-    ) -> None:
+    def __init__(self, state: HostState, outbox: Outbox, proposals: Proposals) -> None:
         self._state = state
         self._outbox = outbox
         self._proposals = proposals
-        self._salts = salts
         self._policy = state.policy
         self._servers = state.fleet.servers
         self._counters = state.counters
         self._configured_pools = {i.pool for node in state.config.nodes for i in node.instances}
         self._attempts = 0
+        self._short_s = SHORT_STEP_S / state.config.speed
         self._fresh: list[Step] = []
+        self._drops: defaultdict[Node, list[Drop]] = defaultdict(list)
+        self._drops_bytes = 0
 
     # From agents
 
@@ -93,28 +94,36 @@ class Dispatch:
 
     def finish_answered(self, steps: list[Step]) -> None:
         """Their results have committed."""
-        state, servers = self._state, self._servers
-        now, short_s, short, late = state.now, SHORT_STEP_S / state.config.speed, 0, 0
-        drops: defaultdict[Node, list[Drop]] = defaultdict(list)
+        state, servers, now = self._state, self._servers, self._state.now
+        short = late = 0
         for step in steps:
             move(state, step, OVER)
-            if (instance := step.instance) is not None and (server := servers.get(instance)):
-                shard = step.session.shard
-                drops[server.node].append(Drop(instance, step.key, shard.number, shard.epoch))
-        for node, its_drops in drops.items():
-            self._outbox.append(Send(node.member.address, Drops(its_drops)))
-        for step in steps:
-            result = step.result
+            result, instance = step.result, step.instance
             assert result is not None
+            if instance in servers:
+                shard = step.session.shard
+                drop = Drop(instance, step.key, shard.number, shard.epoch)
+                self._drops[servers[instance].node].append(drop)
+                self._drops_bytes += _DROP_BYTES + result.size
             step.agent.steps_done += 1
             self._policy.step_ended(step, result, now)
-            if (service_s := result.timing.service_s) <= short_s:
+            if (service_s := result.timing.service_s) <= self._short_s:
                 short += 1
                 took_s = now - step.ready_s
                 late += took_s > 3 * service_s and took_s > SHORT_STEP_FLOOR_S
         self._counters["steps"] += len(steps)
         self._counters["short_steps"] += short
         self._counters["short_steps_late"] += late
+        if self._drops_bytes > DROPS_BYTES_MAX:
+            self.send_drops()
+
+    def send_drops(self) -> None:
+        """Tell the controllers which results have committed. That only frees their memory, so it
+        waits for the next tick, and spares both sides a message for each commit."""
+        for node, drops in self._drops.items():
+            self._outbox.append(Send(node.member.address, Drops(drops)))
+        self._drops.clear()
+        self._drops_bytes = 0
 
     def _adopt(self, step: Step, heard: Heard) -> None:
         server = self._servers.get(heard.holders.pop(step.key, ""))
@@ -128,10 +137,8 @@ class Dispatch:
     def _announce(self, step: Step) -> None:
         """Show it to the policy, and send it unless it is held back or already runs."""
         step.announced = True
-        step.cache_salt = ""
         if step.chat is not None:
-            session, step.home = step.session, self._home(step)
-            step.cache_salt = self._salts.of(session.tenant, session.history.opened.version)[0]
+            step.home = self._home(step)
         go = self._policy.step_ready(step, self._state.now)
         if step.instance is not None:
             self._counters["steps_adopted"] += 1
@@ -193,7 +200,7 @@ class Dispatch:
         assert call.chat is not None and transcript is not None and step.chat is not None
         known = call.chat.home == step.instance and not whole
         base = min(call.chat.home_count, len(transcript.messages)) if known else 0
-        salt, optional = self._salts.of(session.tenant, session.history.opened.version)
+        salt, optional = session.salt
         stream = (
             session.provisional is not None and self._state.now < session.listened_s + LISTENING_S
         )
@@ -368,6 +375,7 @@ class Dispatch:
 
     def begin_round(self) -> None:
         """Send again each step that its holder has twice failed to claim."""
+        self.send_drops()  # Or the nodes would list those steps.
         state = self._state
         stale = state.round - 1
         for step in [s for s in state.steps.values() if s.claimed_round < stale]:
@@ -389,7 +397,8 @@ class Dispatch:
 
     def poll_policy(self) -> None:
         state, now = self._state, self._state.now
-        for step in cast(Iterable[Step], self._policy.released(now)):
+        for step in self._policy.released(now):
+            assert isinstance(step, Step)
             if step.phase is GATED:
                 step.gated_s = now - step.ready_s
                 step.home = self._home(step)
@@ -401,7 +410,7 @@ class Dispatch:
             if transcript is not None and key in state.chats:
                 chat, session = state.chats[key]
                 chat.home, chat.home_count = instance, len(transcript)
-                salt, optional = self._salts.of(session.tenant, session.history.opened.version)
+                salt, optional = session.salt
                 seed, messages = transcript.digests[0], transcript.messages[:]
                 prompt = Prompt(key, 0, seed, messages, cache_salt=salt, salt_optional=optional)
             self._outbox.append(

@@ -40,12 +40,12 @@ class HostCore:
 
         outbox, salts = self.outbox, Salts(state.config, raw_versions)
         proposals, turns = Proposals(state, outbox), Turns(state, outbox)
-        self._dispatch = dispatch = Dispatch(state, outbox, proposals, salts)
+        self._dispatch = dispatch = Dispatch(state, outbox, proposals)
         self._bindings = bindings = Bindings(state, outbox, proposals, dispatch)
         self._calls = calls = Calls(state, proposals, dispatch, turns)
         self._agents = agents = Agents(state, outbox, proposals, bindings, turns, calls)
         self._sessions = sessions = Sessions(
-            state, outbox, proposals, bindings, turns, calls, agents
+            state, outbox, proposals, bindings, turns, calls, agents, salts
         )
         self._handlers: dict[type, Callable[[Any], None]] = {
             ev.ShardTaken: self._on_shard_taken,
@@ -216,6 +216,7 @@ class HostCore:
         state.leases_due.update(state.leases_stuck)
         state.leases_stuck.clear()
         self._dispatch.flush()
+        self._dispatch.send_drops()
         self._dispatch.place_waiting()
         self._poll_policy()
 

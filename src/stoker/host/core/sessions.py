@@ -9,6 +9,7 @@ from stoker.host.core.bindings import Bindings
 from stoker.host.core.calls import STEP_KINDS, Calls
 from stoker.host.core.effects import Defer, Outbox, notify
 from stoker.host.core.proposals import Proposals
+from stoker.host.core.salts import Salts
 from stoker.host.core.state import ROOT, Future, HostState, Session, ShardState, Tree
 from stoker.host.core.turns import Turns
 from stoker.host.storage.history import History
@@ -50,6 +51,7 @@ class Sessions:
         turns: Turns,
         calls: Calls,
         agents: Agents,
+        salts: Salts,
     ) -> None:
         self._state = state
         self._outbox = outbox
@@ -58,6 +60,7 @@ class Sessions:
         self._turns = turns
         self._calls = calls
         self._agents = agents
+        self._salts = salts
 
     # Coming into memory, and leaving it
 
@@ -108,6 +111,7 @@ class Sessions:
         shard.rows.pop(id, None)
         session = shard.sessions[id] = Session(
             id, opened.uid, opened.tenant, shard, history, row, self._state.now,
+            salt=self._salts.of(opened.tenant, opened.version),
             unclaimed_messages=len(history.inbox),
             finishing=history.finished is not None,
             parked=Failure("Parked", history.halted) if history.halted else None,

@@ -138,6 +138,8 @@ class Session:
     row: Row | None
     """As last stored."""
     touched_s: float
+    salt: tuple[str, bool] = ("", False)
+    """As `Salts` gives it."""
     opened: bool = True
     """False until `Opened` has committed."""
     unfolded: list[Record] = field(default_factory=list)
@@ -268,10 +270,11 @@ class Step(StepInfo):
         self.stateful = call.object is not None
         self.home = self.instance = self.notes = None
         if (chat := call.chat) is None:
-            self.pool, self.chat, self.transcript = SANDBOX_POOL, None, None
+            self.pool, self.cache_salt = SANDBOX_POOL, ""
+            self.chat = self.transcript = None
         else:
-            self.pool, self.transcript = call.name, chat.transcript
-            self.chat = owner.key("#", chat.number)
+            self.pool, self.cache_salt = call.name, owner.session.salt[0]
+            self.chat, self.transcript = owner.key("#", chat.number), chat.transcript
         self.key = owner.key(".", call.index)
         self.future = future
         self.session = owner.session
