@@ -171,7 +171,8 @@ def test_each_session_keeps_its_order_and_its_barriers(actions):
     assert len(read) >= len(confirmed) - trimmed and read == confirmed[len(confirmed) - len(read) :]
 
 
-async def test_shards_take_turns_with_a_transactions_room_for_bulk():
+async def test_shards_take_turns_with_a_transactions_room_for_bulk(monkeypatch):
+    monkeypatch.setattr("stoker.host.storage.pacing.REST", 0)
     ledger, confirmed, sizes, done = MemoryLedger(), [], [], asyncio.Event()
 
     def after_commit():

@@ -2,9 +2,12 @@
 
 A session has at most a pool's worth of steps in flight. More could only queue, in front of other
 sessions' steps on every node that they pass. The rest are held here, where they cost nothing.
+Steps that take only a moment spend their time in those queues and not in slots, so beside other
+sessions far fewer of them are let out. See journal/brief-steps.md.
 """
 
-from collections import OrderedDict
+from collections import Counter, OrderedDict
+from math import inf
 
 from stoker.config import SANDBOX_POOL
 from stoker.host.core.dispatch import Dispatch
@@ -18,6 +21,11 @@ from stoker.workflow.calls import Call, Kind
 
 STEPS_BEYOND_SLOTS = 32
 """So many more than its pool has slots, so that no slot idles while results are committed."""
+BRIEF_STEP_S, BRIEF_STEPS_PER_S = 0.01, 500
+"""A fan-out that ends this many tool calls of at most this length has no need of its slots. If its
+calls grow longer, or its commits slower, it falls below that rate and gets them back."""
+OTHERS_S = 5.0
+"""A session counts as alone on its host once no other has been seen at work for this long."""
 STEP_KINDS = frozenset((Kind.MODEL, Kind.TOOL, Kind.METHOD))
 _ORDERED_KINDS = (Kind.EMIT, Kind.RECEIVE)
 
@@ -30,6 +38,10 @@ class Calls:
         self._proposals = proposals
         self._dispatch = dispatch
         self._turns = turns
+        self._brief_steps = Counter[Session]()
+        """Of fan-outs, since the last tick."""
+        self._narrowed: dict[Session, Tree] = {}
+        self._ticked_s = self._shared_s = -inf
 
     def act(self, tree: Tree, future: Future) -> None:
         """On any call but one that `offer` takes."""
@@ -103,7 +115,25 @@ class Calls:
                 del tree.held[pool]
 
     def _room(self, tree: Tree, pool: str) -> int:
-        return self._state.fleet.slots[pool] + STEPS_BEYOND_SLOTS - tree.in_flight[pool]
+        slots = 0 if tree.narrowed and pool == SANDBOX_POOL else self._state.fleet.slots[pool]
+        return slots + STEPS_BEYOND_SLOTS - tree.in_flight[pool]
+
+    def review_fan_outs(self) -> None:
+        """Decide which of them do without their slots until the next tick."""
+        state = self._state
+        enough, self._ticked_s = BRIEF_STEPS_PER_S * (state.now - self._ticked_s), state.now
+        if len(state.working) > 1:
+            self._shared_s = state.now
+        for session, tree in self._narrowed.items():
+            tree.narrowed = False
+            state.stirred[session] = None
+        self._narrowed.clear()
+        if state.now - self._shared_s < OTHERS_S:
+            for session, count in self._brief_steps.items():
+                if count >= enough and session.tree is not None:
+                    session.tree.narrowed = True
+                    self._narrowed[session] = session.tree
+        self._brief_steps.clear()
 
     def offer(self, tree: Tree, future: Future) -> None:
         """Start a model's or a tool's call, or hold it until its pool has room."""
@@ -138,6 +168,8 @@ class Calls:
             future.step = None
             tree.steps -= 1
             tree.in_flight[step.pool] -= 1
+            if tree.held and step.result and step.result.timing.service_s <= BRIEF_STEP_S:
+                self._brief_steps[step.session] += 1
             if step.phase is not OVER:
                 self._dispatch.finish(step, drop)
         elif future.timer is not None:

@@ -218,6 +218,7 @@ class HostCore:
         self._dispatch.flush()
         self._dispatch.send_drops()
         self._dispatch.place_waiting()
+        self._calls.review_fan_outs()
         self._poll_policy()
 
     def _on_time_up(self, event: ev.TimeUp) -> None:

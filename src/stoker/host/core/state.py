@@ -90,6 +90,8 @@ class Tree:
     in_flight: defaultdict[str, int] = field(default_factory=lambda: defaultdict(int))
     """Its steps in the table, by pool."""
     steps: int = 0
+    narrowed: bool = False
+    """Its tool calls are so brief that it may have only a few in flight."""
     receivers: deque[Future] = field(default_factory=deque)
     sleeps: dict[Future, None] = field(default_factory=dict)
     waking: bool = True
