@@ -283,6 +283,7 @@ CASES |= {
     "slow-sessions": sessions(50, "compute", step_s=0.2, steps=10_000),
     "tiny-events": sessions(4, "chatter"),
     "ledger-full": sessions(2, "hoard", size=500_000),
+    "middling-results": sessions(8, "hoard", size=100_000),
     "large-results": sessions(12, "hoard", size=15_000_000),
 }
 SMALL_LEDGER = ("ledger-full",)
