@@ -23,7 +23,7 @@ def stage(tmp_path, monkeypatch):
     runs = asyncio.Queue()
 
     async def run_tool(kit, order, sandbox, state, holder):
-        run = SimpleNamespace(sandbox=sandbox, done=asyncio.Event())
+        run = SimpleNamespace(sandbox=sandbox, holder=holder, done=asyncio.Event())
         runs.put_nowait(run)
         await run.done.wait()
         return Outcome("result", order.step, 0), state
@@ -74,6 +74,17 @@ async def test_a_later_turn_leaves_a_sandbox_that_has_become_busy(stage):
     assert (await stage.next_run()).sandbox != first.sandbox
     for turn in turns:
         turn.cancel()
+
+
+async def test_each_turn_is_a_later_holder_so_that_going_back_to_a_sandbox_is_no_violation(stage):
+    visit, holders = await stage.visit(0), []
+    for index, tool in enumerate([TESTS, TESTS, DOCS, TESTS]):
+        turn = start(visit, 0, index, [tool])
+        run = await stage.next_run()
+        run.done.set()
+        await turn
+        holders.append(run.holder)
+    assert holders == [1, 2, 0, 4]
 
 
 def test_the_cost_model_is_the_batched_engines_own():

@@ -12,7 +12,7 @@ from stoker.bench.kit import MODEL_POOL, Kit, sandbox_name
 from stoker.bench.peers.peer import Caller, Peer
 from stoker.bench.planning.scenario import MODEL
 from stoker.bench.planning.work import Agent, Session, Turn
-from stoker.bench.records import WHOLE, digest, step_id
+from stoker.bench.records import WHOLE, digest, place_of, step_id
 from stoker.bench.workload.script import Actor, Task
 from stoker.bench.workload.tools import Order, run_tool
 from stoker.errors import Unavailable
@@ -178,11 +178,13 @@ class _Agent(Actor):
     async def use(self, tool: str, stateful: bool, order: Order) -> str:
         kit, sandbox = self._driver.kit, self.sandbox if stateful else self._driver.least_loaded()
         asked_at, state = kit.wall(), self._workspace if stateful else 0
+        # Each turn chooses its sandbox, so each is a later holder of the session's workspaces.
+        holder = place_of(order.step).turn + 1 if stateful else 0
         sandbox.runs += 1
         try:
             async with sandbox.slots:
                 waited_s = kit.wall() - asked_at
-                outcome, state = await run_tool(kit, order, sandbox.name, state, int(stateful))
+                outcome, state = await run_tool(kit, order, sandbox.name, state, holder)
         finally:
             sandbox.runs -= 1
         if stateful:
