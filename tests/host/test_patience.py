@@ -92,6 +92,16 @@ async def test_a_starved_host_earns_no_patience_for_another(c):
     assert await seconds_to_take_over(c, "pause", "host-1") < 1.6
 
 
+@simulated(hosts=4, shards=8)
+async def test_while_two_hosts_starve_a_third_is_given_time_too(c):
+    starving = asyncio.gather(*(starve(c, [name], 40) for name in ("host-0", "host-1")))
+    await asyncio.sleep(30)
+    before = c.counters()["takeovers"]
+    await c.fault("pause", "host", ["host-2"], 2.5)
+    await starving
+    assert c.counters()["takeovers"] == before
+
+
 @simulated()
 async def test_nodes_that_were_absent_before_do_not_delay_sending_steps_elsewhere(c):
     for victim in ["instances-0", "instances-1"] * 3:

@@ -136,6 +136,8 @@ class Service:
         in_time = await shard.wait(id, COMMIT_WAIT_S, commit=True)
         _require_owned(shard)
         if not in_time:
+            if self._ownership.confirmed and id in shard.log.queues.backlog:
+                raise Unavailable(f"session {id!r} has large values that are still being written")
             raise Unavailable(self._ownership.trouble)
 
     async def _await_replay(
