@@ -113,14 +113,19 @@ class Fleet:
     def take_lost(self, now: float) -> set[str]:
         """The instances that were lost since the last call."""
         patient_s = self._patience.limit_s(now)
+        widespread = patient_s > SILENCE_S and self._strain_is_widespread()
         for name, server in self.servers.items():
-            limit_s = patient_s if server.node.strain.strained else SILENCE_S
+            limit_s = patient_s if widespread or server.node.strain.strained else SILENCE_S
             if not server.lost and now - server.heard_s > limit_s:
                 server.lost = True
                 self._newly_lost.add(name)
                 self._tell(server, now)
         lost, self._newly_lost = self._newly_lost, set()
         return lost
+
+    def _strain_is_widespread(self) -> bool:
+        """Then it can reach any node with no warning."""
+        return sum(node.strain.strained and node.heard for node in self.nodes.values()) > 1
 
     def reach(self) -> dict[str, int]:
         """How many instances of each pool are not lost."""
