@@ -1,7 +1,7 @@
 """A host's view of the instances: which may be given work, and which are lost."""
 
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from math import inf
 
@@ -88,16 +88,20 @@ class Fleet:
         node.strain.on_beat(now - max(node.reported_s, node.joined_s))
         node.warnings, node.reported_s = report.warnings, now
         loads = {load.instance: load for load in report.loads}
-        hears_us = now - node.answered_s < UNANSWERED_S
+        hears_us, strained = now - node.answered_s < UNANSWERED_S, node.strain.strained
         for server in node.servers:
             server.load = load = loads.get(server.instance.name)
-            if load is not None and hears_us:
-                if server.heard_s > node.joined_s and node.strain.strained:
+            if load is None:
+                self._tell(server, now)
+                continue
+            if hears_us:
+                if strained and server.heard_s > node.joined_s:
                     self._patience.heard_after(inf if server.lost else now - server.heard_s, now)
                 server.heard_s = now
                 server.lost = False
-            self._tell(server, now)
-            if load is not None and server.up:
+            if load.refusing or not server.up:
+                self._tell(server, now)
+            if server.up:
                 self._policy.on_load(load, now)
 
     def excuse(self, now: float) -> None:
@@ -112,14 +116,16 @@ class Fleet:
 
     def take_lost(self, now: float) -> set[str]:
         """The instances that were lost since the last call."""
-        patient_s = self._patience.limit_s(now)
-        widespread = patient_s > SILENCE_S and self._strain_is_widespread()
-        for name, server in self.servers.items():
-            limit_s = patient_s if widespread or server.node.strain.strained else SILENCE_S
-            if not server.lost and now - server.heard_s > limit_s:
-                server.lost = True
-                self._newly_lost.add(name)
-                self._tell(server, now)
+        servers = self.servers.values()
+        if silent := [s for s in servers if now - s.heard_s > SILENCE_S and not s.lost]:
+            patient_s = self._patience.limit_s(now)
+            widespread = patient_s > SILENCE_S and self._strain_is_widespread()
+            for server in silent:
+                patient = widespread or server.node.strain.strained
+                if not patient or now - server.heard_s > patient_s:
+                    server.lost = True
+                    self._newly_lost.add(server.instance.name)
+                    self._tell(server, now)
         lost, self._newly_lost = self._newly_lost, set()
         return lost
 
@@ -129,13 +135,14 @@ class Fleet:
 
     def reach(self) -> dict[str, int]:
         """How many instances of each pool are not lost."""
-        return self._count(lambda server: not server.lost)
+        return dict(Counter([s.instance.pool for s in self.servers.values() if not s.lost]))
 
     def proven_reach(self, now: float) -> dict[str, int]:
         """Of those, the ones that have just reported. A host that is new, was away or has grown
         patient has yet to miss the instances that the other hosts know to be dead."""
         since_s = max(now - SILENCE_S, self._excused_s + BACKLOG_S)
-        return self._count(lambda s: not s.lost and s.load is not None and s.heard_s > since_s)
+        heard = [s for s in self.servers.values() if s.heard_s > since_s and s.load is not None]
+        return dict(Counter([s.instance.pool for s in heard if not s.lost]))
 
     def warnings(self, now: float) -> list[str]:
         heard = (node for node in self.nodes.values() if now - node.reported_s < UNANSWERED_S)
@@ -143,9 +150,6 @@ class Fleet:
 
     def serves(self, pool: str) -> bool:
         return any(s.up and s.instance.pool == pool for s in self.servers.values())
-
-    def _count(self, counts: Callable[[Server], bool]) -> dict[str, int]:
-        return dict(Counter(s.instance.pool for s in self.servers.values() if counts(s)))
 
     def _server(self, node: Node, instance: Instance, now: float) -> Server:
         server = self.servers.get(instance.name)
