@@ -100,6 +100,8 @@ class Ownership:
         self._heads_read_s = -inf
         self._count = 0
         self._beats_behind = 0
+        self._balanced: tuple[list[str], dict[str, placement.Candidate]] | None = None
+        """The owners and hosts of the last plan, if it moved nothing."""
         names = [node.name for node in ctx.cluster.nodes if node.role == "host"]
         self._home = [*names, ctx.node.name].index(ctx.node.name) % len(ctx.ledgers)
         self._confirmed_s = -1e9
@@ -250,7 +252,7 @@ class Ownership:
             if watch is None or watch.beat.incarnation != beat.incarnation:
                 watch = self._watches[key] = _Watch(beat)
             elif watch.beat.count != beat.count:
-                if self._may_be_starved(beat):
+                if (watch.silent_s or watch.dead) and self._may_be_starved(beat):
                     self._patience.heard_after(inf if watch.dead else watch.silent_s, now)
                 watch.silent_s, watch.dead = 0.0, False
             else:
@@ -293,7 +295,10 @@ class Ownership:
         ]
         unfinished = [s for s, head in enumerate(self.heads) if head.owner == me and s not in held]
         hosts = {name: placement.Candidate(b.fit, b.home) for name, b in self.hosts.items()}
+        if not unfinished and (owners, hosts) == self._balanced:
+            return
         moves = placement.plan(owners, hosts, len(self._ctx.ledgers), me)
+        self._balanced = None if moves.take or moves.give else (owners, hosts)
         if moves.give:
             self._give(moves.give, self._working_allowed(owners, hosts))
         wanted = [shard for shard in sorted({*moves.take, *unfinished}) if shard not in held]

@@ -30,7 +30,7 @@ def lacks(one: Mapping[str, int], other: Mapping[str, int]) -> bool:
 def outreached(mine: Mapping[str, int], theirs: Mapping[str, int]) -> bool:
     """Whether another host would serve these sessions better. Never true both ways, and a pool
     that is down for all counts for nothing."""
-    return lacks(mine, theirs) and not lacks(theirs, mine)
+    return mine != theirs and lacks(mine, theirs) and not lacks(theirs, mine)
 
 
 def plan(owners: Sequence[str], hosts: Mapping[str, Candidate], ledgers: int, me: str) -> Moves:
