@@ -25,7 +25,7 @@ from stoker.bench.planning.layout import lay_out, model_specs
 from stoker.bench.planning.plan import Plan
 from stoker.bench.planning.work import HEAD_TOKENS
 from stoker.bench.runs import make_job
-from stoker.cluster.nodes.hugepages import HugePages
+from stoker.cluster.nodes.hugepages import move_to_huge_pages
 from stoker.control import effects as local
 from stoker.control.overseer import Overview
 from stoker.control.switchboard import Switchboard
@@ -77,9 +77,8 @@ class World:
             node.board.on_membership(members, ())
         for host in self.hosts:
             host.handle(events.DirectoryChanged({m.name: m for m in members}, frozenset()))
-        self.pages = HugePages()
         self.every(TICK_S, self.direct)
-        self.every(5, lambda: self.pages.due() and self.pages.move())
+        self.every(10, move_to_huge_pages)
         for seat in range(job.scenario.load.sessions):
             self.at(0.5, self.resume, self.sit(seat))
 

@@ -13,13 +13,12 @@ from stoker.bench.staging.conductor import Conductor, Say
 from stoker.bench.users.load import Users
 from stoker.bench.users.service import StokerService
 from stoker.bench.workload.app import Workload
-from stoker.cluster.nodes.hugepages import HugePages
+from stoker.cluster.nodes import hugepages
 from stoker.config import InstanceConfig, LedgerConfig
 from stoker.standins.engine import IdleChats, StandinEngine
 from stoker.standins.tiers import HostTier, Pool, Tier
 
 _FOR_EVER_S = 1e9
-_PAGES_EVERY_S = 5.0
 
 
 async def simulate(job: Job, plan: Plan, layout: Layout, records: Path, say: Say) -> Course:
@@ -82,11 +81,10 @@ async def simulate(job: Job, plan: Plan, layout: Layout, records: Path, say: Say
 
 
 async def _keep_on_huge_pages() -> None:
-    pages = HugePages()
+    """The virtual loop has no threads, and needs none."""
     while True:
-        if pages.due():
-            pages.move()
-        await asyncio.sleep(_PAGES_EVERY_S)
+        await asyncio.sleep(hugepages.EVERY_S)
+        hugepages.move_to_huge_pages()
 
 
 def _shared_tier(job: Job) -> Tier | None:

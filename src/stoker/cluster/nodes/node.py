@@ -12,6 +12,7 @@ from stoker.api.server import serve
 from stoker.cluster.data.joining import join
 from stoker.cluster.data.ledgers import open_ledgers
 from stoker.cluster.nodes.garbage import collect_garbage
+from stoker.cluster.nodes.hugepages import keep_on_huge_pages
 from stoker.config import SANDBOX_POOL, ClusterConfig, NodeConfig
 from stoker.context import NodeContext
 from stoker.control.node import InstanceNode
@@ -69,6 +70,7 @@ async def run_nodes(
                 hosts.append(host)
             log.debug("started", extra={"incarnation": incarnation, "address": node.address})
         tasks.create_task(collect_garbage(lambda: sum(host.work for host in hosts)))
+        tasks.create_task(keep_on_huge_pages())
         while not all(host.ready for host in hosts):  # noqa: ASYNC110
             await asyncio.sleep(0.05)
         on_ready()
