@@ -133,6 +133,8 @@ class World:
                     self.awaited[number] = asked_s, visit.turn.floor_s
                 while not visit.resident and (wait_s := host.admit(visit, asked_s)):
                     yield self.now + wait_s
+                while not visit.resident.opened:
+                    yield self.now + BEAT_S
                 host.handle(events.Post(visit.resident, str(visit.turn.index), b"0", 0))
                 self.asking = visit
                 yield None
