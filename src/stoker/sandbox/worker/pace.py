@@ -15,10 +15,12 @@ from stoker.sandbox.worker.scopes import CURRENT, UNOWNED
 
 CROWD = 128
 """With fewer calls than this, too few end in one beat for waiting to pay."""
+TURNS_A_POLL = 3
 STARTS_S = 0.05
 """How long one turn of the loop may spend on starting processes."""
 _RESOLUTION_S = 0.001
 _END_SLEEP = vars(asyncio.futures)["_set_result_unless_cancelled"]
+_RUN_ONCE = vars(asyncio.BaseEventLoop)["_run_once"]
 
 Args = TypeVarTuple("Args")
 
@@ -28,9 +30,23 @@ class PacedLoop(asyncio.SelectorEventLoop):
 
     def __init__(self, beat: Beat) -> None:
         super().__init__()
+        vars(self)["time"] = time.monotonic  # As the method does, without a call in Python.
         self._beat = beat
         self._starts_until = inf
         self.calls = 0
+
+    def _run_once(self) -> None:
+        """Starting a call takes two turns and ending it three. In a crowd they share one poll."""
+        loop: Any = self
+        _RUN_ONCE(self)
+        if self.calls >= CROWD:
+            ready = loop._ready
+            for _ in range(TURNS_A_POLL - 1):
+                if not ready or loop._stopping:
+                    return
+                for _ in range(len(ready)):
+                    if not (handle := ready.popleft())._cancelled:
+                        handle._run()
 
     def call_at(
         self,
