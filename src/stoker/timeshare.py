@@ -17,6 +17,7 @@ from typing import Any, TypeVar
 SLICE_S = 0.0005
 """What all busy tenants together get in one turn of an otherwise idle loop."""
 SLICE_MAX_S = 0.02
+"""Also the slice of a cluster that has only one caller, whom longer turns of the loop cost less."""
 SHARE_OF_OTHER_WORK = 0.5
 """On a busy host the slice grows with the rest of the turn, or requests would starve."""
 CAUSED_WORK_S = 0.002

@@ -9,8 +9,8 @@ from stoker.control.chats import Chats
 from stoker.gateway.bodies import read_request
 from stoker.gateway.ids import Identity, session_id, spare_ids
 from stoker.gateway.orders import AGENT
-from stoker.host.shards.shard import shard_of
 from stoker.protocol import requests as rq
+from stoker.protocol.sharding import shard_of
 from stoker.standins.server import Fleet, Served, serving
 from stoker.standins.spec import ModelSpec
 from stoker.standins.text import text

@@ -4,8 +4,8 @@ import asyncio
 
 from stoker.config import LedgerConfig
 from stoker.host.shards.ownership import Ownership
-from stoker.host.shards.shard import shard_of
 from stoker.host.shards.steward import Steward
+from stoker.protocol.sharding import shard_of
 from tests.host.rig import reach, simulated
 
 REPLAY_S = 5

@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from stoker.errors import Refused, StokerError, Unavailable
-from stoker.host.shards.shard import shard_of
 from stoker.protocol import requests as rq
+from stoker.protocol.sharding import shard_of
 from stoker.sim.ledger import LEDGER
 from tests.host.rig import reach, simulated, turn
 

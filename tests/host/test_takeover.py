@@ -8,8 +8,8 @@ import pytest
 
 from stoker.errors import NotFound
 from stoker.host.shards.recovery import Recovery
-from stoker.host.shards.shard import shard_of
 from stoker.protocol import requests as rq
+from stoker.protocol.sharding import shard_of
 from tests.host.rig import reach, reach_state, simulated, turn
 
 COUNT = 12

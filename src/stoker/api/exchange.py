@@ -19,6 +19,7 @@ from stoker.api.checks import decode_body as decode_body
 from stoker.api.checks import is_quick_to_parse, too_large
 from stoker.api.connections import Requests
 from stoker.api.parsing import Parsers, joined
+from stoker.api.replies import Headers, small_reply
 from stoker.errors import BadRequest, Refused, StokerError, Unauthorized, Unavailable
 from stoker.limits import VALUE_BYTES_MAX
 
@@ -182,11 +183,13 @@ async def reply(request: web.Request, body: object) -> web.StreamResponse:
     return await reply_encoded(request, msgspec.json.encode(body))
 
 
-async def reply_encoded(request: web.Request, *json: bytes) -> web.StreamResponse:
+async def reply_encoded(
+    request: web.Request, *json: bytes, headers: Headers = ()
+) -> web.StreamResponse:
     size = sum(map(len, json))
     if size <= FREE_BYTES:  # aiohttp buffers this much without waiting for the reader.
-        return web.Response(body=b"".join(json), content_type="application/json")
-    response = web.StreamResponse(headers={"Content-Type": "application/json"})
+        return small_reply(request, b"".join(json), headers)
+    response = web.StreamResponse(headers=[("Content-Type", "application/json"), *headers])
     response.content_length = size
     await response.prepare(request)
     await write(request, response, *json)

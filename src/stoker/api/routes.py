@@ -1,7 +1,7 @@
 """The routes that stand on `Sessions`. Each one's table entry also feeds the OpenAPI document."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Container
 from contextlib import suppress
 from typing import Any, NamedTuple, TypeVar, cast
 
@@ -29,6 +29,7 @@ from stoker.errors import StokerError
 from stoker.observe.overview import Overview
 from stoker.observe.watch import Watch
 from stoker.protocol import requests
+from stoker.protocol.sharding import OWNER_HEADER, shard_of
 
 LISTINGS_MAX, TIMELINES_MAX = 2, 4
 """A tenant's that a host asks for at once. They are long work, on other hosts too."""
@@ -40,6 +41,8 @@ QUICK_SPANS_MAX = 200
 POLLS = web.AppKey("polls", SharedPolls)
 SURVEYS = web.AppKey[dict[tuple[str, bool], asyncio.Semaphore]]("surveys")
 SESSIONS = web.AppKey[requests.Sessions]("sessions")
+SHARDS = web.AppKey[tuple[Container[int], int]]("shards")
+"""Those that this host owns, and how many the cluster has."""
 WATCH = web.AppKey("watch", Watch)
 
 Handler = Callable[[web.Request, Any], Awaitable[web.StreamResponse]]
@@ -118,7 +121,9 @@ async def _ask(
 async def _answer(request: web.Request, question: requests.SessionRequest) -> web.StreamResponse:
     answer, values = await _ask(request, question)
     json = msgspec.json.encode(bodies.present(answer))
-    return await reply_encoded(request, *bodies.attach_values(json, values))
+    owned, count = request.app[SHARDS]
+    headers = ((OWNER_HEADER, str(count)),) if shard_of(question.session, count) in owned else ()
+    return await reply_encoded(request, *bodies.attach_values(json, values), headers=headers)
 
 
 async def _survey(request: web.Request, question: requests.Request) -> web.StreamResponse:

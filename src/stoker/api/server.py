@@ -7,9 +7,9 @@ import logging
 import os
 import resource
 import ssl
-from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import ExitStack, asynccontextmanager, closing, suppress
-from functools import cache, partial
+from collections.abc import AsyncIterator, Callable, Container, Sequence
+from contextlib import ExitStack, asynccontextmanager, closing
+from functools import cache, lru_cache, partial
 from importlib.resources import files
 from typing import TYPE_CHECKING, cast
 
@@ -34,14 +34,14 @@ from stoker.api.exchange import (
 from stoker.api.occupancy import Occupancy
 from stoker.api.parsing import Parsers
 from stoker.api.polls import SharedPolls
-from stoker.api.routes import POLLS, ROUTES, SESSIONS, SURVEYS, WATCH
+from stoker.api.routes import POLLS, ROUTES, SESSIONS, SHARDS, SURVEYS, WATCH
 from stoker.config import TlsConfig, is_loopback, split_address
 from stoker.context import NodeContext
 from stoker.errors import BadRequest, ConfigError, NotFound, StokerError, Unavailable
 from stoker.observe import metrics
 from stoker.observe.watch import Watch
 from stoker.protocol.requests import CALLER_WAITS, Sessions, Timeline
-from stoker.timeshare import SLICE_S, TimeShare
+from stoker.timeshare import SLICE_MAX_S, SLICE_S, TimeShare
 
 if TYPE_CHECKING:
     from stoker.observe.traces import Traces
@@ -56,8 +56,6 @@ log = logging.getLogger(__name__)
 log.addFilter(_is_our_fault)
 
 IDLE_CONNECTION_S = 75.0
-SLICE_ALONE_S = 0.02
-"""Without tokens there is one caller, and longer turns of the loop cost it less."""
 
 Mount = Callable[[web.Application, NodeContext, Sessions], None]
 
@@ -95,9 +93,11 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
     """Handle a request on its tenant's share of the host. Strangers have one share between them.
     A tenant's probes have another, so that its own load does not make the host seem dead."""
     app, tenant = request.app, ""
-    with suppress(StokerError):
+    try:
         caller = request[CALLER] = app[_ACCESS].identify(request)
         tenant = f"{caller.tenant}/probes" if request.path in _OPEN_TO_ALL else caller.tenant
+    except StokerError:
+        pass  # `_respond` refuses it, on the strangers' time.
     cast(Requests, request.protocol).belong_to(tenant)
     request[ROOM] = app[_BUDGET].room(tenant)
     if request.method != "GET" and (transport := request.transport):
@@ -111,12 +111,15 @@ async def _handle(request: web.Request, handler: Handler) -> web.StreamResponse:
         response = await _respond(request, handler)
     finally:
         request[ROOM].hold(0)
-    route = request.match_info.route
-    label = f"{route.method} {route.resource.canonical}" if route.resource else "unknown"
-    request.app[_METRICS].requests[label, response.status] += 1
+    request.app[_METRICS].requests[_label(request.match_info.route), response.status] += 1
     if not request.content.is_eof():
         await discard_body(request, response)
     return response
+
+
+@lru_cache(maxsize=256)
+def _label(route: web.AbstractRoute) -> str:
+    return f"{route.method} {route.resource.canonical}" if route.resource else "unknown"
 
 
 async def _respond(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -206,7 +209,7 @@ def _build(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount])
     app = web.Application(middlewares=[_guard])
     app[_ACCESS] = Access(ctx.cluster.tenants)
     app[_BUDGET] = Budget(ctx.warnings)
-    app[_TIMESHARE] = TimeShare(slice_s=SLICE_S if app[_ACCESS].has_tokens else SLICE_ALONE_S)
+    app[_TIMESHARE] = TimeShare(slice_s=SLICE_S if app[_ACCESS].has_tokens else SLICE_MAX_S)
     app[PARSERS] = Parsers()
     app[_OCCUPANCY] = Occupancy(resource.getrlimit(resource.RLIMIT_NOFILE)[0])
     app[_METRICS] = metrics.NodeMetrics(ctx, sessions)
@@ -298,10 +301,17 @@ async def _listen(ctx: NodeContext, runner: web.AppRunner, servers: ExitStack) -
         raise ConfigError(f"{ctx.node.name} cannot serve {ctx.node.http}: {error}") from None
 
 
-async def serve(ctx: NodeContext, sessions: Sessions | None, mounts: Sequence[Mount] = ()) -> None:
-    """Serve `ctx.node.http` until cancelled. On a host, `mounts` add routes behind its checks."""
+async def serve(
+    ctx: NodeContext,
+    sessions: Sessions | None,
+    mounts: Sequence[Mount] = (),
+    shards: Container[int] = (),
+) -> None:
+    """Serve `ctx.node.http` until cancelled. On a host, `mounts` add routes behind its checks, and
+    `shards` are those that it owns."""
     host, _ = split_address(ctx.node.http)
     app = _build(ctx, sessions, mounts)
+    app[SHARDS] = shards, ctx.cluster.shards
     if not is_loopback(host) and not app[_ACCESS].has_tokens:
         raise ConfigError(
             f"{ctx.node.name} would serve {ctx.node.http} to anyone: beyond loopback, give a"

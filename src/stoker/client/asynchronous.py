@@ -18,7 +18,7 @@ from stoker.api.bodies import Body, Emitted, EventPage, SessionPage, Status, Tim
 from stoker.api.checks import PAGE_SESSIONS_MAX, check_name
 from stoker.client.errors import SessionFailed, why_stopped
 from stoker.client.failover import Failover
-from stoker.client.links import DirectLink, HttpLink, Link
+from stoker.client.links import DirectLink, HttpLink, Link, session_of
 from stoker.errors import ConfigError, Gone, NotFound, Refused, Stale, Unavailable
 from stoker.limits import RETRY_AFTER_MAX_S
 from stoker.observe.overview import Overview
@@ -128,7 +128,7 @@ class AsyncClient:
         while True:
             try:
                 await session._learn_generation(opening=True)
-                await self._failover.call(once)
+                await self._failover.call(once, session=session.id)
                 return session
             except (Stale, Gone) as error:
                 if in_doubt and isinstance(error, Gone):
@@ -195,7 +195,7 @@ class AsyncClient:
             assert isinstance(body, kind)
             return body
 
-        return await self._failover.call(once, wait_s)
+        return await self._failover.call(once, wait_s, session_of(request))
 
 
 class AsyncSession:

@@ -189,10 +189,12 @@ class Failover:
             self._explained_s = now
             log.warning("a request is waiting, and will be tried again: %s", reason)
 
-    async def call(self, request: Callable[[Link], Awaitable[T]], wait_s: float = 0.0) -> T:
+    async def call(
+        self, request: Callable[[Link], Awaitable[T]], wait_s: float = 0.0, session: str = ""
+    ) -> T:
         host, outage = None, None
         while True:
-            host = self._choose(instead_of=host)
+            host = self._choose(session, instead_of=host)
             try:
                 answer = await host.attempt(request(host.link), wait_s)
             except Unavailable as error:
@@ -206,7 +208,7 @@ class Failover:
         """Yield each event once and in order, whichever hosts it takes, and last the status."""
         host, outage, after = None, None, request.after
         while True:
-            host = self._choose(instead_of=host)
+            host = self._choose(request.session, instead_of=host)
             try:
                 async with aclosing(host.link.follow(replace(request, after=after))) as batches:
                     while True:
@@ -236,10 +238,14 @@ class Failover:
         await outage.wait_turn()
         return outage
 
-    def _choose(self, instead_of: _Host | None) -> _Host:
+    def _choose(self, session: str, instead_of: _Host | None) -> _Host:
+        """Any other host than the session's owner would only pass the request on."""
         self._watch()
         others = [host for host in self._hosts if host is not instead_of]
         usable = [host for host in others if host.usable]
+        for host in usable if session else ():
+            if host.link.owns(session):
+                return host
         if usable:
             return self._rng.choice(usable)
         # No other host is ready, as in a takeover. One that answers is better than a silent one.

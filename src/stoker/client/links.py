@@ -20,6 +20,7 @@ from stoker.observe.overview import Overview
 from stoker.observe.watch import Watch
 from stoker.protocol import requests
 from stoker.protocol.requests import ReadEvents, Request, Sessions
+from stoker.protocol.sharding import OWNER_HEADER, shard_of
 
 T = TypeVar("T")
 
@@ -43,6 +44,9 @@ class Link(Protocol):
     def follow(self, request: ReadEvents) -> AsyncGenerator[list[StreamItem]]: ...
 
     async def overview(self) -> Overview: ...
+
+    def owns(self, session: str) -> bool:
+        """Whether the host owned its shard when it was last asked about that shard."""
 
     async def probe(self) -> bool:
         """Whether the host is ready for requests. Any answer shows that it is alive."""
@@ -72,6 +76,9 @@ class DirectLink:
     async def overview(self) -> Overview:
         return await Watch(self._sessions, ledgers=[], nodes=[]).overview()
 
+    def owns(self, session: str) -> bool:
+        return False
+
     async def probe(self) -> bool:
         if not self._sessions.ready:
             raise Unreachable("it is not ready")
@@ -90,6 +97,10 @@ class _Call(NamedTuple):
 
 
 _VERBS = {requests.Cancel: "cancel", requests.Close: "close", requests.Resume: "resume"}
+
+
+def session_of(request: Request) -> str:
+    return request.session if isinstance(request, requests.SessionRequest) else ""
 
 
 def _call_for(request: Request) -> _Call:
@@ -159,6 +170,17 @@ class HttpLink:
                 raise ConfigError("a token is one line of text")
             self._headers["Authorization"] = f"Bearer {token.strip()}"
         self._pools: dict[str, aiohttp.ClientSession] = {}
+        self._shards, self._owned = 1, set[int]()
+
+    def owns(self, session: str) -> bool:
+        return shard_of(session, self._shards) in self._owned
+
+    def _note_owner(self, session: str, header: str) -> None:
+        if header.isdecimal() and int(header):
+            self._shards = int(header)
+            self._owned.add(shard_of(session, self._shards))
+        else:
+            self._owned.discard(shard_of(session, self._shards))
 
     def _pool(self, purpose: str) -> aiohttp.ClientSession:
         if purpose not in self._pools:
@@ -197,13 +219,20 @@ class HttpLink:
     async def ask(self, request: Request) -> Body:
         method, path, reply, query, body = _call_for(request)
         purpose = "waiting" if query.get("wait_s") else "quick"
-        return await self._fetch(purpose, method, self._url(path, query), reply, body)
+        url, session = self._url(path, query), session_of(request)
+        return await self._fetch(purpose, method, url, reply, body, session)
 
     async def overview(self) -> Overview:
         return await self._fetch("quick", "GET", self._url("overview", {}), Overview)
 
     async def _fetch(
-        self, purpose: str, method: str, url: URL, reply: type[T], body: bytes | None = None
+        self,
+        purpose: str,
+        method: str,
+        url: URL,
+        reply: type[T],
+        body: bytes | None = None,
+        session: str = "",
     ) -> T:
         with self._translating():
             sending = self._pool(purpose).request(method, url, data=body, allow_redirects=False)
@@ -211,6 +240,8 @@ class HttpLink:
                 data = await response.read()
             if response.status != 200:
                 raise _error_from(response.status, data)
+            if session:
+                self._note_owner(session, response.headers.get(OWNER_HEADER, ""))
             return msgspec.json.decode(data, type=reply)
 
     async def follow(self, request: ReadEvents) -> AsyncGenerator[list[StreamItem]]:

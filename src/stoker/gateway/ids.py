@@ -11,8 +11,8 @@ from typing import Any, NamedTuple
 from stoker.api.checks import check_name
 from stoker.errors import BadRequest, Forbidden, NotFound
 from stoker.gateway.orders import AGENT
-from stoker.host.shards.shard import shard_of
 from stoker.protocol import requests as rq
+from stoker.protocol.sharding import shard_of
 
 PREFIX = "chat:"
 _HASHED = re.compile(rf"{PREFIX}[0-9a-f]{{32}}")

@@ -2,7 +2,7 @@
 
 import asyncio
 import secrets
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Container, Coroutine
 from contextlib import suppress
 from functools import partial
 from statistics import quantiles
@@ -53,7 +53,9 @@ class Host:
         self._program = program
         self._builtin = builtin
         self._directory = Directory(ctx.ledgers[0], ctx.incarnation, self._on_directory)
-        self._forwarder = Forwarder(ctx.endpoint, first_id=ctx.rng.getrandbits(48))
+        self._forwarder = Forwarder(
+            ctx.endpoint, first_id=ctx.rng.getrandbits(48), shared=len(ctx.cluster.tenants) > 1
+        )
         self._group = asyncio.TaskGroup()
         self._running = False
         self._summary = Summary(ctx.node.name)
@@ -118,6 +120,11 @@ class Host:
         ownership = self._ownership
         owned = all(head.owner in ownership.hosts for head in ownership.heads)
         return ownership.confirmed and owned and not ownership.cut_off and self._rt.executor.ready
+
+    @property
+    def shards(self) -> Container[int]:
+        """Those that it owns, now and later."""
+        return self._rt.shards
 
     @property
     def work(self) -> int:

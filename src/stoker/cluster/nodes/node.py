@@ -95,5 +95,5 @@ def _start(
         sandboxes = open_sandboxes(ctx) if len(models) < len(ctx.node.instances) else None
         tasks.create_task(InstanceNode(ctx, engines, sandboxes).run())
     if ctx.node.http:
-        tasks.create_task(serve(ctx, host, [mount]))
+        tasks.create_task(serve(ctx, host, [mount], host.shards if host else ()))
     return host

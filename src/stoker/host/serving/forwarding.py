@@ -16,7 +16,7 @@ from stoker.net.bulk import request_bytes
 from stoker.net.interface import Endpoint
 from stoker.protocol import requests as rq
 from stoker.protocol.requests import Ask, Chase, Chased, Reply, Request, Told
-from stoker.timeshare import TimeShare
+from stoker.timeshare import SLICE_MAX_S, SLICE_S, TimeShare
 
 logger = logging.getLogger(__name__)
 
@@ -81,7 +81,8 @@ class Forwarder:
     """A long poll may rightly go unanswered for a minute, so silence cannot show that it was lost.
     The asker lists what it is waiting for instead, and the other host says what it lacks."""
 
-    def __init__(self, endpoint: Endpoint, first_id: int) -> None:
+    def __init__(self, endpoint: Endpoint, first_id: int, shared: bool = True) -> None:
+        """`shared`: the cluster has several tenants."""
         self._endpoint = endpoint
         self._last_id = first_id
         self._peers: defaultdict[str, _Peer] = defaultdict(_Peer)
@@ -90,7 +91,8 @@ class Forwarder:
         """The long polls being served, by their asker's address and their id."""
         self._windows: WeakValueDictionary[Hashable, _Window] = WeakValueDictionary()
         # The loop's clock stands still within a turn, but keeps a simulation repeatable.
-        self._timeshare = TimeShare(asyncio.get_running_loop().time, least_s=STRETCH_S)
+        clock, slice_s = asyncio.get_running_loop().time, SLICE_S if shared else SLICE_MAX_S
+        self._timeshare = TimeShare(clock, slice_s, least_s=STRETCH_S)
         self._moves = Counter[int | None]()
 
     async def ask(self, address: str, request: Request, shard: int | None = None) -> Reply:

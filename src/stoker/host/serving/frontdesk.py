@@ -14,10 +14,10 @@ from stoker.host.serving.forwarding import CHASE_S, Forwarder
 from stoker.host.serving.service import Service, ShardMoved
 from stoker.host.shards.holdings import Holdings
 from stoker.host.shards.ownership import Beat, Ownership
-from stoker.host.shards.shard import shard_of
 from stoker.ledger.directory import Directory
 from stoker.limits import NAME_CHARS_MAX
 from stoker.protocol import requests as rq
+from stoker.protocol.sharding import shard_of
 
 OWNER_WAIT_S = 5.0
 """How long a request waits for its shard to have an owner that serves."""

@@ -4,8 +4,6 @@ import asyncio
 from collections.abc import Callable
 from typing import get_args
 
-from xxhash import xxh3_64_intdigest
-
 from stoker.host.core.state import ShardState
 from stoker.host.shards.tombstones import Tombstones
 from stoker.host.storage.log import ShardLog
@@ -14,10 +12,6 @@ from stoker.host.storage.records import Ending
 ENDINGS = get_args(Ending)
 BARRIER = ""
 """The key of the watchers that wait for a commit. Only the loss of the shard wakes them early."""
-
-
-def shard_of(session: str, shards: int) -> int:
-    return xxh3_64_intdigest(session.encode()) % shards
 
 
 class Shard:
