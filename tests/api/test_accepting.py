@@ -2,16 +2,14 @@
 
 import asyncio
 import errno
-import os
 import socket
 import sys
 from contextlib import ExitStack, closing, suppress
-from pathlib import Path
 
 import pytest
 
 from stoker.api import accepting
-from stoker.api.accepting import Acceptor, grow_file_table
+from stoker.api.accepting import Acceptor
 from stoker.cluster.configuration.layout import free_port
 from stoker.limits import MIB
 from stoker.timeshare import TimeShare
@@ -97,14 +95,6 @@ async def test_closing_ends_the_connections_that_wait(listening):
     crowd[-1].settimeout(60)
     with pytest.raises(ConnectionResetError):
         crowd[-1].recv(1)
-
-
-@pytest.mark.skipif(sys.platform != "linux", reason="it reads /proc")
-def test_the_table_of_files_grows_at_once_and_keeps_no_file():
-    before = os.listdir("/proc/self/fd")
-    grow_file_table(1000)
-    assert int(Path("/proc/self/status").read_text().partition("FDSize:")[2].split()[0]) > 1000
-    assert len(os.listdir("/proc/self/fd")) <= len(before)
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux can narrow TCP's window")

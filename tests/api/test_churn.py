@@ -63,10 +63,14 @@ class Peer:
         self._host.work()
         self._host.closed.append(self._name)
 
+    def close(self):
+        self._host.work()
+        self._host.closed.append(self._name)
+
     def _ignore(self, *_):
         return False
 
-    connection_made = pause_reading = resume_reading = is_closing = _ignore
+    connection_made = pause_reading = resume_reading = is_closing = get_extra_info = _ignore
 
 
 @pytest.fixture
@@ -87,6 +91,15 @@ async def test_a_crowd_that_opens_and_closes_makes_no_turn_long(host):
     await host.settle()
     assert len(host.closed) == CROWD
     assert max(host.used.values()) < 0.005
+
+
+async def test_a_crowd_that_hangs_up_is_known_at_once_to_have_left_and_closed_slowly(host):
+    crowd = [host.send("noisy") for _ in range(CROWD)]
+    await host.settle()
+    assert all(connection.eof_received() for connection in crowd)
+    assert all(connection._requests.client_left for connection in crowd)
+    await host.settle()
+    assert len(host.closed) == CROWD and max(host.used.values()) < 0.005
 
 
 async def test_connections_that_close_while_they_wait_cost_their_tenant_nothing(host):

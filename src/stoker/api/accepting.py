@@ -6,8 +6,6 @@ The measurements are in journal/connection-bursts.md.
 """
 
 import asyncio
-import fcntl
-import os
 import socket
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
@@ -123,12 +121,6 @@ class Acceptor:
             self._paused = False
             for listener in self._listeners:
                 self._loop.add_reader(listener, self._accept, listener)
-
-
-def grow_file_table(size: int) -> None:
-    """Linux doubles it as sockets come, and each time stops a threaded process for 20 to 30 ms."""
-    with suppress(OSError), open(os.devnull, "rb") as file:
-        os.close(fcntl.fcntl(file, fcntl.F_DUPFD_CLOEXEC, size))
 
 
 def _bound_stalled_clients(listener: socket.socket) -> None:

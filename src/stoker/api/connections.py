@@ -82,6 +82,7 @@ class Requests(web.RequestHandler):
         self._head_bytes = 0
         self._narrow = hasattr(socket, "TCP_WINDOW_CLAMP")
         self._census = census
+        self.client_left = False
         self.tenant = ""
         """Whose the last request was. Empty for a stranger's, or before the first."""
 
@@ -100,6 +101,11 @@ class Requests(web.RequestHandler):
             self._narrow, raw = False, self.transport.get_extra_info("socket")
             if raw.getsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP) < READ_BYTES:
                 raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, READ_BYTES)
+
+    def client_waits(self) -> bool:
+        return (
+            not self.client_left and self.transport is not None and not self.transport.is_closing()
+        )
 
     @property
     def busy(self) -> bool:
@@ -173,15 +179,25 @@ class Connection(asyncio.BufferedProtocol):
             self._transport.resume_reading()
             self._requests.data_received(data)
 
+    def eof_received(self) -> bool:
+        """Closing a socket costs more than hearing of it. TLS cannot be kept half open."""
+        self._requests.client_left = True
+        if self._transport.get_extra_info("sslcontext"):
+            return False
+        self._pace_closing(self._transport.close)
+        return True
+
     def connection_lost(self, exc: Exception | None) -> None:
         if self._turn is not None:
             self._turn.cancel()
             self._turn = None
-        lost = partial(self._requests.connection_lost, exc)
+        self._pace_closing(partial(self._requests.connection_lost, exc))
+
+    def _pace_closing(self, step: Callable[[], None]) -> None:
         if self._timeshare.waiting(_CLOSING) >= CLOSING_MAX:
-            lost()
-        elif not self._timeshare.try_call(_CLOSING, lost):
-            self._timeshare.call_later(_CLOSING, lost)
+            step()
+        elif not self._timeshare.try_call(_CLOSING, step):
+            self._timeshare.call_later(_CLOSING, step)
 
     def pause_writing(self) -> None:
         self._requests.pause_writing()

@@ -31,7 +31,7 @@ from stoker.observe.watch import Watch
 from stoker.protocol import requests
 from stoker.protocol.sharding import OWNER_HEADER, shard_of
 
-LISTINGS_MAX, TIMELINES_MAX = 2, 4
+LISTINGS_MAX, TIMELINES_MAX = 1, 4
 """A tenant's that a host asks for at once. They are long work, on other hosts too."""
 SURVEY_REST, SURVEY_REST_MAX_S = 3, 0.5
 """After a long one, its place stays taken for this many times as long as it took."""

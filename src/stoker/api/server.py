@@ -19,7 +19,7 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from stoker.api import openapi
-from stoker.api.accepting import Acceptor, grow_file_table
+from stoker.api.accepting import Acceptor
 from stoker.api.access import CALLER, Access
 from stoker.api.budget import Budget
 from stoker.api.connections import READ_BYTES, Census, Connection, Requests
@@ -98,11 +98,12 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
         tenant = f"{caller.tenant}/probes" if request.path in _OPEN_TO_ALL else caller.tenant
     except StokerError:
         pass  # `_respond` refuses it, on the strangers' time.
-    cast(Requests, request.protocol).belong_to(tenant)
+    connection = cast(Requests, request.protocol)
+    connection.belong_to(tenant)
     request[ROOM] = app[_BUDGET].room(tenant)
-    if request.method != "GET" and (transport := request.transport):
+    if request.method != "GET":
         # A handler is cancelled when its client leaves, but in a burst that waits for its turn.
-        CALLER_WAITS.set(lambda: not transport.is_closing())
+        CALLER_WAITS.set(connection.client_waits)
     return await app[_TIMESHARE].run(tenant, _handle(request, handler))
 
 
@@ -317,8 +318,6 @@ async def serve(
             f"{ctx.node.name} would serve {ctx.node.http} to anyone: beyond loopback, give a"
             " tenant a `token_sha256`"
         )
-    if sessions is not None:
-        grow_file_table(int(app[_OCCUPANCY].connections_max))
     runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
     await runner.setup()
     try:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import fcntl
 import os
 import resource
 import signal
@@ -18,6 +19,7 @@ HASH_SEED = {"PYTHONHASHSEED": "0"}
 START_ENV = HASH_SEED | {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 """Settings that take effect only as a process starts. A large heap is mostly cold, and huge pages
 spare it many walks of the page table."""
+FILE_TABLE_SIZE = 65_536
 
 
 def run(main: Coroutine[Any, Any, None]) -> None:
@@ -49,6 +51,10 @@ def raise_file_limit() -> None:
     _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     with contextlib.suppress(ValueError, OSError):  # macOS refuses its own hard limit.
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+    # Linux doubles the table of files as they come, and each time stops a threaded process for 20
+    # to 30 ms. So it is grown now, in one step.
+    with contextlib.suppress(OSError), open(os.devnull, "rb") as file:
+        os.close(fcntl.fcntl(file, fcntl.F_DUPFD_CLOEXEC, min(hard, FILE_TABLE_SIZE) - 1))
 
 
 async def _until_signalled(main: Coroutine[Any, Any, None]) -> None:

@@ -109,7 +109,10 @@ def _decoding(array: bytearray | Raw, kind: Any) -> Sliced[list[Any]]:
     """Finding where the members begin is not sliced. It takes about 0.1 s for a million."""
     values: list[Any] = []
     for run, size in slices(packing.decode(array, list[Raw]), _weigh_bytes):
-        values += packing.decode(packing.encode(run), list[kind])
+        if size > bulk.COPIED_BYTES_MAX:  # Joining them would copy a large value once more.
+            values += (packing.decode(each, kind) for each in run)
+        else:
+            values += packing.decode(packing.encode(run), list[kind])
         yield size
     return values
 
