@@ -12,6 +12,7 @@ import asyncio
 import base64
 import gc
 import gzip
+import json
 import multiprocessing
 import os
 import socket
@@ -28,10 +29,11 @@ from typing import Any
 
 import psutil
 import uvloop
+from aiohttp import web
 from msgspec.structs import replace
 
 import stoker
-from stoker.cluster.configuration.layout import plan
+from stoker.cluster.configuration.layout import free_port, plan
 from stoker.cluster.machine.local import LocalCluster
 from stoker.cluster.nodes.runtime import raise_file_limit
 from stoker.config import ClusterConfig, InstanceConfig, TenantConfig, split_address
@@ -173,8 +175,29 @@ def opening(value, agent=b"none"):
     )
 
 
-def chat(value):
-    return b'{"model":"none","messages":[{"role":"user"}],"x":%b}' % value
+def chat(count, size, extra=b"0"):
+    messages = b",".join([b'{"role":"user","content":"%b"}' % (b"x" * size)] * count)
+    body = b'{"model":"m","user":"UNIQUE","messages":[%b],"metadata":%b}' % (messages, extra)
+    return message("POST /v1/chat/completions", body)
+
+
+async def serve_model(port):
+    """It answers at once."""
+
+    async def complete(request):
+        await request.read()
+        choice = {"index": 0, "delta": {"content": "ok"}, "finish_reason": "stop"}
+        chunk = json.dumps({"choices": [choice], "usage": {"completion_tokens": 1}})
+        text = f"data: {chunk}\n\ndata: [DONE]\n\n"
+        return web.Response(text=text, content_type="text/event-stream")
+
+    async def models(request):
+        return web.json_response({"data": [{"id": "m"}]})
+
+    server = web.Application(client_max_size=4 * SIZE)
+    server.add_routes([web.post("/v1/chat/completions", complete), web.get("/{any:.*}", models)])
+    await (runner := web.AppRunner(server, access_log=None)).setup()
+    await web.TCPSite(runner, "127.0.0.1", port).start()
 
 
 def sending(value):
@@ -239,7 +262,9 @@ REQUESTS = {
     "pipelined": (repeat, 100, lambda: message("GET /nowhere") * 100),
     "stranger": (repeat, 1000, lambda: message("GET /openapi.json", token="unknown")),
     "nested": (repeat, 8, lambda: message(SEND, filled(NESTED))),
-    "nested-chat": (repeat, 2, lambda: message("POST /v1/chat/completions", chat(filled(NESTED)))),
+    "nested-chat": (repeat, 2, lambda: chat(1, 1, filled(NESTED))),
+    "chats": (repeat, 200, lambda: chat(1, 100)),
+    "long-chats": (repeat, 4, lambda: chat(1000, 8000)),
     "rows": (repeat, 8, lambda: opening(filled(ROW))),
     "numbers": (repeat, 8, lambda: message(SEND, filled(b"9" * 4000))),
     "small-rows": (repeat, 200, lambda: message(SEND, b"[%b0]" % (b'{"a":1},' * 4000))),
@@ -289,8 +314,9 @@ CASES |= {
 SMALL_LEDGER = ("ledger-full",)
 
 
-def make_noise(case, urls, pipe):
+def make_noise(case, urls, model_port, pipe):
     async def noise():
+        await serve_model(model_port)
         noisy, ops = (stoker.AsyncClient(urls, token=name) for name in ("noisy", "ops"))
         making = await CASES[case](urls, noisy, ops)
         pipe.send("begun")
@@ -330,7 +356,7 @@ def p99(values):
     return quantiles(values, n=100, method="inclusive")[98]
 
 
-async def measure(cluster, clients, case, seconds):
+async def measure(cluster, clients, case, model_port, seconds):
     noisy, ops, peak_mb = clients["noisy"], clients["ops"], 0
     hosts = [psutil.Process(cluster.pids(name)[0]) for name in ("host-0", "host-1")]
     for agent in ("echo", "sink"):
@@ -354,7 +380,9 @@ async def measure(cluster, clients, case, seconds):
 
     spawning = multiprocessing.get_context("spawn")
     ours, theirs = spawning.Pipe()
-    noise = spawning.Process(target=make_noise, args=(case, cluster.urls, theirs), daemon=True)
+    noise = spawning.Process(
+        target=make_noise, args=(case, cluster.urls, model_port, theirs), daemon=True
+    )
     noise.start()
     theirs.close()
     await asyncio.to_thread(ours.recv)
@@ -377,7 +405,9 @@ async def run_case(case, seconds):
     with tempfile.TemporaryDirectory() as data:
         base = ClusterConfig(app=__file__, data=data, tenants=tenants, shards=12)
         sandboxes = [[InstanceConfig(name=f"box-{n}", slots=16)] for n in range(2)]
-        config = plan(base, sandboxes, hosts=2, globals=1)
+        model_port = free_port()
+        model = InstanceConfig(name="m", pool="m", url=f"http://127.0.0.1:{model_port}", slots=64)
+        config = plan(base, [*sandboxes, [model]], hosts=2, globals=1)
         if case in SMALL_LEDGER:
             ledger = replace(config.ledgers[0], quota_bytes=SMALL_LEDGER_BYTES)
             config = replace(config, ledgers=[ledger])
@@ -386,7 +416,7 @@ async def run_case(case, seconds):
                 name: await stack.enter_async_context(stoker.AsyncClient(cluster.urls, token=name))
                 for name in tenants
             }
-            return await measure(cluster, clients, case, seconds)
+            return await measure(cluster, clients, case, model_port, seconds)
 
 
 if __name__ == "__main__":

@@ -57,14 +57,14 @@ _decode_start = msgspec.msgpack.Decoder(_Start).decode
 
 class LargeMessage:
     def __init__(self, encoded: bytes, values: Sequence[bytes] = ()) -> None:
-        self._parts = [*values, _ARRAY_HEAD.pack(_ARRAY_32, 1) + encoded]
-        self._size = sum(map(len, self._parts))
+        self._parts = [*values, _ARRAY_HEAD.pack(_ARRAY_32, 1), encoded]
+        self._sizes = [*map(len, values), _ARRAY_HEAD.size + len(encoded)]
 
     def __len__(self) -> int:
-        return self._size
+        return sum(self._sizes)
 
     def frames(self) -> deque[list[Buffer]]:
-        start = _encode(_Start(bulk.MARK, [*map(len, self._parts)]))
+        start = _encode(_Start(bulk.MARK, self._sizes))
         frames = deque[list[Buffer]]([[_HEAD.pack(len(start), START), start]])
         for part in self._parts:
             for at in range(0, len(part), PIECE_BYTES):
