@@ -62,6 +62,17 @@ async def test_a_newcomer_passes_a_crowd_that_was_ahead_of_it_in_the_kernel(list
     assert server.built.index(b"new") < CROWD / 4
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="it asks Linux for TCP's state")
+async def test_a_connection_whose_client_has_left_is_never_built(listening):
+    server = await listening()
+    for _ in range(CROWD):
+        server.connect(b"noisy").close()
+    server.connect(b"noisy")
+    server.connect(b"noisy")
+    await wait_for(lambda: len(server.built) >= 2 and not server.timeshare.waiting("noisy/new"))
+    assert len(server.built) == 2
+
+
 async def test_only_as_many_wait_as_there_is_room_for(listening):
     server, most = await listening(room=20), 0
     for _ in range(CROWD):

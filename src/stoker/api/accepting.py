@@ -7,6 +7,7 @@ The measurements are in journal/connection-bursts.md.
 
 import asyncio
 import socket
+import sys
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from functools import partial
@@ -24,6 +25,7 @@ WAITING_MIN, WAITING_MAX = 8, 20_000
 RETRY_S = 0.1
 
 _PEEKED_BYTES = 4096
+_TCP_ESTABLISHED = 1
 _ETHERNET_SEGMENT_BYTES = 1460
 
 Build = Callable[[socket.socket], Coroutine[None, None, object]]
@@ -99,12 +101,14 @@ class Acceptor:
         """One that had said nothing yet has waited with strangers, and may have spoken since."""
         if self._waiting.pop(client, None) is None:
             return
-        if not tenant and (tenant := self._tenant_of(client)):
+        if _has_left(client):
+            client.close()
+        elif not tenant and (tenant := self._tenant_of(client)):
             self._queue(client, tenant)
-            return
-        task = asyncio.create_task(self._try_to_build(client))
-        self._building.add(task)
-        task.add_done_callback(self._building.discard)
+        else:
+            task = asyncio.create_task(self._try_to_build(client))
+            self._building.add(task)
+            task.add_done_callback(self._building.discard)
         self._resume()
 
     async def _try_to_build(self, client: socket.socket) -> None:
@@ -121,6 +125,14 @@ class Acceptor:
             self._paused = False
             for listener in self._listeners:
                 self._loop.add_reader(listener, self._accept, listener)
+
+
+def _has_left(client: socket.socket) -> bool:
+    """Its request would be cancelled as soon as it began. Building it all the same would let a flood
+    of such clients fill the line here, and then the kernel's."""
+    if sys.platform != "linux":
+        return False
+    return client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] != _TCP_ESTABLISHED
 
 
 def _bound_stalled_clients(listener: socket.socket) -> None:
