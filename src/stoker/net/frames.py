@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Iterator, Sequence
 from io import BytesIO
 from math import inf
+from time import perf_counter
 from typing import Annotated, Generic, TypeVar
 
 import msgspec
@@ -172,7 +173,8 @@ class FrameDecoder(Generic[T]):
         self._rest = b""
         self._large: _Arriving | None = None
         self.acks = self.acks_owed = 0
-        """Counts of frames, which whoever acts on them resets."""
+        self.large_s = 0.0
+        """Counts of frames, and the time that those to be acknowledged took. Links reset them."""
 
     def feed(self, data: bytes) -> Iterator[list[T]]:
         """Yield each batch that `data` completes. Raises `BadFrame`."""
@@ -200,6 +202,13 @@ class FrameDecoder(Generic[T]):
             self.acks += 1
             return None
         self.acks_owed += 1
+        self.large_s -= perf_counter()
+        try:
+            return self._add_to_large(kind, body)
+        finally:
+            self.large_s += perf_counter()
+
+    def _add_to_large(self, kind: int, body: memoryview) -> list[T] | None:
         if kind == START:
             self._large = _Arriving(_decode_start(body))
         elif (large := self._large) is None:

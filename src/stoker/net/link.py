@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import socket
 import struct
-from time import perf_counter
 from typing import NamedTuple, Protocol, cast
 
 import msgspec
@@ -104,20 +103,18 @@ class Link(asyncio.Protocol):
         try:
             if not self.ready:
                 data = self._greet(data)
-            began_s = perf_counter()
-            batches = list(frames.feed(data))
+            for messages in frames.feed(data):
+                self._owner.deliver(self.peer, messages)
         except BadFrame as error:
             self._owner.link_refused(self, str(error))
             self.transport.abort()
-            return
         if frames.acks_owed:
-            rest_s = self._owner.rest_after(perf_counter() - began_s)
+            rest_s = self._owner.rest_after(frames.large_s)
             self._loop.call_later(rest_s, self.write, ACK_FRAME * frames.acks_owed)
+            frames.acks_owed, frames.large_s = 0, 0.0
         if frames.acks:
             self._owner.link_acknowledged(self, frames.acks)
-        frames.acks = frames.acks_owed = 0
-        for messages in batches:
-            self._owner.deliver(self.peer, messages)
+            frames.acks = 0
 
     def _say_hello(self) -> None:
         self.write(Hello(self._owner.address, self.rank, cluster=self._owner.cluster).encode())
@@ -152,7 +149,10 @@ class Link(asyncio.Protocol):
             self.full = True
         else:
             self.wrote_at = self._loop.time()
-            self.transport.writelines(data)
+            if len(data) == 1:
+                self.transport.write(data[0])
+            else:
+                self.transport.writelines(data)
 
     def pause_writing(self) -> None:
         self.full = True

@@ -3,12 +3,13 @@
 import asyncio
 import socket
 from collections.abc import Callable
+from itertools import chain
 from typing import Any, ClassVar, Generic, TypeVar, cast
 
 import msgspec
 
 from stoker.net.bulk import Weighers
-from stoker.net.frames import Buffer, FrameDecoder, LargeMessage, Outbox, encode
+from stoker.net.frames import PIECE_BYTES, Buffer, FrameDecoder, LargeMessage, batch_frame, encode
 
 T = TypeVar("T")
 
@@ -27,7 +28,9 @@ class Pipe(asyncio.Protocol, Generic[T]):
         self._receive, self._lost = receive, lost
         self._loop = asyncio.get_running_loop()
         self._unwritten: list[Buffer] = []
-        self.outbox = Outbox()
+        self._batch: list[bytes] = []
+        self.batch_bytes = 0
+        """Of the small messages that wait for the end of this turn."""
 
     async def open(self) -> None:
         await self._loop.create_unix_connection(lambda: self, sock=self._socket)
@@ -40,7 +43,8 @@ class Pipe(asyncio.Protocol, Generic[T]):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self.flush()
+        self._write(*self._unwritten)
+        self._unwritten = []
 
     def data_received(self, data: bytes) -> None:
         for messages in self._frames.feed(data):
@@ -53,18 +57,28 @@ class Pipe(asyncio.Protocol, Generic[T]):
     def send(self, message: object) -> None:
         encoded = encode(message, self.weighers)
         if isinstance(encoded, LargeMessage):
-            # Alone in the outbox, it can neither overtake nor be overtaken.
-            self.flush()
-            self.outbox.add(encoded)
-            return self.flush()
-        if not self.outbox.size:
+            self.flush()  # So that it neither overtakes nor is overtaken.
+            return self._write(*chain(*encoded.frames()))
+        if not self._batch:
             self._loop.call_soon(self.flush)
-        self.outbox.add(encoded)
+        self._batch.append(encoded)
+        self.batch_bytes += len(encoded)
+        if self.batch_bytes > PIECE_BYTES:
+            self.flush()
 
     def flush(self) -> None:
-        while self.outbox.size:
-            self._unwritten += self.outbox.take()
-        if self._transport and self._unwritten:
-            data, self._unwritten = self._unwritten, []
-            if not self._transport.is_closing():
-                self._transport.writelines(data)
+        if self._batch:
+            frame = batch_frame(self._batch, self.batch_bytes)
+            self._batch, self.batch_bytes = [], 0
+            self._write(frame)
+
+    def _write(self, *data: Buffer) -> None:
+        transport = self._transport
+        if transport is None:
+            self._unwritten += data
+        elif transport.is_closing():
+            return
+        elif len(data) == 1:
+            transport.write(data[0])
+        elif data:
+            transport.writelines(data)

@@ -86,7 +86,7 @@ class SharedCrew(Crew):
     def take(self, job: Job) -> Worker | None:
         """One worker gets all of a loop turn's jobs, which makes them one write."""
         ready = self._ready
-        if ready and ready[0].pipe.outbox.size and ready[0].blocked_rounds < BLOCKED_ROUNDS:
+        if ready and ready[0].pipe.batch_bytes and ready[0].blocked_rounds < BLOCKED_ROUNDS:
             return ready[0]
         for _ in range(len(ready)):
             ready.rotate()
