@@ -128,8 +128,8 @@ class Acceptor:
 
 
 def _has_left(client: socket.socket) -> bool:
-    """Its request would be cancelled as soon as it began. Building it all the same would let a flood
-    of such clients fill the line here, and then the kernel's."""
+    """Its request would be cancelled as soon as it began. Building it all the same would let a
+    flood of such clients fill the line here, and then the kernel's."""
     if sys.platform != "linux":
         return False
     return client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] != _TCP_ESTABLISHED
