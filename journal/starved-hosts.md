@@ -61,19 +61,33 @@ a side. They now close one in ten, and the client keeps idle sockets for 55 s in
 The doubled wait had two faults, which the audit and a new test found.
 
 **Any host that came back was a scare.** After three hosts had each been paused and cut off for 3 s, the next takeover took 6 to 8 s, and `stoker start` gave up after 5.
-Nothing was starved. So a host now says in its beat whether it is **strained**: three of its beats were late within 5 s of prompt ones, or it computed through a late one.
-A pause or a cut makes one late beat and uses no CPU.
+Nothing was starved. So a host now says in its beat whether it is **strained**: two of its recent beats were late by less than the wait, three were late in quick succession, or it computed through a late one.
+A pause or a cut makes one long gap and uses no CPU.
 
 | A silent host | Its wait | Its return |
 |---|---|---|
-| was strained or replaying, or the observer is strained | the doubled one | is a scare |
+| was strained or replaying, or two other hosts are strained | the doubled one | is a scare |
 | was prompt | 1 s | counts for nothing |
 | has a port that refuses | 1 s | is a new incarnation |
 
-The same holds for instance nodes, judged by the gaps between their reports. A wait for each host by its own scares alone was the other candidate. It still gives 8 s to a host that is paused
+A wait for each host by its own scares alone was the other candidate. It still gives 8 s to a host that is paused
 four times, and none to the next host that a replay starves. The price of the rule is that a machine which freezes whole now and then, with no CPU used, loses its shards each time.
 
 **The wait fell back during steady starvation.** At 8 s, stalls of 3 s were no scares, so after 30 s the old ones expired faster than new ones came. A simulated host that stalled ever longer, up to 3 s,
 lost its shards within 40 s under the old rule too. The wait now stays at 1.5 times the longest silence that it has lately sat out.
 
-A starved host can still take 8 s, so commands now try for 20 s once any host has answered. `tests/host/test_patience.py` has each case. The runs on starved cores above were not repeated.
+A starved host can still take 8 s, so commands now try for 20 s once any host has answered. `tests/host/test_patience.py` has each case.
+
+The first versions were worse on starved cores. Each row is one pair of the command above, side by side on two cores each of a busy machine. The control is the release's rule: the commit before the change in the
+first two rows, and then the same code with everyone taken for strained. The control alone ranges from 71 to 10,492 repeats, so only the run of five losses means much.
+
+| Version | seed | takeovers, control | after | steps that ran twice, control | after |
+|---|---|---|---|---|---|
+| Three late beats or CPU, for hosts and instance nodes | 7 | 1 | 4 | 4,915 | 12,081 |
+| | 9 | 1 | 2 | 2,966 | 7,165 |
+| and patience for all while two are strained | 9 | 1 | 1 | 10,492 | 16,577 |
+| | 7 | 0 | 2 | 71 | 15,179 |
+| and only for hosts | 7 | 2 | 5 | 5,793 | 10,814 |
+| **and two near misses count as strain** | 9 | 1 | 1 | 6,818 | 6,021 |
+
+The last is one pair, and an observer's own strain still gave patience in it. Instance nodes keep the old rule: a host cannot see whether one computed through a gap, and waiting for one delays steps but fails nothing.

@@ -43,6 +43,7 @@ def test_a_process_is_strained_if_it_is_late_often_or_busy_and_not_if_it_was_awa
     assert not after(*[3.0, *prompt] * 5, 3.0, 3.0)
     assert after(*prompt, 0.5, 0.2, 0.6, 0.2, 0.5) and after(7, 7, 7)
     assert not after(7, 7, 7, *prompt)
+    assert after(0.6, *prompt, 0.6, *prompt) and not after(0.6, *prompt, 3.0)
     assert after(1.5, *prompt, cpu_s=1.4) and not after(*prompt, cpu_s=0.2)
 
 
@@ -88,7 +89,6 @@ async def test_a_starved_host_keeps_its_shards_until_its_port_refuses(c):
 @simulated(hosts=3, shards=6)
 async def test_a_starved_host_earns_no_patience_for_another(c):
     await starve(c, ["host-0"], 40)
-    await asyncio.sleep(7)
     assert await seconds_to_take_over(c, "pause", "host-1") < 1.6
 
 
@@ -100,14 +100,3 @@ async def test_while_two_hosts_starve_a_third_is_given_time_too(c):
     await c.fault("pause", "host", ["host-2"], 2.5)
     await starving
     assert c.counters()["takeovers"] == before
-
-
-@simulated()
-async def test_nodes_that_were_absent_before_do_not_delay_sending_steps_elsewhere(c):
-    for victim in ["instances-0", "instances-1"] * 3:
-        await c.fault("pause", "node", [victim], 3)
-        await asyncio.sleep(2)
-    with c.faulty("pause", "node", ["instances-0"]):
-        await asyncio.sleep(1.6)
-        states = {each.name: each.state for each in (await c.user.stats()).instances}
-    assert states["box-0"] == "lost"

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from math import inf
 
-from stoker.host.core.patience import Patience, Strain
+from stoker.host.core.patience import Patience
 from stoker.ledger.directory import Member
 from stoker.limits import SILENCE_S
 from stoker.policy.interface import Dispatcher
@@ -27,7 +27,6 @@ class Node:
     servers: list["Server"] = field(default_factory=list)
     warnings: list[str] = field(default_factory=list)
     reported_s: float = -inf
-    strain: Strain = field(default_factory=Strain)
 
     @property
     def heard(self) -> bool:
@@ -85,17 +84,16 @@ class Fleet:
         node = self.nodes.get(address)
         if node is None or node.member.incarnation != report.incarnation:
             return
-        node.strain.on_beat(now - max(node.reported_s, node.joined_s))
         node.warnings, node.reported_s = report.warnings, now
         loads = {load.instance: load for load in report.loads}
-        hears_us, strained = now - node.answered_s < UNANSWERED_S, node.strain.strained
+        hears_us = now - node.answered_s < UNANSWERED_S
         for server in node.servers:
             server.load = load = loads.get(server.instance.name)
             if load is None:
                 self._tell(server, now)
                 continue
             if hears_us:
-                if strained and server.heard_s > node.joined_s:
+                if server.heard_s > node.joined_s:
                     self._patience.heard_after(inf if server.lost else now - server.heard_s, now)
                 server.heard_s = now
                 server.lost = False
@@ -119,19 +117,13 @@ class Fleet:
         servers = self.servers.values()
         if silent := [s for s in servers if now - s.heard_s > SILENCE_S and not s.lost]:
             patient_s = self._patience.limit_s(now)
-            widespread = patient_s > SILENCE_S and self._strain_is_widespread()
             for server in silent:
-                patient = widespread or server.node.strain.strained
-                if not patient or now - server.heard_s > patient_s:
+                if now - server.heard_s > patient_s:
                     server.lost = True
                     self._newly_lost.add(server.instance.name)
                     self._tell(server, now)
         lost, self._newly_lost = self._newly_lost, set()
         return lost
-
-    def _strain_is_widespread(self) -> bool:
-        """Then it can reach any node with no warning."""
-        return sum(node.strain.strained and node.heard for node in self.nodes.values()) > 1
 
     def reach(self) -> dict[str, int]:
         """How many instances of each pool are not lost."""

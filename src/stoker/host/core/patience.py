@@ -10,10 +10,12 @@ MARGIN = 1.5
 LATE_S = 0.4
 """A longer gap between two heartbeats is late."""
 LATE_BEATS, RECOVERED_S = 3, 5.0
+NEAR_MISS_S = 1.0
+"""A late beat that still comes within this is how starvation begins. One may be an election."""
 
 
 class Strain:
-    """Whether a process is short of CPU or of a quick ledger, as its heartbeats show.
+    """Whether a host is short of CPU or of a quick ledger, as its heartbeats show.
 
     One that is starved is late again and again. One that is paused or cut off is late once, and
     then as prompt as before. Only the first kind deserves `Patience`.
@@ -23,11 +25,14 @@ class Strain:
         self._prompt_s = 0.0
         """The clock of the other fields. It runs only while beats are on time."""
         self._late_s = deque([-inf] * LATE_BEATS, maxlen=LATE_BEATS)
+        self._near_misses_s = deque([-inf] * 2, maxlen=2)
         self._busy_s = -inf
 
     def on_beat(self, gap_s: float) -> None:
         if gap_s > LATE_S:
             self._late_s.append(self._prompt_s)
+            if gap_s < NEAR_MISS_S:
+                self._near_misses_s.append(self._prompt_s)
         else:
             self._prompt_s += gap_s
 
@@ -38,8 +43,8 @@ class Strain:
 
     @property
     def strained(self) -> bool:
-        now = self._prompt_s
-        return now - self._late_s[0] < RECOVERED_S or now - self._busy_s < REMEMBERED_S
+        now, sign_s = self._prompt_s, max(self._busy_s, self._near_misses_s[0])
+        return now - self._late_s[0] < RECOVERED_S or now - sign_s < REMEMBERED_S
 
 
 class Patience:
@@ -57,7 +62,7 @@ class Patience:
         self._longest_s, self._longest_at_s = 0.0, -inf
 
     def heard_after(self, silent_s: float, now: float) -> None:
-        """Something that is strained has spoken again, without having restarted."""
+        """Something has spoken again, without having restarted."""
         if 2 * silent_s < self._base_s:
             return
         limit_s, aged = self.limit_s(now), now - self._longest_at_s > REMEMBERED_S / 2

@@ -265,9 +265,9 @@ class Ownership:
             self._moved_s = now
 
     def _may_be_starved(self, beat: Beat) -> bool:
-        """A replay can starve a host with no warning, and so can what slows us or two others."""
+        """A replay can starve a host with no warning, and so can what slows two others."""
         strained = sum(w.beat.strained and not w.dead for w in self._watches.values())
-        return beat.strained or beat.recovering or self._strain.strained or strained > 1
+        return beat.strained or beat.recovering or strained > 1
 
     def _limit_s(self, beat: Beat, now: float) -> float:
         """How long a host may be silent. One that was prompt until then is absent, not slow."""
