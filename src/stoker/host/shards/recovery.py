@@ -38,7 +38,8 @@ the host's other sessions waits for three or four slices."""
 SLICE_GAP_S = 0.0
 REPLAY_WAIT_S = 0.25
 """The next slice waits for the last one's agents to replay, or all would end together and late.
-After so long it goes ahead, and slow agents replay beside it."""
+After so long it goes ahead, and slow agents replay beside it. Part of a slice gets that part of the
+time, so that one slow session does not keep the other shards waiting."""
 RECORD_BYTES, SESSION_BYTES = 200, 10_000
 """What decoding a row or a record of the log counts for, of a slice, and starting a session."""
 LOG_BYTES_A_BYTE = 8
@@ -100,14 +101,17 @@ class Recovery:
         while True:
             async with self._turns:
                 await asyncio.sleep(SLICE_GAP_S)
-                more = any(size >= SLICE_BYTES for size in accumulate(work))
-                await self._await_replays()
-            if not more:
+                size = 0
+                for size in accumulate(work):
+                    if size >= SLICE_BYTES:
+                        break
+                await self._await_replays(REPLAY_WAIT_S * min(size / SLICE_BYTES, 1))
+            if size < SLICE_BYTES:
                 return
 
-    async def _await_replays(self) -> None:
+    async def _await_replays(self, wait_s: float) -> None:
         waking, self._waking = self._waking, []
-        deadline_s = self._rt.now() + REPLAY_WAIT_S
+        deadline_s = self._rt.now() + wait_s
         for session in waking:
             while session.waking and (left_s := deadline_s - self._rt.now()) > 0:
                 await self._shard.wait(session.id, left_s)
