@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from itertools import count
 from random import Random
 from zlib import crc32
 
@@ -58,10 +59,12 @@ async def test_a_takeover_finds_every_step_of_a_partly_folded_session(c, monkeyp
 
     monkeypatch.setattr(chunks, "pack", counting)
     crashing = asyncio.create_task(crashes())
-    await asyncio.gather(*(run_crew(c, f"s{n}", random_lanes(rng)) for n in range(6)))
+    labels = (f"s{n}" for n in count())
+    while not kinds[False]:  # Whether six sessions add to their chunks depends on their shards.
+        await asyncio.gather(*(run_crew(c, next(labels), random_lanes(rng)) for _ in range(6)))
     crashing.cancel()
-    assert kinds[True] and kinds[False] and c.counters()["entries_replayed"]
-    assert {count for name, count in c.runs.items() if name.startswith("began")} == {1}
+    assert kinds[True] and c.counters()["entries_replayed"]
+    assert {runs for name, runs in c.runs.items() if name.startswith("began")} == {1}
     await reach(lambda: not stored(c), within_s=300)
 
 
