@@ -62,7 +62,8 @@ class Committer:
     async def run(self) -> None:
         loop, behind, resting = self._loop, False, False
         while True:
-            self._due, self._idle = loop.create_future(), resting or not self._waiting
+            # Results that came during a late commit may still be in their sockets.
+            self._due, self._idle = loop.create_future(), resting or not (behind or self._waiting)
             if resting:
                 loop.call_later(max(self._pacing.rested_s - loop.time(), TIMER_S), self._ring)
             if self._idle or self._await_beat(behind):
