@@ -1,0 +1,72 @@
+"""When the group commit goes, on a virtual clock."""
+
+import asyncio
+from collections import Counter
+from contextlib import asynccontextmanager
+
+import pytest
+
+from stoker import sim
+from stoker.host.storage.committer import BATCH_WAY_S, Committer
+from stoker.host.storage.log import ShardLog
+from stoker.host.storage.records import Head, Posted, head_key
+from stoker.ledger.interface import Put
+from stoker.ledger.memory import MemoryLedger
+from stoker.net.beat import Beat
+from stoker.protocol import stored
+from tests.host.test_shard_log import append
+
+
+@asynccontextmanager
+async def committing(beat, takes_s, after_commit=lambda post: None):
+    """Gives a way to append a record, and the times at which commits began."""
+    began, now = [], asyncio.get_running_loop().time
+
+    class SlowLedger(MemoryLedger):
+        async def txn(self, guards, writes, reads=()):
+            began.append(now())
+            await asyncio.sleep(takes_s)
+            return self.apply(guards, writes, reads)
+
+    def post():
+        append(log, ("s", Posted("m", b"1")))
+
+    ledger, head = SlowLedger(), Head(1, "a", 1)
+    ledger.apply([], [Put(head_key(0), stored.encode(head))])
+    committer = Committer(
+        ledger, Counter(), beat, lambda: beat.left_s(now()), lambda: after_commit(post)
+    )
+    log, task = ShardLog(0, head, committer.wake), asyncio.create_task(committer.run())
+    yield post, began
+    await asyncio.sleep(5 * beat.period_s)
+    task.cancel()
+
+
+@pytest.mark.parametrize(("period_s", "waits_s"), [(0.01, 0.004), (0.01 / 3, BATCH_WAY_S)])
+def test_a_commit_leaves_a_batch_of_results_time_to_arrive(period_s, waits_s):
+    async def main():
+        beat = Beat(period_s)
+        async with committing(beat, 0.0001) as (post, began):
+            await asyncio.sleep(sent_s := beat.wait_s(0.0))
+            post()
+        assert began == [pytest.approx(sent_s + waits_s)]
+
+    sim.run(main())
+
+
+@pytest.mark.parametrize(("takes_s", "second_s"), [(0.002, 0.02), (0.012, 0.022)])
+def test_a_result_that_is_read_just_after_a_late_commit_waits_for_no_beat(takes_s, second_s):
+    unread = [None]
+
+    def after_commit(post):
+        if unread:
+            unread.clear()
+            asyncio.get_running_loop().call_soon(post)
+
+    async def main():
+        async with committing(Beat(0.01), takes_s, after_commit) as (post, began):
+            await asyncio.sleep(0.001)
+            post()
+        assert began == pytest.approx([0.01, second_s])
+
+    sim.run(main())
