@@ -53,6 +53,8 @@ Accepting is now quicker than serving, so a flood of connections that close at o
 
 ## What is left
 
+Later entries take these up: [bursts and uploads](connection-bursts.md), [large values](large-values.md) and [fan-outs](brief-steps.md).
+
 - In two of nine bursts, a turn during the opening was still over three times the usual, at 314 and 471 ms. An accept builds a transport and aiohttp's handler before the tenant is known.
   Accepting bare sockets, and building those on the tenant's time, should cost much less. I did not build that.
 - I tried freeing a closed fan-out's futures 2,000 at a time. The host's longer stall went from 78 to 67 ms in one run each, and the neighbours' p99 was 141 ms without it and 234 ms with it. I dropped it.

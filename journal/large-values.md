@@ -1,0 +1,47 @@
+# Large values beside short turns
+
+## The problem
+
+Beside twelve sessions whose tools return 15 MB, another tenant's turns of three 20 ms steps had a p99 of 940 ms, against a usual 100 ms. Beside two sessions that store 500 KB at a time, it was 280 to 500 ms.
+`python benchmarks/noisy_clients.py large-results ledger-full middling-results` repeats these. The figures are single runs on idle virtual machines of six cores, except where they say "shared".
+
+## Copies
+
+A value was encoded or decoded whole about a dozen times between a tool and the ledger. One copy of 15 MB takes 1 ms into memory that the process has used before. Into memory that the virtual machine has given back
+to its hypervisor it takes 50 to 70 ms. I first blamed huge pages, which made copies six times slower on one machine. On another, small pages were as slow.
+
+`net/bulk.py` takes the large `bytes` out of a message and leaves a mark. They travel beside it in pieces, and the receiver fills each in place. The log and the chunks compress from the value itself, and store the same bytes as before.
+
+| `large-results`, on a shared machine | p99 in ms |
+|---|---|
+| Before | 943 |
+| No whole copy on links, on tools' pipes or in storage | 709 |
+| And the receiver paces the pieces | 377 |
+
+The first step gained little because the loop reads up to 8 MB from a socket in one turn, and the page faults had only moved. Pausing the reads would have kept small messages waiting behind the pieces.
+So each piece is acknowledged, a sender has at most eight out, and a receiver holds its acks back so that pieces take a quarter of its time. Over a round trip of 80 ms that limits large messages to about 25 MB a second for each pair of nodes.
+
+I did not build a thread that touches memory ahead of the allocator. It would cover every copy at once, but only on glibc, and it could not keep up with a burst.
+
+## The ledger
+
+After that the neighbour's commits were slow, and not the hosts. I guessed at the disk, but a probe beside etcd never waited 40 ms for a sync. Every transaction carried its 200 KB of bulk,
+so the ledger was never idle, and each of a turn's five commits took 15 to 20 ms in place of 3.
+
+`host/storage/pacing.py` now follows a bulky commit with a rest of three times its length, in which commits have no room for bulk. It does so only while some sessions write over 1 MiB a second in records of 32 KB or more,
+and other sessions are committing too. A flood that has the host to itself, and any amount of small records, take no rests.
+
+| p50 and p99 in ms | No rests | Rests |
+|---|---|---|
+| `large-results` | 152, 295 | 96, 164 |
+| `middling-results` (100 KB) | 171, 261; 139, 215 | 136, 250; 110, 155 |
+| `ledger-full` | 102, 346; 89, 170; 92, 173 | 96, 242; 93, 156; 87, 312 |
+
+The price is that such a flood goes at about a third of its speed beside other sessions, and closing one of its sessions waits for its last record. A fixed limit on a tenant's bytes a second was not built,
+since the right number depends on the ledger's machines.
+
+## What is left
+
+- `ledger-full` fills its ledger within seconds, so its p99 is one episode, and the runs above do not show that rests help it. Its slow commits of 30 to 50 ms come in runs, whatever their size. I suspect etcd's compaction, and have not shown it.
+- A chat of thousands of small messages is still copied whole when it is first sent. Beside chats of 8 MB (`long-chats`) the p99 was 201 and 229 ms.
+- Loading a session from the ledger copies each large value once.
