@@ -28,7 +28,7 @@ from stoker.config import ClusterConfig, InstanceConfig
 
 app = stoker.App("interfaces")
 HOSTS = 3
-AT_ONCE = 200
+AT_ONCE, LANES = 200, 48
 
 
 @app.tool(shared=True)
@@ -56,7 +56,9 @@ class Bench:
     def cpu_s(self):
         """The client's, and the hosts' with that of their workers, live or ended."""
         hosts_s = 0.0
-        for process in (each for host in self.hosts for each in (host, *host.children())):
+        for process in (
+            each for host in self.hosts for each in (host, *host.children(recursive=True))
+        ):
             with suppress(psutil.NoSuchProcess):
                 hosts_s += sum(process.cpu_times()[:4])
         return time.process_time(), hosts_s
@@ -92,6 +94,33 @@ class Bench:
         session = self.client.session("small-0")
         await self.time("send, and read the event", lambda n: self.round_trip(session), 200)
         await self.time("status", lambda n: session.status(), 200)
+
+    async def requests(self):
+        """Enough of each that the hosts' CPU time is exact to about 2%."""
+        sessions = [await self.client.open("echo") for _ in range(LANES)]
+        idle, urls = asyncio.Queue(), self.cluster.urls
+        for session in sessions:
+            idle.put_nowait(session)
+
+        async def round_trip(number):
+            await self.round_trip(session := await idle.get())
+            idle.put_nowait(session)
+
+        async def status_at_any_host(number):
+            id = sessions[number // HOSTS % LANES].id
+            async with http.get(f"{urls[number % HOSTS]}/v1/sessions/{id}") as reply:
+                await reply.read()
+
+        actions = {
+            "status": lambda n: sessions[n % LANES].status(),
+            "status by plain HTTP": status_at_any_host,
+            "send and read": round_trip,
+            "open": lambda n: self.client.open("echo"),
+        }
+        async with aiohttp.ClientSession(raise_for_status=True) as http:
+            for name, action in actions.items():
+                await self.time(f"{name}, one at a time", action, 500)
+                await self.time(f"{name}, {LANES} at once", action, 4000, LANES)
 
     async def values(self):
         for megabytes in (1, 8):
@@ -190,7 +219,7 @@ class Bench:
             await self.command(*args)
 
 
-PARTS = ["small", "cli", "values", "timelines", "streams", "failover", "many"]
+PARTS = ["small", "requests", "cli", "values", "timelines", "streams", "failover", "many"]
 
 
 async def main(options):

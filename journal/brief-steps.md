@@ -27,10 +27,10 @@ As the fan-out begins, its sandboxes fork about 60 workers. The neighbours' slow
 |---|---|---|
 | Forking one worker at a time while used ones keep coming back | 262 against 272, the means of eight pairs | Dropped. `experiments/brief_steps/one_fork_at_a_time.patch` |
 | Starting 2 of a session's agents at once, not 16 | 327 against 336, the means of four pairs | Dropped |
-| A higher `nice` for each worker | No change | Linux shared the CPU between sessions first, and the workers have a session of their own |
-| **A higher `nice` for that session too** | 244 against 327, the means of eight pairs, and 255 against 490 at worst | Kept, with 5 in place of the 7 that I measured |
+| A higher `nice` for each worker | No change, on a busy machine | Linux shared the CPU between sessions first, and the workers have a session of their own |
+| **A higher `nice` for that session too** | 244 against 327, the means of eight pairs, and 329 against 490 at worst | Kept, with 5 in place of the 7 that I measured |
 
-At 19 the neighbours' own tools waited for 120 ms, since they run in such workers too.
+At 19, on a busy machine, the neighbours' own tools waited for 120 ms, since they run in such workers too.
 
 ## A slow replay at a drain
 

@@ -26,7 +26,7 @@ I did not build a thread that touches memory ahead of the allocator. It would co
 ## The ledger
 
 After that the neighbour's commits were slow, and not the hosts. I guessed at the disk, but a probe beside etcd never waited 40 ms for a sync. Every transaction carried its 200 KB of bulk,
-so the ledger was never idle, and each of a turn's five commits took 15 to 20 ms in place of 3.
+so the ledger was never idle, and a turn's median doubled, which is about 20 ms more for each of its five commits.
 
 `host/storage/pacing.py` now follows a bulky commit with a rest of three times its length, in which commits have no room for bulk. It does so only while some sessions write over 1 MiB a second in records of 32 KB or more,
 and other sessions are committing too. A flood that has the host to itself, and any amount of small records, take no rests.
