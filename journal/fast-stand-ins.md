@@ -12,7 +12,7 @@
 ## The roofline
 
 Half of the steps are model calls. A call brings about 2.7 KB of new text and gets a reply of 1.1 KB, and its context has about 32 blocks.
-The work that the contract itself asks for is small. These are timings of single operations in a tight loop:
+The work that the contract itself asks for is small. These are estimates, from timings of single operations in a tight loop:
 
 | for each step | us |
 |---|---|
@@ -53,6 +53,9 @@ taken out again and timed.
 The whole simulation, `gpu-peak --sim --scale 0.02` for 700 scenario seconds, went from 59.9 s (56.4-61.5) to 49.0 s (47.7-52.1) with
 only these parts changed.
 
+`gpu-peak --sim --scale 0.1 --policy sticky`, for 1,800 scenario seconds, peaks at 2.0 GB. The chats that engines keep are bounded at four times the
+bytes of the fleet's caches, and a chat that the policy releases is dropped at once.
+
 A reply is still computed through the cache. The engine starts from the state that the last cached block holds. If that differs from what
 the chat computed there before, the difference is carried into every later state, so the answer is wrong. Over HTTP nothing is kept between
 requests, and the text after the cached blocks is hashed from that state.
@@ -62,7 +65,7 @@ requests, and the text after the cached blocks is hashed from that state.
 | design | `gpu-peak` alone, us a step | whole simulation, s | why it is not used |
 |---|---|---|---|
 | The one above | 129 (108-131) | 49.0 (47.7-52.1) | |
-| Look-ahead: set the timer to a lower bound on the next reply, and work through the steps before it in one go (`experiments/fast_standins/look-ahead.patch`) | 123 (108-131) | 49.5 (49.0-54.7) | Working out the bound costs what the timers did. Streams and shared tiers need every event on time anyway |
+| Look-ahead: set the timer to a lower bound on the next reply, and work through the steps before it in one go (`experiments/fast_standins/look-ahead.patch`) | 123 (108-131) | 49.5 (49.0-54.7) | The gain is within the noise. Streams and shared tiers need every event on time anyway |
 | The cores compiled by mypyc (`experiments/fast_standins/compile.py`) | 119 (98-125) | 51.3 (48.0-53.2) | It gains 8% alone and nothing that shows in the whole, and would need a compiler to install |
 
 - Filling a record file's pages in advance made no difference: a row takes 0.3 to 0.4 us either way.
@@ -80,5 +83,6 @@ version made a task for each, and read their chats whole twice.
 - A plain future answers two turns of the loop sooner than a task, so a simulation's other events fall in another order and its report differs as another seed's would.
   With each call wrapped in a task again and the rest of 0731c29 unchanged, every figure of the report and every turn's end are equal on `gpu-peak`, `gpu-trace`, `gpu-prefixes` and `peak`
   (`--scale 0.02`, 1,000 scenario seconds).
+- `benchmarks/vllm_scheduler.py` prints the same table as before against vLLM 0.36.0, at all 25 loads. The largest difference is still 5.9%.
 - `tests/standins/test_segments.py` checks both caches against versions that hold single blocks and have no index. The step-by-step scheduler of `tests/standins/stepwise.py` now runs on those,
   so it shares no code with the engine that it checks.
