@@ -115,6 +115,31 @@ In the early window of `peak --scale 0.1 --speed 3` the sandboxes used about 15%
 and the scans in `to_json`. Those were under 2% of a profile. A fifth of the stateful worker's samples were in the search for timers that have no owner, which went through all
 the worker's thousands of timers each time that an object was dropped. The section above was wrong to say that a drop does not depend on how many calls sleep. Such a timer is now noted when it is set.
 
+That did not close the gap. A crowded worker wakes for one or two calls at a time, on cold caches, and each call then costs about 200 µs where it costs 20 µs in a loop. So every small Python call on the way
+counts. The table has the sandboxes' cores, with 0.3.0 running at the same time on the same four busy cores. The command is
+`stoker bench peak --scale 0.05 --speed 3 --seed 7301 --set run.warmup_s=270 --set run.measure_s=90 --set run.drain_s=0 --set 'load.bursts=[]'`. Repeats differ by about 4 points, so only the whole trend can be trusted.
+
+| with | now | 0.3.0 | more by |
+|---|---|---|---|
+| no search of timers, and the cheaper encoding below | 0.364; 0.359 | 0.328; 0.337 | 11%; 7% |
+| and up to three turns of the loop for one poll | 0.318; 0.346 | 0.293; 0.313 | 9%; 11% |
+| and a pipe that keeps its own batch | 0.359 | 0.330 | 9% |
+| and a short path for small frames between nodes | 0.278 | 0.262 | 6% |
+
+At `--scale 0.1`, one run after another and before the last row, it was 0.52 to 0.65 cores against 0.46 to 0.55. So the sandboxes still cost more than in 0.3.0. What is left is spread thinly, with no function above 3% that 0.3.0 did not have.
+We did not try a loop written in C for shared workers, since their tethers and their test of quiet read asyncio's own.
+
+`python benchmarks/method_calls.py` has the warm costs, in microseconds of CPU for a record with 2 KB of text. Each is the better of two runs.
+
+| | 0.3.0 | before | now | by |
+|---|---|---|---|---|
+| encode the arguments | 2.3 | 3.8 | 2.1 | no trial decoding for a record of scalars |
+| decode them | 2.7 | 3.2 | 1.3 | one pass for all of them |
+| a tool's call | 6.9 | 6.6 | 3.2 | both |
+| a method's call and its snapshot | 9.9 | 10.1 | 6.5 | those, one check of the class, and no packing of scalars |
+| encode an event | 1.4 | 6.4 | 1.8 | no scan of a flat list's text |
+| encode an event of 1,000 dicts | 62 | 104 | 162 | slower, since keys of every type are now checked for collisions |
+
 ## A worker's memory
 
 A worker's 4 to 5 MB are pages that it has copied because it wrote a reference count on them. We measured them after each stage of its start: 0.9 MB by the fork itself, 1.2 MB
