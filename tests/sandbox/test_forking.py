@@ -1,6 +1,7 @@
 """Workers are copies of a process that has imported the app, and must not suffer for it."""
 
 import asyncio
+import os
 import textwrap
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from stoker.errors import ConfigError
 from stoker.sandbox.node import open_sandboxes
 from stoker.sandbox.pool import runner
+from stoker.sandbox.worker.forker_main import NICENESS
 from tests.sandbox.rig import Rig, on, sandboxes, until, value
 
 WORKERS = 6
@@ -59,6 +61,11 @@ async def ask_workers(folder, at_import, expression):
 async def test_an_app_is_imported_once_for_all_workers(at_import, tmp_path):
     pids, app_imports, _ = await ask_workers(tmp_path, at_import, "os.getpid()")
     assert (len(set(pids)), app_imports) == (WORKERS, 1)
+
+
+async def test_a_worker_runs_at_a_lower_priority_than_its_node(tmp_path):
+    said, *_ = await ask_workers(tmp_path, "", "os.nice(0)")
+    assert said == [str(min(os.nice(0) + NICENESS, 19))] * WORKERS
 
 
 HAZARDS = {

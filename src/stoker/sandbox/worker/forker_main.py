@@ -28,6 +28,9 @@ from stoker.sandbox.worker.preload import END, START, Preloader
 
 STOPPED_S = 1.0
 """A worker that a signal has stopped is resumed after this long, since calls wait for it."""
+NICENESS = 5
+"""Of workers that run one call at a time. Dozens may be busy at once, and every other session's
+step needs the nodes on their machine. See journal/brief-steps.md."""
 
 
 class _Forker:
@@ -116,6 +119,7 @@ class _Forker:
                     # Linux can share the CPU between sessions first. With a session each, a few
                     # spinning tools would outweigh all the nodes on the machine.
                     os.setpgid(0, 0)
+                    _give_way()
                 os.write(fate, b"pid %d\n" % os.getpid())
                 os.close(fate)
                 return request == FORK_SHARED, given
@@ -146,6 +150,14 @@ class _Forker:
             if time.monotonic() > since + STOPPED_S:
                 del self._stopped[pid]
                 resume_tree(pid)
+
+
+def _give_way() -> None:
+    """Where Linux shares the CPU between sessions first, it is the session's niceness that counts.
+    It refuses to set that more than ten times a second, so each worker tries."""
+    os.nice(NICENESS)
+    with contextlib.suppress(OSError), open("/proc/self/autogroup", "w") as session:
+        session.write(str(NICENESS))
 
 
 def _report(fate: int, exit_code: int) -> None:
