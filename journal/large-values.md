@@ -21,6 +21,8 @@ to its hypervisor it takes 50 to 70 ms. I first blamed huge pages, which made co
 The first step gained little because the loop reads up to 8 MB from a socket in one turn, and the page faults had only moved. Pausing the reads would have kept small messages waiting behind the pieces.
 So each piece is acknowledged, a sender has at most eight out, and a receiver holds its acks back so that pieces take a quarter of its time. Over a round trip of 80 ms that limits large messages to about 25 MB a second for each pair of nodes.
 
+Large messages to one peer go shortest first, with an allowance for waiting, so that a result of 300 KB waits for one of 15 MB and not for six. I did not measure that by itself.
+
 I did not build a thread that touches memory ahead of the allocator. It would cover every copy at once, but only on glibc, and it could not keep up with a burst.
 
 ## The ledger

@@ -97,6 +97,29 @@ async def test_accepting_goes_on_after_the_files_have_run_out(listening, monkeyp
     await wait_for(lambda: server.built == [b"ann"])
 
 
+@pytest.mark.parametrize("families", ["46", "64", "6"])
+async def test_a_name_is_served_without_ipv6_if_it_has_another_address(
+    listening, monkeypatch, families
+):
+    create_server = socket.create_server
+
+    def without_ipv6(address, family=socket.AF_INET, backlog=None):
+        if family == socket.AF_INET6:
+            raise OSError(errno.EAFNOSUPPORT, "no IPv6")
+        return create_server(address, family=family, backlog=backlog)
+
+    async def look_up(host, port, type):
+        kinds = {"4": socket.AF_INET, "6": socket.AF_INET6}
+        return [(kinds[each], type, 0, "", (host, port)) for each in families]
+
+    monkeypatch.setattr(socket, "create_server", without_ipv6)
+    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", look_up)
+    with pytest.raises(OSError, match="no IPv6") if families == "6" else ExitStack():
+        server = await listening()
+        server.connect(b"ann")
+        await wait_for(lambda: server.built == [b"ann"])
+
+
 async def test_closing_ends_the_connections_that_wait(listening):
     server = await listening()
     crowd = [server.connect(b"noisy") for _ in range(accepting.ACCEPTS_A_TURN)]

@@ -2,6 +2,7 @@
 
 import contextlib
 import struct
+from itertools import combinations
 
 import msgspec
 import pytest
@@ -75,9 +76,19 @@ def test_every_message_arrives_once_however_the_stream_is_split(lengths, cuts):
     edges = [0, *sorted(int(cut * len(data)) for cut in cuts), len(data)]
     got = decode(*(data[a:b] for a, b in zip(edges, edges[1:], strict=False)))  # noqa: RUF007
     assert sorted(got, key=lambda message: message.id) == sent
-    for large in (False, True):
-        order = [m.id for m in got if (len(msgspec.msgpack.encode(m)) > PIECE_BYTES) == large]
-        assert order == sorted(order)
+    for first, second in combinations(got, 2):
+        if first.id > second.id:  # Only a smaller message overtakes, and only a large one.
+            assert max(len(first.reply), PIECE_BYTES - 30) < len(second.reply)
+
+
+def test_shorter_large_messages_pass_a_longer_one_but_not_for_ever():
+    outbox, decoder, got = Outbox(), FrameDecoder(DECODER), []
+    outbox.add(encode(Told(0, bytes(20 * PIECE_BYTES)), BETWEEN_NODES))
+    for number in range(1, 30):
+        outbox.add(encode(Told(number, bytes(2 * PIECE_BYTES)), BETWEEN_NODES))
+        while len(got) < number:
+            got += [m.id for batch in decoder.feed(b"".join(outbox.take())) for m in batch]
+    assert 5 < got.index(0) < 12
 
 
 def test_a_small_message_passes_a_large_one_that_is_under_way():

@@ -6,6 +6,7 @@ The measurements are in journal/connection-bursts.md.
 """
 
 import asyncio
+import errno
 import socket
 import sys
 from collections.abc import Callable, Coroutine
@@ -51,9 +52,17 @@ class Acceptor:
         self._paused = False
 
     async def listen(self, host: str, port: int) -> None:
+        """On each of the host's addresses, but for those of a family that this machine lacks."""
         found = await self._loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-        for family, address in dict.fromkeys((each[0], each[4]) for each in found):
-            listener = socket.create_server(address, family=family, backlog=BACKLOG)
+        addresses = list(dict.fromkeys((each[0], each[4]) for each in found))
+        for family, address in addresses:
+            try:
+                listener = socket.create_server(address, family=family, backlog=BACKLOG)
+            except OSError as error:
+                others = self._listeners or (family, address) != addresses[-1]
+                if others and error.errno in (errno.EAFNOSUPPORT, errno.EADDRNOTAVAIL):
+                    continue
+                raise
             self._listeners.append(listener)
             listener.setblocking(False)
             _bound_stalled_clients(listener)

@@ -10,7 +10,9 @@ answered by an `ACK`, with which the receiver sets their pace.
 import struct
 from collections import deque
 from collections.abc import Iterator, Sequence
+from heapq import heappop, heappush
 from io import BytesIO
+from itertools import count
 from math import inf
 from time import perf_counter
 from typing import Annotated, Generic, TypeVar
@@ -93,15 +95,20 @@ class Outbox:
         self._batches: deque[bytes] = deque()
         self._open: list[bytes] = []
         self._open_size = 0
-        self._large: deque[LargeMessage] = deque()
+        self._large: list[tuple[int, int, LargeMessage]] = []
+        """A heap, by when each would have ended had it gone at once. So a shorter one goes ahead of
+        a longer one, but only for as many bytes as that one has."""
+        self._large_sent = 0
+        self._arrivals = count()
+        self._sending: LargeMessage | None = None
         self._unsent: deque[list[Buffer]] = deque()
-        """The frames that are left of the first large message, once it has begun."""
+        """The frames that are left of it."""
 
     def add(self, encoded: bytes | LargeMessage) -> None:
         size = len(encoded)
         self.size += size
         if isinstance(encoded, LargeMessage):
-            self._large.append(encoded)
+            heappush(self._large, (self._large_sent + size, next(self._arrivals), encoded))
             return
         self._open.append(encoded)
         self._open_size += size
@@ -116,7 +123,7 @@ class Outbox:
         if self._batches:
             data.append(self._batches.popleft())
             self.size -= len(data[0]) - len(PING)
-        if self._large and self._unacknowledged < self._window:
+        if (self._sending or self._large) and self._unacknowledged < self._window:
             self._unacknowledged += 1
             data += self._next_frame()
         return data
@@ -134,9 +141,12 @@ class Outbox:
         self._open, self._open_size = [], 0
 
     def _next_frame(self) -> list[Buffer]:
-        self._unsent = self._unsent or self._large[0].frames()
+        message = self._sending = self._sending or heappop(self._large)[2]
+        self._unsent = self._unsent or message.frames()
         if len(self._unsent) == 1:
-            self.size -= len(self._large.popleft())
+            self.size -= len(message)
+            self._large_sent += len(message)
+            self._sending = None
         return self._unsent.popleft()
 
 

@@ -78,7 +78,7 @@ class _Peer:
 
 
 class TcpEndpoint:
-    """Messages to one peer keep their order, except that small ones overtake very large ones."""
+    """Messages to one peer keep their order, except that smaller ones overtake very large ones."""
 
     def __init__(self, address: str, tls: TlsConfig | None = None, cluster: str = "") -> None:
         """It exchanges messages only with endpoints of the same `cluster`."""
