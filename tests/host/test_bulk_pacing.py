@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from functools import partial
 from random import Random
 
 import pytest
@@ -69,3 +70,28 @@ def test_a_flood_leaves_the_ledger_mostly_idle_only_while_others_use_it(record_b
 def test_a_little_bulk_and_many_small_records_take_no_rests():
     assert share_of_bulk(500_000, others=True, flood_bytes=1_000_000) > 0.8
     assert share_of_bulk(5000, others=True) > 0.8
+
+
+def test_a_large_record_commits_while_small_ones_make_every_commit_bulky():
+    async def main():
+        ledger, done, logs = SlowLedger(), asyncio.Event(), []
+        committer = Committer(ledger, Counter(), Beat(0.01), lambda: 0, lambda: None)
+        for shard in range(12):
+            ledger.apply([], [Put(head_key(shard), stored.encode(Head(1, "a", 1)))])
+            logs.append(ShardLog(shard, Head(1, "a", 1), committer.wake))
+        rng = Random(0)
+
+        def chat(log):
+            append(log, (f"light{log.shard}", Posted("m", rng.randbytes(10_000))))
+            log.barrier(partial(chat, log), f"light{log.shard}")
+
+        for log in logs:
+            chat(log)
+        append(logs[0], ("heavy", Posted("m", rng.randbytes(4_000_000))))
+        logs[0].barrier(done.set, "heavy")
+        task = asyncio.create_task(committer.run())
+        async with asyncio.timeout(5):
+            await done.wait()
+        task.cancel()
+
+    sim.run(main())

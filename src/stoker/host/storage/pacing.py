@@ -47,5 +47,6 @@ class BulkPacing:
         if not self.heavy.issuperset(sessions):
             self._others_s = now
         crowding = self._debt_bytes > FREE_BYTES and now - self._others_s < OTHERS_S
-        if crowding and size >= BULKY_BYTES:
+        # Small records alone can make a commit bulky. If that prolonged a rest, it might never end.
+        if crowding and size >= BULKY_BYTES and began_s >= self.rested_s:
             self.rested_s = now + min(REST * (now - began_s), REST_MAX_S)
