@@ -11,9 +11,9 @@ from collections import Counter
 import uvloop
 
 import stoker
-from stoker.host.execution.budget import LoopBudget
 from stoker.host.execution.executor import AgentExecutor, WorkerSpec
 from stoker.host.execution.interface import AgentTask, FeedAgent, StartAgent
+from stoker.host.execution.trust import Trust
 from stoker.protocol.outcomes import OK, Entry
 from stoker.workflow.calls import Start
 
@@ -93,8 +93,9 @@ async def through_executor(name):
 async def main():
     gc.disable()
     await directly()
+    Trust.allows_loop = lambda *_: True
     await through_executor("on the loop")
-    LoopBudget.is_heavy = lambda self, start: True
+    Trust.allows_loop = lambda *_: False
     await through_executor("in workers")
 
 

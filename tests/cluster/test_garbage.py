@@ -3,12 +3,12 @@ import sys
 
 import pytest
 
-from stoker.cluster.nodes.garbage import FullCollections
+from stoker.observe.garbage import FullCollections
 
 # In a process of its own, since it freezes the heap.
 CYCLES = """
 import asyncio, gc, sys, weakref
-from stoker.cluster.nodes import garbage
+from stoker.observe import garbage
 
 class Knot:
     def __init__(self):

@@ -6,6 +6,7 @@ import importlib
 import itertools
 import os
 import re
+import resource
 import signal
 import time
 from contextlib import suppress
@@ -104,8 +105,39 @@ async def blocker(how: str, anywhere: bool = False) -> bool:
 async def poison(how: str) -> None:
     """Nothing can save the process that runs this, not even a host."""
     if how == "crash":
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         os.kill(os.getpid(), signal.SIGSEGV)
     await ignore_signals()
+
+
+@app.agent
+async def gated(gate: str = "") -> int:
+    """With a gate, its second step lasts until that file exists."""
+    await echo()
+    while gate and not Path(gate).exists():  # noqa: ASYNC240
+        sum(range(1 << 20))
+    await echo()
+    return os.getpid()
+
+
+@app.agent
+async def historian(swallow: bool) -> list[str]:
+    chat = model.chat("first")
+    await chat.ask("second")
+    try:
+        return [message["content"] for message in chat.history()]
+    except BaseException:
+        if swallow:
+            return []
+        raise
+
+
+@app.agent
+async def hoarder() -> int:
+    chat = model.chat("x" * 500)
+    await chat.ask("y" * 500)
+    await echo()
+    return sum(map(len, chat._log.state.transcript.messages))
 
 
 @app.agent
@@ -164,6 +196,8 @@ class Picky:
         if self.text == "slow":
             spin_on_loop()
             raise ValueError("refused in a worker")
+        if self.text == "fatal":
+            os._exit(1)
         while self.text == "endless":
             pass
 
@@ -172,6 +206,12 @@ class Picky:
 async def listener(first: Picky | None = None) -> int:
     message = await stoker.receive(Picky | list[list[int]])
     return len(message) if isinstance(message, list) else 0
+
+
+@app.agent
+async def late_listener(steps: int) -> int:
+    await thinker.function(0, steps)
+    return await stoker.receive(int)
 
 
 @app.agent
@@ -196,6 +236,15 @@ async def held(gate: str) -> list[bool]:
 
 @app.agent
 async def talker(seed: int, move_at: int | None) -> int:
+    return await talk(seed, move_at, copies=True)
+
+
+@app.agent
+async def plain_talker(seed: int, move_at: int | None) -> int:
+    return await talk(seed, move_at, copies=False)
+
+
+async def talk(seed, move_at, copies):
     """Does random things with chats and objects, many at once."""
     rng = Random(seed)
     chats, boxes, pending = [model.chat("first")], [Box("first")], []
@@ -204,7 +253,7 @@ async def talker(seed: int, move_at: int | None) -> int:
             chat = rng.choice(chats)
             match rng.randrange(9):
                 case 0:
-                    chats.append(chat.copy())
+                    chats.append(chat.copy() if copies else model.chat())
                 case 1:
                     chat.truncate(rng.randrange(1, 5))
                 case 2:

@@ -7,7 +7,7 @@ from itertools import count
 
 import msgspec
 
-from stoker.host.execution.executor import AgentExecutor
+from stoker.host.execution.executor import open_executor
 from stoker.host.execution.interface import AgentParked, AgentTask, FeedAgent, StartAgent, StopAgent
 from stoker.protocol.outcomes import Entry, Status
 from stoker.workflow.calls import Start
@@ -19,7 +19,7 @@ class Core:
         self.events = []
         self.of = defaultdict(list)
         self.version = app.version
-        self.executor = AgentExecutor(app.versions(), self._on_event, self.counters, workers)
+        self.executor = open_executor(app.versions(), self._on_event, self.counters, workers)
         self.then = lambda event: None
         self._changed = asyncio.Event()
         self._numbers = count()
@@ -35,12 +35,12 @@ class Core:
         self._changed.set()
         self.then(event)
 
-    def start(self, name, journal=(), tenant="a", uid=None, **args):
+    def start(self, name, journal=(), tenant="a", uid=None, recovered=False, **args):
         uid = uid or f"u{next(self._numbers)}"
         start = Start(uid, uid, tenant, "0", name, msgspec.json.encode(args), 1000.0)
         task = AgentTask(start, self.version)
         self._due[task] = 1 + len(journal)
-        self.executor.start(StartAgent(task, list(journal), replaying=bool(journal)))
+        self.executor.start(StartAgent(task, list(journal), bool(journal), recovered))
         return task
 
     def answer(self, task, call, value=None, status=Status.OK, **fields):

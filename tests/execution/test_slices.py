@@ -8,7 +8,8 @@ import pytest
 import stoker
 from stoker.errors import BadRequest, NotFound
 from stoker.host.core.excerpts import Excerpt
-from stoker.host.execution.interface import CALLS_A_PIECE_MAX, AgentParked
+from stoker.host.execution.interface import AgentParked
+from stoker.host.execution.playback import CALLS_A_PIECE
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Status
 from stoker.sim.loop import run
 from tests.execution.rig import running
@@ -70,7 +71,7 @@ async def test_a_fan_out_comes_in_pieces_before_its_next_entry(core):
     entry = core.answer(task, core.of[task][0].calls[0], 0)
     await core.settled(task)
     *pieces, last_piece, fed = core.of[task]
-    assert all(piece.more and len(piece.calls) <= CALLS_A_PIECE_MAX for piece in pieces)
+    assert all(piece.more and len(piece.calls) <= CALLS_A_PIECE for piece in pieces)
     assert not last_piece.more and fed.entry is entry
     assert [call.index for event in core.of[task] for call in event.calls] == list(range(2000))
 

@@ -15,10 +15,12 @@ import psutil
 import pytest
 
 from stoker.errors import BadRequest
-from stoker.host.execution import budget, playback, pool
+from stoker.host.execution import budget, executor, pool, trust
 from stoker.host.execution.executor import WorkerSpec
 from stoker.host.execution.interface import AgentParked
+from stoker.host.execution.wire import Place
 from stoker.protocol.outcomes import Failure, Status
+from stoker.protocol.transcript import Transcript
 from stoker.workflow.calls import Blocking, Kind
 from stoker.workflow.replay import watchdog
 from tests.execution import agents
@@ -29,7 +31,8 @@ ROWS = [[1]] * 200_000
 
 
 @pytest.fixture
-async def core(monkeypatch):
+async def wary(monkeypatch):
+    """A host as it starts, which trusts no agent."""
     monkeypatch.setenv("TEST_HOST_PID", str(os.getpid()))
     gc.disable()  # As on a host.
     try:
@@ -40,9 +43,32 @@ async def core(monkeypatch):
 
 
 @pytest.fixture
+def core(wary, monkeypatch):
+    """A host that trusts every agent until its tenant has had an incident."""
+    trust_all(wary, monkeypatch)
+    return wary
+
+
+def trust_all(core, monkeypatch):
+    for name in ("BUSY_STEPS_A_S", "AGENT_STEPS_MIN", "TENANT_STEPS_MIN"):
+        monkeypatch.setattr(trust, name, 0)
+    monkeypatch.setattr(executor, "RETURN_SHARE", 1e9)
+    core.executor.trust.tick()
+
+
+def worker_of(core, task):
+    return core.executor._runs[task].worker
+
+
+@pytest.fixture
 def short_limit(monkeypatch):
     monkeypatch.setenv("TEST_BLOCKING_S_MAX", "0.5")
     monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", 0.5)
+
+
+@pytest.fixture
+def short_idle(monkeypatch):
+    monkeypatch.setattr(pool, "IDLE_S", 0.25)
 
 
 async def eventually(condition):
@@ -70,41 +96,37 @@ async def test_a_run_of_steps_that_each_fit_the_budget_moves_too(core, asleep):
 
 async def test_steps_that_only_waited_for_a_core_move_nothing(core, monkeypatch):
     ticks = itertools.count()
-    monkeypatch.setattr(playback, "perf_counter", lambda: next(ticks) * 0.02)
-    monkeypatch.setattr(playback, "getrusage", lambda _: SimpleNamespace(ru_nivcsw=next(ticks)))
+    monkeypatch.setattr(budget, "perf_counter", lambda: next(ticks) * 0.02)
+    monkeypatch.setattr(budget, "getrusage", lambda _: SimpleNamespace(ru_nivcsw=next(ticks)))
     assert await result_of(core, "thinker", step_s=0, steps=60) is True
 
 
-async def test_ordinary_agents_stay_and_start_no_worker_even_after_a_slow_import(
-    core, tmp_path, monkeypatch
-):
+async def test_ordinary_agents_stay_even_after_a_slow_import(core, tmp_path, monkeypatch):
     (tmp_path / "slow_module.py").write_text(f"import {agents.__name__} as a\na.burn(0.4)")
     monkeypatch.syspath_prepend(tmp_path)
     assert await result_of(core, "importer", module="slow_module") is True
     assert await result_of(core, "importer", module="slow_module") is True
     assert await result_of(core, "thinker", step_s=0, steps=2000) is True
-    assert not core.counters["agent_workers_started"]
+    assert not core.counters["agents_moved"]
 
 
 async def test_a_crowd_of_heavy_runs_does_not_stall_the_loop_once_for_each(core, monkeypatch):
     stalls, spin = [], agents.spin_on_loop
     monkeypatch.setattr(agents, "spin_on_loop", lambda: (stalls.append(None), spin()))
-    monkeypatch.setattr(budget, "STALL_SHARE", 1e-6)
     tasks = [core.start("fan", count=1) for _ in range(100)]
     for task in tasks:
         await core.play(task)
-    assert len(stalls) < 10
+    assert len(stalls) == 1
     await core.play(core.start("fan", tenant="other", count=1))
-    assert len({worker.tenant for worker in core.executor.pool.workers}) == 2
+    assert len({worker.tenant for worker in core.executor.pool.workers} - {None}) == 2
 
 
 async def test_runs_that_only_seemed_heavy_do_not_wait_behind_heavy_ones(core, monkeypatch):
-    monkeypatch.setattr(budget, "STALL_SHARE", 1e-6)
-    monkeypatch.setattr(budget, "STALLS_S_MAX", 0.0)
+    monkeypatch.setattr(trust, "AGENT_SUSPECT_S", 1e9)
     first, *later = [await result_of(core, "cacher") for _ in range(5)]
     places = {worker.pid: worker.place for worker in core.executor.pool.workers}
-    assert places[first] is budget.Place.HEAVY_WORKER
-    assert {places[pid] for pid in later} == {budget.Place.LIGHT_WORKER}
+    assert places[first] is Place.HEAVY
+    assert {places[pid] for pid in later} == {Place.DOUBTFUL}
 
 
 async def test_a_table_that_is_filled_on_first_use_is_not_left_half_full(core):
@@ -158,19 +180,30 @@ def look(call):
     """What the core reads when it sends a step."""
     chat, item = call.chat, call.object
     if chat is not None:
-        return chat.number, chat.transcript.digests[:], chat.home, chat.home_count
+        assert chat.transcript.digests == Transcript(chat.transcript.messages).digests
+        assert chat.home_count <= len(chat.transcript)
+        return chat.number, chat.transcript.digests[:], chat.home
     return item.number, item.init_args, item.state, item.state_version, item.fence
 
 
-async def converse(core, seed, move_at, kill_at=None):
+async def converse(core, seed, move_at=None, kill_at=None, name="talker", before_answer=None):
     """Answers in a seeded order, as a core does, and returns all that it saw."""
-    rng, seen, unsettled, holders = Random(seed), [], {}, {}
-    task = core.start("talker", seed=seed, move_at=move_at)
+    rng, seen, unsettled, holders, replies, homes = Random(seed), [], {}, {}, {}, {}
+    task = core.start(name, seed=seed, move_at=move_at)
 
     def on_event(event):
+        if event.entry and (reply := replies.pop(event.entry.index, None)):
+            chat, count, digest = reply
+            if chat.transcript.starts_with(count, digest):
+                chat.home_count = min(count + 1, len(chat.transcript))
+                homes[chat] = chat.transcript.digests[:]
+            chat.home = f"m{event.entry.index}"
         for call in event.calls:
             holder = call.chat or call.object
             assert holders.setdefault((call.kind, holder.number), holder) is holder
+            if call.chat is not None and call.chat.home_count:  # Its home does hold that much.
+                held = call.chat.transcript.digests[call.chat.home_count]
+                assert held == homes[call.chat][call.chat.home_count]
             unsettled[call.index] = call, look(call)
             seen.append((call.index, call.fingerprint, call.args, look(call)))
         seen.append((list(event.cancels), event.ended))
@@ -180,13 +213,16 @@ async def converse(core, seed, move_at, kill_at=None):
         gc.collect(0)
         assert all(look(call) == before for call, before in unsettled.values())
         call, _ = unsettled.pop(rng.choice(list(unsettled)))
-        if len(seen) >= (kill_at or 1e9) and core.executor.pool.workers:
-            os.kill(core.executor.pool.workers[0].pid, signal.SIGKILL)
+        if before_answer is not None:
+            before_answer(len(seen))
+        if len(seen) >= (kill_at or 1e9):
+            os.kill(worker_of(core, task).pid, signal.SIGKILL)
             kill_at = None
         if rng.random() < 0.15:
             core.answer(task, call, Failure("Broken", "no"), Status.FAILED)
         elif call.kind is Kind.MODEL:
-            call.chat.home, call.chat.home_count = f"m{call.index}", len(call.chat.transcript) + 1
+            transcript = call.chat.transcript
+            replies[call.index] = call.chat, len(transcript), transcript.digests[-1]
             core.answer(task, call, {"role": "assistant", "content": f"reply {call.index}"})
         else:
             call.object.fence = call.index
@@ -196,11 +232,11 @@ async def converse(core, seed, move_at, kill_at=None):
 
 
 async def test_chats_and_objects_are_the_same_wherever_a_run_moves(core, monkeypatch):
-    monkeypatch.setattr(budget, "STALLS_S_MAX", 1e9)
     for seed in range(16):
+        core.executor.trust.suspects.clear()
         async with running(agents.app) as plain:
             expected = await converse(plain, seed, None)
-        kill_at = len(expected) * 3 // 4 if seed % 4 == 0 else None
+        kill_at = len(expected) * 7 // 8 if seed % 4 == 0 else None
         assert await converse(core, seed, seed * 5, kill_at) == expected, seed
     assert core.counters["agents_moved"] >= 16 and core.counters["agent_workers_lost"] >= 4
 
@@ -208,7 +244,7 @@ async def test_chats_and_objects_are_the_same_wherever_a_run_moves(core, monkeyp
 async def test_a_worker_that_dies_inside_a_fan_out_repeats_and_loses_no_call(core):
     def kill_once(event):
         if len(core.events) == 3:
-            os.kill(core.executor.pool.workers[0].pid, signal.SIGKILL)
+            os.kill(worker_of(core, task).pid, signal.SIGKILL)
 
     core.then = kill_once
     await core.play(task := core.start("fan", count=9999))
@@ -223,7 +259,7 @@ async def test_a_dead_or_frozen_worker_costs_only_a_replay(core, tmp_path, monke
     await eventually(gate.with_suffix(".reached").exists)
     with monkeypatch.context() as patch:
         patch.setattr(watchdog, "BLOCKING_S_MAX", 0.5)
-        os.kill(core.executor.pool.workers[0].pid, number)
+        os.kill(worker_of(core, task).pid, number)
         await eventually(lambda: core.counters["agent_workers_lost"])
     gate.touch()
     await playing
@@ -234,7 +270,7 @@ async def test_a_dead_or_frozen_worker_costs_only_a_replay(core, tmp_path, monke
 async def test_an_agent_that_blocks_for_good_or_kills_workers_parks_alone(
     core, short_limit, monkeypatch, how
 ):
-    monkeypatch.setattr(pool, "HEAVY_WORKERS_A_TENANT", 1)
+    monkeypatch.setitem(pool.WORKERS_A_TENANT, Place.HEAVY, 1)
     neighbour = core.start("fan", count=2)
     await core.settled(neighbour)
     task = core.start("blocker", how=how, anywhere=True)
@@ -246,7 +282,7 @@ async def test_an_agent_that_blocks_for_good_or_kills_workers_parks_alone(
 
 async def test_one_long_call_into_c_does_not_delay_another_tenants_heavy_agents(core, monkeypatch):
     monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", 1e9)
-    monkeypatch.setattr(pool, "HEAVY_WORKERS_A_TENANT", 1)
+    monkeypatch.setitem(pool.WORKERS_A_TENANT, Place.HEAVY, 1)
     stuck = core.start("blocker", how="ignore_signals", anywhere=True)
     core.answer(stuck, (await core.settled(stuck)).calls[0])
     await eventually(lambda: core.counters["agents_moved"])
@@ -255,10 +291,11 @@ async def test_one_long_call_into_c_does_not_delay_another_tenants_heavy_agents(
 
 
 async def test_tenants_share_workers_beyond_the_limit(core, monkeypatch):
-    monkeypatch.setattr(pool, "WORKERS_MAX", 2)
+    await eventually(lambda: core.executor.ready)
+    monkeypatch.setattr(pool, "WORKERS_MAX", 3)
     for tenant in "abcd":
         assert await result_of(core, "fan", tenant=tenant, count=3) == 3
-    assert core.counters["agent_workers_started"] == 2
+    assert core.counters["agent_workers_started"] == 3
 
 
 async def test_a_run_that_replays_differently_in_its_worker_parks(core):
@@ -287,20 +324,18 @@ async def test_workers_run_the_hosts_code_after_its_files_are_replaced(tmp_path,
         await eventually(lambda: core.executor.ready)
         path.write_text("half a file (")
         assert await result_of(core, "fan", count=3) == 3
-        assert core.counters["agents_moved"] == 1
 
 
 async def test_losing_the_process_that_forks_workers_costs_only_a_replay(core):
     await core.settled(task := core.start("fan", count=3))
-    psutil.Process(core.executor.pool.workers[0].pid).parent().kill()
+    psutil.Process(worker_of(core, task).pid).parent().kill()
     await core.play(task)
     assert core.result(task) == 3 == await result_of(core, "fan", tenant="b", count=3)
 
 
-async def test_a_worker_has_a_lower_priority_and_ends_when_idle(core, monkeypatch):
-    monkeypatch.setattr(pool, "IDLE_S", 0.25)
+async def test_a_heavy_worker_has_a_lower_priority_and_ends_when_idle(short_idle, core):
     await core.play(task := core.start("fan", count=1))
-    process = psutil.Process(core.executor.pool.workers[0].pid)
+    process = psutil.Process(worker_of(core, task).pid)
     assert process.nice() > psutil.Process().nice() or process.nice() == 19
     core.stop(task)
     await eventually(lambda: not process.is_running())
@@ -317,7 +352,7 @@ async def main():
         await core.settled(core.start("fan", count=1))
         task = core.start("blocker", how="ignore_signals", anywhere=True)
         core.answer(task, (await core.settled(task)).calls[0])
-        await test_workers.eventually(lambda: core.executor.pool.workers[0].busy)
+        await test_workers.eventually(lambda: core.executor.pool.workers[0].stalled)
         print(core.executor.pool.workers[0].pid, flush=True)
         await asyncio.Event().wait()
 asyncio.run(main())
@@ -334,35 +369,19 @@ def test_a_stuck_worker_dies_with_its_host():
         assert host.stdout.read() == b""  # The worker holds this pipe for as long as it lives.
 
 
-POISONED = """
-import asyncio, pathlib, resource, sys
-from stoker.host.execution import crashes, executor
-from tests.execution import agents, rig
-resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-crashes.SLICE_CPU_S_MAX = 0.5
-async def main(folder, how):
-    spec = executor.WorkerSpec((agents.__name__,), folder=pathlib.Path(folder))
-    async with rig.running(agents.app, spec) as core:
-        ordinary, poison = core.start("thinker", step_s=0, steps=3), core.start("poison", how=how)
-        await core.play(ordinary)
-        print(type((await core.settled(poison)).reason).__name__)
-asyncio.run(main(*sys.argv[1:]))
+STUCK = """
+import asyncio
+from stoker.host.execution import executor, trust
+from tests.execution import agents, rig, test_workers
+executor.STUCK_CPU_S = 2
+trust.Trust.allows_loop = lambda *_: True
+async def main():
+    async with rig.running(agents.app, test_workers.SPEC) as core:
+        await core.settled(core.start("poison", how="stick"))
+asyncio.run(main())
 """
 
 
-@pytest.mark.parametrize("how", ["crash", "stick"])
-def test_an_agent_that_kills_its_host_parks_when_the_host_is_started_again(
-    tmp_path, short_limit, how
-):
-    command = [sys.executable, "-c", POISONED, str(tmp_path), how]
-    first, second = (subprocess.run(command, capture_output=True, timeout=120) for _ in range(2))
-    assert first.returncode == -(signal.SIGSEGV if how == "crash" else signal.SIGVTALRM)
-    assert (second.returncode, second.stdout) == (0, b"Blocking\n")
-    assert b"in poison" in second.stderr
-    assert not (tmp_path / "crash.txt").read_text()
-
-
-async def test_a_host_whose_folder_cannot_be_written_still_runs_agents(tmp_path):
-    (tmp_path / "file").touch()
-    async with running(agents.app, WorkerSpec(SPEC.apps, folder=tmp_path / "file/host")) as core:
-        await core.play(core.start("thinker", step_s=0, steps=3))
+def test_a_host_that_a_trusted_agent_holds_for_good_ends_and_says_where():
+    ended = subprocess.run([sys.executable, "-c", STUCK], capture_output=True, timeout=120)
+    assert ended.returncode == -signal.SIGVTALRM and b"in poison" in ended.stderr

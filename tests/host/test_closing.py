@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from stoker.errors import Unavailable
-from stoker.host.execution.executor import AgentExecutor
+from stoker.host.execution.local import LocalExecutor
 from stoker.protocol import requests as rq
 from stoker.protocol import steps
 from stoker.sim.ledger import LEDGER
@@ -48,13 +48,13 @@ async def test_a_close_that_never_commits_leaves_a_step_running(c):
 @pytest.fixture
 def endless_replays(monkeypatch):
     """Once this list has an item, an agent with a journal gets no time at all."""
-    slow, start = [], AgentExecutor.start
+    slow, start = [], LocalExecutor.start
 
     def starting(self, order):
         start(self, order)
         self._runs[order.task].halted = bool(slow and order.journal)
 
-    monkeypatch.setattr(AgentExecutor, "start", starting)
+    monkeypatch.setattr(LocalExecutor, "start", starting)
     return slow
 
 

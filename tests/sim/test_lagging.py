@@ -14,7 +14,7 @@ KNOBS = {
     "stoker.host.core.calls.STEPS_BEYOND_SLOTS": 0,
     "stoker.host.core.proposals.UNSETTLED_BYTES_MAX": 1,
     "stoker.host.core.sessions.CALLS_AT_ONCE": 1,
-    "stoker.host.execution.executor._TURN_S": 0.02,
+    "stoker.host.execution.slices._TURN_S": 0.02,
     "stoker.host.execution.fairness.WORK_COST_S": 1.0,
     "stoker.host.execution.playback.CALLS_A_PIECE": 1,
 }

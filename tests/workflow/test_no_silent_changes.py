@@ -121,6 +121,26 @@ def test_a_client_s_integer_that_a_float_would_round_is_refused(number, rounded)
             check()
 
 
+@pytest.mark.parametrize("rules", [1, 2])
+@pytest.mark.parametrize("abandoned", [False, True])
+def test_so_is_one_in_a_message_that_was_queued(rules, abandoned):
+    async def main():
+        if abandoned:
+            first = stoker.receive(float)
+            await echo()
+            first.cancel()
+            await echo()
+        try:
+            return await stoker.receive(float)
+        except stoker.CallFailed as error:
+            return error.message
+
+    d = Driver(main, rules=rules)
+    for index in [1, 0, 2] if abandoned else [0]:
+        d.answer(index, 2**53 + 1)
+    assert d.result == 2**53 if rules == 1 else "would round" in d.result
+
+
 def test_a_real_null_and_the_word_nan_pass():
     assert not attempt(lambda: stoker.emit([None, "NaN", 1.5, Reading(None), Measure(value=[1])]))
 

@@ -12,7 +12,7 @@ from stoker.host.core.effects import Append, Send
 from stoker.host.core.fleet import Fleet
 from stoker.host.core.machine import HostCore
 from stoker.host.core.state import HostState, Session, ShardState
-from stoker.host.execution.executor import AgentExecutor, WorkerSpec
+from stoker.host.execution.executor import WorkerSpec, open_executor
 from stoker.host.execution.interface import (
     AgentParked,
     AgentRan,
@@ -53,7 +53,7 @@ class Runtime:
             ctx.cluster, list(programs), self.policy, self.fleet, ctx.rng, ctx.counters
         )
         """For reading. Only the core changes it."""
-        self.executor: Executor = AgentExecutor(programs, self._on_agent, ctx.counters, workers)
+        self.executor: Executor = open_executor(programs, self._on_agent, ctx.counters, workers)
         self.shards: dict[int, Shard] = {}
         self.timelines = Timelines()
         self.on_turn_finished: Callable[[Session, list[Span]], None] | None = None

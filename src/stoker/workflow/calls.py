@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from enum import StrEnum
 from typing import NamedTuple, Protocol
@@ -36,8 +37,8 @@ class ChatState:
     home: str | None = None
     """The host's to write: the instance that last held the first `home_count` messages."""
     home_count: int = 0
-    mirrored: bool = False
-    """Its agent has moved to another process, and this now follows the chat there."""
+    keeper: int | None = None
+    """The `id` of the object whose end empties it. None while it follows a chat in a worker."""
 
 
 @dataclass(slots=True, eq=False)
@@ -52,7 +53,7 @@ class ObjectState:
     """The host's to write: the binding under which `state` was made."""
 
 
-class Call(Struct, eq=False, gc=False):
+class Call(Struct, array_like=True, eq=False, gc=False):
     """A call whose dependencies are resolved. The host answers it with exactly one `Entry`."""
 
     index: int
@@ -105,6 +106,17 @@ class Blocking(Parked):
     """The agent held its thread for too long, and would again on each replay."""
 
 
+class MessagesDropped(Parked):
+    """The agent has read a chat whose messages only its host holds. A replay brings them back."""
+
+
+def strayed(agent: str, how: str) -> Parked:
+    return Parked(
+        f"the agent {agent} strayed from its journal: {how}. An agent must take time, chance and "
+        "outside data from Stoker or from a tool, and changed code needs a new App version"
+    )
+
+
 class AgentRun(Protocol):
     """One agent on its own loop. The host drains `calls` and `cancels` after each method."""
 
@@ -116,6 +128,9 @@ class AgentRun(Protocol):
     """Set once the agent has returned and all its calls have settled."""
     chats: list[ChatState]
     objects: list[ObjectState]
+
+    def inherit(self, chats: Mapping[int, ChatState], objects: Mapping[int, ObjectState]) -> None:
+        """Before a replay: these, by number, are to be its own when it comes to make them."""
 
     def start(self, replaying: bool) -> None:
         """Run until it waits. Raises `Parked`."""

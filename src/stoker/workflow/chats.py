@@ -16,7 +16,7 @@ from stoker.limits import CHAT_BYTES_MAX
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.replies import text_of, token_limit
 from stoker.protocol.transcript import Transcript
-from stoker.workflow.calls import Call, ChatState, Kind
+from stoker.workflow.calls import Call, ChatState, Kind, MessagesDropped
 from stoker.workflow.encoding.values import Codec, Owned, codec_for, to_json
 from stoker.workflow.handles import KEEP, Limits
 from stoker.workflow.messages import Draft, Reply, draft, finish, system_message
@@ -97,13 +97,20 @@ class _Log:
     __slots__ = ("count", "state")
 
     def __init__(self, state: ChatState) -> None:
-        self.state = state
+        self.state, state.keeper = state, id(self)
         self.count = len(state.transcript)
 
     def __del__(self) -> None:
         # The run keeps the state until it ends, but nothing can read these messages again.
-        if not self.state.mirrored:
+        if self.state.keeper == id(self):
             self.state.transcript = _NO_MESSAGES
+
+    def read(self, run: Run) -> Transcript:
+        """In a worker, the messages that the host has been sent may have been blanked."""
+        transcript = self.state.transcript
+        if transcript.messages and not transcript.messages[0]:
+            run.abandon_step(MessagesDropped())
+        return transcript
 
     def extend(self, messages: list[bytes]) -> None:
         transcript = self.state.transcript
@@ -195,8 +202,8 @@ def _add(log: _Log, drafts: list[Draft], values: list[bytes]) -> None:
     log.count = len(log.state.transcript)
 
 
-def _pack(model: Model, log: _Log, values: list[bytes]) -> bytes:
-    messages = [message.decode() for message in log.state.transcript.messages]
+def _pack(model: Model, log: _Log, run: Run, values: list[bytes]) -> bytes:
+    messages = [message.decode() for message in log.read(run).messages]
     return msgspec.json.encode(_Packed(model.pool, model._limits, model._options, messages))
 
 
@@ -213,11 +220,10 @@ class Chat(Owned):
     def __init__(self, model: Model, transcript: Transcript) -> None:
         run = self._run = current("a chat")
         self._model = model
-        self._log = _Log(ChatState(run.origin.first_index + len(run.chats), transcript))
+        self._log = _Log(run.add_chat(transcript))
         self._lane: list[Work] = []
         self._added: Future[Any] | None = None
         """The last edit that could fail. What follows it depends on it."""
-        run.chats.append(self._log.state)
 
     @overload
     def ask(self, *parts: Any, returns: type[T], **options: Any) -> Future[T]: ...
@@ -284,19 +290,19 @@ class Chat(Owned):
 
     def history(self) -> list[dict[str, Any]]:
         """The messages so far, without those of calls that have not settled."""
-        messages = self._log.state.transcript.messages[: self._log.count]
+        messages = self._log.read(self._run).messages[: self._log.count]
         return [msgspec.json.decode(message) for message in messages]
 
     def copy(self) -> Chat:
         """A separate chat that begins as this one will be once its present calls have settled."""
         if not self._lane and self._added is None:
-            return Chat(self._model, self._log.state.transcript.prefix(self._log.count))
+            return Chat(self._model, self._log.read(self._run).prefix(self._log.count))
         copy = Chat(self._model, Transcript())
         copy._added = copy._edit(partial(_unpack, copy._log), [self._as_argument()])
         return copy
 
     def _as_argument(self) -> Future[Any]:
-        return self._edit(partial(_pack, self._model, self._log), [])
+        return self._edit(partial(_pack, self._model, self._log, self._run), [])
 
     @classmethod
     def _from_plain(cls, plain: Any) -> Chat:

@@ -12,7 +12,7 @@ from typing import Any, Generic, NamedTuple, NoReturn, TypeVar
 from stoker.errors import BadRequest, ConfigError, TooLarge
 from stoker.limits import AGENT_DEPTH_MAX
 from stoker.protocol.outcomes import Entry
-from stoker.workflow.calls import Call, Kind, ObjectState
+from stoker.workflow.calls import Call, Kind
 from stoker.workflow.encoding.signatures import Signature
 from stoker.workflow.encoding.values import HOLE, Owned, fill
 from stoker.workflow.replay.futures import Future, Work, fingerprint
@@ -185,10 +185,9 @@ class StatefulObject(Owned):
         self, run: Run, name: str, methods: dict[str, Tool[Any]], args: bytes, holes: list[Any]
     ) -> None:
         self._run, self._name, self._methods = run, name, methods
-        self._state = ObjectState(run.origin.first_index + len(run.objects), args)
+        self._state = run.add_object(args)
         self._lane: list[Work] = []
         self._built: Future[Any] | None = None
-        run.objects.append(self._state)
         if holes:
             call = Call(-1, Kind.METHOD, name, b"", 0, 0.0, object=self._state)
             self._built = run.book.submit(_Construction(call, holes, None))

@@ -16,8 +16,8 @@ from stoker.bench.planning.layout import standins_name
 from stoker.cluster.configuration.layout import free_port
 from stoker.cluster.machine.local import Launch
 from stoker.cluster.machine.processes import Child
-from stoker.cluster.nodes.garbage import collect_garbage
 from stoker.errors import Unavailable
+from stoker.observe.garbage import collect_garbage
 from stoker.standins.server import Fleet, Served, serving
 from stoker.standins.spec import ModelSpec
 

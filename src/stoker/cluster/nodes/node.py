@@ -6,12 +6,10 @@ import logging
 import secrets
 import time
 from collections.abc import Callable
-from pathlib import Path
 
 from stoker.api.server import serve
 from stoker.cluster.data.joining import join
 from stoker.cluster.data.ledgers import open_ledgers
-from stoker.cluster.nodes.garbage import collect_garbage
 from stoker.cluster.nodes.hugepages import keep_on_huge_pages
 from stoker.config import SANDBOX_POOL, ClusterConfig, NodeConfig
 from stoker.context import NodeContext
@@ -24,6 +22,7 @@ from stoker.host.execution.executor import WorkerSpec
 from stoker.host.node import Host
 from stoker.ledger.etcd import EtcdLedger
 from stoker.net.tcp import TcpEndpoint
+from stoker.observe.garbage import collect_garbage
 from stoker.policy.registry import load_policy
 from stoker.sandbox.node import open_sandboxes
 from stoker.workflow.loading import load_app
@@ -82,7 +81,7 @@ def _start(
     host = None
     if ctx.node.role == "host":
         name, apps = ctx.node.name, (ctx.cluster.app, gateway_agent.__name__)
-        workers = WorkerSpec(apps, name, Path(ctx.cluster.data) / name)
+        workers = WorkerSpec(apps, name)
         host = Host(ctx, load_app(ctx.cluster.app), gateway_agent.app, workers)
         tasks.create_task(host.run())
     elif ctx.node.role == "global":

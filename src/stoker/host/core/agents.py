@@ -87,7 +87,7 @@ class Agents:
             tree.starting += 1
             tree.unfed += agent.unfed
             replaying = bool(journal) or tree.heard is not None
-            self._outbox.append(StartAgent(agent, journal, replaying))
+            self._outbox.append(StartAgent(agent, journal, replaying, tree.heard is not None))
 
     def restart(self, tree: Tree, record: Restarted) -> None:
         agent = tree.live[record.agent]

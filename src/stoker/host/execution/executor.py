@@ -1,249 +1,276 @@
-"""Runs agents for the host's core: in fair slices of the host's loop, or in worker processes."""
+"""Runs agents for the host's core: in worker processes, or on the host's loop once trusted."""
 
 import asyncio
-import logging
+import faulthandler
+import signal
 import time
 from collections import Counter
-from collections.abc import Callable, Mapping
-from contextlib import nullcontext
+from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
-from typing import TypeVar
 
 from stoker.errors import BadRequest, Unavailable, error_for
 from stoker.host.execution import wire
-from stoker.host.execution.budget import LoopBudget, Place
-from stoker.host.execution.crashes import CrashGuard
-from stoker.host.execution.fairness import FairQueue, SessionQueue
+from stoker.host.execution.budget import MeteredPlayback, TooHeavy
 from stoker.host.execution.interface import (
     AgentParked,
-    AgentRan,
     AgentTask,
+    Executor,
     FeedAgent,
+    OnEvent,
     StartAgent,
     StopAgent,
 )
-from stoker.host.execution.playback import Playback, check_in_time
-from stoker.host.execution.pool import Loss, Worker, WorkerPool, WorkerSpec
-from stoker.host.execution.remote import LOSSES_MAX, RemoteCheck, RemoteRun
-from stoker.workflow.calls import Program
+from stoker.host.execution.local import LocalExecutor
+from stoker.host.execution.playback import Playback
+from stoker.host.execution.pool import WorkerPool, WorkerSpec
+from stoker.host.execution.process import Loss
+from stoker.host.execution.remote import LOSSES_MAX, RemoteCheck, RemoteRun, place_for
+from stoker.host.execution.slices import Slices
+from stoker.host.execution.trust import STEPS_A_RUN_MAX, Trust
+from stoker.host.execution.wire import Place
+from stoker.workflow.calls import Blocking, Program
+from stoker.workflow.replay.loop import run_watched
 from stoker.workflow.replay.watchdog import WATCHDOG
 
-__all__ = ["AgentExecutor", "WorkerSpec"]
+__all__ = ["WorkerSpec", "open_executor"]
 
-log = logging.getLogger(__name__)
-
-A = TypeVar("A")
-R = TypeVar("R")
-
-_TURNS_BETWEEN_SLICES = 6
-"""A request or a result takes several turns of the loop, and should wait for one slice at most."""
-_BETWEEN_SLICES_S_MAX = 0.002
-_TURN_S = 0.0001
-"""uvloop takes this for one turn of the loop. On a virtual clock it lets time pass."""
-
-_Order = Callable[[Place], tuple[Worker, wire.Order] | None]
-"""Who is to make a check, at this place or beyond, and the order. None: it is no longer needed."""
+LOOP_STEP_S = 0.05
+"""A step on the host's loop is interrupted after this long."""
+LOOP_BYTES_MAX = 256 << 10
+"""Decoding is one call, which nothing interrupts."""
+STUCK_CPU_S = 15.0
+RETURN_ENTRIES_MAX = 128
+RETURN_SHARE = 0.1
+"""A run comes to the loop by a replay in one piece. Those take this share of the time at most."""
+_CHECK_TRIES_MAX = 20
 
 
-class AgentExecutor:
-    """Implements `interface.Executor`. `programs` is by version. Without `workers`, as in a
-    simulation, every agent stays on the loop."""
+def open_executor(
+    programs: Mapping[str, Program],
+    on_event: OnEvent,
+    counters: Counter[str],
+    workers: WorkerSpec | None = None,
+) -> Executor:
+    """`programs` is by version. A simulation has no `workers`."""
+    if workers is None:
+        return LocalExecutor(programs, on_event, counters)
+    return AgentExecutor(programs, on_event, counters, workers)
+
+
+class AgentExecutor(Slices):
+    """Implements `interface.Executor`."""
 
     def __init__(
         self,
         programs: Mapping[str, Program],
-        on_event: Callable[[AgentRan | AgentParked], None],
+        on_event: OnEvent,
         counters: Counter[str],
-        workers: WorkerSpec | None = None,
+        workers: WorkerSpec,
     ) -> None:
-        self._programs = programs
-        self._on_event = on_event
-        self._counters = counters
+        super().__init__(time.perf_counter)  # uvloop's clock is too coarse for a slice.
+        self._programs, self._on_event, self._counters = programs, on_event, counters
+        self.trust = Trust(self._loop.time)
+        self.pool = WorkerPool(workers, self.trust, counters, self.run_slice)
         self._runs: dict[AgentTask, Playback | RemoteRun] = {}
-        self._to_unwind: dict[Callable[[], None], None] = {}
-        self._has_work = asyncio.Event()
-        # A simulation may read no clock but its loop's, and uvloop's is too coarse for a slice.
-        self._clock = clock = time.perf_counter if workers else asyncio.get_running_loop().time
-        self._queue = FairQueue(clock, self._has_work.set)
-        self._budget = LoopBudget(clock) if workers else None
-        self.pool = WorkerPool(workers, counters) if workers else None
-        self._guard = CrashGuard.open(workers.folder) if workers and workers.folder else None
-        if self._budget and self._guard and self._guard.last_crash:
-            self._budget.distrust_all()
+        self._next_return_s = 0.0
 
     @property
     def ready(self) -> bool:
-        return self.pool is None or self.pool.ready
+        return self.pool.ready
 
     def start(self, order: StartAgent) -> None:
-        task, budget = order.task, self._budget
-        queue = self._queue.hold(task.start.tenant, task.start.uid)
-        program = self._programs[task.version]
-        run = self._runs[task] = Playback(order, program, queue, self._on_event, budget, self._move)
-        if order.journal:
-            self._counters["entries_replayed"] += len(order.journal)
-        if budget is not None and budget.is_heavy(task.start):
-            self._move(task, Place.HEAVY_WORKER)
-        else:
+        task, start, journal = order.task, order.task.start, order.journal
+        if journal:
+            self._counters["entries_replayed"] += len(journal)
+        queue = self._queue.hold(start.tenant, start.uid)
+        run = MeteredPlayback(
+            order, self._programs[task.version], queue, self._on_event, self._on_parked
+        )
+        small = max(map(len, [start.args, *(entry.value for entry in journal)])) <= LOOP_BYTES_MAX
+        if self.trust.is_heavy(start):
+            self._to_worker(run, Place.HEAVY)
+        elif small and not order.recovered and self._is_trusted(task):
+            self._runs[task] = run
             self._queue.add(queue, run.advance)
+        else:
+            self._to_worker(run, place_for(start.args))
 
     def feed(self, order: FeedAgent) -> None:
-        run = self._runs[order.task]
-        if isinstance(run, Playback):
-            run.journal.append(order.entry)
-            self._queue.add(run.queue, run.advance)
+        run, entry, trust = self._runs[order.task], order.entry, self.trust
+        trust.steps += 1
+        if isinstance(run, RemoteRun):
+            run.feed(entry)
+            return
+        run.journal.append(entry)
+        suspect = trust.suspects and run.task.start.tenant in trust.suspects
+        if (suspect or len(entry.value) > LOOP_BYTES_MAX) and not run.halted:
+            self._to_worker(run, place_for(entry.value))
         else:
-            run.feed(order.entry)
+            self._queue.add(run.queue, run.advance)
 
     def stop(self, order: StopAgent) -> None:
         run = self._runs.pop(order.task)
         if isinstance(run, RemoteRun):
             run.halt()
+            self._queue.release(run.queue)
         else:
-            run.halted = True
-            if run.run is not None and run.run.ended is None:
-                self._unwind_later(run.queue, run.run.close)
-        self._queue.release(run.queue)
-
-    def defer(self, tenant: str, session: str, work: Callable[[], None]) -> None:
-        queue = self._queue.hold(tenant, session)
-        self._queue.add(queue, work)
-        self._queue.release(queue)
+            self._drop(run)
 
     def run_slice(self) -> None:
-        if self._queue:
-            self._watched(self._queue.run_slice, False)
+        self.pool.flush()
+        super().run_slice()
 
-    def _watched(self, work: Callable[[A], R], argument: A) -> R:
-        """Do work that runs users' code on the loop."""
-        WATCHDOG.budget_s = self._budget.step_s() if self._budget else None
-        if self._guard is not None:
-            self._guard.arm()
+    def _serve(self, bulk: bool) -> None:
+        WATCHDOG.budget_s = LOOP_STEP_S
         try:
-            return work(argument)
+            self._queue.run_slice(bulk)
         finally:
             WATCHDOG.budget_s = None
-            if self._guard is not None:
-                self._guard.disarm()
 
     async def run(self) -> None:
-        with self._guard.installed() if self._guard else nullcontext():
-            await self._run()
-
-    async def _run(self) -> None:
+        faulthandler.register(signal.SIGVTALRM, 2, chain=True)
         try:
             async with asyncio.TaskGroup() as group:
-                if self.pool is not None:
-                    group.create_task(self.pool.run())
-                while await self._has_work.wait():
-                    self.run_slice()
-                    while self._queue:
-                        await self._let_the_loop_turn()
-                        self._watched(self._queue.run_slice, True)
-                    self._has_work.clear()
+                group.create_task(self.pool.run())
+                group.create_task(self._run_slices())
+                while True:
+                    # The kernel ends a host that never returns from a call into C.
+                    signal.setitimer(signal.ITIMER_VIRTUAL, STUCK_CPU_S)
+                    await asyncio.sleep(1)
+                    self.trust.tick()
         finally:
-            # The garbage collector must not be the one to unwind a run.
+            signal.setitimer(signal.ITIMER_VIRTUAL, 0)
             for run in self._runs.values():
-                run.halted = True
-                if isinstance(run, Playback) and run.run is not None:
-                    run.run.close()
-            for unwind in self._to_unwind:
-                unwind()
+                if isinstance(run, Playback):
+                    run.close()
 
-    async def _let_the_loop_turn(self) -> None:
-        until_s = self._clock() + _BETWEEN_SLICES_S_MAX
-        for _ in range(_TURNS_BETWEEN_SLICES):
-            await asyncio.sleep(_TURN_S)
-            if self._clock() > until_s:
-                return
+    # Moves
 
-    def _unwind_later(self, queue: SessionQueue, unwind: Callable[[], None]) -> None:
-        def work() -> None:
-            del self._to_unwind[unwind]
-            unwind()
+    def _is_trusted(self, task: AgentTask) -> bool:
+        return self.trust.allows_loop(task.start.tenant, task.version, task.start.name)
 
-        self._to_unwind[unwind] = None
-        self._queue.add(queue, work)
-
-    def _move(self, task: AgentTask, place: Place) -> None:
-        """Have the run at this place or beyond."""
-        assert self.pool is not None and self._budget is not None
-        run = self._runs[task]
-        if isinstance(run, Playback):
-            run.halted = True
-            remote = RemoteRun(run, place, self.pool, self._queue, self._on_event, self._move)
-            self._runs[task] = remote
-            self._unwind_later(run.queue, remote.mirror.unwind)
-        elif run.worker.place < place:
-            run.move(place)
+    def _on_parked(self, parked: AgentParked) -> None:
+        run, start = self._runs[parked.task], parked.task.start
+        assert isinstance(run, Playback)
+        if isinstance(parked.reason, Blocking | TooHeavy):
+            self.trust.add_incident(start.tenant, start.name, WATCHDOG.charged_s)
+            self.trust.remember_heavy(start)
+            self._to_worker(run, Place.HEAVY)
+            for other in list(self._runs.values()):  # The rest leave when they are next fed.
+                theirs = other.task.start.tenant == start.tenant and not other.halted
+                if theirs and isinstance(other, Playback) and other.owed:
+                    self._to_worker(other, Place.ORDINARY)
         else:
+            self._on_event(parked)
+
+    def _to_worker(self, run: Playback, place: Place) -> RemoteRun:
+        run.halted = True
+        remote = RemoteRun(run, place, self.pool, self._queue, self._on_event, self._on_rest)
+        self._runs[run.task] = remote
+        if run.run is not None:
+            self._counters["agents_moved"] += 1
+            self._unwind_later(run.queue, partial(remote.mirror.unwind, run.run))
+        return remote
+
+    def _on_rest(self, remote: RemoteRun) -> None:
+        """It has taken a new step in its worker, and waits for its next entry."""
+        task, journal = remote.task, remote.journal
+        if remote.new_steps <= STEPS_A_RUN_MAX:
+            self.trust.add_step(task)
+        if remote.may_return and len(journal) <= RETURN_ENTRIES_MAX and self._is_trusted(task):
+            size = len(task.start.args) + sum(len(entry.value) for entry in journal)
+            if size <= 2 * LOOP_BYTES_MAX and (began_s := self._clock()) > self._next_return_s:
+                self._to_loop(remote)
+                self._next_return_s = began_s + (self._clock() - began_s) / RETURN_SHARE
+
+    def _to_loop(self, remote: RemoteRun) -> None:
+        task, mirror = remote.task, remote.mirror
+        order, program = StartAgent(task, remote.journal, True), self._programs[task.version]
+        run = MeteredPlayback(order, program, remote.queue, _ignore, _ignore)
+        agent = run.run = program.begin(task.start)
+        undo = mirror.lend(agent)
+        until_s = self._clock() + LOOP_STEP_S
+        while run.advance() and self._clock() < until_s:
+            pass
+        if run.owed or run.calls_made != remote.calls_made:
+            remote.may_return = False
+            run.close()
+            undo()
             return
-        self._counters["agents_moved"] += 1
-        if place is Place.HEAVY_WORKER:
-            self._budget.remember_heavy(task.start)
-            log.debug("the agent %s of %s moves to a worker", task.start.name, task.start.session)
+        mirror.give_up()
+        remote.halt()
+        run.on_ran, run.on_parked = self._on_event, self._on_parked
+        self._runs[task] = run
+        self._counters["agents_trusted"] += 1
 
     # Checks
 
     async def check_args(self, tenant: str, version: str, agent: str, args: bytes) -> None:
         program = self._programs[version]
-        check = partial(program.check_args, agent, args)
         if agent not in program.agent_names():
-            return check()
+            return program.check_args(agent, args)
+        here = len(args) <= LOOP_BYTES_MAX and self.trust.allows_loop(tenant, version, agent)
+        if here and self._check_here(tenant, agent, partial(program.check_args, agent, args)):
+            return
 
-        def order(place: Place) -> tuple[Worker, wire.Order]:
-            assert self.pool is not None
-            return self.pool.choose(tenant, place), wire.CheckArgs(tenant, version, agent, args)
+        async def attempt(place: Place) -> wire.Report | Loss:
+            return await RemoteCheck(self.pool, tenant, agent).run(
+                self.pool.choose(tenant, agent, place),
+                lambda job: wire.CheckArgs(job, tenant, version, agent, args),
+            )
 
-        if place := self._check_here(tenant, agent, args, check):
-            await self._check_in_worker(place, order)
+        await _check(attempt, place_for(args))
 
     async def check_message(self, task: AgentTask, index: int, value: bytes) -> None:
-        def order(place: Place) -> tuple[Worker, wire.Order] | None:
-            if task not in self._runs or self._runs[task].halted:
-                return None
-            self._move(task, place)  # Only the run knows the message's type.
-            remote = self._runs[task]
-            assert isinstance(remote, RemoteRun)
-            return remote.worker, wire.CheckMessage(remote.number, index, value)
+        """Only the run knows the message's type."""
+        tenant, agent = task.start.tenant, task.start.name
 
-        run, place = self._runs.get(task), Place.LIGHT_WORKER
-        if isinstance(run, Playback) and run.run is not None and not run.halted:
-            check = partial(self._programs[task.version].check_message, run.run, index, value)
-            place = self._check_here(task.start.tenant, task.start.name, value, check)
-        elif not isinstance(run, RemoteRun):
-            return
-        if place:
-            await self._check_in_worker(place, order)
+        async def attempt(place: Place) -> wire.Report | Loss:
+            if (run := self._runs.get(task)) is None or run.halted:
+                return wire.Checked(0)
+            if isinstance(run, Playback):
+                if run.run is None:
+                    return wire.Checked(0)
+                check = partial(run.program.check_message, run.run, index, value)
+                here = len(value) <= LOOP_BYTES_MAX and tenant not in self.trust.suspects
+                if here and self._check_here(tenant, agent, check):
+                    return wire.Checked(0)
+                run = self._to_worker(run, place)
+            if (worker := await run.reach(place)) is None:
+                return Loss.BYSTANDER
+            return await RemoteCheck(self.pool, tenant, agent).run(
+                worker, partial(wire.CheckMessage, run=run.number, index=index, value=value)
+            )
 
-    def _check_here(
-        self, tenant: str, agent: str, value: bytes, check: Callable[[], None]
-    ) -> Place:
-        """Make the check on the loop, or say where it has to be made."""
-        budget = self._budget
-        if budget is None:
-            check()
-            return Place.LOOP
-        if place := budget.place_for(tenant, agent, value):
-            return place
+        await _check(attempt, place_for(value))
+
+    def _check_here(self, tenant: str, agent: str, check: Callable[[], None]) -> bool:
+        """False if a validator, which is users' code, had to be interrupted."""
+        WATCHDOG.budget_s = LOOP_STEP_S
         try:
-            return Place.LOOP if self._watched(check_in_time, check) else Place.HEAVY_WORKER
+            if not (ended := run_watched(check)):
+                self.trust.add_incident(tenant, agent, WATCHDOG.charged_s)
+            return ended
         finally:
-            if WATCHDOG.charged_s:
-                budget.charge(tenant, agent, WATCHDOG.charged_s)
+            WATCHDOG.budget_s = None
 
-    async def _check_in_worker(self, place: Place, order: _Order) -> None:
-        assert self.pool is not None
-        for _ in range(LOSSES_MAX + 1):
-            if (chosen := order(place)) is None:
-                return
-            outcome = await RemoteCheck().run(self.pool, *chosen)
-            if isinstance(outcome, wire.Checked):
-                if outcome.error_code:
-                    raise error_for(outcome.error_code, outcome.error)
-                return
-            if outcome is Loss.STUCK and chosen[0].place is Place.HEAVY_WORKER:
-                raise BadRequest("checking the value against its type did not end")
-            if outcome is not Loss.BYSTANDER:
-                place = Place.HEAVY_WORKER
-        raise Unavailable("the worker processes that check large values keep dying")
+
+def _ignore(event: object) -> None:
+    pass
+
+
+async def _check(attempt: Callable[[Place], Awaitable[wire.Report | Loss]], place: Place) -> None:
+    deaths = 0
+    for _ in range(_CHECK_TRIES_MAX):
+        outcome = await attempt(place)
+        if isinstance(outcome, wire.Checked):
+            if outcome.error_code:
+                raise error_for(outcome.error_code, outcome.error)
+            return
+        if outcome is Loss.STUCK:
+            raise BadRequest("checking the value against its type did not end")
+        if outcome is Loss.RUNNING:
+            place, deaths = Place.HEAVY, deaths + 1
+            if deaths == LOSSES_MAX:
+                raise BadRequest("checking the value against its type crashed its process")
+    raise Unavailable("the worker processes that check values keep failing: see the host's log")

@@ -60,7 +60,10 @@ class SessionQueue:
 class FairQueue:
     """`wake` is called when work arrives for a tenant that had none."""
 
-    def __init__(self, clock: Callable[[], float], wake: Callable[[], None]) -> None:
+    def __init__(
+        self, clock: Callable[[], float], wake: Callable[[], None], slice_s: float = SLICE_S
+    ) -> None:
+        self._slice_s = slice_s
         self._clock = clock
         self._wake = wake
         self._tenants: dict[str, _Tenant] = {}
@@ -107,7 +110,7 @@ class FairQueue:
         """Work until nothing waits, or until it is time to let the thread do something else.
         Without `bulk`, those sessions get only the turns that keep them from starving."""
         waiting, passed_over = self._waiting, []
-        left_s = SLICE_S if len(self._tenants) == 1 else SHARED_SLICE_S
+        left_s = self._slice_s if len(self._tenants) == 1 else SHARED_SLICE_S
         while waiting and left_s > 0:
             used_s, _, tenant = turn = heappop(waiting)
             if not tenant.quick and not bulk:

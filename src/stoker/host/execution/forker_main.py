@@ -1,6 +1,7 @@
 """The process that forks a host's agent workers. It loads the app when its host does, so that
 workers run the host's code even if the files are replaced later, and start in milliseconds."""
 
+import faulthandler
 import gc
 import json
 import mmap
@@ -9,21 +10,20 @@ import signal
 import socket
 import sys
 import traceback
-from contextlib import suppress
 from io import TextIOWrapper
 from typing import NoReturn, cast
 
+import uvloop
+
 from stoker.errors import StokerError
 from stoker.host.execution import wire
-from stoker.host.execution.budget import Place
+from stoker.host.execution.priority import give_way
+from stoker.host.execution.wire import Place
 from stoker.host.execution.worker import Apps, Worker
 from stoker.ledger.leash import die_with
 from stoker.observe import logs
 from stoker.workflow.calls import Program
 from stoker.workflow.loading import load_app
-
-NICENESS = {Place.LIGHT_WORKER: 5, Place.HEAVY_WORKER: 10}
-_YOUNG_OBJECTS_MAX = 50_000
 
 
 def _load(specs: list[str]) -> Apps:
@@ -37,18 +37,22 @@ def _load(specs: list[str]) -> Apps:
     return Apps(programs, problem)
 
 
+async def _serve(connection: socket.socket, slot: mmap.mmap, place: Place, apps: Apps) -> None:
+    await Worker(connection, slot, place, apps).serve()
+
+
 def _work(forker: int, fds: list[int], place: Place, apps: Apps) -> NoReturn:
     try:
         die_with(forker)
-        os.nice(NICENESS[place])
+        if place is not Place.ORDINARY:
+            give_way(os.getpid(), place)
         connection, slot = socket.socket(fileno=fds[0]), mmap.mmap(fds[1], wire.SLOT.size)
         connection.set_inheritable(False)
-        with suppress(ConnectionError):
-            Worker(connection, slot, place, apps).serve()
+        uvloop.run(_serve(connection, slot, place, apps))
     except BaseException:
         traceback.print_exc()
     finally:
-        os._exit(0)  # Unwinding its runs would only run users' code for nothing.
+        os._exit(1)
 
 
 def main(control_fd: int, node: str, specs: list[str], import_path: list[str]) -> None:
@@ -56,12 +60,12 @@ def main(control_fd: int, node: str, specs: list[str], import_path: list[str]) -
     cast(TextIOWrapper, sys.stdout).reconfigure(line_buffering=True)  # Workers never flush.
     sys.path[:] = import_path
     logs.configure(node)
+    faulthandler.enable()
     control, forker = socket.socket(fileno=control_fd), os.getpid()
     control.set_inheritable(False)
     apps = _load(specs)
     control.sendall(b"!")
     gc.freeze()
-    gc.set_threshold(_YOUNG_OBJECTS_MAX)
     # A worker is not reaped until the host is done with it, so its id is never another's.
     pids: dict[int, int] = {}
     while (request := socket.recv_fds(control, wire.TO_FORKER.size, 2))[0]:

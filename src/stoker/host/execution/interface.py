@@ -2,7 +2,7 @@
 
 The core's effects are `StartAgent`, `FeedAgent` and `StopAgent`. Its events are `AgentRan` and
 `AgentParked`. Where and when the code runs is hidden from it: it sees each run as one unbroken
-sequence of events, even if the run was moved to a worker process and replayed there.
+sequence of events, even if the run was moved to another process and replayed there.
 """
 
 from collections.abc import Callable, Sequence
@@ -13,9 +13,6 @@ from msgspec import Struct
 
 from stoker.protocol.outcomes import Entry
 from stoker.workflow.calls import Call, Ended, Parked, Start
-
-CALLS_A_PIECE_MAX = 256
-"""A larger fan-out reaches the core in several events, with other tenants' work between them."""
 
 
 @dataclass(slots=True, eq=False)
@@ -33,6 +30,8 @@ class StartAgent(Struct, gc=False):
     """The entries to replay first. The list is the executor's to keep."""
     replaying: bool
     """Whether the code before the first entry may have run before."""
+    recovered: bool = False
+    """Its session was working on another host, which it may have stalled or ended."""
 
 
 class FeedAgent(Struct, gc=False):
@@ -71,6 +70,9 @@ class AgentParked(Struct, gc=False):
 
     task: AgentTask
     reason: Parked
+
+
+OnEvent = Callable[[AgentRan | AgentParked], None]
 
 
 class Executor(Protocol):

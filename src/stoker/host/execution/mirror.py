@@ -1,12 +1,11 @@
-"""Keeps a host's copies of a run's chats and objects in step with the run, which is in a worker.
+"""Keeps a host's chats and objects in step with their run, which is in a worker.
 
-The host's core reads prompts and states from these copies, so they are the very objects that it
-was given before the run moved. A chat or object changes only between its calls. It is reported
-with each call that names it, and again once that call's entry has been fed.
+The host's core reads prompts and states from these. A chat or object changes only between its
+calls. It is reported with each call that names it, and again once that call's entry has been fed.
 """
 
-import sys
-from collections.abc import Iterator
+from collections.abc import Callable
+from sys import intern
 
 from msgspec.structs import replace
 
@@ -23,100 +22,165 @@ _MESSAGE_OVERHEAD_BYTES = 64
 class Reporter:
     """The worker's side: turns a run's events into reports."""
 
-    def __init__(self) -> None:
-        self._open: dict[int, tuple[ChatState | None, ObjectState | None]] = {}
-        self._sent: dict[ChatState, tuple[int, int]] = {}
-        """The length and digest of the host's copy of each chat that has messages."""
+    __slots__ = (
+        "_calls", "_changes", "_job", "_keep_messages", "_objects", "_open", "_reply", "_send",
+        "_sent", "_size", "_sweep_at",
+    )  # fmt: skip
+
+    def __init__(self, job: int, keep_messages: bool, send: Callable[[wire.Part], None]) -> None:
+        self._job, self._keep_messages, self._send = job, keep_messages, send
+        self._open: dict[int, ChatState | ObjectState] = {}
+        self._sent: dict[ChatState, int] = {}
+        """The length of each of the host's chats that has messages."""
         self._objects: set[int] = set()
         self._sweep_at = _SWEEP_MIN
+        self._reply: bytes | None = None
+        self._changes: list[wire.ChatChange] = []
+        self._calls: list[wire.CallMade] = []
+        self._size = 0
 
     def start_afresh(self) -> None:
-        """The reports so far were not sent, so assume nothing of the host's copies."""
-        self._sent = dict.fromkeys(self._sent, (0, 0))
+        """Assume nothing of the host's copies. This needs `keep_messages`."""
+        for chat in self._sent:
+            chat.home_count, self._sent[chat] = 0, -1
         self._objects.clear()
 
-    def reports(self, event: AgentRan) -> Iterator[tuple[wire.Report, int]]:
-        """Each comes with its rough size."""
-        if event.entry is not None:
-            chat, item = self._open.pop(event.entry.index, (None, None))
-            if chat is not None:
-                yield from self._changes(chat)
-            if item is not None and item.state is not None:
-                item.state = None
-                yield wire.StateAccepted(item.number), 0
+    def report(self, event: AgentRan) -> None:
+        entry, accepted = event.entry, None
+        if entry is not None and (subject := self._open.pop(entry.index, None)) is not None:
+            if isinstance(subject, ChatState):
+                self._reply = entry.value
+                self._chat(subject)
+                self._reply = None
+            elif subject.state is not None:
+                subject.state, accepted = None, subject.number
         for call in event.calls:
-            yield from self._call(call)
+            self._call(call)
         if len(self._sent) > self._sweep_at:
             for dropped in [chat for chat in self._sent if not chat.transcript.messages]:
-                yield from self._changes(dropped)
+                self._chat(dropped)
             self._sweep_at = max(2 * len(self._sent), _SWEEP_MIN)
-        yield wire.Ran(event.entry is not None, list(event.cancels), event.ended, event.more), 0
+        ended = event.ended and (*event.ended,)
+        ran = wire.Ran(
+            self._job, self._changes, self._calls,
+            entry is not None, accepted, [*event.cancels], ended, event.more,
+        )  # fmt: skip
+        self._changes, self._calls, self._size = [], [], 0
+        self._send(ran)
 
-    def _call(self, call: Call) -> Iterator[tuple[wire.Report, int]]:
-        chat, item = call.chat, call.object
-        if chat is not None:
-            yield from self._changes(chat)
-        if item is not None and item.number not in self._objects:
-            self._objects.add(item.number)
-            yield wire.ObjectMade(item.number, item.init_args), len(item.init_args)
-        if chat is not None or item is not None:
-            self._open[call.index] = chat, item
-            call = replace(call, chat=None, object=None)
-        numbers = (None if each is None else each.number for each in (chat, item))
-        yield wire.CallMade(call, *numbers), len(call.args)
+    def _call(self, call: Call) -> None:
+        size = len(call.args)
+        if (chat := call.chat) is not None:
+            self._chat(chat)
+            self._open[call.index] = chat
+            made = wire.CallMade(replace(call, chat=None), chat.number)
+        elif (item := call.object) is not None:
+            self._open[call.index] = item
+            made = wire.CallMade(replace(call, object=None), None, item.number)
+            if item.number not in self._objects:
+                self._objects.add(item.number)
+                made.init_args = item.init_args
+                size += len(item.init_args)
+        else:
+            made = wire.CallMade(call)
+        self._calls.append(made)
+        self._grow(size)
 
-    def _changes(self, chat: ChatState) -> Iterator[tuple[wire.Report, int]]:
-        transcript = chat.transcript
-        count, digest = self._sent.pop(chat, (0, 0))
-        if transcript.messages:
-            self._sent[chat] = len(transcript), transcript.digests[-1]
-        # The run lowers `home_count` whenever it cuts the chat, and the host's must follow.
-        cut_to, chat.home_count = chat.home_count, sys.maxsize
-        messages, sizes, seed = transcript.messages, transcript.sizes, transcript.digests[0]
-        base = count if transcript.starts_with(count, digest) else 0
-        for end in range(base, len(messages) + 1):
+    def _chat(self, chat: ChatState) -> None:
+        transcript, held = chat.transcript, self._sent.get(chat, -1)
+        messages, sizes, count = transcript.messages, transcript.sizes, len(transcript.messages)
+        base = min(chat.home_count, count)  # Here its home is the host. A cut lowers the count.
+        if base == count == held:
+            return
+        chat.home_count = self._sent[chat] = count
+        if not count:
+            del self._sent[chat]
+        for end in range(min(base + 1, count), count + 1):
             size = sizes[end] - sizes[base] + (end - base) * _MESSAGE_OVERHEAD_BYTES
-            if size > wire.FRAME_BYTES or end == len(messages):
-                yield wire.ChatChanged(chat.number, base, messages[base:end], seed, cut_to), size
+            if size > wire.BATCH_BYTES or end == count:
+                new: list[bytes | None] = [*messages[base:end]]
+                if new and new[0] is self._reply:
+                    new[0] = None
+                if not self._keep_messages:
+                    messages[base:end] = [b""] * (end - base)
+                self._changes.append(
+                    wire.ChatChange(chat.number, base, transcript.digests[base], new)
+                )
+                self._grow(size)
                 base = end
+
+    def _grow(self, size: int) -> None:
+        self._size += size
+        if self._size > wire.BATCH_BYTES:
+            part = wire.Part(self._job, self._changes, self._calls)
+            self._changes, self._calls, self._size = [], [], 0
+            self._send(part)
 
 
 class Mirror:
-    """The host's side. It takes over the chats and objects of `run`, which has halted."""
+    """The host's side. It takes over the chats and objects of `run`, which has halted. It lasts
+    through moves between workers, since each replay makes the same changes."""
+
+    __slots__ = ("_chats", "_home_counts", "_objects")
 
     def __init__(self, run: AgentRun | None) -> None:
-        self._run = run
         self._chats = {chat.number: chat for chat in run.chats} if run else {}
         self._objects = {item.number: item for item in run.objects} if run else {}
+        self._home_counts: list[int] = []
         for chat in self._chats.values():
-            chat.mirrored = True
+            chat.keeper = None
 
-    def unwind(self) -> None:
+    def unwind(self, run: AgentRun) -> None:
         """Close the run that was left behind. Its `finally` blocks get empty chats to spoil."""
-        run, self._run = self._run, None
-        if run is None:
-            return
-        kept = [(chat, chat.transcript, chat.home_count) for chat in run.chats]
+        undo = self._save()
         for chat in run.chats:
             chat.transcript = Transcript()
         try:
             run.close()
         finally:
-            for chat, transcript, home_count in kept:
-                chat.transcript, chat.home_count = transcript, home_count
+            undo()
 
-    def change_chat(self, change: wire.ChatChanged) -> None:
+    def lend(self, run: AgentRun) -> Callable[[], None]:
+        """Have a replay in this process use these chats and objects as its own. Before the core
+        next looks at them, call `give_up` or the function that this returns."""
+        run.inherit(self._chats, self._objects)
+        self._home_counts = [chat.home_count for chat in self._chats.values()]
+        return self._save()
+
+    def give_up(self) -> None:
+        for chat, home_count in zip(self._chats.values(), self._home_counts, strict=True):
+            chat.home_count = home_count
+
+    def _save(self) -> Callable[[], None]:
+        chats = [(chat, chat.transcript, chat.home_count) for chat in self._chats.values()]
+        objects = [(o, o.init_args, o.state, o.state_version) for o in self._objects.values()]
+
+        def undo() -> None:
+            for chat, transcript, home_count in chats:
+                chat.transcript, chat.home_count, chat.keeper = transcript, home_count, None
+            for item, init_args, state, version in objects:
+                item.init_args, item.state, item.state_version = init_args, state, version
+
+        return undo
+
+    def change_chat(self, change: wire.ChatChange, entry: Entry | None) -> bool:
+        """False if the chat began otherwise before the run was replayed."""
+        base, messages = change.base, change.messages
         if (chat := self._chats.get(change.number)) is None:
             chat = self._chats[change.number] = ChatState(change.number, Transcript())
-        chat.home_count = min(chat.home_count, change.home_count_max)
-        if not change.base:  # The core may still hold the old transcript, so it is never cut.
-            chat.transcript = Transcript(seed=change.seed)
-        assert len(chat.transcript) == change.base
-        chat.transcript.extend(change.messages)
-
-    def make_object(self, made: wire.ObjectMade) -> None:
-        item = self._objects.setdefault(made.number, ObjectState(made.number, made.init_args))
-        item.init_args = made.init_args
+        transcript = chat.transcript
+        if not base or base < len(transcript.messages):
+            # The core may still hold the old transcript, so it is replaced and never cut.
+            transcript = transcript.prefix(base) if base else Transcript(seed=change.digest)
+            chat.transcript, chat.home_count = transcript, min(chat.home_count, base)
+        if not transcript.starts_with(base, change.digest):
+            return False
+        for message in messages:
+            if message is None:
+                assert entry is not None
+                message = entry.value
+            transcript.append(message)
+        return True
 
     def accept_state(self, number: int, entry: Entry) -> None:
         item = self._objects[number]
@@ -124,8 +188,12 @@ class Mirror:
 
     def complete(self, made: wire.CallMade) -> Call:
         call = made.call
+        call.name = intern(call.name)  # Its span keeps it.
         if made.chat is not None:
             call.chat = self._chats[made.chat]
-        if made.object is not None:
+        elif made.object is not None:
+            if made.init_args is not None:
+                item = self._objects.setdefault(made.object, ObjectState(made.object, b""))
+                item.init_args = made.init_args
             call.object = self._objects[made.object]
         return call

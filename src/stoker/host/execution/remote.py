@@ -1,29 +1,51 @@
-"""The host's side of a run or a check that is in a worker process."""
+"""The host's side of a run or a check, which is in a worker process."""
 
 import asyncio
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
 
 from stoker.host.execution import wire
-from stoker.host.execution.budget import Place
 from stoker.host.execution.fairness import FairQueue
-from stoker.host.execution.interface import AgentParked, AgentRan, AgentTask
+from stoker.host.execution.interface import AgentParked, AgentRan, OnEvent
 from stoker.host.execution.mirror import Mirror
 from stoker.host.execution.playback import Playback
-from stoker.host.execution.pool import Loss, Worker, WorkerPool
+from stoker.host.execution.pool import WorkerPool
+from stoker.host.execution.process import Loss, WorkerProcess
+from stoker.host.execution.wire import Place
+from stoker.limits import MIB
 from stoker.protocol.outcomes import Entry
-from stoker.workflow.calls import Blocking, Call, Parked
+from stoker.workflow.calls import Blocking, Call, Ended, Parked, strayed
 from stoker.workflow.replay import watchdog
 
 LOSSES_MAX = 3
 """A job is given up when this many workers have died at one point of it, or failed to start."""
+LARGE_BYTES = MIB
+"""A larger value holds up the connection, and may take long to decode."""
+ENTRIES_A_BATCH = 128
+
+
+def place_for(value: bytes) -> Place:
+    return Place.DOUBTFUL if len(value) > LARGE_BYTES else Place.ORDINARY
+
+
+def _sendable(entry: Entry) -> Entry:
+    if entry.state is None and type(entry.value) is bytes:
+        return entry
+    return replace(entry, value=bytes(entry.value), state=None)
 
 
 class RemoteRun:
-    """Carries on where `playback` halted. Each worker that it is given replays it from the start,
-    and reports only the events that the core has not had."""
+    """Each worker that it is given replays it from the start, and reports only the events that
+    the core has not had. Once it has lost a worker, it takes another only when it has work."""
+
+    __slots__ = (
+        "_calls", "_emit", "_events", "_fed", "_losses", "_lost_at", "_on_rest", "_owed", "_place",
+        "_pool", "_ran_here", "_replay_count", "_replaying", "_sent", "_waiters", "_work", "agent",
+        "calls_made", "halted", "journal", "may_return", "mirror", "number", "queue", "task",
+        "tenant", "worker",
+    )  # fmt: skip
 
     def __init__(
         self,
@@ -31,153 +53,239 @@ class RemoteRun:
         place: Place,
         pool: WorkerPool,
         work: FairQueue,
-        emit: Callable[[AgentRan | AgentParked], None],
-        move: Callable[[AgentTask, Place], None],
+        emit: OnEvent,
+        on_rest: Callable[["RemoteRun"], None],
     ) -> None:
+        """It carries on where `playback` halted, which may be before its start."""
         self.task, self.journal, self.queue = playback.task, playback.journal, playback.queue
-        self.mirror = Mirror(playback.run)
+        self.tenant, self.agent = self.task.start.tenant, self.task.start.name
+        self.mirror, self._ran_here = Mirror(playback.run), playback.run is not None
+        self.may_return = not self._ran_here
+        """Nothing is known that should keep it off the host's loop."""
         self.halted = False
-        self._pool, self._work, self._emit, self._move = pool, work, emit, move
+        self.worker: WorkerProcess | None = None
+        self.number = 0
+        """Of the job, while a worker has it."""
+        self._place, self._pool, self._work = place, pool, work
+        self._emit, self._on_rest = emit, on_rest
         self._replaying, self._replay_count = playback.replaying, playback.replay_count
-        self._fed, self._events, self._calls_made = (
-            playback.fed,
-            playback.events,
-            playback.calls_made,
-        )
+        self._fed, self._events, self._owed = playback.fed, playback.events, playback.owed
+        self.calls_made, self._sent = playback.calls_made, 0
         self._calls: list[Call] = []
+        self._waiters: list[asyncio.Event] = []
         self._lost_at, self._losses = -1, 0
-        self._begin(place)
+        self._begin()
 
-    def _begin(self, place: Place) -> None:
-        self.worker = self._pool.choose(self.task.start.tenant, place)
-        self.number = next(self._pool.numbers)
-        """Of the job, while the worker has it."""
-        self.worker.jobs[self.number] = self
-        self._calls = []
-        replaying, replay_count = (
-            self._replaying or self._events > 0,
-            max(self._replay_count, self._fed),
-        )
-        start, version = self.task.start, self.task.version
-        begin = wire.Begin(start, version, replaying, replay_count, self._events, self._calls_made)
-        self.worker.send(self.number, [begin])
-        self.worker.send(self.number, self._feeds(self.number, 0, len(self.journal)))
-
-    def _feeds(self, number: int, first: int, end: int) -> Iterator[wire.Feed]:
-        for at in range(first, end):
-            if number != self.number:
-                return
-            entry = self.journal[at]
-            yield wire.Feed(replace(entry, value=bytes(entry.value), state=None))
+    @property
+    def new_steps(self) -> int:
+        return self._fed - self._replay_count
 
     def feed(self, entry: Entry) -> None:
         self.journal.append(entry)
-        if not self.halted:
-            end = len(self.journal)
-            self.worker.send(self.number, self._feeds(self.number, end - 1, end))
-
-    def move(self, place: Place) -> None:
-        self._leave()
-        self._begin(place)
+        self._owed += 1
+        if self.halted:
+            return
+        if (worker := self.worker) is None:
+            self._begin()
+        elif self._owed == 1 and self._is_misplaced(worker):
+            self._move(self._place)
+        elif self._sent + 1 == len(self.journal):
+            self._send_entries(worker)
 
     def halt(self) -> None:
         self.halted = True
         self._leave()
 
+    async def reach(self, place: Place) -> WorkerProcess | None:
+        """Its worker, at this place or beyond, once that has been sent all the entries."""
+        while not self.halted:
+            worker = self.worker
+            if worker is None or worker.place < place or self._should_leave(worker):
+                self._move(place)
+            elif self._sent < len(self.journal):
+                self._waiters.append(sent := asyncio.Event())
+                await sent.wait()
+            else:
+                return worker
+        return None
+
+    # Workers
+
+    def _begin(self) -> None:
+        start, version, pool = self.task.start, self.task.version, self._pool
+        worker = self.worker = pool.choose(self.tenant, self.agent, self._place)
+        self.number = worker.add(self)
+        self.may_return &= self._place is Place.ORDINARY
+        self._calls, self._sent = [], 0
+        begin = wire.Begin(
+            self.number, start._replace(args=b""), start.args, version,
+            self._replaying or self._events > 0, max(self._replay_count, self._fed),
+            self._events, self.calls_made, self._ran_here or self.agent in pool.chat_readers,
+        )  # fmt: skip
+        worker.send(begin)
+        if self.journal:
+            self._send_entries(worker)
+
+    def _send_entries(self, worker: WorkerProcess) -> None:
+        entries, size = [], 0
+        for entry in self.journal[self._sent : self._sent + ENTRIES_A_BATCH]:
+            entries.append(_sendable(entry))
+            if (size := size + len(entry.value)) > wire.BATCH_BYTES:
+                if worker.place < (place := place_for(entry.value)):
+                    return self._move(place)
+                break
+        self._sent += len(entries)
+        worker.send(wire.Feed(self.number, entries, self._sent < len(self.journal)))
+        if self._waiters:
+            self._wake_waiters()
+
+    def _move(self, place: Place) -> None:
+        self._pool.counters["agents_moved"] += 1
+        self._place = max(self._place, place)
+        if place is Place.HEAVY:
+            self._pool.trust.remember_heavy(self.task.start)
+        self._leave()
+        self._begin()
+
     def _leave(self) -> None:
-        if self.worker.jobs.pop(self.number, None) is not None:
-            self.worker.send(self.number, [wire.Stop()])
-        self.number = 0
+        if self.worker is not None:
+            self.worker.remove(self.number)
+        self.worker, self.number = None, 0
+        self._wake_waiters()
 
-    def on_frame(self, number: int, body: bytes) -> None:
-        self._work.add(self.queue, partial(self._take, number, body))
+    def _wake_waiters(self) -> None:
+        while self._waiters:
+            self._waiters.pop().set()
 
-    def _take(self, number: int, body: bytes) -> None:
-        if number != self.number:
+    def on_stall(self) -> None:
+        if self._owed and self.worker is not None and self._should_leave(self.worker):
+            self._move(self._place)
+
+    def _is_misplaced(self, worker: WorkerProcess) -> bool:
+        shared = worker.tenant is None
+        return worker.retired or (shared and self._pool.trust.is_suspect(self.tenant, self.agent))
+
+    def _should_leave(self, worker: WorkerProcess) -> bool:
+        held_up = worker.stalled and worker.culprit is not self and worker.place is not Place.HEAVY
+        return held_up and self._pool.has_free(self.tenant, self.agent, self._place)
+
+    def on_lost(self, loss: Loss, fed: int) -> None:
+        self._leave()
+        if loss is Loss.BYSTANDER:
+            if self._owed:
+                self._begin()
             return
-        for report in wire.decode_reports(body):
-            match report:
-                case wire.CallMade():
-                    self._calls.append(self.mirror.complete(report))
-                case wire.Ran():
-                    self._ran(report)
-                case wire.ChatChanged():
-                    self.mirror.change_chat(report)
-                case wire.ObjectMade():
-                    self.mirror.make_object(report)
-                case wire.StateAccepted():
-                    self.mirror.accept_state(report.number, self.journal[self._fed])
-                case wire.TooHeavy():
-                    self._move(self.task, Place.HEAVY_WORKER)
-                case wire.Halted():
-                    self._park((Blocking if report.blocking else Parked)(report.reason))
+        at = -1 if loss is Loss.NEVER_STARTED else fed
+        self._lost_at, self._losses = at, self._losses + 1 if at == self._lost_at else 1
+        if loss is Loss.STUCK:
+            self._give_up(
+                Blocking(
+                    f"the agent {self.agent} blocked its worker in one long call that ignores "
+                    f"signals. An agent may run for {watchdog.BLOCKING_S_MAX} s between awaits: "
+                    "move this work into an @app.tool"
+                )
+            )
+        elif self._losses < LOSSES_MAX:
+            self._move(self._place if loss is Loss.NEVER_STARTED else Place.HEAVY)
+        elif loss is Loss.NEVER_STARTED:
+            why = f"no worker process would start for {self.agent}: see the host's log"
+            self._give_up(Parked(why))
+        else:
+            self._give_up(
+                Blocking(
+                    f"the process that ran the agent {self.agent} died {LOSSES_MAX} times at the "
+                    "same point, by a crash or for lack of memory. The host's log has the stack "
+                    "of a crash. Move this work into an @app.tool"
+                )
+            )
 
-    def _ran(self, ran: wire.Ran) -> None:
-        entry = self.journal[self._fed] if ran.had_entry else None
-        calls, self._calls = self._calls, []
-        self._fed += ran.had_entry
+    def _give_up(self, reason: Parked) -> None:
+        self.number = -1  # Until it is stopped.
+        self.halted = True
+        self._work.add(self.queue, lambda: self._park(reason) if self.number else None)
+
+    # Reports
+
+    def on_report(self, report: wire.Report) -> None:
+        self._work.add(self.queue, partial(self._take, report))
+
+    def _take(self, report: wire.Report) -> None:
+        if report.job != self.number:
+            return
+        match report:
+            case wire.Part():
+                self._take_part(report)
+            case wire.Fetch():
+                assert self.worker is not None
+                self._send_entries(self.worker)
+            case wire.TooHeavy():
+                self._pool.trust.add_incident(self.tenant, self.agent)
+                self._move(Place.HEAVY)
+            case wire.NeedsMessages():
+                self._pool.chat_readers.add(self.agent)
+                self._move(self._place)
+            case wire.Halted():
+                self._park((Blocking if report.blocking else Parked)(report.reason))
+
+    def _take_part(self, part: wire.Part) -> None:
+        mirror, journal = self.mirror, self.journal
+        entry = journal[self._fed] if self._fed < len(journal) else None
+        for change in part.changes:
+            if not mirror.change_chat(change, entry):
+                return self._park(strayed(self.agent, "a chat has other messages when replayed"))
+        calls = self._calls
+        calls += map(mirror.complete, part.calls)
+        if not isinstance(part, wire.Ran):
+            return
+        if part.had_entry:
+            assert entry is not None
+            self._fed += 1
+            if part.accepted is not None:
+                mirror.accept_state(part.accepted, entry)
+        else:
+            entry = None
+        self._calls = []
         self._events += 1
-        self._calls_made += len(calls)
-        self._emit(AgentRan(self.task, entry, calls, ran.cancels, ran.ended, ran.more))
+        self.calls_made += len(calls)
+        self._owed -= not part.more
+        ended = None if part.ended is None else Ended(*part.ended)
+        self._emit(AgentRan(self.task, entry, calls, part.cancels, ended, part.more))
+        if not self._owed and self.new_steps > 0:
+            self.may_return &= ended is None and not self.halted
+            self._on_rest(self)
 
     def _park(self, reason: Parked) -> None:
         self.halt()
         self._emit(AgentParked(self.task, reason))
 
-    def on_lost(self, loss: Loss, fed: int) -> None:
-        place, name = self.worker.place, self.task.start.name
-        if loss is not Loss.BYSTANDER:
-            at = -1 if loss is Loss.NEVER_STARTED else fed
-            self._lost_at, self._losses = at, self._losses + 1 if at == self._lost_at else 1
-        if loss is Loss.STUCK and place is Place.HEAVY_WORKER:
-            self._give_up(
-                Blocking(
-                    f"the agent {name} blocked its host in one long call that ignores signals. An "
-                    f"agent may run for {watchdog.BLOCKING_S_MAX} s between awaits: move this "
-                    "work into an @app.tool"
-                )
-            )
-        elif self._losses < LOSSES_MAX:
-            self.move(place)
-            if loss in (Loss.RUNNING, Loss.STUCK):
-                self._move(self.task, Place.HEAVY_WORKER)
-        elif loss is Loss.NEVER_STARTED:
-            self._give_up(Parked(f"no worker process would start for {name}: see the host's log"))
-        else:
-            self._give_up(
-                Blocking(
-                    f"the process that ran the agent {name} died {LOSSES_MAX} times at the same "
-                    "point, perhaps out of memory: move this work into an @app.tool"
-                )
-            )
-
-    def _give_up(self, reason: Parked) -> None:
-        """The event waits for the tenant's turn, and for the frames that came before it."""
-        number = self.number
-        self._work.add(self.queue, lambda: self._park(reason) if number == self.number else None)
-
 
 class RemoteCheck:
-    def __init__(self) -> None:
-        self._outcome: asyncio.Future[wire.Report | Loss] = asyncio.Future()
+    """One try at a check."""
 
-    async def run(self, pool: WorkerPool, worker: Worker, order: wire.Order) -> wire.Report | Loss:
-        if worker not in pool.workers:
-            return Loss.BYSTANDER
-        number = next(pool.numbers)
-        worker.jobs[number] = self
-        worker.send(number, [order])
+    def __init__(self, pool: WorkerPool, tenant: str, agent: str) -> None:
+        self.tenant, self.agent = tenant, agent
+        self._pool = pool
+        self._outcome: asyncio.Future[wire.Report | Loss] = asyncio.Future()
+        self._place = Place.ORDINARY
+
+    async def run(
+        self, worker: WorkerProcess, order: Callable[[int], wire.Order]
+    ) -> wire.Report | Loss:
+        """`order` takes the job's number."""
+        self._place = worker.place
+        worker.send(order(number := worker.add(self)))
         try:
             return await self._outcome
         finally:
             del worker.jobs[number]
 
-    def on_frame(self, number: int, body: bytes) -> None:
-        self._end(wire.decode_reports(body)[0])
+    def on_report(self, report: wire.Report | Loss) -> None:
+        if not self._outcome.done():
+            self._outcome.set_result(report)
+
+    def on_stall(self) -> None:
+        if self._pool.has_free(self.tenant, self.agent, self._place):
+            self.on_report(Loss.BYSTANDER)
 
     def on_lost(self, loss: Loss, fed: int) -> None:
-        self._end(loss)
-
-    def _end(self, outcome: wire.Report | Loss) -> None:
-        if not self._outcome.done():
-            self._outcome.set_result(outcome)
+        self.on_report(loss)

@@ -1,44 +1,57 @@
-"""What a host and one of its agent workers say to each other.
-
-A job is a run or a check, and has a number. A frame is a header, with the body's length and the
-job's number, and then one order to the worker, or a list of reports from it.
-"""
+"""What a host and one of its agent workers say to each other. A job is a run or a check."""
 
 import struct
+from enum import IntEnum
 
-import msgspec
 from msgspec import Struct
 
-from stoker.protocol.outcomes import Entry
-from stoker.workflow.calls import Call, Ended, Start
+from stoker.net.bulk import Weighers
+from stoker.protocol.outcomes import Entry, Status
+from stoker.workflow.calls import Call, Start
 
-HEADER = struct.Struct("!QQ")
-FRAME_BYTES = 1 << 17
-"""Reports are cut into frames of about this size, so that the host can take them in slices."""
+BATCH_BYTES = 1 << 17
+"""Journals and reports are cut into messages of about this size, which take little time each."""
 SLOT = struct.Struct("5Q")
 """Shared memory, which the host can read when the worker is stuck or dead: a count that keeps
-rising, whether work waits, the job that is running (or 0), how many entries that has had, and the
-worker's process id."""
+rising, how many orders it had taken when it last had no work, the job that is running (or 0), how
+many entries that has had, and the worker's process id."""
 TO_FORKER = struct.Struct("!QB")
 """A worker's number, and its `Place`, sent with its connection and its slot. Or 0, to kill it."""
 
 
+class Place(IntEnum):
+    """A kind of worker. A run only ever moves down this list."""
+
+    ORDINARY = 1
+    DOUBTFUL = 2
+    """For runs that have large values, or whose agent has just held up a worker."""
+    HEAVY = 3
+    """For runs that compute a lot."""
+
+
 class _Wire(Struct, array_like=True, gc=False):
-    pass
+    job: int
 
 
 class Begin(_Wire, tag=1):
     start: Start
+    args: bytes
+    """Those of `start`. Here a large value is sent without a copy."""
     version: str
     replaying: bool
     replay_count: int
     events_seen: int
     """The host has had this many of the run's events, so they are not reported."""
     calls_seen: int
+    keep_messages: bool
+    """Without this, a chat keeps only the digests of the messages that the host has been sent.
+    With it, the worker assumes nothing of the host's chats once it has replayed."""
 
 
 class Feed(_Wire, tag=2):
-    entry: Entry
+    entries: list[Entry]
+    more: bool = False
+    """The host sends the next ones when it gets `Fetch`."""
 
 
 class Stop(_Wire, tag=3):
@@ -49,7 +62,7 @@ class CheckArgs(_Wire, tag=4):
     tenant: str
     version: str
     agent: str
-    args: bytes
+    value: bytes
 
 
 class CheckMessage(_Wire, tag=5):
@@ -61,67 +74,88 @@ class CheckMessage(_Wire, tag=5):
 Order = Begin | Feed | Stop | CheckArgs | CheckMessage
 
 
-class ChatChanged(_Wire, tag=0):
-    """The chat is now its first `base` messages, and then these."""
+class ChatChange(Struct, array_like=True, gc=False):
+    """The chat is now its first `base` messages, which have this digest, and then `messages`."""
 
     number: int
     base: int
-    messages: list[bytes]
-    seed: int
-    home_count_max: int
+    digest: int
+    messages: list[bytes | None]
+    """None is the value of the entry that is being fed."""
 
 
-class ObjectMade(_Wire, tag=1):
-    number: int
-    init_args: bytes
-
-
-class StateAccepted(_Wire, tag=2):
-    """The object now has the state in the entry that the next `Ran` is for."""
-
-    number: int
-
-
-class CallMade(_Wire, tag=3):
+class CallMade(Struct, array_like=True, gc=False):
     call: Call
-    chat: int | None
-    object: int | None
+    chat: int | None = None
+    object: int | None = None
+    init_args: bytes | None = None
+    """With the first call of an object."""
 
 
-class Ran(_Wire, tag=4):
-    """Completes an `AgentRan`, whose calls were reported before it."""
+class Part(_Wire, tag=0):
+    """Some of the next `Ran`, which would be too large with it."""
+
+    changes: list[ChatChange]
+    calls: list[CallMade]
+
+
+class Ran(Part, tag=1):
+    """An `AgentRan`."""
 
     had_entry: bool
+    accepted: int | None
+    """This object now has the state that is in the entry."""
     cancels: list[int]
-    ended: Ended | None
+    ended: tuple[Status, bytes, int] | None
     more: bool
 
 
-class Halted(_Wire, tag=5):
+class Fetch(_Wire, tag=2):
+    pass
+
+
+class Halted(_Wire, tag=3):
     reason: str
     blocking: bool
 
 
-class TooHeavy(_Wire, tag=6):
-    """A light worker has dropped the job."""
+class TooHeavy(_Wire, tag=4):
+    """The run has halted, to go on in a heavy worker."""
 
 
-class Checked(_Wire, tag=7):
+class NeedsMessages(_Wire, tag=5):
+    """The run has halted, to begin again with `keep_messages`."""
+
+
+class Checked(_Wire, tag=6):
     error_code: str = ""
     error: str = ""
 
 
-Report = ChatChanged | ObjectMade | StateAccepted | CallMade | Ran | Halted | TooHeavy | Checked
-
-decode_order = msgspec.msgpack.Decoder(Order).decode
-decode_reports = msgspec.msgpack.Decoder(list[Report]).decode
-_encode_into = msgspec.msgpack.Encoder().encode_into
+class NotHere(_Wire, tag=7):
+    """The run that was to check a message has halted."""
 
 
-def add_frame(buffer: bytearray, job: int, body: Order | list[Report]) -> None:
-    at = len(buffer)
-    _encode_into(body, buffer, at + HEADER.size)
-    HEADER.pack_into(buffer, at, len(buffer) - at - HEADER.size, job)
+Report = Part | Ran | Fetch | Halted | TooHeavy | NeedsMessages | Checked | NotHere
+
+
+def _part_bytes(part: Part) -> int:
+    size = 0
+    for made in part.calls:
+        size += len(made.call.args) + len(made.init_args or b"")
+    for change in part.changes:
+        size += sum(map(len, filter(None, change.messages)))
+    return size
+
+
+WEIGHERS: Weighers = {
+    Begin: lambda begin: len(begin.args),
+    Feed: lambda feed: len(feed.entries[-1].value),  # A large one ends its batch.
+    CheckArgs: lambda check: len(check.value),
+    CheckMessage: lambda check: len(check.value),
+    Part: _part_bytes,
+    Ran: lambda ran: len(ran.ended[1]) if ran.ended else 0,  # Other large values go in a `Part`.
+}
 
 
 def text(error: BaseException) -> str:

@@ -1,30 +1,33 @@
-"""A worker process: it runs the agents that are too heavy for its host's loop.
+"""A worker process, which runs agents for its host.
 
 It holds nothing that its host cannot make again by a replay, so it may be killed at any time.
 """
 
-import gc
+import asyncio
 import mmap
 import os
-import select
 import socket
-import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from functools import partial
-from typing import NamedTuple
+from time import perf_counter
+from typing import NamedTuple, NoReturn
 
 from stoker.errors import BadRequest, StokerError, Unavailable
 from stoker.host.execution import wire
-from stoker.host.execution.budget import STEP_S, LightBudget, Place
-from stoker.host.execution.fairness import FairQueue, SessionQueue
+from stoker.host.execution.budget import MeteredPlayback, TooHeavy
+from stoker.host.execution.fairness import SHARED_SLICE_S, FairQueue, SessionQueue
 from stoker.host.execution.interface import AgentParked, AgentRan, AgentTask, StartAgent
 from stoker.host.execution.mirror import Reporter
-from stoker.host.execution.playback import Playback, check_in_time
-from stoker.workflow.calls import Blocking, Parked, Program
+from stoker.host.execution.playback import Playback
+from stoker.net.pipe import Pipe
+from stoker.observe.garbage import collect_garbage
+from stoker.protocol.outcomes import Entry, Status
+from stoker.workflow.calls import Blocking, MessagesDropped, Parked, Program, strayed
 from stoker.workflow.replay import watchdog
-from stoker.workflow.replay.watchdog import WATCHDOG
+from stoker.workflow.replay.loop import run_watched
 
-IDLE_PULSE_S = 0.2
+_FED = Entry("", 0, 0, Status.OK, b"", 0.0)
+"""Takes the place of each entry that a run has had."""
 
 
 class Apps(NamedTuple):
@@ -34,140 +37,133 @@ class Apps(NamedTuple):
     """Why a version may be missing."""
 
 
+class _Pipe(Pipe[wire.Order]):
+    weighers = wire.WEIGHERS
+
+
 class _Job:
     """One run, with what the host has already had of it."""
 
-    def __init__(self, worker: "Worker", number: int, begin: wire.Begin, program: Program) -> None:
-        self._worker, self._number, self._begin = worker, number, begin
-        self._reporter = Reporter()
-        self.program = program
-        order = StartAgent(AgentTask(begin.start, begin.version), [], begin.replaying)
-        queue = worker.queue.hold(begin.start.tenant, begin.start.uid)
-        self.playback = Playback(order, program, queue, self._report, worker.budget, self._give_up)
+    __slots__ = ("_begin", "_reporter", "_worker", "playback")
+
+    def __init__(self, worker: "Worker", begin: wire.Begin, program: Program) -> None:
+        self._worker, self._begin = worker, begin
+        self._reporter = Reporter(begin.job, begin.keep_messages, self._send)
+        start = begin.start._replace(args=begin.args)
+        order = StartAgent(AgentTask(start, begin.version), [], begin.replaying)
+        queue = worker.queue.hold(start.tenant, start.uid)
+        kind = Playback if worker.place is wire.Place.HEAVY else MeteredPlayback
+        self.playback = kind(order, program, queue, self._on_ran, self._on_parked)
         self.playback.replay_count = begin.replay_count
 
     def advance(self) -> bool:
-        self._worker.pulse(self._number, self.playback.fed)
-        if (budget := self._worker.budget) is not None:
-            WATCHDOG.budget_s = budget.step_s(self._begin.start.name)
+        self._worker.pulse(self._begin.job, self.playback.fed)
         return self.playback.advance()
 
     def close(self) -> None:
-        self._worker.pulse(self._number)
-        if self.playback.run is not None:
-            self.playback.run.close()
-        del self.playback
+        self._worker.pulse(self._begin.job)
+        self.playback.close()
+        del self.playback, self._reporter
 
-    def _report(self, event: AgentRan | AgentParked) -> None:
-        if isinstance(event, AgentParked):
-            self._worker.halt(self._number, event.reason)
-            return
+    def _on_ran(self, ran: AgentRan) -> None:
         playback, begin = self.playback, self._begin
-        reports = list(self._reporter.reports(event))
-        if event.entry is not None:
-            event.entry.value = b""
-        if playback.events > begin.events_seen:
-            self._worker.send(self._number, reports)
-        elif playback.events == begin.events_seen:
+        self._reporter.report(ran)
+        if ran.entry is not None:
+            playback.journal[playback.fed - 1] = _FED
+        if playback.events != begin.events_seen:
+            return
+        if begin.keep_messages:
             self._reporter.start_afresh()
-            if playback.calls_made != begin.calls_seen:
-                playback.halted = True
-                reason = (
-                    f"the agent {begin.start.name} strayed from its journal: it had made "
-                    f"{begin.calls_seen} calls, but makes {playback.calls_made} when replayed. "
-                    "An agent must take time, chance and outside data from Stoker or from a tool"
-                )
-                self._worker.halt(self._number, Parked(reason))
+        if playback.calls_made != begin.calls_seen:
+            how = f"it had made {begin.calls_seen} calls, but makes {playback.calls_made} on replay"
+            playback.halted = True
+            self._on_parked(AgentParked(playback.task, strayed(begin.start.name, how)))
 
-    def _give_up(self, task: AgentTask, place: Place) -> None:
-        self._worker.send(self._number, [(wire.TooHeavy(), 0)])
+    def _send(self, part: wire.Part) -> None:
+        if self.playback.events > self._begin.events_seen:
+            self._worker.send(part)
+
+    def _on_parked(self, parked: AgentParked) -> None:
+        job, send = self._begin.job, self._worker.send
+        match reason := parked.reason:
+            case TooHeavy():
+                send(wire.TooHeavy(job))
+            case MessagesDropped():
+                send(wire.NeedsMessages(job))
+            case _:
+                send(wire.Halted(job, wire.text(reason), isinstance(reason, Blocking)))
 
 
 class Worker:
     def __init__(
-        self, connection: socket.socket, slot: mmap.mmap, place: Place, apps: Apps
+        self, connection: socket.socket, slot: mmap.mmap, place: wire.Place, apps: Apps
     ) -> None:
-        self.queue = FairQueue(time.perf_counter, lambda: None)
-        self.budget = LightBudget() if place is Place.LIGHT_WORKER else None
-        self._connection, self._slot = connection, slot
+        self.place = place
+        self._has_work = asyncio.Event()
+        self.queue = FairQueue(perf_counter, self._has_work.set, SHARED_SLICE_S)
+        self._pipe = _Pipe(connection, wire.Order, self._obey, _end)
+        self.send: Callable[[wire.Report], None] = self._pipe.send
+        self._slot = slot
         self._programs, self._load_error = apps
         self._pid = os.getpid()
         self._jobs: dict[int, _Job] = {}
-        self._output = bytearray()
-        self._pulses = 0
+        self._pulses = self._orders = self._orders_done = 0
 
-    def serve(self) -> None:
+    async def serve(self) -> None:
         """Until the host closes the connection."""
-        while True:
-            wait_s = 0.0 if self.queue else IDLE_PULSE_S
-            while select.select([self._connection], [], [], wait_s)[0]:
-                size, number = wire.HEADER.unpack(self._read(wire.HEADER.size))
-                self._obey(number, wire.decode_order(self._read(size)))
-                self.pulse()
-                wait_s = 0.0
-            gc.disable()  # A collection must not be charged to an agent.
+        self.pulse()
+        await self._pipe.open()
+        await asyncio.gather(self._work(), collect_garbage(self._jobs.__len__))
+
+    async def _work(self) -> None:
+        """The host acts on one slice's calls while this runs the next."""
+        while await self._has_work.wait():
             self.queue.run_slice()
+            if not self.queue:
+                self._orders_done = self._orders
+                self._has_work.clear()
             self.pulse()
-            gc.enable()
-            self._flush()
+            self._pipe.flush()
+            if self.queue:
+                await asyncio.sleep(0)
 
     def pulse(self, job: int = 0, fed: int = 0) -> None:
         self._pulses += 1
-        working = bool(job or self.queue)
-        wire.SLOT.pack_into(self._slot, 0, self._pulses, working, job, fed, self._pid)
+        wire.SLOT.pack_into(self._slot, 0, self._pulses, self._orders_done, job, fed, self._pid)
 
-    def send(self, job: int, reports: Iterable[tuple[wire.Report, int]]) -> None:
-        frame: list[wire.Report] = []
-        frame_bytes = 0
-        for report, size in reports:
-            if frame_bytes > wire.FRAME_BYTES:
-                wire.add_frame(self._output, job, frame)
-                frame, frame_bytes = [], 0
-            frame.append(report)
-            frame_bytes += size
-        wire.add_frame(self._output, job, frame)
-
-    def halt(self, job: int, reason: Parked) -> None:
-        self.send(job, [(wire.Halted(wire.text(reason), isinstance(reason, Blocking)), 0)])
-
-    def _flush(self) -> None:
-        if self._output:
-            self._connection.sendall(self._output)
-            self._output = bytearray()
-
-    def _read(self, size: int) -> bytearray:
-        data = bytearray(size)
-        rest = memoryview(data)
-        while rest:
-            if not (count := self._connection.recv_into(rest)):
-                raise ConnectionResetError
-            rest = rest[count:]
-        return data
-
-    def _obey(self, number: int, order: wire.Order) -> None:
+    def _obey(self, order: wire.Order) -> None:
+        self._orders += 1
+        self._has_work.set()
         match order:
-            case wire.Feed(entry):
-                if (job := self._jobs.get(number)) is not None:
-                    entry.state = b""  # Snapshots stay on the host. This shows where one would go.
-                    job.playback.journal.append(entry)
-                    self.queue.add(job.playback.queue, job.advance)
+            case wire.Feed():
+                if (job := self._jobs.get(order.job)) is not None:
+                    self._feed(job, order)
             case wire.Begin():
-                self._begin(number, order)
+                self._begin(order)
             case wire.Stop():
-                if (job := self._jobs.pop(number, None)) is not None:
+                if (job := self._jobs.pop(order.job, None)) is not None:
                     job.playback.halted = True
                     self.queue.add(job.playback.queue, job.close)
                     self.queue.release(job.playback.queue)
             case wire.CheckArgs():
-                queue = self.queue.hold(order.tenant, f"check {number}")
-                self._add_check(queue, number, order.args, partial(self._check_args, order))
+                queue = self.queue.hold(order.tenant, f"check {order.job}")
+                self._add_check(queue, order.job, partial(self._check_args, order))
                 self.queue.release(queue)
             case wire.CheckMessage():
                 if (job := self._jobs.get(order.run)) is None:
-                    self.send(number, [(wire.Checked(), 0)])
+                    self.send(wire.NotHere(order.job))
                 else:
                     check = partial(self._check_message, job, order)
-                    self._add_check(job.playback.queue, number, order.value, check)
+                    self._add_check(job.playback.queue, order.job, check)
+
+    def _feed(self, job: _Job, feed: wire.Feed) -> None:
+        playback = job.playback
+        if feed.more:
+            self.queue.add(playback.queue, partial(self.send, wire.Fetch(feed.job)))
+        for entry in feed.entries:
+            entry.state = b""  # Snapshots stay on the host. This shows where one would go.
+            playback.journal.append(entry)
+            self.queue.add(playback.queue, job.advance)
 
     def _missing(self, version: str) -> str:
         return (
@@ -175,45 +171,38 @@ class Worker:
             f"runs: {self._load_error}. Restart the host, or put the app's files back"
         )
 
-    def _begin(self, number: int, begin: wire.Begin) -> None:
+    def _begin(self, begin: wire.Begin) -> None:
         if (program := self._programs.get(begin.version)) is None:
-            self.halt(number, Parked(self._missing(begin.version)))
+            self.send(wire.Halted(begin.job, self._missing(begin.version), False))
             return
-        job = self._jobs[number] = _Job(self, number, begin, program)
+        job = self._jobs[begin.job] = _Job(self, begin, program)
         self.queue.add(job.playback.queue, job.advance)
 
     def _check_args(self, order: wire.CheckArgs) -> None:
         if order.version not in self._programs:
             raise Unavailable(self._missing(order.version))
-        self._programs[order.version].check_args(order.agent, order.args)
+        self._programs[order.version].check_args(order.agent, order.value)
 
     def _check_message(self, job: _Job, order: wire.CheckMessage) -> None:
         if job.playback.run is None or job.playback.halted:
             raise Parked
-        job.program.check_message(job.playback.run, order.index, order.value)
+        job.playback.program.check_message(job.playback.run, order.index, order.value)
 
-    def _add_check(
-        self, queue: SessionQueue, number: int, value: bytes, check: Callable[[], None]
-    ) -> None:
-        def work() -> None:
-            self.pulse(number)
-            self.send(number, [(self._verdict(value, check), 0)])
+    def _add_check(self, queue: SessionQueue, job: int, check: Callable[[], None]) -> None:
+        self.queue.add(queue, lambda: self.send(self._verdict(job, check)))
 
-        self.queue.add(queue, work)
-
-    def _verdict(self, value: bytes, check: Callable[[], None]) -> wire.Report:
-        budget = self.budget
-        if budget is not None and budget.place_for("", "", value) is not budget.place:
-            return wire.TooHeavy()
-        WATCHDOG.budget_s = None if budget is None else STEP_S
+    def _verdict(self, job: int, check: Callable[[], None]) -> wire.Report:
+        self.pulse(job)
         try:
-            if check_in_time(check):
-                return wire.Checked()
+            if run_watched(check):
+                return wire.Checked(job)
         except StokerError as error:
-            return wire.Checked(error.code, wire.text(error))
-        except Parked:  # The message's run has halted here, and may go on in a heavy worker.
-            return wire.Checked() if budget is None else wire.TooHeavy()
-        if budget is not None:
-            return wire.TooHeavy()
+            return wire.Checked(job, error.code, wire.text(error))
+        except Parked:
+            return wire.NotHere(job)
         too_slow = f"checking the value against its type took over {watchdog.BLOCKING_S_MAX} s"
-        return wire.Checked(BadRequest.code, too_slow)
+        return wire.Checked(job, BadRequest.code, too_slow)
+
+
+def _end() -> NoReturn:
+    os._exit(0)  # Unwinding its runs would only run users' code for nothing.

@@ -70,15 +70,16 @@ class Book:
         work.future = future
         work.maker = hash(current_task(loop)) if len(loop.tasks) > 1 else 0
         call.after = self.cause
+        waits = bool(work.holes or work.lane or self._queue or self.frozen)
         if work.holes:
             self._link(work)
-        elif work.lane is None and not self._queue and not self.frozen:
-            self._start(work)  # Nothing is before it, and its start can release nothing else.
-            return future
         if work.lane is not None:
             work.lane.append(work)
-        self._queue.append(work)
-        self._advance()
+        if waits:
+            self._queue.append(work)
+            self._advance()
+        else:
+            self._start(work)  # Nothing is before it, and its start can release nothing else.
         return future
 
     def _link(self, work: Work) -> None:

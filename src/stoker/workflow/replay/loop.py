@@ -260,8 +260,8 @@ class AgentLoop(asyncio.AbstractEventLoop):
     def _task_ended(self, task: asyncio.Task[Any]) -> None:
         self.tasks.pop(task, None)
 
-    def get_debug(self) -> bool:
-        return False
+    get_debug = staticmethod(bool)
+    """False. Every new future asks, so this is no Python function."""
 
     def is_running(self) -> bool:
         return True
@@ -273,6 +273,14 @@ class AgentLoop(asyncio.AbstractEventLoop):
         error = context.get("exception")
         if not self.replaying and not isinstance(error, Blocked):
             _log.warning("in an agent: %s: %r", context["message"], error)
+
+
+def run_watched(work: Callable[[], None]) -> bool:
+    """For users' code outside an agent, such as a validator. False if it had to be interrupted."""
+    WATCHDOG.start()
+    loop = AgentLoop(0.0, 0)  # type: ignore[abstract]
+    loop.enter(lambda _: work(), None)
+    return loop.blocked_at is None
 
 
 def _refusal(name: str) -> Callable[..., NoReturn]:

@@ -8,7 +8,7 @@ import msgspec
 
 from stoker.protocol.outcomes import Entry, Status
 from stoker.workflow.calls import Call, Kind
-from stoker.workflow.encoding.values import Codec, fill, refuse_rounding
+from stoker.workflow.encoding.values import Codec, fill
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 
 UNREAD = "$unread"
@@ -29,7 +29,7 @@ class Mailbox:
     @staticmethod
     def check(work: Work | None, value: bytes) -> None:
         if isinstance(work, Receive):
-            refuse_rounding(value, work.codec.decode(value, _WHAT), _WHAT)
+            work.codec.decode_message(value, _WHAT)
 
     def inherit(self, unread: msgspec.Raw) -> None:
         self.unread += map(bytes, msgspec.json.decode(unread, type=list[msgspec.Raw]))
@@ -72,11 +72,16 @@ class Receive(Work):
     def prepare(self, values: list[bytes]) -> tuple[Any, bytes] | None:
         if not self._unread:
             return None
-        message = self._unread.pop(0)
-        return self.codec.decode(message, _WHAT), message
+        return self._read(self._unread.pop(0))
 
     def accept(self, entry: Entry) -> tuple[Any, bytes]:
-        return self.codec.decode(entry.value, _WHAT), entry.value
+        return self._read(entry.value)
+
+    def _read(self, message: bytes) -> tuple[Any, bytes]:
+        """A message that was queued has had no check. Journals of rules 1 hold rounded ones."""
+        careful = self.future._run.origin.loop_rules >= 2
+        decode = self.codec.decode_message if careful else self.codec.decode
+        return decode(message, _WHAT), message
 
     def abandon(self, entry: Entry | None) -> None:
         if entry is not None and entry.status is Status.OK:

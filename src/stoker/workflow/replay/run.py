@@ -5,17 +5,28 @@ from __future__ import annotations
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextvars import Context
 from random import Random
-from typing import Any
+from typing import Any, NoReturn
 
 import msgspec
 from xxhash import xxh3_64_intdigest
 
 from stoker.errors import StokerError
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Status
-from stoker.workflow.calls import Blocking, Call, ChatState, Ended, Kind, ObjectState, Parked, Start
+from stoker.protocol.transcript import Transcript
+from stoker.workflow.calls import (
+    Blocking,
+    Call,
+    ChatState,
+    Ended,
+    Kind,
+    ObjectState,
+    Parked,
+    Start,
+    strayed,
+)
 from stoker.workflow.encoding.signatures import Signature, split_object
 from stoker.workflow.encoding.values import fill
 from stoker.workflow.failures import describe
@@ -23,12 +34,12 @@ from stoker.workflow.replay.book import Book
 from stoker.workflow.replay.futures import Future, Work, describe_call, fingerprint, guess_call
 from stoker.workflow.replay.loop import AgentLoop
 from stoker.workflow.replay.mailbox import UNREAD, Mailbox
-from stoker.workflow.replay.watchdog import BLOCKING_S_MAX, WATCHDOG
+from stoker.workflow.replay.watchdog import BLOCKING_S_MAX, WATCHDOG, Blocked
 
 _log = logging.getLogger("stoker.workflow")
 
 _UNWIND_ROUNDS_MAX = 200
-_DETERMINISM = "An agent must take time, chance and outside data from Stoker or from a tool"
+_NOTHING_INHERITED: tuple[Mapping[int, ChatState], Mapping[int, ObjectState]] = {}, {}
 
 
 def current(what: str) -> Run:
@@ -42,9 +53,9 @@ class Run(AgentLoop):
     """Implements `calls.AgentRun`. `names` are those that the app's calls can have."""
 
     __slots__ = (
-        "_alarms", "_alarms_from", "_asked_to_stop", "_callback_error", "_function", "_mailbox",
-        "_main", "_names", "_outcome", "_random", "_spared", "_stopping", "book", "calls",
-        "cancels", "chats", "ended", "objects", "origin", "signature",
+        "_abandoned", "_alarms", "_alarms_from", "_asked_to_stop", "_callback_error", "_function",
+        "_inherited", "_mailbox", "_main", "_names", "_outcome", "_random", "_spared", "_stopping",
+        "book", "calls", "cancels", "chats", "ended", "objects", "origin", "signature",
     )  # fmt: skip
 
     def __init__(
@@ -63,11 +74,13 @@ class Run(AgentLoop):
         self.ended: Ended | None = None
         self.chats: list[ChatState] = []
         self.objects: list[ObjectState] = []
+        self._inherited = _NOTHING_INHERITED
         self._function = function
         self._names = names
         self._main: asyncio.Task[None] | None = None
         self._outcome: tuple[Status, bytes, Sequence[Future[Any]]] | None = None
         self._asked_to_stop = False
+        self._abandoned: Parked | None = None
         self._stopping = 0
         """How far the end has come: 1 once tasks are cancelled, 2 once calls are."""
         self._spared: Collection[int] = ()
@@ -93,6 +106,23 @@ class Run(AgentLoop):
         self._mailbox = self._mailbox or Mailbox()
         return self._mailbox
 
+    def inherit(self, chats: Mapping[int, ChatState], objects: Mapping[int, ObjectState]) -> None:
+        self._inherited = chats, objects
+
+    def add_chat(self, transcript: Transcript) -> ChatState:
+        number = self.origin.first_index + len(self.chats)
+        chat = self._inherited[0].get(number) or ChatState(number, transcript)
+        chat.transcript = transcript
+        self.chats.append(chat)
+        return chat
+
+    def add_object(self, init_args: bytes) -> ObjectState:
+        number = self.origin.first_index + len(self.objects)
+        item = self._inherited[1].get(number) or ObjectState(number, init_args)
+        item.init_args = init_args
+        self.objects.append(item)
+        return item
+
     def check_message(self, index: int, value: bytes) -> None:
         Mailbox.check(self.book.open.get(index), value)
 
@@ -106,21 +136,23 @@ class Run(AgentLoop):
             work = self.book.open.get(entry.index)
             call = work.call if work and work.started >= 0 else self._alarms.get(entry.index)
             if call is None or call.fingerprint != entry.fingerprint:
-                raise Parked(self._mismatch(entry, call))
+                raise self._mismatch(entry, call)
         if self.ended is None:
             self._step(entry, replaying)
 
-    def _mismatch(self, entry: Entry, call: Call | None) -> str:
+    def _mismatch(self, entry: Entry, call: Call | None) -> Parked:
         before = guess_call(entry.fingerprint, self._names())
         now = "has made no such call"
         if call is not None:
             made = describe_call(call.kind, call.name)
             now = f"calls {made}" + (" with other arguments" if made == before else "")
-        return (
-            f"the agent {self.origin.name} strayed from its journal: call "
-            f"{self.origin.agent}.{entry.index} was {before}, but the code now {now}. "
-            f"{_DETERMINISM}, and changed code needs a new App version"
-        )
+        how = f"call {self.origin.agent}.{entry.index} was {before}, but the code now {now}"
+        return strayed(self.origin.name, how)
+
+    def abandon_step(self, reason: Parked) -> NoReturn:
+        """Nothing more of the step has any effect, even if the agent catches this."""
+        self._abandoned, self.blocked_at, self.replaying = reason, "", True
+        raise Blocked
 
     def _step(self, entry: Entry | None, replaying: bool) -> None:
         self.replaying = replaying
@@ -130,7 +162,7 @@ class Run(AgentLoop):
             # An agent can reach into its loop and break it. That must not take its host down.
             raise Parked(f"the loop of the agent {self.origin.name} broke: {error!r}") from error
         if self.blocked_at is not None:
-            raise Blocking(
+            raise self._abandoned or Blocking(
                 f"the agent {self.origin.name} blocked its host at {self.blocked_at}. An agent may "
                 f"run for {BLOCKING_S_MAX} s between awaits: move this work into an @app.tool"
             )

@@ -39,6 +39,7 @@ _LATE_S = 0.025
 _CHARGE_S_MAX = 1.0
 """For one tick, since a paused virtual machine can look like a long call."""
 _SLEEP_TICK_S = 0.025
+_RESTING_TICK_S = 0.1
 _SLEEP_SIGNAL = signal.SIGURG
 _NO_PLACE = "a loop that never waits for a call or a timer"
 
@@ -139,9 +140,10 @@ class Watchdog:
 
     def _look_for_sleep(self) -> None:
         process, main = psutil.Process(), threading.main_thread().ident or 0
+        step = -1
         while True:
-            step = self.steps
-            time.sleep(_SLEEP_TICK_S)
+            resting, step = self.watched is None and step == self.steps, self.steps
+            time.sleep(_RESTING_TICK_S if resting else _SLEEP_TICK_S)
             lasts = self.watched is not None and step == self.steps
             if lasts and process.status() == psutil.STATUS_SLEEPING:
                 self._asleep_step = step

@@ -1,0 +1,53 @@
+"""Runs every agent on the host's own loop, and reads no clock but the loop's. For simulations."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Mapping
+
+from stoker.host.execution.interface import AgentTask, FeedAgent, OnEvent, StartAgent, StopAgent
+from stoker.host.execution.playback import Playback
+from stoker.host.execution.slices import Slices
+from stoker.workflow.calls import Program
+
+
+class LocalExecutor(Slices):
+    """Implements `interface.Executor`."""
+
+    ready = True
+
+    def __init__(
+        self, programs: Mapping[str, Program], on_event: OnEvent, counters: Counter[str]
+    ) -> None:
+        super().__init__(asyncio.get_running_loop().time)
+        self._programs, self._on_event, self._counters = programs, on_event, counters
+        self._runs: dict[AgentTask, Playback] = {}
+
+    def start(self, order: StartAgent) -> None:
+        task, emit = order.task, self._on_event
+        queue = self._queue.hold(task.start.tenant, task.start.uid)
+        run = self._runs[task] = Playback(order, self._programs[task.version], queue, emit, emit)
+        if order.journal:
+            self._counters["entries_replayed"] += len(order.journal)
+        self._queue.add(queue, run.advance)
+
+    def feed(self, order: FeedAgent) -> None:
+        run = self._runs[order.task]
+        run.journal.append(order.entry)
+        self._queue.add(run.queue, run.advance)
+
+    def stop(self, order: StopAgent) -> None:
+        self._drop(self._runs.pop(order.task))
+
+    async def check_args(self, tenant: str, version: str, agent: str, args: bytes) -> None:
+        self._programs[version].check_args(agent, args)
+
+    async def check_message(self, task: AgentTask, index: int, value: bytes) -> None:
+        if (run := self._runs.get(task)) is not None and run.run is not None and not run.halted:
+            run.program.check_message(run.run, index, value)
+
+    async def run(self) -> None:
+        try:
+            await self._run_slices()
+        finally:
+            for run in self._runs.values():
+                run.close()

@@ -1,0 +1,195 @@
+"""The host's end of one worker process: it talks to it, and notices when it stalls or dies."""
+
+import asyncio
+import mmap
+import socket
+import tempfile
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from enum import Enum, auto
+from typing import NamedTuple, Protocol
+
+import psutil
+
+from stoker.host.execution import wire
+from stoker.host.execution.priority import give_way
+from stoker.net.pipe import Pipe
+from stoker.workflow.replay import watchdog
+
+LOOK_S = 0.01
+STALL_S = {wire.Place.ORDINARY: 0.03, wire.Place.DOUBTFUL: 0.25, wire.Place.HEAVY: 1.0}
+"""Once a step has taken this long, the runs that wait behind it go elsewhere if they can."""
+START_S_MAX = 120.0
+_CHARGE_S_MAX = 0.25
+"""For one look, since a paused virtual machine can look like a long step."""
+
+
+class Loss(Enum):
+    """What a job was doing when its worker was lost."""
+
+    BYSTANDER = auto()
+    NEVER_STARTED = auto()
+    RUNNING = auto()
+    STUCK = auto()
+    """It would not be interrupted, so the worker was killed."""
+
+
+class _Slot(NamedTuple):
+    """See `wire.SLOT`."""
+
+    pulses: int = 0
+    orders_done: int = 0
+    job: int = 0
+    fed: int = 0
+    pid: int = 0
+
+
+class Job(Protocol):
+    tenant: str
+    agent: str
+
+    def on_report(self, report: wire.Report) -> None: ...
+
+    def on_stall(self) -> None:
+        """Another job holds up its worker. This is repeated for as long as it does."""
+
+    def on_lost(self, loss: Loss, fed: int) -> None:
+        """`fed` is how far the job had come, if it was running."""
+
+
+class _Pipe(Pipe[wire.Report]):
+    weighers = wire.WEIGHERS
+    after_reading: Callable[[], None]
+
+    def data_received(self, data: bytes) -> None:
+        super().data_received(data)
+        self.after_reading()
+
+
+class WorkerProcess:
+    """Orders can be sent at once. They wait until the process is up."""
+
+    def __init__(
+        self,
+        tenant: str | None,
+        place: wire.Place,
+        numbers: Iterator[int],
+        on_order: Callable[[], None],
+        on_reports: Callable[[], None],
+    ) -> None:
+        self.tenant = tenant
+        """None if all tenants share it."""
+        self.place = place
+        self.jobs: dict[int, Job] = {}
+        self.held_s = 0.0
+        """How long it has shown no progress. Waiting for a core does not count."""
+        self.used_s = asyncio.get_running_loop().time()
+        """When it was last seen with a job."""
+        self._numbers, self._number = numbers, next(numbers)
+        ours, self._theirs = socket.socketpair()
+        self._over = asyncio.Event()
+        self.pipe = _Pipe(ours, wire.Report, self._receive, self._over.set)
+        self.pipe.after_reading = on_reports
+        self._on_order, self._orders = on_order, 0
+        self._slot: mmap.mmap | None = None
+        self._seen = _Slot()
+        self._cpu_s: float | None = None
+        self._stuck = False
+        self.retired = False
+        """It has been left to one long step, and takes no more jobs."""
+
+    def send(self, order: wire.Order) -> None:
+        self._orders += 1
+        self.pipe.send(order)
+        self._on_order()
+
+    def add(self, job: Job) -> int:
+        self.jobs[number := next(self._numbers)] = job
+        return number
+
+    def remove(self, number: int) -> None:
+        del self.jobs[number]
+        self.send(wire.Stop(number))
+
+    def _receive(self, report: wire.Report) -> None:
+        if (job := self.jobs.get(report.job)) is not None:
+            job.on_report(report)
+
+    def _read_slot(self) -> _Slot:
+        return _Slot() if self._slot is None else _Slot(*wire.SLOT.unpack_from(self._slot))
+
+    @property
+    def pid(self) -> int:
+        """0 until it is up."""
+        return self._read_slot().pid
+
+    @property
+    def busy(self) -> bool:
+        return self._read_slot().orders_done != self._orders
+
+    @property
+    def stalled(self) -> bool:
+        return self.held_s >= STALL_S[self.place] and self._seen.job > 0
+
+    @property
+    def culprit(self) -> Job | None:
+        return self.jobs.get(self._seen.job)
+
+    async def run(self, forker: Callable[[], socket.socket]) -> None:
+        """Until the process has died, or has been ended."""
+        try:
+            with self._theirs as theirs, tempfile.TemporaryFile() as shared:
+                shared.truncate(wire.SLOT.size)
+                self._slot = mmap.mmap(shared.fileno(), wire.SLOT.size)
+                control, request = forker(), wire.TO_FORKER.pack(self._number, self.place)
+                socket.send_fds(control, [request], [theirs.fileno(), shared.fileno()])
+            try:
+                await self.pipe.open()
+                await self._over.wait()
+            finally:
+                with suppress(OSError):  # The forker has died, and its workers with it.
+                    control.send(wire.TO_FORKER.pack(self._number, 0))
+        finally:
+            self.pipe.close()
+
+    def retire(self) -> None:
+        self.retired = True
+        with suppress(OSError):
+            give_way(self.pid, wire.Place.HEAVY)
+
+    def end(self) -> None:
+        self._over.set()
+
+    def look(self) -> None:
+        """Time counts in looks, and a worker that waits for a core is charged only what it gets."""
+        before, slot = self._seen, self._read_slot()
+        self._seen = slot
+        if slot.pulses != before.pulses or slot.orders_done == self._orders:
+            self.held_s, self._cpu_s = 0.0, None
+        elif not slot.pid:
+            self.held_s += LOOK_S
+            if self.held_s >= START_S_MAX:
+                self.end()
+        else:
+            with suppress(psutil.NoSuchProcess):
+                self._charge(psutil.Process(slot.pid))
+
+    def _charge(self, process: psutil.Process) -> None:
+        with process.oneshot():
+            status, cpu_s = process.status(), sum(process.cpu_times()[:2])
+        if status != psutil.STATUS_RUNNING:
+            self.held_s += LOOK_S
+        elif self._cpu_s is not None:
+            self.held_s += min(cpu_s - self._cpu_s, _CHARGE_S_MAX)
+        self._cpu_s = cpu_s
+        if self.held_s >= 2 * watchdog.BLOCKING_S_MAX:
+            self._stuck = status != psutil.STATUS_STOPPED
+            self.end()
+
+    def losses(self) -> list[tuple[Job, Loss, int]]:
+        slot = self._read_slot()
+        others = Loss.BYSTANDER if slot.pid else Loss.NEVER_STARTED
+        culprit = Loss.STUCK if self._stuck else Loss.RUNNING
+        return [
+            (job, culprit if n == slot.job else others, slot.fed) for n, job in self.jobs.items()
+        ]
