@@ -113,6 +113,15 @@ async def test_a_run_that_replays_differently_on_the_loop_stays_in_its_worker(wa
     assert wary.of[task][-1].ended and not wary.counters["agents_trusted"]
 
 
+async def test_runs_leave_a_worker_that_is_frozen_between_steps(wary):
+    await wary.settled(task := wary.start("gated"))
+    frozen = worker_of(wary, task)
+    await eventually(lambda: not frozen.busy)
+    psutil.Process(frozen.pid).suspend()
+    await wary.play(task)
+    assert wary.result(task) != frozen.pid and not wary.executor.trust.suspects
+
+
 async def answer_once(core, name, **args):
     task = core.start(name, **args)
     core.answer(task, (await core.settled(task)).calls[0], {"content": "third"})

@@ -35,10 +35,10 @@ class Limits(NamedTuple):
         if not isinstance(retries, int) or not 0 <= retries < 1 << 31:
             raise ConfigError(f"retries must be a whole number, 0 or more, not {retries!r}")
         if timeout is None:
-            return cls(retries)
+            return cls(int(retries))
         if not isinstance(timeout, int | float) or not 0 < timeout < math.inf:
             raise ConfigError(f"timeout must be seconds above 0, or None, not {timeout!r}")
-        return cls(retries, float(min(timeout, _TIMEOUT_MAX_S)))
+        return cls(int(retries), float(min(timeout, _TIMEOUT_MAX_S)))
 
     def changed(self, retries: int, timeout: float | None) -> Limits:
         if retries is KEEP and timeout is KEEP:

@@ -10,6 +10,7 @@ import signal
 import socket
 import sys
 import traceback
+from contextlib import suppress
 from io import TextIOWrapper
 from typing import NoReturn, cast
 
@@ -71,10 +72,11 @@ def main(control_fd: int, node: str, specs: list[str], import_path: list[str]) -
     while (request := socket.recv_fds(control, wire.TO_FORKER.size, 2))[0]:
         (number, place), fds = wire.TO_FORKER.unpack(request[0]), request[1]
         if place:
-            pids[number] = os.fork()
-            if not pids[number]:
-                control.close()
-                _work(forker, fds, Place(place), apps)
+            with suppress(OSError):  # The host sees the connection close.
+                pids[number] = os.fork()
+                if not pids[number]:
+                    control.close()
+                    _work(forker, fds, Place(place), apps)
             for fd in fds:
                 os.close(fd)
         elif pid := pids.pop(number, 0):

@@ -2,12 +2,13 @@
 
 import asyncio
 import mmap
+import os
 import socket
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from enum import Enum, auto
-from typing import NamedTuple, Protocol
+from typing import IO, NamedTuple, Protocol, cast
 
 import psutil
 
@@ -19,6 +20,8 @@ from stoker.workflow.replay import watchdog
 LOOK_S = 0.01
 STALL_S = {wire.Place.ORDINARY: 0.03, wire.Place.DOUBTFUL: 0.25, wire.Place.HEAVY: 1.0}
 """Once a step has taken this long, the runs that wait behind it go elsewhere if they can."""
+FROZEN_S = 1.0
+"""The same, for a worker that is in no step and takes no orders."""
 START_S_MAX = 120.0
 _CHARGE_S_MAX = 0.25
 """For one look, since a paused virtual machine can look like a long step."""
@@ -28,7 +31,8 @@ class Loss(Enum):
     """What a job was doing when its worker was lost."""
 
     BYSTANDER = auto()
-    NEVER_STARTED = auto()
+    UNEXPLAINED = auto()
+    """The worker did not start, or died while no job was running."""
     RUNNING = auto()
     STUCK = auto()
     """It would not be interrupted, so the worker was killed."""
@@ -58,12 +62,25 @@ class Job(Protocol):
 
 
 class _Pipe(Pipe[wire.Report]):
+    """It is given its socket later, by code that can fail."""
+
     weighers = wire.WEIGHERS
     after_reading: Callable[[], None]
+
+    async def open_on(self, connection: socket.socket) -> None:
+        self._socket = connection
+        await self.open()
 
     def data_received(self, data: bytes) -> None:
         super().data_received(data)
         self.after_reading()
+
+
+def _memory_file() -> IO[bytes]:
+    """A full or slow disk must not stop a worker."""
+    if hasattr(os, "memfd_create"):
+        return open(os.memfd_create("slot"), "r+b")
+    return tempfile.TemporaryFile()
 
 
 class WorkerProcess:
@@ -86,9 +103,8 @@ class WorkerProcess:
         self.used_s = asyncio.get_running_loop().time()
         """When it was last seen with a job."""
         self._numbers, self._number = numbers, next(numbers)
-        ours, self._theirs = socket.socketpair()
         self._over = asyncio.Event()
-        self.pipe = _Pipe(ours, wire.Report, self._receive, self._over.set)
+        self.pipe = _Pipe(cast(socket.socket, None), wire.Report, self._receive, self._over.set)
         self.pipe.after_reading = on_reports
         self._on_order, self._orders = on_order, 0
         self._slot: mmap.mmap | None = None
@@ -129,7 +145,8 @@ class WorkerProcess:
 
     @property
     def stalled(self) -> bool:
-        return self.held_s >= STALL_S[self.place] and self._seen.job > 0
+        limit_s = STALL_S[self.place] if self._seen.job else FROZEN_S
+        return self.held_s >= limit_s and self._seen.pid > 0
 
     @property
     def culprit(self) -> Job | None:
@@ -137,20 +154,20 @@ class WorkerProcess:
 
     async def run(self, forker: Callable[[], socket.socket]) -> None:
         """Until the process has died, or has been ended."""
-        try:
-            with self._theirs as theirs, tempfile.TemporaryFile() as shared:
+        ours, theirs = socket.socketpair()
+        with ours:
+            with theirs, _memory_file() as shared:
                 shared.truncate(wire.SLOT.size)
                 self._slot = mmap.mmap(shared.fileno(), wire.SLOT.size)
                 control, request = forker(), wire.TO_FORKER.pack(self._number, self.place)
                 socket.send_fds(control, [request], [theirs.fileno(), shared.fileno()])
             try:
-                await self.pipe.open()
+                await self.pipe.open_on(ours)
                 await self._over.wait()
             finally:
+                self.pipe.close()
                 with suppress(OSError):  # The forker has died, and its workers with it.
                     control.send(wire.TO_FORKER.pack(self._number, 0))
-        finally:
-            self.pipe.close()
 
     def retire(self) -> None:
         self.retired = True
@@ -188,7 +205,7 @@ class WorkerProcess:
 
     def losses(self) -> list[tuple[Job, Loss, int]]:
         slot = self._read_slot()
-        others = Loss.BYSTANDER if slot.pid else Loss.NEVER_STARTED
+        others = Loss.BYSTANDER if slot.job else Loss.UNEXPLAINED
         culprit = Loss.STUCK if self._stuck else Loss.RUNNING
         return [
             (job, culprit if n == slot.job else others, slot.fed) for n, job in self.jobs.items()

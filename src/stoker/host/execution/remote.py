@@ -73,7 +73,7 @@ class RemoteRun:
         self.calls_made, self._sent = playback.calls_made, 0
         self._calls: list[Call] = []
         self._waiters: list[asyncio.Event] = []
-        self._lost_at, self._losses = -1, 0
+        self._lost_at, self._losses = (Loss.BYSTANDER, 0), 0
         self._begin()
 
     @property
@@ -171,11 +171,11 @@ class RemoteRun:
 
     def on_lost(self, loss: Loss, fed: int) -> None:
         self._leave()
-        if loss is Loss.BYSTANDER:
+        if loss is Loss.BYSTANDER or (loss is Loss.UNEXPLAINED and not self._owed):
             if self._owed:
                 self._begin()
             return
-        at = -1 if loss is Loss.NEVER_STARTED else fed
+        at = loss, self._events if loss is Loss.UNEXPLAINED else fed
         self._lost_at, self._losses = at, self._losses + 1 if at == self._lost_at else 1
         if loss is Loss.STUCK:
             self._give_up(
@@ -185,10 +185,12 @@ class RemoteRun:
                     "move this work into an @app.tool"
                 )
             )
-        elif self._losses < LOSSES_MAX:
-            self._move(self._place if loss is Loss.NEVER_STARTED else Place.HEAVY)
-        elif loss is Loss.NEVER_STARTED:
-            why = f"no worker process would start for {self.agent}: see the host's log"
+        elif self._losses < LOSSES_MAX and loss is Loss.RUNNING:
+            self._move(Place.HEAVY)
+        elif self._losses < LOSSES_MAX:  # The last try is among its own tenant's runs.
+            self._move(Place.ORDINARY if self._losses == 1 else Place.DOUBTFUL)
+        elif loss is Loss.UNEXPLAINED:
+            why = f"no worker process would start and last for {self.agent}: see the host's log"
             self._give_up(Parked(why))
         else:
             self._give_up(
