@@ -16,7 +16,7 @@ BUSY_STEPS_A_S = 100
 BUSY_S = 60.0
 """A host counts as busy for this long after a second with that many steps."""
 AGENT_STEPS_MIN = 1000
-TENANT_STEPS_MIN = 200
+TENANT_STEPS_MIN = 20
 """The steps that a version of an agent, and a tenant, must have taken in workers."""
 STEPS_A_RUN_MAX = 50
 """No more of one run's steps count, so that the record covers many inputs."""
