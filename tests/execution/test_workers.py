@@ -14,7 +14,7 @@ import msgspec
 import psutil
 import pytest
 
-from stoker.errors import BadRequest
+from stoker.errors import BadRequest, StokerError
 from stoker.host.execution import budget, executor, pool, trust
 from stoker.host.execution.executor import WorkerSpec
 from stoker.host.execution.interface import AgentParked
@@ -324,6 +324,18 @@ async def test_workers_run_the_hosts_code_after_its_files_are_replaced(tmp_path,
         await eventually(lambda: core.executor.ready)
         path.write_text("half a file (")
         assert await result_of(core, "fan", count=3) == 3
+
+
+@pytest.mark.parametrize("edit", ["EDITION = 2", "half a file ("])
+async def test_a_host_ends_if_it_would_have_to_load_other_code_for_its_workers(tmp_path, edit):
+    (path := tmp_path / "deployed.py").write_text(source := f"from {agents.__name__} import app")
+    with pytest.raises(ExceptionGroup) as caught:
+        async with running(agents.app, WorkerSpec((str(path),))) as core:
+            await core.settled(task := core.start("gated"))
+            path.write_text(f"{source}\n{edit}")
+            psutil.Process(worker_of(core, task).pid).parent().kill()
+            await core.play(task)
+    assert caught.group_contains(StokerError, match="files have changed")
 
 
 async def test_losing_the_process_that_forks_workers_costs_only_a_replay(core):

@@ -69,7 +69,7 @@ class AgentExecutor(Slices):
     ) -> None:
         super().__init__(time.perf_counter)  # uvloop's clock is too coarse for a slice.
         self._programs, self._on_event, self._counters = programs, on_event, counters
-        self.trust = Trust(self._loop.time)
+        self.trust = Trust(self._loop.time, workers.always)
         self.pool = WorkerPool(workers, self.trust, counters, self.run_slice)
         self._runs: dict[AgentTask, Playback | RemoteRun] = {}
         self._next_return_s = 0.0

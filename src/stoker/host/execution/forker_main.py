@@ -15,6 +15,7 @@ from io import TextIOWrapper
 from typing import NoReturn, cast
 
 import uvloop
+from xxhash import xxh3_64_hexdigest
 
 from stoker.errors import StokerError
 from stoker.host.execution import wire
@@ -38,6 +39,16 @@ def _load(specs: list[str]) -> Apps:
     return Apps(programs, problem)
 
 
+def _digest_of_code() -> str:
+    """Of the names, sizes and times of the files that have been imported."""
+    files = []
+    for module in list(sys.modules.values()):
+        with suppress(AttributeError, OSError, TypeError):
+            status = os.stat(path := vars(module).get("__file__", ""))
+            files.append((path, status.st_size, status.st_mtime_ns))
+    return xxh3_64_hexdigest(repr(sorted(files)).encode())
+
+
 async def _serve(connection: socket.socket, slot: mmap.mmap, place: Place, apps: Apps) -> None:
     await Worker(connection, slot, place, apps).serve()
 
@@ -56,7 +67,8 @@ def _work(forker: int, fds: list[int], place: Place, apps: Apps) -> NoReturn:
         os._exit(1)
 
 
-def main(control_fd: int, node: str, specs: list[str], import_path: list[str]) -> None:
+def main(control_fd: int, node: str, specs: list[str], import_path: list[str], code: str) -> None:
+    """`code` is the `_digest_of_code` that it must find, or empty for a host's first forker."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # A terminal sends it to the host too.
     cast(TextIOWrapper, sys.stdout).reconfigure(line_buffering=True)  # Workers never flush.
     sys.path[:] = import_path
@@ -65,7 +77,9 @@ def main(control_fd: int, node: str, specs: list[str], import_path: list[str]) -
     control, forker = socket.socket(fileno=control_fd), os.getpid()
     control.set_inheritable(False)
     apps = _load(specs)
-    control.sendall(b"!")
+    control.sendall((digest := _digest_of_code()).encode())
+    if code not in ("", digest):
+        signal.pause()  # Until its host has read that, and ends.
     gc.freeze()
     # A worker is not reaped until the host is done with it, so its id is never another's.
     pids: dict[int, int] = {}

@@ -19,6 +19,7 @@ from dataclasses import dataclass
 from itertools import count
 from math import inf
 
+from stoker.errors import StokerError
 from stoker.host.execution.process import LOOK_S, Loss, WorkerProcess
 from stoker.host.execution.trust import SEVERE_S, Trust
 from stoker.host.execution.wire import Place
@@ -43,6 +44,10 @@ class WorkerSpec:
     """As `load_app` takes them: the user's app, and Stoker's own."""
     node: str = "host"
     """The name in their logs."""
+    always: bool = False
+    """No agent ever runs on the host's loop, so none can stall or end a host. It is off because a
+    busy host then takes about 40% more CPU. Turn it on if agents give users' input to native code.
+    See journal/agents-in-workers.md."""
 
 
 class _Forker:
@@ -50,6 +55,10 @@ class _Forker:
 
     def __init__(self, spec: WorkerSpec) -> None:
         self._spec = spec
+        self.code = ""
+        """The digest of the code that the first one loaded."""
+        self.started: asyncio.Queue[socket.socket] = asyncio.Queue()
+        """A copy of the connection to each new one, from which to read its digest."""
         self._running: tuple[subprocess.Popen[bytes], socket.socket] | None = None
 
     def connect(self) -> socket.socket:
@@ -59,12 +68,14 @@ class _Forker:
             ours, theirs = socket.socketpair()
             ours.setblocking(False)
             with theirs:
-                settings = json.dumps([theirs.fileno(), self._spec.node, self._spec.apps, sys.path])
+                spec = self._spec
+                settings = json.dumps([theirs.fileno(), spec.node, spec.apps, sys.path, self.code])
                 command = [sys.executable, "-P", "-m", f"{__package__}.forker_main", settings]
                 process = subprocess.Popen(
                     leashed(command), stdin=subprocess.DEVNULL, pass_fds=[theirs.fileno()]
                 )
             self._running = process, ours
+            self.started.put_nowait(ours.dup())
         return self._running[1]
 
     def stop(self) -> None:
@@ -73,6 +84,8 @@ class _Forker:
             control.close()
             process.kill()
             process.wait()
+        while not self.started.empty():
+            self.started.get_nowait().close()
 
 
 class WorkerPool:
@@ -139,7 +152,7 @@ class WorkerPool:
     async def run(self) -> None:
         try:
             async with asyncio.TaskGroup() as group:
-                group.create_task(self._load_app())
+                group.create_task(self._check_forkers())
                 group.create_task(self._watch())
                 group.create_task(self._end_idle())
                 while True:
@@ -147,12 +160,25 @@ class WorkerPool:
         finally:
             self._forker.stop()
 
-    async def _load_app(self) -> None:
-        """A failure is tried again, and reported, when a worker is needed."""
-        with suppress(OSError), self._forker.connect().dup() as control:
-            if await asyncio.get_running_loop().sock_recv(control, 1) and not self.workers:
+    async def _check_forkers(self) -> None:
+        """One that fails to start is tried again, and reported, when a worker is needed."""
+        forker = self._forker
+        try:
+            forker.connect()
+        except OSError:
+            self.ready = True
+        while True:
+            code = ""
+            with await forker.started.get() as control, suppress(OSError):
+                code = (await asyncio.get_running_loop().sock_recv(control, 64)).decode()
+            if code and forker.code not in ("", code):
+                raise StokerError(
+                    "the process that starts this host's agent workers was lost, and the app's "
+                    "files have changed since the host loaded them. Start the host again"
+                )
+            forker.code, self.ready = forker.code or code, True
+            if code and not self.workers:
                 self._add(None, Place.ORDINARY)
-        self.ready = True
 
     async def _watch(self) -> None:
         while await self._ordered.wait():

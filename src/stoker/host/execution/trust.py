@@ -32,7 +32,8 @@ _HEAVY_RUNS_MAX = 10_000
 
 
 class Trust:
-    def __init__(self, clock: Callable[[], float]) -> None:
+    def __init__(self, clock: Callable[[], float], never: bool = False) -> None:
+        self._never = never
         self.steps = 0
         """The host's, since the last `tick`."""
         self.suspects: dict[str, float] = {}
@@ -47,7 +48,7 @@ class Trust:
     def tick(self) -> None:
         """Call this once a second."""
         now = self._clock()
-        if self.steps >= BUSY_STEPS_A_S:
+        if self.steps >= BUSY_STEPS_A_S and not self._never:
             self._busy_until_s = now + BUSY_S
         self.steps = 0
         self.suspects = {name: at_s for name, at_s in self.suspects.items() if at_s > now}
