@@ -326,7 +326,7 @@ async def test_workers_run_the_hosts_code_after_its_files_are_replaced(tmp_path,
         assert await result_of(core, "fan", count=3) == 3
 
 
-@pytest.mark.parametrize("edit", ["EDITION = 2", "half a file ("])
+@pytest.mark.parametrize("edit", ["EDITION = 2", "half a file (", "raise SystemExit"])
 async def test_a_host_ends_if_it_would_have_to_load_other_code_for_its_workers(tmp_path, edit):
     (path := tmp_path / "deployed.py").write_text(source := f"from {agents.__name__} import app")
     with pytest.raises(ExceptionGroup) as caught:
@@ -334,6 +334,7 @@ async def test_a_host_ends_if_it_would_have_to_load_other_code_for_its_workers(t
             await core.settled(task := core.start("gated"))
             path.write_text(f"{source}\n{edit}")
             psutil.Process(worker_of(core, task).pid).parent().kill()
+            await eventually(lambda: core.counters["agent_workers_lost"])
             await core.play(task)
     assert caught.group_contains(StokerError, match="files have changed")
 

@@ -45,9 +45,7 @@ class WorkerSpec:
     node: str = "host"
     """The name in their logs."""
     always: bool = False
-    """No agent ever runs on the host's loop, so none can stall or end a host. It is off because a
-    busy host then takes about 40% more CPU. Turn it on if agents give users' input to native code.
-    See journal/agents-in-workers.md."""
+    """No agent ever runs on the host's loop, as with `ClusterConfig.always_isolate_agents`."""
 
 
 class _Forker:
@@ -171,10 +169,11 @@ class WorkerPool:
             code = ""
             with await forker.started.get() as control, suppress(OSError):
                 code = (await asyncio.get_running_loop().sock_recv(control, 64)).decode()
-            if code and forker.code not in ("", code):
+            if forker.code not in ("", code):
                 raise StokerError(
-                    "the process that starts this host's agent workers was lost, and the app's "
-                    "files have changed since the host loaded them. Start the host again"
+                    "the process that starts this host's agent workers was lost, and another "
+                    "could not load the same code: the app's files have changed. Start the "
+                    "host again"
                 )
             forker.code, self.ready = forker.code or code, True
             if code and not self.workers:
