@@ -48,7 +48,9 @@ Only a comparison of the whole can see that one item changed. `python experiment
 | hash its MessagePack | 3 ms, 2 MB | 7 ms, 2 MB | a list that became a tuple |
 | hash what `marshal` writes (chosen) | 15 ms, 2 MB | 24 ms, 2 MB | a part replaced by another name for an equal part |
 
-MessagePack runs first all the same, because `marshal` goes on after it meets a cycle and might never return. A table of records is walked in Python, and an array is hashed where it lies.
+MessagePack runs first all the same, because `marshal` goes on after it meets a cycle and might never return. An array is hashed where it lies.
+A table of records was first walked in Python, which took 4.0 s a call for 100,000 dataclasses on a busy machine. Hashing all the parts of one depth and type at once takes 0.4 to 0.5 s. Hashing what `pickle` writes took 0.25 s, but Stoker imports `pickle` nowhere. Records skip MessagePack, which writes a shared one once for each path to it,
+and so never finished with a graph of dependencies. A table that holds a library's objects is still walked.
 So a method that reads a large global is now slower by these amounts, and the manual says how to avoid that.
 
 ## A table in the call that loads it
@@ -69,6 +71,7 @@ which would break `load_dotenv()` behind `functools.cache`.
 ## Wrong guesses
 
 - **That a library's variable is the app's doing if the app stores that name anywhere.** `self.inited = ...` or `vars(self)` beside `mimetypes.inited` saved the library's flag. Stores on `self` no longer count, and `setattr` counts only for the module that it is given.
+- **That a library's object changes only if the app changes it.** SQLAlchemy fills in its tables and mapped classes at the first query, so any method that named a mapped class was refused. What a library's metaclass keeps in a class is now the library's own, as is an entry that hides a descriptor.
 - **That a restored variable of the environment stays saved.** Stoker set it, Stoker is a library, and so the second restore lost it. Tests now restore twice.
 
 ## Left

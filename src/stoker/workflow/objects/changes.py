@@ -5,20 +5,23 @@ from __future__ import annotations
 import gc
 import marshal
 import sys
+from array import array
 from collections import deque
 from collections.abc import Mapping
 from contextlib import suppress
+from datetime import date, datetime
+from decimal import Decimal
 from enum import Enum
-from functools import cached_property
-from inspect import isroutine
-from itertools import chain
+from inspect import getattr_static, isroutine
+from itertools import chain, compress, repeat
 from math import inf
 from operator import is_
 from types import GeneratorType
 from typing import Any
+from uuid import UUID
 
 import msgspec
-from xxhash import xxh3_128_digest
+from xxhash import xxh3_128, xxh3_128_digest
 
 from stoker.workflow.encoding.mends import is_a_record
 from stoker.workflow.encoding.plain import attributes
@@ -34,6 +37,7 @@ from stoker.workflow.objects.kinds import (
 
 _IMMUTABLE = frozenset({str, bytes, int, float, bool, complex, type(None)})
 _CONTAINERS = frozenset({dict, list, tuple, set, frozenset})
+_PRINTABLE = frozenset({date, datetime, Decimal, UUID})
 
 Kinds = dict[int, tuple[Any, Kind]]
 """By id, with the object so that the id stays its own."""
@@ -83,32 +87,72 @@ def _buffer(value: Any) -> memoryview | None:
     return None
 
 
-def _digest(value: Any) -> bytes | None:
-    """Of built-in data. Unlike a walk, it writes no reference counts, so a forked worker goes on
-    sharing the data's memory. See journal/state-outside-objects.md."""
-    if type(value) not in _CONTAINERS:
-        return None
+def _is_built_in(value: Any) -> bool:
+    """MessagePack would write a record once for each path that leads to it."""
     try:
-        msgspec.msgpack.encode(value)  # It stops at a cycle, where `marshal` might never return.
-        return xxh3_128_digest(marshal.dumps(value, 2))
-    except (TypeError, ValueError, OverflowError, RecursionError, msgspec.EncodeError):
-        return None
+        return type(value) in _CONTAINERS and bool(marshal.dumps(value))
+    except ValueError:
+        return False
+
+
+def _digest(value: Any, built_in: bool, package: str) -> bytes | None:
+    """Many times quicker than a walk. `marshal` also writes no reference counts, so a forked worker
+    goes on sharing the data's memory. See journal/state-outside-objects.md."""
+    if built_in:
+        with suppress(TypeError, ValueError, OverflowError, RecursionError, msgspec.EncodeError):
+            msgspec.msgpack.encode(value)  # It stops at a cycle, where `marshal` might not return.
+            return xxh3_128_digest(marshal.dumps(value, 2))
+    return _digest_records(value, package)
+
+
+def _digest_records(value: Any, package: str) -> bytes | None:
+    """Takes all the parts of one depth and type at once. None if any is a library's object."""
+    digest, level = xxh3_128(), [value]
+    met: dict[int, Any] = {}
+    while level:
+        kinds, items, level = list(map(type, level)), level, []
+        digest.update(array("Q", map(id, kinds)))
+        for kind in dict.fromkeys(kinds):
+            group = list(compress(items, map(is_, kinds, repeat(kind))))
+            if kind in _IMMUTABLE or kind in _PRINTABLE:
+                digest.update(marshal.dumps(group if kind in _IMMUTABLE else repr(group), 2))
+                continue
+            is_record = is_a_record(kind) and is_the_apps(kind.__module__, package)
+            if is_record or issubclass(kind, Enum):
+                digest.update(array("Q", map(id, group)))
+            elif kind in _CONTAINERS:
+                digest.update(array("Q", map(len, group)))
+            else:
+                return None
+            fresh = {id(each): each for each in group if id(each) not in met}
+            met |= fresh
+            if is_record:
+                level += map(attributes, fresh.values())
+            elif kind in _CONTAINERS:
+                level += chain.from_iterable(fresh.values())
+                level += chain.from_iterable(
+                    map(dict.values, fresh.values() if kind is dict else ())
+                )
+    return digest.digest()
 
 
 def _is_derived(cls: type, name: Any, package: str) -> bool:
     """A library's object may fill a cache of its own on first use, as a parser does."""
     if is_the_apps(cls.__module__, package) or not isinstance(name, str):
         return False
-    is_private = name.startswith("_") and "cache" in name
-    return is_private or isinstance(getattr(cls, name, None), cached_property)
+    if name.startswith("_") and ("cache" in name or "memo" in name):
+        return True
+    # As with `cached_property`, the entry hides the code that made it.
+    maker = type(getattr_static(cls, name, None))
+    return hasattr(maker, "__get__") and not hasattr(maker, "__set__")
 
 
 class Fingerprint:
     """Stands for a value's contents at one moment. It is `large` above `bytes_max`."""
 
     __slots__ = (
-        "_bytes_max", "_contents", "_dicts", "_digest", "_kinds", "_leaves", "_package",
-        "_plain", "empty", "entries", "foreign", "large", "things",
+        "_built_in", "_bytes_max", "_contents", "_dicts", "_digest", "_kinds", "_leaves",
+        "_package", "_plain", "empty", "entries", "foreign", "large", "things",
     )  # fmt: skip
 
     def __init__(self, value: Any, package: str, bytes_max: int, kinds: Kinds | None = None):
@@ -122,7 +166,8 @@ class Fingerprint:
         self._plain: list[Any] = []
         """All its containers, itself first, if they are all built-in ones."""
         self.large = not self._walk(value, bytes_max)
-        self._digest = _digest(value) if self.large else None
+        self._built_in = self.large and _is_built_in(value)
+        self._digest = _digest(value, self._built_in, package) if self.large else None
         if self.large:
             self._leaves, self.things = [], []
             if self._digest is None:
@@ -182,7 +227,7 @@ class Fingerprint:
 
     def differs(self, value: Any) -> bool:
         if self._digest is not None:
-            return _digest(value) != self._digest
+            return _digest(value, self._built_in, self._package) != self._digest
         if self._plain and value is self._plain[0]:
             lengths, items = self._list_contents()
             if lengths == self._contents[0] and all(map(is_, items, self._contents[1])):

@@ -75,6 +75,15 @@ def is_standard(cls: type) -> bool:
     return _library(cls) in sys.stdlib_module_names
 
 
+def is_bookkeeping(value: Any, owner: Any, package: str) -> bool:
+    """Whether it is what a library's metaclass, such as an ORM's, keeps in a class of the app."""
+    cls = type(value)
+    makers = map(_library, type(owner).__mro__)
+    return _library(cls) in makers and not (
+        is_standard(cls) or is_the_apps(cls.__module__, package)
+    )
+
+
 def is_a_value(cls: Any) -> bool:
     """Two of them are equal if their contents are."""
     return cls.__eq__ is not object.__eq__ or is_a_record(cls)

@@ -18,7 +18,7 @@ from types import FunctionType, GetSetDescriptorType, MethodType, ModuleType
 from typing import Any
 
 from stoker.workflow.objects.changes import can_change, members
-from stoker.workflow.objects.kinds import NAMESPACES, Kind, is_the_apps, kind_of
+from stoker.workflow.objects.kinds import NAMESPACES, Kind, is_bookkeeping, is_the_apps, kind_of
 from stoker.workflow.objects.setups import set_by_any_name
 from stoker.workflow.objects.variables import (
     ABSENT,
@@ -159,6 +159,8 @@ class Search:
     def _is_watched_whole(self, value: Any, scope: Scope) -> bool:
         """The attributes of one of the app's objects in a global are watched one by one."""
         if isinstance(value, type | ModuleType | Enum):
+            return False
+        if isinstance(scope.owner, type) and is_bookkeeping(value, scope.owner, self.package):
             return False
         if not self._is_holder(value):
             return kind_of(value, self.package) is Kind.DATA
