@@ -15,6 +15,7 @@ import gzip
 import json
 import multiprocessing
 import os
+import signal
 import socket
 import sys
 import tempfile
@@ -122,6 +123,14 @@ async def compute(step_s: float, steps: int) -> None:
     stoker.emit("computed")
     while True:
         await nap(1)
+
+
+@app.agent
+async def wreck(by_crashing: bool) -> None:
+    await nap(0.5)
+    if by_crashing:
+        os.kill(os.getpid(), signal.SIGSEGV)
+    sum(range(1 << 60))
 
 
 @app.agent
@@ -306,6 +315,8 @@ CASES |= {
     "replay": replay,
     "heavy-sessions": sessions(200, "compute", step_s=0.01, steps=10_000),
     "slow-sessions": sessions(50, "compute", step_s=0.2, steps=10_000),
+    "long-c-calls": sessions(20, "wreck", by_crashing=False),
+    "segfaults": sessions(20, "wreck", by_crashing=True),
     "tiny-events": sessions(4, "chatter"),
     "ledger-full": sessions(2, "hoard", size=500_000),
     "middling-results": sessions(8, "hoard", size=100_000),
