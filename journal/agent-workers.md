@@ -1,5 +1,7 @@
 # Agents: fair slices of the loop, and workers for the heavy ones
 
+Agents now start in workers: see [agents-in-workers.md](agents-in-workers.md), which replaces "What moves" and "What still stalls a host" below.
+
 ## The problem
 
 A host ran agents' code inline, to the end of whatever it had begun. An agent that computed 200 ms between each of 60 steps was legal, since the watchdog

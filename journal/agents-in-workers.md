@@ -1,0 +1,100 @@
+# Agents start in workers, and earn the host's loop
+
+## The problem
+
+Agents ran on the host's loop [until they were found heavy](agent-workers.md). One call into C that ignores signals, or a segmentation fault, cannot be found in time. It stalled or ended
+the host, and then each host that took the session over. Only another process protects against that. Running every agent in a worker had been rejected on a microbenchmark, so this time
+it was built properly and measured on real processes.
+
+## Four designs
+
+| | where agents run |
+|---|---|
+| loop | On the host's loop, until found heavy. This was the default |
+| a worker for each tenant | Always in workers. `experiments/agent_workers/worker_for_each_tenant.patch`, with the switch below |
+| one shared worker | Always in workers. Tenants share one until their own agent holds it up. This is now `always_isolate_agents = true` |
+| **earned** | As the last, but a busy host runs agents with a long clean record on its loop. Chosen |
+
+The command is `stoker bench peak --scale 0.1 --speed 3 --seed SEED --set run.warmup_s=270 --set run.measure_s=90 --set run.drain_s=0 --set 'load.bursts=[]'`. In each group the designs ran side by side,
+on eight cores each of one 32-core VM, with seeds 7301, 7302 and 7303 in that order. Compare only within a group: the code around them changed, and in the last groups the VM itself waited for its cores.
+The hosts' cores include their workers.
+
+| group | design | hosts' cores | all cores | overhead p50, ms | overhead p99, ms | short steps | memory, GB |
+|---|---|---|---|---|---|---|---|
+| 1 | 0.3.0 | 0.84, 0.89, 0.87 | 3.2, 3.3, 3.2 | 9.6, 9.6, 10.2 | 22, 22, 55 | 1.72, 1.69, 1.80 | 2.7, 3.0, 2.9 |
+| 1 | loop | 0.96, 1.07, 1.00 | 3.2, 3.5, 3.2 | 10.4, 11.8, 10.2 | 26, 37, 24 | 1.78, 1.78, 1.76 | 2.8, 3.2, 2.9 |
+| 1 | a worker for each tenant | **1.89, 1.95, 1.86** | 4.4, 4.5, 4.3 | 11.1, 10.7, 10.1 | 56, 25, 24 | 1.93, 1.73, 1.72 | 3.5, 3.8, 3.5 |
+| 2 | 0.3.0 | 0.91, 0.87 | 3.3, 3.2 | 14.3, 9.9 | 33, 22 | 1.91, 1.70 | 2.8, 3.1 |
+| 2 | loop | 1.10, 1.08 | 3.5, 3.5 | 15.1, 13.1 | 38, 214 | 1.93, 2.40 | 2.9, 3.2 |
+| 2 | one shared worker, twice a seed | **1.51, 1.48, 1.41, 1.37** | 4.1, 4.1, 4.0, 3.8 | 16.8, 14.7, 11.0, 10.7 | 64, 60, 26, 37 | 2.05, 2.01, 1.74, 1.75 | 3.0, 2.9, 3.3, 3.2 |
+| 3 | 0.3.0 | 0.86, 0.98, 0.95 | 3.1, 3.5, 3.4 | 21.8, 15.5, 16.1 | 62, 35, 70 | 2.28, 1.90, 2.00 | 2.9, 3.2, 2.9 |
+| 3 | loop | 0.97, 1.09, 1.03 | 3.3, 3.7, 3.4 | 20.8, 18.4, 13.9 | 62, 59, 32 | 2.17, 2.06, 1.87 | 3.0, 3.3, 3.0 |
+| 3 | one shared worker | **1.35, 1.47, 1.45** | 3.8, 4.1, 4.0 | 20.2, 15.7, 13.7 | 58, 35, 30 | 2.15, 1.95, 1.89 | 3.1, 3.3, 3.0 |
+| 3 | earned, 200 steps a tenant | 1.18, 1.23, 1.20 | 3.6, 3.7, 3.6 | 23.3, 16.3, 14.3 | 63, 38, 32 | 2.23, 1.96, 1.88 | 3.1, 3.4, 3.1 |
+| 4 | 0.3.0 | 0.91, 0.97 | 3.3, 3.4 | 15.7, 17.7 | 41, 48 | 1.98, 2.07 | 2.8, 3.2 |
+| 4 | loop | 1.00, 1.09 | 3.4, 3.6 | 15.5, 21.8 | 37, 124 | 1.97, 2.48 | 2.9, 3.3 |
+| 4 | earned, 20 steps a tenant, twice a seed | 1.09, 1.05, 1.09, 1.09 | 3.6, 3.4, 3.6, 3.5 | 17.7, 15.3, 17.2, 16.8 | 93, 82, 40, 45 | 2.23, 2.06, 2.01, 2.01 | 3.0, 3.0, 3.4, 3.4 |
+
+The p99 has outliers in every design, and these runs cannot rank them by it. CPU is steady. Always using workers costs a host half as much again as 0.3.0, and the cluster a fifth more. Earned trust costs
+about as much as the loop did, which is still 13 to 18% more than 0.3.0. **No design is as cheap as 0.3.0.**
+
+I expected one shared worker to be nearly free, since it takes the agents' own time off the loop. But a commit brings only a few steps. In a profile of the worker, agents' steps and reports were under a quarter
+of its samples, and most of the rest was waking, reading and writing. The host pays a write and a wake-up too, about as much as it saves. With a worker for each of `peak`'s 200 tenants (32 at most), each step pays
+for that alone, in cold caches.
+
+## What is trusted
+
+A run goes on the loop only if all of these hold. The thresholds are guesses, except the tenant's: at 200 steps, `peak`'s many small tenants kept the worker awake.
+
+- The host has had a second with 100 steps in the last minute. Below that, workers cost little, so a quiet cluster is always isolated.
+- That version of the agent has taken 1,000 steps in workers on this host. At most 50 of one run count.
+- The tenant has taken 20, and has had no incident for a minute, or for an hour after a severe one.
+- Its session has not just been taken over.
+
+The last rule replaces a verdict shared through the cluster. The step that ended a host is at the end of its journal, so the next host meets it in a worker. A restarted host trusts nothing, so the crash file is gone too.
+
+Runs last for minutes, so those that began in a worker have to come back. One with a short journal is replayed on the loop in one piece, into the very chats and objects that the core holds. If that replay differs, it is undone.
+
+**What is left:** a rare input can still make a trusted agent stall or end one busy host. An independent probe did so after 9,000 harmless steps. A fault cost another tenant 3.1 times its usual turn, and an endless call delayed 7 of its 54 turns,
+by up to 17 s. `always_isolate_agents` removes that, at the price above.
+
+## A stalled worker
+
+The host reads a worker's shared memory every 10 ms while it has orders, and charges a step for CPU time and for sleep, but not for waiting for a core. After 30 ms, the runs that have work move to a new worker, which takes 14 ms
+to fork and answer. Runs at rest stay, so a short stall costs few replays. The step itself is never cut off before its limit of 5 s. That one rule covers loops, sleeps, imports and calls into C, and leaves no table half filled.
+A worker that dies is noticed by its socket. Its other runs are replayed when they next have work, and the run that it died in is tried twice more in a heavy worker, and then parks.
+
+`python benchmarks/noisy_clients.py --seconds 6 CASE` on four cores of a busy machine gave another tenant these p99s, in ms. Its usual was 89 to 134. Each is one run, and no host was deposed.
+
+| heavy and doubtful workers have | 200 sessions with 10 ms steps | 50 with 200 ms steps |
+|---|---|---|
+| a lower priority | 396 (3.3x) | 357 (3.4x) |
+| `SCHED_IDLE` | 253 (2.7x) | 227 (2.4x) |
+| **a lower priority, and half of the cores** | 233 (2.6x), 247 (2.6x), 305 (2.3x) | 186 (2.1x), 221 (2.3x), 216 (1.7x) |
+
+I chose the cores because `SCHED_IDLE` would all but stop heavy agents on a full machine. Twenty sessions that fault gave 145 (1.6x). Twenty in endless calls gave 267 (2.9x), and 189 (1.8x) once the stalled worker
+was also given the lower priority. Twelve with 15 MB results gave 285 and 244 (2.8x, 2.7x), since the connection now [copies no large value](large-values.md). A fan-out of 20 x 9,999 gave 338, 414, 319 and, with stalls
+noticed sooner, 280 (2.8x). On the loop it gave 315. Its slow turns are all in the first quarter second.
+
+## No second copy of chats
+
+A worker blanks each message once the host has been sent it, and keeps the digests. A reply is never sent back: the host appends the entry's own bytes. If an agent then reads or copies its chat, the step is abandoned,
+and the run is replayed with its messages kept, as are that agent's later runs. Fetching them in the middle of a step would have needed the host's copy to be up to date, which it is not while reports are on their way.
+
+## The process that forks workers
+
+If it dies, its successor reads the app from disk. With every agent in a worker, an edit made meanwhile gave live sessions other answers under the same version. The successor now reports a digest of its files' names, sizes and times.
+If that differs, the host ends and says why, and the other hosts take its sessions.
+
+## The step on the loop
+
+`python benchmarks/host_cost.py peak --sessions 200 --steps 30000`, by turns on one core, one run each:
+
+| | a step, µs |
+|---|---|
+| before | 146.0 |
+| a chat's or object's call starts at once if nothing is before it, and `get_debug` is no Python function | 139.6 |
+| also, all agents' code first and then the core's handling of it (`experiments/agent_workers/separate_passes.patch`) | 142.6 |
+
+So separate passes gain nothing, and were dropped. No function of the executor or the agents' loop has over 2% of a profile. Together they have about a quarter of it. I did not try longer slices: a commit's few steps
+already fit in one.
