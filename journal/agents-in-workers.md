@@ -36,10 +36,10 @@ The hosts' cores include their workers.
 | 4 | earned, 20 steps a tenant, twice a seed | 1.09, 1.05, 1.09, 1.09 | 3.6, 3.4, 3.6, 3.5 | 17.7, 15.3, 17.2, 16.8 | 93, 82, 40, 45 | 2.23, 2.06, 2.01, 2.01 | 3.0, 3.0, 3.4, 3.4 |
 
 The p99 has outliers in every design, and these runs cannot rank them by it. CPU is steady. Always using workers costs a host half as much again as 0.3.0, and the cluster a fifth more. Earned trust costs
-about as much as the loop did, which is still 13 to 18% more than 0.3.0. **No design is as cheap as 0.3.0.**
+about as much as the loop did, which is still 13 to 20% more than 0.3.0. **No design is as cheap as 0.3.0.**
 
 I expected one shared worker to be nearly free, since it takes the agents' own time off the loop. But a commit brings only a few steps. In a profile of the worker, agents' steps and reports were under a quarter
-of its samples, and most of the rest was waking, reading and writing. The host pays a write and a wake-up too, about as much as it saves. With a worker for each of `peak`'s 200 tenants (32 at most), each step pays
+of its samples, and most of the rest was waking, reading and writing. The host pays a write and a wake-up too, about as much as it saves. With a worker for each of `peak`'s many tenants (32 workers at most), each step pays
 for that alone, in cold caches.
 
 ## What is trusted
