@@ -3,6 +3,7 @@
 import asyncio
 import re
 import shlex
+import shutil
 import signal
 import sys
 import time
@@ -81,7 +82,7 @@ def verdict(job, code, output):
 
 
 async def run(folder, chosen, at_once):
-    """Prints each verdict as it comes, and returns whether all passed."""
+    """Prints each verdict as it comes, and returns whether all passed. Only failures keep data."""
     folder.mkdir(parents=True)
     slots = asyncio.Semaphore(at_once)
 
@@ -90,6 +91,8 @@ async def run(folder, chosen, at_once):
             began, log = time.time(), folder / f"{job.name}.log"
             code = await _execute(job, folder / job.name, log)
         passed, words = verdict(job, code, log.read_text())
+        if passed:
+            await asyncio.to_thread(shutil.rmtree, folder / job.name, ignore_errors=True)
         print(f"{job.name:22} {time.time() - began:4.0f} s  {words}", flush=True)
         return passed
 
