@@ -87,8 +87,10 @@ class Node:
                 return {"main": main, "children": children, "tree": main + children}[scope]
         return []
 
-    def kill_children(self):
-        _signal(self._pick("children"), signal.SIGKILL)
+    def kill_children(self, leaves=False):
+        """With `leaves`, only those that have no children of their own."""
+        children = self._pick("children")
+        _signal([each for each in children if not (leaves and _is_parent(each))], signal.SIGKILL)
 
     @contextlib.asynccontextmanager
     async def down(self, scope="tree", gently=False):
@@ -155,6 +157,12 @@ def _signal(processes, number):
     for process in processes:
         with contextlib.suppress(psutil.NoSuchProcess):
             process.send_signal(number)
+
+
+def _is_parent(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return bool(process.children())
+    return False
 
 
 def _alive(process):

@@ -37,6 +37,11 @@ def _without(safeguard, profile, *checks):
 JOBS = [
     _probes("expiry"),
     _probes("neighbours"),
+    _probes("unruly_agents"),
+    _probes("unruly_veterans"),
+    _probes("late_copies", "reuse_in_a_storm"),
+    _probes("large_values_in_a_storm"),
+    _probes("lost_workers", "changed_files_and_lost_workers"),
     _probes("other_ways_to_fill"),
     _probes("idle_sessions"),
     _probes("unruly_tools", "retries"),

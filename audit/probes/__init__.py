@@ -5,13 +5,16 @@ import traceback
 
 from audit.machine import Machine
 from audit.probes import (
+    agents,
     client,
     door,
     guards,
+    large,
     ledger,
     neighbours,
     onebox,
     operations,
+    reuse,
     silence,
     space,
     storms,
@@ -33,6 +36,9 @@ _MODULES = (
     storms,
     onebox,
     silence,
+    agents,
+    reuse,
+    large,
 )
 PROBES = {probe.__name__: probe for module in _MODULES for probe in module.PROBES}
 PROBE_S = 1500

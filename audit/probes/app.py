@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import ctypes
+import hashlib
 import os
 import re
 import signal
 import sys
 import time
 from pathlib import Path
+from random import Random
 from typing import Any
 
 import stoker
@@ -224,6 +227,96 @@ async def blocker(label: str) -> str:
         time.sleep(0.01)  # noqa: ASYNC251
     note("made", value=fresh(label), fail=False)
     return "free"
+
+
+@app.agent
+async def life(label: str) -> Any:
+    """Says which session of its id it is, and what it heard."""
+    await work(label)
+    heard = []
+    while (message := await stoker.receive(str)) != "bye":
+        heard.append(message)
+    return [label, heard]
+
+
+MISDEEDS = {
+    "crashes": lambda: ctypes.string_at(0),
+    "exits": lambda: os._exit(0),
+    "raises SystemExit": sys.exit,
+    "makes a long call into C": lambda: sum(range(10**12)),
+    "loops": lambda: all(True for _ in iter(int, 1)),
+    "sleeps": lambda: time.sleep(3600),
+    "stops its process": lambda: os.kill(os.getpid(), signal.SIGSTOP),
+    "overflows the C stack": lambda: (sys.setrecursionlimit(10**8), _descend(0)),
+}
+
+
+def _descend(depth):
+    return sum(map(_descend, [depth + 1]))
+
+
+@app.agent
+async def moody() -> None:
+    """Harmless, until a message names a misdeed."""
+    while True:
+        job = await stoker.receive()
+        for _ in range(job.get("times", 1)):
+            await toil(job.get("seconds", 0), 0)
+        MISDEEDS.get(job.get("how"), int)()
+        stoker.emit("done")
+
+
+@app.agent
+async def ponderer(label: str, seconds: float, steps: int) -> list[str]:
+    """Computes for about that long before each step."""
+    values = []
+    for step in range(steps):
+        sum(n * n for n in range(int(seconds * 15_000_000)))
+        values.append(await work(f"{label}/{step}", 0.1))
+        stoker.emit(values[-1])
+    return values
+
+
+def large_text(seed, size):
+    """About `size` bytes of JSON, with escapes and wide characters for any cut to fall in."""
+    dice = Random(seed)
+    return "".join(
+        dice.randbytes(dice.randrange(20)).hex() + dice.choice('"\\\n\0é語😀')
+        for _ in range(size // 24)
+    )
+
+
+def fingerprint(text):
+    return hashlib.sha256(text.encode()).hexdigest()[:16]
+
+
+@app.tool
+async def mirror(text: str) -> str:
+    return text
+
+
+@app.stateful
+class Shelf:
+    def __init__(self) -> None:
+        self.text = ""
+
+    async def put(self, text: str) -> None:
+        self.text = text
+
+    async def look(self) -> str:
+        return fingerprint(self.text)
+
+
+@app.agent
+async def courier() -> list[str]:
+    """Passes a message through a tool, an object and an event."""
+    shelf, text = Shelf(), await stoker.receive(str)
+    copy = await mirror(text)
+    await shelf.put(copy)
+    fingerprints = [fingerprint(text), fingerprint(copy), await shelf.look()]
+    stoker.emit({"fingerprints": fingerprints, "text": copy})
+    await stoker.receive(str)
+    return [fingerprint(copy), await shelf.look()]
 
 
 if os.environ.get("AUDIT_VERSION") == "2":

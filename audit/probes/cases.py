@@ -2,14 +2,24 @@
 
 import asyncio
 import contextlib
+import csv
+import decimal
+import enum
 import hashlib
+import itertools
+import json
+import mimetypes
 import os
 import random
 import resource
 import signal
+import string
 import subprocess
 import sys
+import threading
+import time
 from collections import deque
+from contextvars import ContextVar
 from dataclasses import dataclass
 from email.message import EmailMessage
 from typing import Any, ClassVar
@@ -38,6 +48,39 @@ _best: int | None = None
 _carts = {}
 _dice = random.Random(1)
 _journal = Journal()
+_large = ["x" * 100] * 20_000
+_bytes = bytearray(2 << 20)
+_lazy = None
+_add = _lines.append
+_tickets = itertools.count()
+_local = threading.local()
+_context = ContextVar("context", default=0)
+_api_key = ""
+
+
+class Colour(enum.Enum):
+    RED = 1
+
+
+def _counter():
+    total = 0
+
+    def add(n):
+        nonlocal total
+        total += n
+        return total
+
+    return add
+
+
+_total = _counter()
+
+
+def _table():
+    global _lazy
+    if _lazy is None:
+        _lazy = list(range(50_000))
+    return _lazy
 
 
 @app.stateful
@@ -106,6 +149,104 @@ class Habits:
     async def global_with_a_log(self, n: int) -> Any:
         _journal.lines.append(n)
         return _journal.lines
+
+    async def environment(self, n: int) -> Any:
+        os.environ["TRAIL"] = os.environ.get("TRAIL", "") + str(n)
+        return os.environ["TRAIL"]
+
+    async def environment_named_like_a_secret(self, n: int) -> Any:
+        os.environ["PAGE_TOKEN"] = os.environ.get("PAGE_TOKEN", "Cursor-aB") + str(n)
+        return os.environ["PAGE_TOKEN"]
+
+    async def global_named_like_a_secret(self, n: int) -> Any:
+        global _api_key
+        if not _api_key:
+            _api_key = f"issued-to-{n}"
+        return _api_key
+
+    async def removed_variable(self, n: int) -> Any:
+        return os.environ.pop("PYTHONPATH", None) is None
+
+    async def folder(self, n: int) -> Any:
+        os.chdir("/usr" if n == 3 else "..")
+        return os.getcwd()
+
+    async def umask(self, n: int) -> Any:
+        before = os.umask(n)
+        return n == 3 or before
+
+    async def import_path(self, n: int) -> Any:
+        sys.path.append(f"/none/{n}")
+        return sys.path[-3:]
+
+    async def time_zone(self, n: int) -> Any:
+        before = time.strftime("%H", time.localtime(0))
+        os.environ["TZ"] = f"AAA-{n}"
+        time.tzset()
+        return before
+
+    async def through_globals(self, n: int) -> Any:
+        globals()["_unnamed"] = globals().get("_unnamed", 0) + n
+        return globals()["_unnamed"]
+
+    async def library_attribute(self, n: int) -> Any:
+        string.tally = getattr(string, "tally", 0) + n
+        return string.tally
+
+    async def library_class(self, n: int) -> Any:
+        json.JSONEncoder.item_separator += " " * n
+        return json.JSONEncoder.item_separator
+
+    async def library_table(self, n: int) -> Any:
+        mimetypes.suffix_map[f".{n}"] = ".txt"
+        return len(mimetypes.suffix_map)
+
+    async def csv_limit(self, n: int) -> Any:
+        return csv.field_size_limit(n)
+
+    async def decimal_precision(self, n: int) -> Any:
+        decimal.getcontext().prec += n
+        return decimal.getcontext().prec
+
+    async def enum_member(self, n: int) -> Any:
+        Colour.RED.uses = getattr(Colour.RED, "uses", 0) + n
+        return Colour.RED.uses
+
+    async def large_edit(self, n: int) -> Any:
+        _large[7777 + n] = str(n) * 100
+        return [each[0] for each in _large[7777:7782]]
+
+    async def large_bytes(self, n: int) -> Any:
+        _bytes[1_000_000 + n] = n
+        return sum(_bytes)
+
+    async def loaded_table(self, n: int) -> Any:
+        table = _table()
+        table[30_000] += n
+        return table[30_000]
+
+    async def bound_method(self, n: int) -> Any:
+        _add(n)
+        return len(_add.__self__)
+
+    async def closure(self, n: int) -> Any:
+        return _total(n)
+
+    async def counter(self, n: int) -> Any:
+        return next(_tickets)
+
+    async def thread_local(self, n: int) -> Any:
+        _local.total = getattr(_local, "total", 0) + n
+        return _local.total
+
+    async def context_variable(self, n: int) -> Any:
+        _context.set(_context.get() + n)
+        return _context.get()
+
+    async def seeded_dice(self, n: int) -> Any:
+        if n == 3:
+            random.seed(7)
+        return random.random()
 
 
 @app.agent

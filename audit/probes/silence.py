@@ -1,7 +1,9 @@
 """Wrong answers that come with no error, each on a `stoker dev` of its own."""
 
+import asyncio
 import contextlib
 import inspect
+import itertools
 import shutil
 import time
 
@@ -14,7 +16,8 @@ from audit.probes.onebox import one_box
 async def _cases(outer):
     path = outer.plan.folder / f"cases_{outer.name()}.py"
     shutil.copy(cases.__file__, path)
-    async with one_box(outer, "dev", str(path)) as (lab, _):
+    async with one_box(outer, "dev", str(path)) as (lab, node):
+        lab.box = node
         await lab.run("neighbour")
         yield lab, path
 
@@ -79,6 +82,22 @@ async def changed_files(outer):
             lab.expect(f"after `{change}`, agents run the host's code", editions, [1, 1])
 
 
+async def changed_files_and_lost_workers(outer):
+    """The host lives on, so its sessions must not change their answers or stop."""
+    for change, scope in itertools.product(("EDITION = 2", "EDITION = ("), ("workers", "all")):
+        async with _cases(outer) as (lab, path):
+            ids = [await lab.open("edition") for _ in range(3)]
+            await lab.send(ids[0], 4_000_000)
+            editions = [await lab.result(ids[0])]
+            path.write_text(path.read_text().replace("EDITION = 1", change))
+            lab.box.kill_children(leaves=scope == "workers")
+            for id, work in zip(ids[1:], (1, 4_000_000), strict=True):
+                await lab.send(id, work)
+                editions.append(await asyncio.wait_for(lab.result(id), 120))
+            claim = f"after `{change}` and a kill of {scope} below it, agents run the host's code"
+            lab.expect(claim, editions, [1, 1, 1])
+
+
 async def other_arguments(outer):
     for first, second in [(1, True), (0, False), ([1], [2]), (2**70, 2**70 + 1)]:
         id = await outer.open("echo", first=first)
@@ -94,5 +113,6 @@ PROBES = [
     untidy_tools,
     half_replies,
     changed_files,
+    changed_files_and_lost_workers,
     other_arguments,
 ]
