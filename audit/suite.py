@@ -38,7 +38,7 @@ JOBS = [
     _probes("expiry"),
     _probes("neighbours"),
     _probes("unruly_agents"),
-    _probes("unruly_veterans"),
+    _probes("unruly_veterans", "unruly_crowds"),
     _probes("late_copies", "reuse_in_a_storm"),
     _probes("large_values_in_a_storm"),
     _probes("lost_workers", "changed_files_and_lost_workers"),

@@ -87,6 +87,13 @@ async def unruly_agents(lab):
         await _misdeed(lab, how)
 
 
+async def unruly_crowds(lab):
+    """One bad input reaches many sessions at once."""
+    for how in ("crashes", "thinks for a second"):
+        await _misdeed(lab, how, 60)
+    await _misdeed(lab, "makes a long call into C", 12)
+
+
 async def unruly_veterans(lab):
     """The same agent has first taken thousands of harmless steps, on busy hosts."""
     for how in ("crashes", "makes a long call into C", "loops"):
@@ -129,4 +136,4 @@ async def lost_workers(lab):
         lab.expect("  and no tool runs again", len(begun), len(set(begun)))
 
 
-PROBES = [unruly_agents, unruly_veterans, lost_workers]
+PROBES = [unruly_agents, unruly_crowds, unruly_veterans, lost_workers]

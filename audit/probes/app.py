@@ -8,6 +8,7 @@ import os
 import re
 import signal
 import sys
+import threading
 import time
 from pathlib import Path
 from random import Random
@@ -245,6 +246,8 @@ MISDEEDS = {
     "raises SystemExit": sys.exit,
     "makes a long call into C": lambda: sum(range(10**12)),
     "loops": lambda: all(True for _ in iter(int, 1)),
+    "thinks for a second": lambda: sum(range(40_000_000)),
+    "leaves a thread that crashes": lambda: threading.Timer(0.3, ctypes.string_at, [0]).start(),
     "sleeps": lambda: time.sleep(3600),
     "stops its process": lambda: os.kill(os.getpid(), signal.SIGSTOP),
     "overflows the C stack": lambda: (sys.setrecursionlimit(10**8), _descend(0)),
