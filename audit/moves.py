@@ -66,8 +66,7 @@ class Moves:
     def tool(self, after=(), may=(), seconds=None, size=0, fail=0.0, leave="", **options):
         label, parts, more = self.me.label(), self.parts, [leave] if leave else []
         tools = [parts.work, parts.shared_work, parts.grind]
-        # A shared worker ends what a tool has left only if the call is stopped.
-        tool = self.dice.choices(tools, [13, 6 * (not leave or seconds > 1), not leave])[0]
+        tool = self.dice.choices(tools, [13, 6, not leave])[0]
         seconds = self.seconds() if seconds is None else seconds
         tool = tool.options(**options) if options else tool
         call = tool(label, list(after), seconds, size, fail, *more)
