@@ -59,6 +59,12 @@ _THRESHOLDS = {
     "host/core/calls.py": {"STEPS_BEYOND_SLOTS": 2},
     "host/core/proposals.py": {"UNSETTLED_BYTES_MAX": 4000},
     "host/shards/rounds.py": {"STEPS_A_SYNC": 8, "SLICE_KEYS": 2},
+    "host/execution/trust.py": {
+        "BUSY_STEPS_A_S": 1,
+        "AGENT_STEPS_MIN": 10,
+        "TENANT_SUSPECT_S": 1.0,
+        "SEVERE_SUSPECT_S": 2.0,
+    },
     "sandbox/worker/pace.py": {"CROWD": 2},
 }
 HURRY = [

@@ -60,6 +60,7 @@ JOBS = [
     *map(_run, ["storm", "thinkers", "leftovers", "closes", "swarms", "engines", "bulk"]),
     *map(_run, ["ledger", "deploy", "tangle", "overload", "clocks", "crowd"]),
     *(_run(profile, "--hurried") for profile in ["families", "calendar", "marathon", "deposed"]),
+    _run("thinkers", "--hurried")._replace(name="thinkers-hurried"),
     _without("lease", "leftovers", "one_holder"),
     _without("fence", "deposed", "one_value", "same_events", "right_ending", "idempotent_chats"),
     _without("class-state", "sandboxes", "right_state"),
