@@ -70,12 +70,13 @@ async def _misdeed(lab, how, count=3):
         lab.expect(f"an agent that {how} ends or parks", await lab.until(settled, SETTLE_S), True)
         await asyncio.sleep(4)
         own, ratios = others.ratios("red", since), others.ratios("blue", since)
-    print(f"    {[(await lab.status(id))['state'] for id in ids]}, its tenant {own[-1]:.1f}x")
+    states = {(await lab.status(id))["state"] for id in ids}
+    print(f"    it is {' or '.join(states)}; its own tenant's worst turn took {own[-1]:.1f}x")
     exits = [e["name"] for e in lab.record() if e["kind"] == "exit" and e["t"] > since]
     lab.expect("  it ends no host", exits, [])
     lab.expect("  it stops no other session", await others.close(), [])
     late = sum(ratio > SLOWDOWN_MAX for ratio in ratios)
-    claim = f"  of another tenant's turns {late} of {len(ratios)} are late, by {ratios[-1]:.1f}x"
+    claim = f"  {late} of {len(ratios)} turns of another tenant are late, at most {ratios[-1]:.1f}x"
     lab.expect(claim, late <= len(ratios) // 100, True)
     await asyncio.gather(*(lab.call("POST", f"/v1/sessions/{id}/close") for id in ids))
     await lab.restart("host")
@@ -104,6 +105,12 @@ async def unruly_veterans(lab):
         await _misdeed(lab, how, 1)
 
 
+async def isolated_veterans(lab):
+    async with lab.configured(always_isolate_agents=True):
+        await lab.wire.ready()
+        await unruly_veterans(lab)
+
+
 async def lost_workers(lab):
     """A fault never stops a session, even if it keeps meeting the same long step."""
 
@@ -128,12 +135,11 @@ async def lost_workers(lab):
         ]
         await asyncio.gather(*(harm(host, fault) for host in lab.nodes("host")))
         results = await asyncio.wait_for(asyncio.gather(*map(lab.result, ids)), 150)
-        for id, result in zip(ids, results, strict=True):
-            whole = result == await lab.events(id)
-            results[ids.index(id)] = whole or result
-        lab.expect(f"sessions outlive each {fault.__name__} of workers", results, [True] * len(ids))
+        pairs = zip(ids, results, strict=True)
+        harmed = [result for id, result in pairs if result != await lab.events(id)]
+        lab.expect(f"sessions outlive each {fault.__name__} of workers", harmed, [])
         begun = [each["value"].partition("#")[0] for each in lab.noted(f"{label}/", "begin")]
         lab.expect("  and no tool runs again", len(begun), len(set(begun)))
 
 
-PROBES = [unruly_agents, unruly_crowds, unruly_veterans, lost_workers]
+PROBES = [unruly_agents, unruly_crowds, unruly_veterans, isolated_veterans, lost_workers]
