@@ -98,3 +98,5 @@ If that differs, the host ends and says why, and the other hosts take its sessio
 
 So separate passes gain nothing, and were dropped. No function of the executor or the agents' loop has over 2% of a profile. Together they have about a quarter of it. I did not try longer slices: a commit's few steps
 already fit in one.
+
+The whole host is still dearer than 0.3.0's in this benchmark. With `--sessions 400 --steps 40000`, by turns on one core, a step took 212 and 229 µs against 171 and 195, and a replayed entry 85 and 82 against 63 and 64.
