@@ -206,6 +206,8 @@ async def converse(core, seed, move_at=None, kill_at=None, name="talker", before
                 assert held == homes[call.chat][call.chat.home_count]
             unsettled[call.index] = call, look(call)
             seen.append((call.index, call.fingerprint, call.args, look(call)))
+            if name == "plain_talker" and call.chat:  # Only a replay for its messages may lower it.
+                seen[-1] += (call.chat.home_count,)
         seen.append((list(event.cancels), event.ended))
 
     core.then = on_event
@@ -215,7 +217,7 @@ async def converse(core, seed, move_at=None, kill_at=None, name="talker", before
         call, _ = unsettled.pop(rng.choice(list(unsettled)))
         if before_answer is not None:
             before_answer(len(seen))
-        if len(seen) >= (kill_at or 1e9):
+        if len(seen) >= (kill_at or 1e9) and hasattr(core.executor._runs[task], "worker"):
             os.kill(worker_of(core, task).pid, signal.SIGKILL)
             kill_at = None
         if rng.random() < 0.15:
@@ -236,7 +238,7 @@ async def test_chats_and_objects_are_the_same_wherever_a_run_moves(core, monkeyp
         core.executor.trust.suspects.clear()
         async with running(agents.app) as plain:
             expected = await converse(plain, seed, None)
-        kill_at = len(expected) * 7 // 8 if seed % 4 == 0 else None
+        kill_at = len(expected) * 3 // 4 if seed % 4 == 0 else None
         assert await converse(core, seed, seed * 5, kill_at) == expected, seed
     assert core.counters["agents_moved"] >= 16 and core.counters["agent_workers_lost"] >= 4
 

@@ -9,9 +9,11 @@ import os
 import signal
 import socket
 import sys
+import threading
 import traceback
 from contextlib import suppress
 from io import TextIOWrapper
+from logging.handlers import QueueListener
 from typing import NoReturn, cast
 
 import uvloop
@@ -37,6 +39,15 @@ def _load(specs: list[str]) -> Apps:
         except StokerError as error:
             problem = wire.text(error)
     return Apps(programs, problem)
+
+
+def _hand_over_log_threads() -> None:
+    """A fork has none of the import's threads, so nothing would take agents' lines from a queue."""
+    for thread in threading.enumerate():
+        listener = getattr(vars(thread).get("_target"), "__self__", None)
+        if isinstance(listener, QueueListener):
+            listener.stop()
+            os.register_at_fork(after_in_child=listener.start)
 
 
 def _digest_of_code() -> str:
@@ -80,6 +91,7 @@ def main(control_fd: int, node: str, specs: list[str], import_path: list[str], c
     control.sendall((digest := _digest_of_code()).encode())
     if code not in ("", digest):
         signal.pause()  # Until its host has read that, and ends.
+    _hand_over_log_threads()
     gc.freeze()
     # A worker is not reaped until the host is done with it, so its id is never another's.
     pids: dict[int, int] = {}

@@ -133,11 +133,6 @@ class Watchdog:
         """What the latest step is known to have used, which leaves out its first tick."""
         return self._charged_s if self._charged_step == self.steps else 0.0
 
-    @property
-    def filled(self) -> bool:
-        """The latest step was given longer, which says nothing of the steps to come."""
-        return self._filling_step == self.steps and self._charged_s < FILL_S_MAX
-
     def _look_for_sleep(self) -> None:
         process, main = psutil.Process(), threading.main_thread().ident or 0
         step = -1
