@@ -85,5 +85,5 @@ seeds of that kind would have found little. Changing the trial found the rest:
     python -m tests.sim.campaign --first 10000 --count 10000 --jobs 8
 
 A trial costs about 0.6 s of CPU, and 10,000 take 13 minutes on an 8-core AMD EPYC VM. A change to any node changes
-what a seed does, so a seed names a failure only together with its commit. An idle cluster of 64 instances costs 13 ms
-for each virtual second (measured on a busy machine), nearly all of it the nodes' own reports and beats.
+what a seed does, so a seed names a failure only together with its commit. [fast-simulator.md](fast-simulator.md) has what a simulated step
+and an idle cluster cost.
