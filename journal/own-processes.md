@@ -109,6 +109,10 @@ its retry. Treating every exception as a timeout would kill the worker of any ap
 worker not quiet. So the worker first asks whether this call has started anything that may still run, and only then does the node stop it. Calls that fail in
 one turn are examined together, because each look goes through every connection.
 
+That first rule killed the worker for two ordinary failures: an exception after a request through a shared `aiohttp` session, which sets a timer to close idle
+connections, and an exception in one task of a `gather`. Eight neighbours then ran twice, and the tool lost its sharing. So a library's timer no longer counts after an exception,
+and tasks that only a `gather` waits for are cancelled. A call that raises after it was the first to start a lasting thread or task still costs the worker.
+
 ## What sharing cost in a full cluster
 
 In the early window of `peak --scale 0.1 --speed 3` the sandboxes used about 15% more CPU than in 0.3.0. We blamed the checks of the class before and after each call,

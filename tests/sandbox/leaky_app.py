@@ -146,6 +146,31 @@ async def leave(how: str, path: str, then: str = "return") -> int:
     return os.getpid()
 
 
+@app.tool(shared=True)
+async def fail_ordinarily(how: str, path: str) -> None:
+    async def fail():
+        while not os.path.exists(path):  # noqa: ASYNC110, ASYNC240
+            await asyncio.sleep(0.005)
+        raise OSError("in one task")
+
+    if how == "gather":
+        await asyncio.gather(async_writer(path), asyncio.gather(async_writer(path)), fail())
+
+    async def answer(reader, writer):
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\n\r\n")
+        hold(writer)
+
+    import aiohttp
+
+    hold(session := aiohttp.ClientSession())
+    server = await asyncio.start_server(answer, "127.0.0.1")
+    await (await session.get(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}")).read()
+    server.close()
+    write(path)
+    raise OSError("after a request")
+
+
 async def behave(how: str) -> int:
     """Uses what could be left running, and leaves none of it."""
     if how == "tidily":

@@ -105,6 +105,16 @@ async def test_a_shared_worker_outlives_a_failure_whose_leftovers_it_can_end(bes
         assert value(await rig.call("shared_behave", {"how": ""})) == worker
 
 
+@pytest.mark.parametrize("how", ["gather", "pool of connections"])
+async def test_an_ordinary_failure_does_not_cost_a_shared_worker(how, effects):
+    async with sandboxes() as rig:
+        worker = value(await rig.call("shared_behave", {"how": ""}))
+        result = await rig.call("fail_ordinarily", {"how": how, "path": effects})
+        assert failure(result).kind == "OSError"
+        await assert_stopped(rig, effects, box=None)
+        assert value(await rig.call("shared_behave", {"how": ""})) == worker
+
+
 WITH_A_THREAD = """
 import os, queue, threading, stoker
 app, work = stoker.App("helped"), queue.Queue()

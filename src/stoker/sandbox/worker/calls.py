@@ -127,11 +127,15 @@ class _Worker:
                     left = f"a changed {setting}"
                 if not left and result.status is not OK and self._baseline.has_helpers:
                     left = "whatever it gave to the threads and processes of the app's import"
+            elif result.status is not OK and _is_stateless(begin) and not scope.stopping:
+                scope.raised = True
+                with suppress(asyncio.CancelledError):  # The tool may have cancelled its own task.
+                    await quiet.cancel_orphans(scope, TIDY_S)
         self._finish(begin.number, scope)
         if scope.stopping:
             return
         ended = Ended(begin.number, result, left)
-        if result.status is not OK and not self._only and _is_stateless(begin):
+        if scope.raised:
             if not self._failures:
                 self._start_chore(self._report_failures())
             self._lingering[0][begin.number] = scope

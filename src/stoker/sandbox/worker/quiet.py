@@ -14,6 +14,7 @@ import psutil
 
 from stoker.sandbox.worker import children
 from stoker.sandbox.worker.scopes import CURRENT, UNOWNED, Scope
+from stoker.workflow.objects.kinds import is_installed
 
 _POLL_S, _POLL_MAX_S = 0.005, 0.1
 _WAITERS = ("waitpid-", "asyncio-waitpid-")
@@ -52,6 +53,25 @@ async def cancel(scope: Scope) -> None:
     if scope.children:
         await children.kill_all(scope.mark, scope.children)
     await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def cancel_orphans(scope: Scope, within_s: float) -> None:
+    """`asyncio.gather` lets its other tasks run on when one raises. No other call needs those."""
+    orphans = [
+        task
+        for task in list(scope.work)
+        if isinstance(task, asyncio.Task) and _is_only_gathered(task, scope)
+    ]
+    for task in orphans:
+        task.cancel()
+    if orphans:
+        await asyncio.wait(orphans, timeout=within_s)
+
+
+def _is_only_gathered(task: Any, scope: Scope) -> bool:
+    waiters = [callback for callback, _ in task._callbacks or () if callback != scope.work.pop]
+    names = [getattr(waiter, "__qualname__", "") for waiter in waiters]
+    return len(names) == 1 and names[0].startswith("gather.<locals>.")
 
 
 class Baseline:
@@ -135,7 +155,14 @@ def _is_accounted_for(thread: threading.Thread) -> bool:
 
 def _timers(scope: Scope) -> list[asyncio.Handle]:
     timers: list[Any] = [each() for each in scope.timers]
-    return [timer for timer in timers if timer and timer._scheduled and not timer.cancelled()]
+    live = [timer for timer in timers if timer and timer._scheduled and not timer.cancelled()]
+    return [timer for timer in live if not (scope.raised and _is_a_librarys(timer._callback))]
+
+
+def _is_a_librarys(callback: Any) -> bool:
+    """As the timer is with which a pool of connections closes its idle ones."""
+    path = getattr(getattr(callback, "__code__", None), "co_filename", "")
+    return is_installed(path)
 
 
 def _scope_of(handle: Any) -> Scope | None:

@@ -45,6 +45,8 @@ class Scope(Struct, eq=False):
     """It started a thread through `_thread`, which Python lists nowhere until it runs."""
     timers: list[ref[asyncio.TimerHandle]] = []
     """Other than its sleeps. Weak, since a timer's context leads back here."""
+    raised: bool = False
+    """It is a stateless call in a shared worker, and ended with an exception of its own."""
     stopping: bool = False
     cancellable: bool = False
     """True while the tool's own code runs."""

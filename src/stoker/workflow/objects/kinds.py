@@ -64,7 +64,11 @@ def is_the_apps(module: str | None, package: str) -> bool:
     if top == "stoker" or top in sys.stdlib_module_names:
         return False
     path = getattr(sys.modules.get(module or ""), "__file__", None) or ""
-    return top == package or _INSTALLED.isdisjoint(path.split(os.sep))
+    return top == package or not is_installed(path)
+
+
+def is_installed(path: str) -> bool:
+    return not _INSTALLED.isdisjoint(path.split(os.sep))
 
 
 def _library(cls: type) -> str:
