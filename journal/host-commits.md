@@ -3,7 +3,22 @@
 ## The problem
 
 After the isolation work, hosts in `peak --scale 0.1 --speed 3` used 18% more CPU than 0.3.0's, and the overhead's p99 was 20% higher. The aim was to get well below 0.3.0, and to halve
-a step's cost in `benchmarks/host_cost.py`. **The halving is missed.** The result in the real run is at the end.
+a step's cost in `benchmarks/host_cost.py`. **Both are missed.**
+
+## The result
+
+`stoker bench peak --scale 0.1 --speed 3 --seed 7301 --set run.warmup_s=270 --set run.measure_s=90 --set run.drain_s=0 --set 'load.bursts=[]'`, on an idle 32-core VM. In each of three rounds the versions
+ran at the same time, on ten cores each. The new code has the changes below, huge pages for hosts' heaps, and agents that start in workers.
+
+| | 0.3.0 | new |
+|---|---|---|
+| cores of the hosts | 0.85, 0.82, 0.82 | **0.95, 0.93, 0.90** |
+| cores of the ledger | 1.44, 1.35, 1.35 | 1.41, 1.32, 1.32 |
+| overhead p50, ms | 9.9, 9.2, 8.9 | 9.9, 9.3, 9.1 |
+| overhead p99, ms | 24.4, 19.9, 20.1 | **24.6, 21.8, 22.7** |
+| short steps | 1.76, 1.74, 1.70 | 1.73, 1.71, 1.74 |
+
+So the hosts' CPU is 12% over 0.3.0's, from 18%, and the p99 is 1 to 13% over, from 20%. In `host_cost.py` a step is still 24 to 29% over (`c0ef97e`: 269, 268 and 244 µs against 217, 207 and 192, with six versions sharing each core).
 
 ## Where the time goes
 
@@ -29,7 +44,7 @@ Sampled side by side on a busy machine, with one host each (`--scale 0.05 --set 
 | all else | 9 | 15 |
 | **sum** | **480** | **535** |
 
-Nothing here is a hot spot. The largest single function is the compression of a shard's batch, at 4%. Folding and the collector are under 1% each.
+Half of the difference is the executor, which is the price of keeping one tenant's agents from stalling another's. Nothing here is a hot spot. The largest single function is the compression of a shard's batch, at 4%. Folding and the collector are under 1% each.
 
 ## What was changed
 
@@ -38,22 +53,6 @@ Nothing here is a hot spot. The largest single function is the compression of a 
 | A record is weighed once, the wall clock is read once for each reading of the loop's, and a log's usual commit skips the code for chores and large records. With it, the committer waits on one future, where it woke up to four times a commit | `host_cost.py`, all on one core at once, on three cores: 284, 274, 261 µs became 269, 260, 244, or 6% less. Storage went from 697 to 512 bytecodes a step |
 | Controllers hear of committed results once a tick. A `Drop` of a finished step only frees memory, and it was one message in three | 1% in `host_cost.py`, which has no sockets. Its saving in writes was not measured alone |
 | A client's message is searched for rounded integers only if it has a large float | The search was 2% of a host's time, in pieces of about 3 ms |
-| A commit leaves up to 1 ms after a short beat | See below |
-
-### Tools' batches came just too late
-
-Busy tool workers send their results 0.4 beats before a commit. At speed 3 that is 1.3 ms, and the way takes longer: the worker's timer rounds up to a whole millisecond, there are two hops, and
-the host's timer may ring early. Stamping each arrival with its phase showed that the batches came most often within a tenth of a beat of the commit, on either side. A batch that misses has waited for almost two beats, which is about where the p99 lay.
-
-One run on a busy machine, with the commit's lag changed every 1.5 s. The time from ready to committed, less service and queueing, in ms of the scenario:
-
-| lag | commits | tools: mean, p90, p99 | models: mean, p90, p99 |
-|---|---|---|---|
-| none | 2,988 | 24.8, 45, 99 | 26.0, 48, 99 |
-| 0.4 ms | 3,111 | 22.5, 42, 75 | 24.0, 42, 78 |
-| 0.8 ms | 3,048 | 21.9, 39, 72 | 23.1, 39, 69 |
-
-A commit now leaves at least 2.3 ms after the batches, but never over a third of a beat late. At the default beat of 10 ms nothing changes.
 
 ## What did not work
 
@@ -66,6 +65,22 @@ A commit now leaves at least 2.3 ms after the batches, but never over a third of
 | Structs and fewer calls in the ledger's client | 3,190 bytecodes a commit against 3,310, and no change that the clock could show |
 
 A longer beat would save the most, since over half of the cost follows commits and not steps. It adds half of its length to every step, so it stays the operator's choice (`commit_every_ms`).
+
+### Committing a little after the beat
+
+Busy tool workers send their results 0.4 beats before a commit. At speed 3 that is 1.3 ms, and on a busy machine the way takes longer: the worker's timer rounds up to a whole millisecond, there are two hops, and
+the host's timer may ring early. Stamping each arrival with its phase showed that the batches came most often within a tenth of a beat of the commit, on either side. A batch that misses has waited for almost two beats, which is about where the p99 lay.
+
+One run on a busy machine, with the commit's lag changed every 1.5 s. The time from ready to committed, less service and queueing, in ms of the scenario:
+
+| lag | commits | tools: mean, p90, p99 | models: mean, p90, p99 |
+|---|---|---|---|
+| none | 2,988 | 24.8, 45, 99 | 26.0, 48, 99 |
+| 0.4 ms | 3,111 | 22.5, 42, 75 | 24.0, 42, 78 |
+| 0.8 ms | 3,048 | 21.9, 39, 72 | 23.1, 39, 69 |
+
+So I built a lag of 1 ms for beats that short (`experiments/host-passes/commit_lag.patch`). On the idle VM, as a third run in each round above, it gave a p99 of 24.6, 22.6 and 24.2 ms, against 24.6, 21.8 and 22.7 without it.
+It helps only a starved machine, and never acts at the default beat of 10 ms, so I took it out again.
 
 ## Wrong guesses
 

@@ -97,7 +97,7 @@ cores show by how much, since their work is the same. Sorted by that:
 
 On an idle 32-core VM and an early window the hosts use 18% more CPU, the overhead's p99 is 20% higher, and short steps are the same. On these VMs a host is about 65% busy, so the same 18% roughly doubles the tail.
 That explanation is a guess. A profile of a host by file showed no new part above 3%. Not tried: running agents and the core's handling of their calls in separate passes, and longer slices when no tenant is heavy
-(with several tenants a slice is 2 ms, so one commit's agents take several turns of the loop).
+(with several tenants a slice is 2 ms, so one commit's agents take several turns of the loop). `host-commits.md` has a closer profile, and the later figures.
 
 One regression was found this way and removed. To show that an ended object had left nothing, a shared worker searched all its loop's timers twice, which was 56% of that worker's time. Each scope now lists its own timers.
 Before that fix the sandboxes used about 35% more CPU than in 0.3.0, for the VM's speed, and after it about 15% more.

@@ -7,7 +7,7 @@ from contextlib import asynccontextmanager
 import pytest
 
 from stoker import sim
-from stoker.host.storage.committer import BATCH_WAY_S, Committer
+from stoker.host.storage.committer import Committer
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Head, Posted, head_key
 from stoker.ledger.interface import Put
@@ -42,14 +42,13 @@ async def committing(beat, takes_s, after_commit=lambda post: None):
     task.cancel()
 
 
-@pytest.mark.parametrize(("period_s", "waits_s"), [(0.01, 0.004), (0.01 / 3, BATCH_WAY_S)])
-def test_a_commit_leaves_a_batch_of_results_time_to_arrive(period_s, waits_s):
+def test_the_records_of_one_beat_share_a_commit_at_its_end():
     async def main():
-        beat = Beat(period_s)
-        async with committing(beat, 0.0001) as (post, began):
-            await asyncio.sleep(sent_s := beat.wait_s(0.0))
-            post()
-        assert began == [pytest.approx(sent_s + waits_s)]
+        async with committing(Beat(0.01), 0.0001) as (post, began):
+            for gap_s in (0.001, 0.005, 0.03):
+                await asyncio.sleep(gap_s)
+                post()
+        assert began == pytest.approx([0.01, 0.04])
 
     sim.run(main())
 

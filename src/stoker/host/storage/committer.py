@@ -17,14 +17,11 @@ from stoker.ledger.interface import (
     Range,
     Write,
 )
-from stoker.net.beat import BATCH_BEATS, Beat
+from stoker.net.beat import Beat
 
 RETRY_S = 0.02
 TIMER_S = 0.001
 """The shortest time that the loop's timers can tell from none."""
-BATCH_WAY_S = 0.0023
-"""What a tool worker's batch of results needs to make a commit: two hops, and a timer at each end
-that counts in whole milliseconds. One that misses it waits a second beat."""
 _URGENT, _BACKLOGGED = attrgetter("urgent"), attrgetter("backlogged")
 
 
@@ -42,8 +39,6 @@ class Committer:
         self._ledger = ledger
         self._counters = counters
         self._beat = beat
-        self._lag_s = min(max(BATCH_WAY_S - BATCH_BEATS * beat.period_s, 0.0), beat.period_s / 3)
-        """Commits are this far behind a beat that is too short for `BATCH_WAY_S`."""
         self._pause_s = pause_s
         self._after_commit = after_commit
         self._waiting: dict[ShardLog, None] = {}
@@ -103,8 +98,7 @@ class Committer:
 
     def _await_beat(self, behind: bool) -> bool:
         """Set a timer for the next beat, unless the commit must not wait for it."""
-        if pause_s := self._pause_s():
-            pause_s = (pause_s + self._lag_s) % self._beat.period_s
+        pause_s = self._pause_s()
         self._next_beat_s = self._loop.time() + pause_s
         if behind or not pause_s or any(map(_URGENT, self._waiting)):
             return False
