@@ -52,8 +52,10 @@ async def test_a_proxy_that_turns_a_request_away_is_passed_over(rig, answer):
 
 
 async def test_a_page_that_is_no_stream_is_not_followed_for_ever():
+    generation = (200, {"type": "Generation", "generation": "5be1c0a7d3"})
+    pages = {"/v1/sessions/s/generation": generation, "/v1/sessions/s/stream": "Please sign in"}
     async with (
-        mocked(pages={"/v1/sessions/s/stream": "Please sign in"}) as proxy,
+        mocked(pages=pages) as proxy,
         AsyncClient(proxy.url) as client,
         asyncio.timeout(60),
     ):

@@ -1,6 +1,7 @@
 """Over HTTP: an id can be used again knowingly, and never by a late copy of a request."""
 
 import asyncio
+from contextlib import suppress
 from random import Random
 
 import aiohttp
@@ -8,6 +9,7 @@ import pytest
 
 from stoker.api.connections import Requests
 from stoker.client import AsyncClient
+from stoker.client.errors import SessionEnded
 from stoker.errors import Conflict, Gone, NotFound, Unavailable
 from stoker.host.shards import tombstones
 from stoker.protocol import requests as rq
@@ -42,6 +44,19 @@ async def test_a_handle_does_not_reach_the_next_session_of_its_id(rig):
     assert await new.result() == await rig.client.session("s").result() == 2
 
 
+@pytest.mark.parametrize("read", [lambda s: s.next_event(), lambda s: anext(s.events())])
+async def test_a_reader_does_not_carry_its_cursor_to_the_next_session(rig, read):
+    first = await rig.client.open("same", {"value": 1}, id="s")
+    await first.result()
+    reader = rig.client.session("s")
+    with suppress(SessionEnded, StopAsyncIteration):
+        await read(reader)
+    await first.delete()
+    await rig.client.open("same", {"value": 2}, id="s")
+    with pytest.raises(NotFound, match="another now has its id"):
+        await read(reader)
+
+
 async def test_a_generation_opens_one_session(rig):
     assert (await rig.http.get(f"{rig.path}/generation")).status == 404
     named = await (await rig.http.get(f"{rig.path}/generation?opening=1")).json()
@@ -52,7 +67,8 @@ async def test_a_generation_opens_one_session(rig):
     assert (await rig.http.put(path, json=OPENING)).status == 410
     assert (await rig.http.put(rig.path, json=OPENING)).status == 200
     assert (await rig.http.delete(path)).status == 404
-    assert (await rig.http.get(f"{rig.path}?generation=no")).status == 400
+    for query in ("generation=no", f"generation={named['generation']}%0A", "tenant=a%0A"):
+        assert (await rig.http.get(f"{rig.path}?{query}")).status == 400
 
 
 async def test_a_plain_request_whose_sender_has_left_does_not_reopen_an_id(rig, monkeypatch):

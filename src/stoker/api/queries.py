@@ -10,13 +10,19 @@ from stoker.api.checks import NAME_PATTERN, PAGE_SESSIONS_MAX, WAIT_MAX_S
 from stoker.errors import BadRequest
 from stoker.protocol.requests import State
 
+
+def _whole(pattern: str) -> str:
+    """In Python, `$` alone also matches before a last newline."""
+    return rf"^({pattern})(?!\n)$"
+
+
 Cursor = Annotated[int, Meta(ge=0, le=2**53, description="The last `seq` already seen.")]
 Tenant = Annotated[
-    str, Meta(description="For operators: act as this tenant.", pattern=f"^{NAME_PATTERN}$")
+    str, Meta(description="For operators: act as this tenant.", pattern=_whole(NAME_PATTERN))
 ]
 Generation = Annotated[
     str,
-    Meta(description="Find no other session that has this id.", pattern="^([0-9a-f]{10,26})?$"),
+    Meta(description="Find no other session that has this id.", pattern=_whole("[0-9a-f]{10,26}|")),
 ]
 Wait = Annotated[float, Meta(ge=0, le=WAIT_MAX_S, description="How long to wait for news.")]
 

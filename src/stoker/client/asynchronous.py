@@ -202,7 +202,8 @@ class AsyncSession:
     """One session. `cursor` is the last event that this handle has given out; reading goes on
     from there. `refusals` counts the times that it was turned away at the door.
 
-    Once it has opened or changed its session, a handle never reaches a later one with the same id.
+    Once it has opened or changed its session, or read its events, a handle never reaches a later
+    one with the same id.
     """
 
     __slots__ = ("_client", "_generation", "_unread", "cursor", "id", "refusals", "tenant")
@@ -228,6 +229,7 @@ class AsyncSession:
 
     async def next_event(self, returns: type[T] = ANY) -> Event[T]:
         """Wait for the event after `cursor`. Raises `SessionEnded` if there will be none."""
+        await self._learn_generation()
         while (emitted := self._unread.pop(self.cursor + 1, None)) is None:
             request = requests.ReadEvents(self.id, self.tenant, self.cursor, POLL_S)
             page = await self._ask(request, EventPage, POLL_S)
@@ -307,6 +309,7 @@ class AsyncSession:
     async def _follow(
         self, returns: type[T], after: int | None, tokens_after: int | None
     ) -> AsyncGenerator[Event[T] | Provisional]:
+        await self._learn_generation()
         after = self.cursor if after is None else after
         request = requests.ReadEvents(self.id, self.tenant, after, 0.0, tokens_after)
         request.generation = self._generation
