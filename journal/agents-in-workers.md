@@ -1,4 +1,4 @@
-# Agents start in workers, and earn the host's loop
+# Agents run in workers
 
 ## The problem
 
@@ -11,9 +11,9 @@ it was built properly and measured on real processes.
 | | where agents run |
 |---|---|
 | loop | On the host's loop, until found heavy. This was the default |
-| a worker for each tenant | Always in workers. `experiments/agent_workers/worker_for_each_tenant.patch`, with the switch below |
-| one shared worker | Always in workers. Tenants share one until their own agent holds it up. This is now `always_isolate_agents = true` |
-| **earned** | As the last, but a busy host runs agents with a long clean record on its loop. Chosen |
+| a worker for each tenant | Always in workers. `experiments/agent_workers/worker_for_each_tenant.patch` |
+| **one shared worker** | Always in workers. Tenants share one until their own agent holds it up. Chosen |
+| earned | As the last, but a busy host runs agents with a long clean record on its loop. This is `trust_agents = true` |
 
 The command is `stoker bench peak --scale 0.1 --speed 3 --seed SEED --set run.warmup_s=270 --set run.measure_s=90 --set run.drain_s=0 --set 'load.bursts=[]'`. In each group the designs ran side by side,
 on eight cores each of one 32-core VM, with seeds 7301, 7302 and 7303 in that order. Compare only within a group: the code around them changed, and in the last groups the VM itself waited for its cores.
@@ -42,7 +42,12 @@ I expected one shared worker to be nearly free, since it takes the agents' own t
 of its samples, and most of the rest was waking, reading and writing. The host pays a write and a wake-up too, about as much as it saves. With a worker for each of `peak`'s many tenants (32 workers at most), each step pays
 for that alone, in cold caches.
 
-## What is trusted
+## Why one shared worker
+
+I first made earned trust the default, for its CPU. A probe then got a trusted agent to end a host after ten seconds of load (see below). Faults that depend on the input are the usual kind, so on a busy cluster the old exception
+would have stayed. Always using workers removes it, its latency could not be told from the others', and no design matches 0.3.0's CPU anyway.
+
+## What `trust_agents` trusts
 
 A run goes on the loop only if all of these hold. The thresholds are guesses, except the tenant's: at 200 steps, `peak`'s many small tenants kept the worker awake.
 
@@ -55,8 +60,8 @@ The last rule replaces a verdict shared through the cluster. The step that ended
 
 Runs last for minutes, so those that began in a worker have to come back. One with a short journal is replayed on the loop in one piece, into the very chats and objects that the core holds. If that replay differs, it is undone.
 
-**What is left:** a rare input can still make a trusted agent stall or end one busy host. An independent probe did so after 9,000 harmless steps. A fault cost another tenant 3.1 times its usual turn, and an endless call delayed 7 of its 54 turns,
-by up to 17 s. `always_isolate_agents` removes that, at the price above.
+**What it risks:** a rare input can still make a trusted agent stall or end one busy host. An independent probe did so after 9,000 harmless steps. A fault cost another tenant 3.1 times its usual turn, and an endless call delayed 7 of its 54 turns,
+by up to 17 s.
 
 ## A stalled worker
 

@@ -155,15 +155,15 @@ async def test_a_busy_host_comes_to_trust_a_quiet_agent_but_not_with_a_new_tenan
     assert await result_of(wary, "gated") != os.getpid()
 
 
-async def test_a_host_can_be_told_to_trust_no_agent(monkeypatch):
-    async with running(agents.app, executor.WorkerSpec((agents.__name__,), always=True)) as core:
+async def test_by_default_a_host_trusts_no_agent(monkeypatch):
+    async with running(agents.app, executor.WorkerSpec((agents.__name__,))) as core:
         trust_all(core, monkeypatch)
         assert await result_of(core, "gated") != os.getpid()
 
 
 def test_trust_needs_a_busy_host_and_ends_with_an_incident():
     now = [0.0]
-    record = trust.Trust(lambda: now[0])
+    record = trust.Trust(lambda: now[0], enabled=True)
 
     def earn(tenant):
         for _ in range(trust.AGENT_STEPS_MIN):

@@ -26,7 +26,7 @@ from stoker.workflow.replay import watchdog
 from tests.execution import agents
 from tests.execution.rig import running
 
-SPEC = WorkerSpec((agents.__name__,))
+SPEC = WorkerSpec((agents.__name__,), trust_agents=True)
 ROWS = [[1]] * 200_000
 
 

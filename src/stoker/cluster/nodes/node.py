@@ -81,7 +81,7 @@ def _start(
     host = None
     if ctx.node.role == "host":
         name, apps = ctx.node.name, (ctx.cluster.app, gateway_agent.__name__)
-        workers = WorkerSpec(apps, name, ctx.cluster.always_isolate_agents)
+        workers = WorkerSpec(apps, name, ctx.cluster.trust_agents)
         host = Host(ctx, load_app(ctx.cluster.app), gateway_agent.app, workers)
         tasks.create_task(host.run())
     elif ctx.node.role == "global":

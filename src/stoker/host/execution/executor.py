@@ -1,4 +1,4 @@
-"""Runs agents for the host's core: in worker processes, or on the host's loop once trusted."""
+"""Runs agents for the host's core: in worker processes, or on its loop if it may trust them."""
 
 import asyncio
 import faulthandler
@@ -69,7 +69,7 @@ class AgentExecutor(Slices):
     ) -> None:
         super().__init__(time.perf_counter)  # uvloop's clock is too coarse for a slice.
         self._programs, self._on_event, self._counters = programs, on_event, counters
-        self.trust = Trust(self._loop.time, workers.always)
+        self.trust = Trust(self._loop.time, workers.trust_agents)
         self.pool = WorkerPool(workers, self.trust, counters, self.run_slice)
         self._runs: dict[AgentTask, Playback | RemoteRun] = {}
         self._next_return_s = 0.0
@@ -134,8 +134,8 @@ class AgentExecutor(Slices):
                 group.create_task(self.pool.run())
                 group.create_task(self._run_slices())
                 while True:
-                    # The kernel ends a host that never returns from a call into C.
-                    signal.setitimer(signal.ITIMER_VIRTUAL, STUCK_CPU_S)
+                    if self.trust.enabled:  # The kernel ends a host that sticks in a call into C.
+                        signal.setitimer(signal.ITIMER_VIRTUAL, STUCK_CPU_S)
                     await asyncio.sleep(1)
                     self.trust.tick()
         finally:

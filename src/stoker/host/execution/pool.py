@@ -44,8 +44,8 @@ class WorkerSpec:
     """As `load_app` takes them: the user's app, and Stoker's own."""
     node: str = "host"
     """The name in their logs."""
-    always: bool = False
-    """No agent ever runs on the host's loop, as with `ClusterConfig.always_isolate_agents`."""
+    trust_agents: bool = False
+    """See `ClusterConfig.trust_agents`."""
 
 
 class _Forker:

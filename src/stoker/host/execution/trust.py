@@ -1,8 +1,8 @@
 """What a host has learnt of agents and tenants, which decides where their runs go.
 
 Runs start in a worker, where nothing that they do can harm the host. That costs two wake-ups of a
-process for each commit, so a busy host runs those with a long clean record on its own loop. See
-journal/agents-in-workers.md.
+process for each commit, so with `trust_agents` a busy host runs those with a long clean record on
+its own loop. See journal/agents-in-workers.md.
 """
 
 from collections import Counter
@@ -32,8 +32,9 @@ _HEAVY_RUNS_MAX = 10_000
 
 
 class Trust:
-    def __init__(self, clock: Callable[[], float], never: bool = False) -> None:
-        self._never = never
+    def __init__(self, clock: Callable[[], float], enabled: bool) -> None:
+        self.enabled = enabled
+        """Whether any agent may ever run on the loop."""
         self.steps = 0
         """The host's, since the last `tick`."""
         self.suspects: dict[str, float] = {}
@@ -48,7 +49,7 @@ class Trust:
     def tick(self) -> None:
         """Call this once a second."""
         now = self._clock()
-        if self.steps >= BUSY_STEPS_A_S and not self._never:
+        if self.steps >= BUSY_STEPS_A_S and self.enabled:
             self._busy_until_s = now + BUSY_S
         self.steps = 0
         self.suspects = {name: at_s for name, at_s in self.suspects.items() if at_s > now}
