@@ -69,6 +69,11 @@ It fails once one server has been silent on it for three hours, unless the call 
 aborted four times before it gets its hour, which is 2.25 hours of silence. The first version timed one attempt. That never fired in a pool of three whose servers the request blocked, since the
 host moved it on every 16 s. So each server adds up the silences of a step's attempts.
 
+## A copy that fails
+
+An audit under load found a session that stood still for 110 s. Its call had hung, and two copies had been refused. Nobody read a copy's failure, so each counted as another hang and doubled the wait.
+Telling the source would need a new message from the peer. Instead the server that runs a copy tries it again, as a host would for the original. One or two refusals now cost 1 or 3 s, where they cost 40 or 120.
+
 ## Left
 
 - Waits are learned for each server and not for each kind of request, so one long reply slows the detection of a hung short one for 10 to 20 minutes.

@@ -178,6 +178,20 @@ def test_a_request_that_hangs_in_a_working_server_is_sent_again(size, stream, ha
     on_fleet(size, main, slots=1 + size)
 
 
+@pytest.mark.parametrize("size", [1, 2])
+@pytest.mark.parametrize("retry", [Retry.FREE, Retry.COUNTED])
+@pytest.mark.parametrize("failures", [1, 2])
+def test_a_copy_that_fails_is_soon_tried_again(size, retry, failures):
+    async def main(fleet):
+        answers = iter([inf, *(failed("EngineError", "busy", retry) for _ in range(failures))])
+        for server in fleet:
+            server.takes = lambda _: next(answers, 0.3)
+        result, took = await fleet.ask()
+        assert result == "ok" and took < 28
+
+    on_fleet(size, main)
+
+
 def test_a_lone_server_keeps_its_work_and_does_it_when_it_recovers():
     async def main(fleet):
         fleet[0].hang()

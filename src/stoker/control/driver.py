@@ -19,6 +19,7 @@ from stoker.control.effects import Start, StartWarm
 from stoker.control.executors import Completion, Engine, RemoteEngine
 from stoker.control.stalls import HUNG_S, OVERDUE_S, STUCK_S, Silence, StallDetector
 from stoker.control.switchboard import Switchboard
+from stoker.protocol.moves import COPY_ATTEMPT
 from stoker.protocol.outcomes import OK, Failure, Result, Retry, Suspicion, failed
 from stoker.protocol.steps import Prompt, Run
 
@@ -35,6 +36,8 @@ IDLE_SIGN_S = 60.0
 COUNTS, COUNT_TIMEOUT_S = 3, 6.0
 COPIES_MIN, SLOTS_PER_COPY = 2, 8
 """These limit new copies, so that a burst of long requests does not double the load."""
+COPY_PAUSES_S = (1.0, 2.0, 4.0, 8.0)
+"""Between the tries of a copy that fails. Together they are shorter than the wait for the next."""
 STAY_S = (2.0, 6.0)
 """A server that came back for want of peers stays a random time, or all would leave together."""
 WARNING_S = 60.0
@@ -122,7 +125,8 @@ class EngineDriver:
         if self._has_hung(run, 0.0):
             reply, sent_s = asyncio.sleep(0, self._hung()), now
         elif suspicion.crashes < SUSPECT_CRASHES:
-            reply, sent_s = self.engine.complete(completion), now
+            complete = self._complete_copy if run.attempt == COPY_ATTEMPT else self.engine.complete
+            reply, sent_s = complete(completion), now
             self._stalls.on_sent(now)
         else:
             reply, sent_s = self._try_suspect(run, completion), inf
@@ -158,6 +162,15 @@ class EngineDriver:
             request.sent_s = request.silence.since_s = self._now()
             self._stalls.on_sent(request.sent_s)
             return await self.engine.complete(completion)
+
+    async def _complete_copy(self, completion: Completion) -> Result:
+        """No host retries a copy, and one that failed would pass for one that hangs too."""
+        for pause_s in COPY_PAUSES_S:
+            result = await self.engine.complete(completion)
+            if result.status is OK or result.retry is Retry.NEVER or result.suspicion is not None:
+                return result
+            await asyncio.sleep(pause_s)
+        return await self.engine.complete(completion)
 
     def _on_reply(self, run: Run, reply: asyncio.Future[Result]) -> None:
         request = self._requests.get(run.key)
@@ -390,7 +403,7 @@ class EngineDriver:
             if request.copy is not None:
                 request.copy.cancel()
             completion = replace(request.completion, on_text=None, on_progress=None)
-            request.copy = asyncio.ensure_future(self.engine.complete(completion))
+            request.copy = asyncio.ensure_future(self._complete_copy(completion))
             request.copy.add_done_callback(partial(self._on_reply, request.run))
         if silence.copies and not self._stalls.silent(now):
             controller.free_slot(request.run, now)
