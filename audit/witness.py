@@ -57,7 +57,7 @@ class Witness:
 
     def _saw(self, value, **fields):
         replaying = stoker.info().replaying
-        fields["in_worker"] = "execution.worker" in " ".join(sys.orig_argv)
+        fields["in_worker"] = "host.execution" in " ".join(sys.orig_argv)
         note("saw", agent=self.name, run=self._run, value=value, replaying=replaying, **fields)
 
 

@@ -28,7 +28,8 @@ def report(record):
         f"{sum(saw['replaying'] for saw in record.of('saw'))} outcomes replayed, "
         f"{holders.moves(record)} moves of a holder, "
         f"{sum(end - start for start, end in record.no_majority):.0f} s with no majority",
-        f"{sum(saw['in_worker'] for saw in record.of('saw'))} outcomes seen in a host's worker, "
+        f"{sum(saw['in_worker'] for saw in record.of('saw'))} of {len(record.of('saw'))} "
+        "outcomes seen in a host's worker, "
         f"{len(record.by('leftover', 'value'))} leftovers, "
         f"{sum(each['status'] != 200 for each in record.of('closing'))} closes in doubt",
         f"{refusals} refusals; faults: {dict(faults)}",
