@@ -6,6 +6,7 @@ import os
 import random
 import sys
 import time
+from collections import Counter
 
 from aiohttp import web
 
@@ -45,7 +46,9 @@ TROUBLES = HALVES | {
     "bad": (400, '{"error": {"message": "no"}}'),
 }
 """A prompt ends with `ask LABEL SECONDS`, or with `ask LABEL SECONDS TROUBLE UNTIL`.
-The trouble `fatal` ends the server. A last word names the only server that has the trouble."""
+The trouble `fatal` ends the server. A last word names the only server that has the trouble.
+With `hang+TROUBLE`, a server's first try never ends, and only its second has the trouble."""
+_tries = Counter()
 
 
 async def models(request):
@@ -66,6 +69,10 @@ async def complete(request):
     inputs = [each for message in recent for each in VALUE.findall(message["content"])]
     fields = {"digest": digest(messages), "heat": body.get("temperature"), "server": request.host}
     note("asked", value=value, inputs=inputs, **fields)
+    if trouble and trouble[0].startswith("hang+"):
+        _tries[label] += 1
+        await asyncio.sleep(3600 * (_tries[label] == 1))
+        trouble = [trouble[0].removeprefix("hang+"), "inf" if _tries[label] == 2 else "0"]
     if trouble and time.time() < float(trouble[1]) and trouble[2:] in ([], [request.host]):
         if trouble[0] == "fatal":
             os._exit(1)

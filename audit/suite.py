@@ -41,6 +41,7 @@ JOBS = [
     _probes("unruly_crowds", "isolated_veterans"),
     _probes("unruly_veterans"),
     _probes("late_copies", "reuse_in_a_storm"),
+    _probes("failed_copies"),
     _probes("large_values_in_a_storm"),
     _probes("lost_workers", "changed_files_and_lost_workers"),
     _probes("other_ways_to_fill"),

@@ -71,6 +71,21 @@ async def half_replies(outer):
         )
 
 
+async def failed_copies(outer):
+    """A hang costs at most 25 s. Either trouble alone is tried again within a few more."""
+
+    async def seconds(lab, trouble):
+        since = time.time()
+        await lab.run("ask", text=f"ask {lab.name()} 0 hang+{trouble} inf")
+        return time.time() - since
+
+    for trouble in ("busy", "abort"):
+        async with _cases(outer) as (lab, _):
+            took_s = await seconds(lab, trouble)
+            claim = f"a hung request whose copy meets `{trouble}` takes {took_s:.0f} s"
+            lab.expect(claim, took_s < 35, True)
+
+
 async def changed_files(outer):
     """As in a deploy, between copying the files and restarting the host."""
     for change in ("EDITION = 2", "EDITION = ("):
@@ -121,6 +136,7 @@ PROBES = [
     lost_failures,
     untidy_tools,
     half_replies,
+    failed_copies,
     changed_files,
     changed_files_and_lost_workers,
     other_arguments,
