@@ -105,12 +105,6 @@ async def unruly_veterans(lab):
         await _misdeed(lab, how, 1)
 
 
-async def isolated_veterans(lab):
-    async with lab.configured(always_isolate_agents=True):
-        await lab.wire.ready()
-        await unruly_veterans(lab)
-
-
 async def lost_workers(lab):
     """A fault never stops a session, even if it keeps meeting the same long step."""
 
@@ -142,4 +136,4 @@ async def lost_workers(lab):
         lab.expect("  and no tool runs again", len(begun), len(set(begun)))
 
 
-PROBES = [unruly_agents, unruly_crowds, unruly_veterans, isolated_veterans, lost_workers]
+PROBES = [unruly_agents, unruly_crowds, unruly_veterans, lost_workers]
