@@ -178,6 +178,11 @@ async def importer(module: str) -> bool:
 
 
 @app.agent
+async def edition(module: str) -> int:
+    return importlib.import_module(module).EDITION
+
+
+@app.agent
 async def fan(count: int) -> int:
     spin_on_loop()
     return sum(await asyncio.gather(*map(echo, range(count))))

@@ -7,7 +7,7 @@ import psutil
 import pytest
 
 from stoker.errors import BadRequest
-from stoker.host.execution import executor, trust
+from stoker.host.execution import executor, pool, trust
 from stoker.host.execution.interface import AgentTask
 from stoker.host.execution.wire import Place
 from stoker.workflow.calls import Blocking, Start
@@ -57,11 +57,39 @@ async def test_runs_leave_a_stalled_worker_and_its_long_step_goes_on(wary, tmp_p
     await wary.executor.check_args("b", "1", "gated", b"{}")
     assert len({stalled.pid, *map(wary.result, others)}) == 3
     assert [worker_of(wary, task).place for task in others] == [Place.DOUBTFUL, Place.ORDINARY]
-    await eventually(lambda: stalled.retired)
-    assert psutil.Process(stalled.pid).nice() > psutil.Process().nice() or os.nice(0) == 19
+    process, cores = psutil.Process(stalled.pid), psutil.Process().cpu_affinity()
+    await eventually(lambda: len(process.cpu_affinity()) < max(len(cores), 2))
     gate.touch()
     assert (await wary.settled(slow)).calls[0].index == 1
     assert worker_of(wary, slow) is stalled and not wary.counters["agent_workers_lost"]
+    await eventually(lambda: process.cpu_affinity() == cores)
+
+
+async def test_long_runs_of_a_lost_worker_go_on_in_several(wary, monkeypatch):
+    monkeypatch.setattr(pool, "RESCUE_WORKERS", 3)
+    journal = await wary.play(wary.start("thinker", step_s=0, steps=40))
+    tasks = [wary.start("thinker", journal[:30], step_s=0, steps=40) for _ in range(30)]
+    for task in tasks:
+        await wary.settled(task)
+    await wary.settled(wary.start("poison", tenant="b", how="crash"))
+    for task in tasks:
+        for entry in journal[30:]:
+            wary.feed(task, entry)
+    assert all([(await wary.settled(task)).ended for task in tasks])
+    assert all([event.entry for event in wary.of[task]] == [None, *journal] for task in tasks)
+    assert len({worker_of(wary, task) for task in tasks}) > 1
+
+
+async def test_a_module_imported_inside_an_agent_is_the_same_in_every_worker(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    (path := tmp_path / "late_helper.py").write_text("EDITION = 1")
+    async with running(agents.app, executor.WorkerSpec((agents.__name__,))) as core:
+        for lose in (lambda worker: worker, lambda worker: worker.parent(), lambda worker: worker):
+            await core.settled(task := core.start("edition", module="late_helper"))
+            assert core.result(task) == 1
+            path.write_text("EDITION = 22")
+            lose(psutil.Process((worker := worker_of(core, task)).pid)).kill()
+            await eventually(lambda worker=worker: worker not in core.executor.pool.workers)
 
 
 async def test_a_validator_that_ends_its_worker_gets_its_value_refused(wary):

@@ -21,6 +21,7 @@ from xxhash import xxh3_64_hexdigest
 
 from stoker.errors import StokerError
 from stoker.host.execution import wire
+from stoker.host.execution.imports import LateImports
 from stoker.host.execution.priority import give_way
 from stoker.host.execution.wire import Place
 from stoker.host.execution.worker import Apps, Worker
@@ -68,7 +69,7 @@ def _work(forker: int, fds: list[int], place: Place, apps: Apps) -> NoReturn:
     try:
         die_with(forker)
         if place is not Place.ORDINARY:
-            give_way(os.getpid(), place)
+            give_way(place)
         connection, slot = socket.socket(fileno=fds[0]), mmap.mmap(fds[1], wire.SLOT.size)
         connection.set_inheritable(False)
         uvloop.run(_serve(connection, slot, place, apps))
@@ -78,7 +79,9 @@ def _work(forker: int, fds: list[int], place: Place, apps: Apps) -> NoReturn:
         os._exit(1)
 
 
-def main(control_fd: int, node: str, specs: list[str], import_path: list[str], code: str) -> None:
+def main(
+    control_fd: int, node: str, specs: list[str], import_path: list[str], code: str, imports_fd: int
+) -> None:
     """`code` is the `_digest_of_code` that it must find, or empty for a host's first forker."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # A terminal sends it to the host too.
     cast(TextIOWrapper, sys.stdout).reconfigure(line_buffering=True)  # Workers never flush.
@@ -92,6 +95,7 @@ def main(control_fd: int, node: str, specs: list[str], import_path: list[str], c
     if code not in ("", digest):
         signal.pause()  # Until its host has read that, and ends.
     _hand_over_log_threads()
+    LateImports(imports_fd).install()
     gc.freeze()
     # A worker is not reaped until the host is done with it, so its id is never another's.
     pids: dict[int, int] = {}

@@ -18,10 +18,12 @@ from contextlib import suppress
 from dataclasses import dataclass
 from itertools import count
 from math import inf
+from operator import attrgetter
+from typing import IO
 
 from stoker.errors import StokerError
-from stoker.host.execution.process import LOOK_S, Loss, WorkerProcess
-from stoker.host.execution.trust import SEVERE_S, Trust
+from stoker.host.execution.process import LOOK_S, Job, Loss, WorkerProcess, memory_file
+from stoker.host.execution.trust import Trust
 from stoker.host.execution.wire import Place
 from stoker.ledger.leash import leashed
 
@@ -32,6 +34,11 @@ WORKERS_A_TENANT = {Place.ORDINARY: 4, Place.DOUBTFUL: 4, Place.HEAVY: min(max(_
 """A tenant gets a further heavy worker while those are busy, and others while they are stalled."""
 WORKERS_MAX = 32
 """Beyond this, tenants that would have workers of their own share them."""
+RESCUE_WORKERS = min(max(_CORES - 1, 1), 8)
+"""The runs of a stalled or lost worker are replayed in this many."""
+RESCUE_ENTRIES = 100
+"""Each is given this many at each look, shortest run first. Replays that all began at once would
+all end late, and a stall may soon be over."""
 IDLE_S = 30.0
 RESTART_PAUSE_S = 0.5
 
@@ -53,6 +60,7 @@ class _Forker:
 
     def __init__(self, spec: WorkerSpec) -> None:
         self._spec = spec
+        self._imports: IO[bytes] | None = None
         self.code = ""
         """The digest of the code that the first one loaded."""
         self.started: asyncio.Queue[socket.socket] = asyncio.Queue()
@@ -67,14 +75,19 @@ class _Forker:
             ours.setblocking(False)
             with theirs:
                 spec = self._spec
-                settings = json.dumps([theirs.fileno(), spec.node, spec.apps, sys.path, self.code])
+                self._imports = self._imports or memory_file()
+                fds = theirs.fileno(), self._imports.fileno()
+                settings = json.dumps([fds[0], spec.node, spec.apps, sys.path, self.code, fds[1]])
                 command = [sys.executable, "-P", "-m", f"{__package__}.forker_main", settings]
-                process = subprocess.Popen(
-                    leashed(command), stdin=subprocess.DEVNULL, pass_fds=[theirs.fileno()]
-                )
+                process = subprocess.Popen(leashed(command), stdin=subprocess.DEVNULL, pass_fds=fds)
             self._running = process, ours
             self.started.put_nowait(ours.dup())
         return self._running[1]
+
+    def close(self) -> None:
+        self.stop()
+        if self._imports is not None:
+            self._imports.close()
 
     def stop(self) -> None:
         if self._running is not None:
@@ -101,19 +114,28 @@ class WorkerPool:
         self._numbers = count(1)
         self._forker = _Forker(spec)
         self._on_reports = on_reports
-        self._ordered = asyncio.Event()
+        self._stranded: dict[Job, None] = {}
+        self._alarm: asyncio.TimerHandle | None = None
+        """Set while an answer is due. Most come in time, and then the host never wakes to look."""
+        self._overdue = asyncio.Event()
+        self._loop = asyncio.get_running_loop()
         self._unstarted: asyncio.Queue[WorkerProcess] = asyncio.Queue()
 
-    def choose(self, tenant: str, agent: str, place: Place) -> WorkerProcess:
-        """A worker at this place or beyond."""
+    def choose(self, tenant: str, agent: str, place: Place, rescue: bool = False) -> WorkerProcess:
+        """A worker at this place or beyond. `rescue`: for one of many long replays, perhaps."""
         owner: str | None = tenant
         if place is Place.ORDINARY:
             if tenant not in self.trust.suspects:
                 owner = None
             elif self.trust.is_suspect(tenant, agent):
                 place = Place.DOUBTFUL
-        alike = [worker for worker in self.workers if worker.place is place and not worker.retired]
+        alike = [worker for worker in self.workers if worker.place is place]
         own = [worker for worker in alike if worker.tenant == owner]
+        if rescue and owner is None:
+            free = [worker for worker in own if not worker.stalled]
+            if len(free) < RESCUE_WORKERS and all(worker.busy for worker in free):
+                return self._add(owner, place)
+            return min(free, key=lambda worker: (worker.busy, len(worker.jobs)))
         for worker in reversed(own):  # The older ones empty, and end.
             if not (worker.busy if place is Place.HEAVY else worker.stalled):
                 return worker
@@ -133,16 +155,33 @@ class WorkerPool:
         return not self.choose(tenant, agent, place).stalled
 
     def flush(self) -> None:
-        if self._ordered.is_set():
+        if self._alarm is not None:
             for worker in self.workers:
                 worker.pipe.flush()
 
+    def strand(self, job: Job) -> None:
+        """It has work and no worker, and gets `on_stall` in its turn."""
+        self._stranded[job] = None
+        self._overdue.set()
+
+    def _on_order(self) -> None:
+        if self._alarm is None:
+            self._alarm = self._loop.call_later(LOOK_S, self._overdue.set)
+
+    def _on_read(self) -> None:
+        for worker in self.workers:
+            worker.on_read()
+        if self._alarm is not None and not any(worker.busy for worker in self.workers):
+            self._alarm.cancel()
+            self._alarm = None
+        self._on_reports()
+
     def _shared(self) -> WorkerProcess | None:
-        shared = [each for each in self.workers if each.tenant is None and not each.retired]
+        shared = [each for each in self.workers if each.tenant is None]
         return shared[-1] if shared else None
 
     def _add(self, tenant: str | None, place: Place) -> WorkerProcess:
-        worker = WorkerProcess(tenant, place, self._numbers, self._ordered.set, self._on_reports)
+        worker = WorkerProcess(tenant, place, self._numbers, self._on_order, self._on_read)
         self.workers.append(worker)
         self._unstarted.put_nowait(worker)
         return worker
@@ -156,7 +195,7 @@ class WorkerPool:
                 while True:
                     group.create_task(self._keep(await self._unstarted.get()))
         finally:
-            self._forker.stop()
+            self._forker.close()
 
     async def _check_forkers(self) -> None:
         """One that fails to start is tried again, and reported, when a worker is needed."""
@@ -180,14 +219,21 @@ class WorkerPool:
                 self._add(None, Place.ORDINARY)
 
     async def _watch(self) -> None:
-        while await self._ordered.wait():
-            await asyncio.sleep(LOOK_S)
-            for worker in self.workers.copy():
+        while await self._overdue.wait():
+            waiting = list(self._stranded)
+            for worker in self.workers:
                 worker.look()
                 if worker.stalled and worker.place is not Place.HEAVY:
-                    self._relieve(worker)
-            if not any(worker.busy for worker in self.workers):
-                self._ordered.clear()
+                    # Its step goes on: one that is cut off could leave a shared table half full.
+                    if (culprit := worker.culprit) is not None:
+                        self.trust.add_incident(culprit.tenant, culprit.agent, worker.held_s)
+                    waiting += (job for job in worker.jobs.values() if job is not culprit)
+            self._rescue(waiting)
+            if self._stranded or any(worker.busy for worker in self.workers):
+                await asyncio.sleep(LOOK_S)
+            else:
+                self._overdue.clear()
+                self._alarm = None
 
     async def _end_idle(self) -> None:
         while True:
@@ -200,15 +246,15 @@ class WorkerPool:
                     self.workers.remove(worker)
                     worker.end()
 
-    def _relieve(self, worker: WorkerProcess) -> None:
-        """Its step goes on, since one that is cut off could leave a shared table half full."""
-        if (culprit := worker.culprit) is not None:
-            self.trust.add_incident(culprit.tenant, culprit.agent, worker.held_s)
-        if worker.place is Place.ORDINARY and worker.held_s >= SEVERE_S and not worker.retired:
-            worker.retire()
-        for job in list(worker.jobs.values()):
-            if job is not culprit:
-                job.on_stall()
+    def _rescue(self, jobs: list[Job]) -> None:
+        left, move_cost = RESCUE_WORKERS * RESCUE_ENTRIES, attrgetter("move_cost")
+        self._stranded = dict.fromkeys(filter(move_cost, self._stranded))
+        for job in sorted(filter(move_cost, jobs), key=move_cost):
+            if left <= 0:
+                return
+            self._stranded.pop(job, None)
+            cost = job.move_cost
+            left -= cost * job.on_stall()
 
     async def _keep(self, worker: WorkerProcess) -> None:
         self.counters["agent_workers_started"] += 1

@@ -10,9 +10,14 @@ CORES_LEFT_MAX = 4
 """Such workers keep off half of the cores, or this many."""
 
 
-def give_way(pid: int, place: Place) -> None:
-    """A priority alone is not enough: whoever wakes still waits for the end of a time slice."""
-    os.setpriority(os.PRIO_PROCESS, pid, os.getpriority(os.PRIO_PROCESS, pid) + NICENESS[place])
+def give_way(place: Place) -> None:
+    """For good. A priority is not enough: whoever wakes still waits for the end of a time slice."""
+    os.nice(NICENESS[place])
+    confine(os.getpid(), True)
+
+
+def confine(pid: int, confined: bool) -> None:
+    """Keep a process off some of the cores that this one may use, or let it back on them."""
     if sys.platform == "linux":
-        cores = sorted(os.sched_getaffinity(pid))
-        os.sched_setaffinity(pid, cores[min(len(cores) // 2, CORES_LEFT_MAX) :])
+        cores = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(pid, cores[min(len(cores) // 2, CORES_LEFT_MAX) * confined :])

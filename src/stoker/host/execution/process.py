@@ -13,8 +13,8 @@ from typing import IO, NamedTuple, Protocol, cast
 import psutil
 
 from stoker.host.execution import wire
-from stoker.host.execution.priority import give_way
-from stoker.net.pipe import Pipe
+from stoker.host.execution.pipe import WorkerPipe
+from stoker.host.execution.priority import confine
 from stoker.workflow.replay import watchdog
 
 LOOK_S = 0.01
@@ -22,6 +22,7 @@ STALL_S = {wire.Place.ORDINARY: 0.03, wire.Place.DOUBTFUL: 0.25, wire.Place.HEAV
 """Once a step has taken this long, the runs that wait behind it go elsewhere if they can."""
 FROZEN_S = 1.0
 """The same, for a worker that is in no step and takes no orders."""
+CONFINE_S = 0.25
 START_S_MAX = 120.0
 _CHARGE_S_MAX = 0.25
 """For one look, since a paused virtual machine can look like a long step."""
@@ -54,29 +55,18 @@ class Job(Protocol):
 
     def on_report(self, report: wire.Report) -> None: ...
 
-    def on_stall(self) -> None:
-        """Another job holds up its worker. This is repeated for as long as it does."""
+    @property
+    def move_cost(self) -> int:
+        """The entries that another worker would have to replay, plus one. 0 if it has no work."""
+
+    def on_stall(self) -> bool:
+        """It has work, and its worker is held up by another job, or was lost. True if it moves."""
 
     def on_lost(self, loss: Loss, fed: int) -> None:
         """`fed` is how far the job had come, if it was running."""
 
 
-class _Pipe(Pipe[wire.Report]):
-    """It is given its socket later, by code that can fail."""
-
-    weighers = wire.WEIGHERS
-    after_reading: Callable[[], None]
-
-    async def open_on(self, connection: socket.socket) -> None:
-        self._socket = connection
-        await self.open()
-
-    def data_received(self, data: bytes) -> None:
-        super().data_received(data)
-        self.after_reading()
-
-
-def _memory_file() -> IO[bytes]:
+def memory_file() -> IO[bytes]:
     """A full or slow disk must not stop a worker."""
     if hasattr(os, "memfd_create"):
         return open(os.memfd_create("slot"), "r+b")
@@ -104,15 +94,16 @@ class WorkerProcess:
         """When it was last seen with a job."""
         self._numbers, self._number = numbers, next(numbers)
         self._over = asyncio.Event()
-        self.pipe = _Pipe(cast(socket.socket, None), wire.Report, self._receive, self._over.set)
+        self.pipe: WorkerPipe[wire.Report] = WorkerPipe(
+            cast(socket.socket, None), wire.Report, self._receive, self._over.set
+        )
         self.pipe.after_reading = on_reports
         self._on_order, self._orders = on_order, 0
         self._slot: mmap.mmap | None = None
         self._seen = _Slot()
         self._cpu_s: float | None = None
         self._stuck = False
-        self.retired = False
-        """It has been left to one long step, and takes no more jobs."""
+        self._confined = False
 
     def send(self, order: wire.Order) -> None:
         self._orders += 1
@@ -156,7 +147,7 @@ class WorkerProcess:
         """Until the process has died, or has been ended."""
         ours, theirs = socket.socketpair()
         with ours:
-            with theirs, _memory_file() as shared:
+            with theirs, memory_file() as shared:
                 shared.truncate(wire.SLOT.size)
                 self._slot = mmap.mmap(shared.fileno(), wire.SLOT.size)
                 control, request = forker(), wire.TO_FORKER.pack(self._number, self.place)
@@ -169,10 +160,15 @@ class WorkerProcess:
                 with suppress(OSError):  # The forker has died, and its workers with it.
                     control.send(wire.TO_FORKER.pack(self._number, 0))
 
-    def retire(self) -> None:
-        self.retired = True
-        with suppress(OSError):
-            give_way(self.pid, wire.Place.HEAVY)
+    def _confine(self, confined: bool) -> None:
+        if confined != self._confined and self.place is wire.Place.ORDINARY:
+            self._confined = confined
+            with suppress(OSError):
+                confine(self.pid, confined)
+
+    def on_read(self) -> None:
+        if self.held_s and not self.busy:
+            self.look()
 
     def end(self) -> None:
         self._over.set()
@@ -183,6 +179,7 @@ class WorkerProcess:
         self._seen = slot
         if slot.pulses != before.pulses or slot.orders_done == self._orders:
             self.held_s, self._cpu_s = 0.0, None
+            self._confine(False)
         elif not slot.pid:
             self.held_s += LOOK_S
             if self.held_s >= START_S_MAX:
@@ -199,6 +196,7 @@ class WorkerProcess:
         elif self._cpu_s is not None:
             self.held_s += min(cpu_s - self._cpu_s, _CHARGE_S_MAX)
         self._cpu_s = cpu_s
+        self._confine(self.held_s >= CONFINE_S)
         if self.held_s >= 2 * watchdog.BLOCKING_S_MAX:
             self._stuck = status != psutil.STATUS_STOPPED
             self.end()

@@ -24,6 +24,7 @@ LOSSES_MAX = 3
 LARGE_BYTES = MIB
 """A larger value holds up the connection, and may take long to decode."""
 ENTRIES_A_BATCH = 128
+LONG_REPLAY_ENTRIES = 16
 
 
 def place_for(value: bytes) -> Place:
@@ -85,9 +86,10 @@ class RemoteRun:
         self._owed += 1
         if self.halted:
             return
+        pool = self._pool
         if (worker := self.worker) is None:
-            self._begin()
-        elif self._owed == 1 and self._is_misplaced(worker):
+            pool.strand(self)
+        elif pool.trust.suspects and self._is_misplaced(worker):
             self._move(self._place)
         elif self._sent + 1 == len(self.journal):
             self._send_entries(worker)
@@ -113,7 +115,8 @@ class RemoteRun:
 
     def _begin(self) -> None:
         start, version, pool = self.task.start, self.task.version, self._pool
-        worker = self.worker = pool.choose(self.tenant, self.agent, self._place)
+        rescue = self._fed >= LONG_REPLAY_ENTRIES
+        worker = self.worker = pool.choose(self.tenant, self.agent, self._place, rescue)
         self.number = worker.add(self)
         self.may_return &= self._place is Place.ORDINARY
         self._calls, self._sent = [], 0
@@ -157,13 +160,19 @@ class RemoteRun:
         while self._waiters:
             self._waiters.pop().set()
 
-    def on_stall(self) -> None:
-        if self._owed and self.worker is not None and self._should_leave(self.worker):
+    @property
+    def move_cost(self) -> int:
+        return 1 + len(self.journal) if self._owed and not self.halted else 0
+
+    def on_stall(self) -> bool:
+        if leaves := self.worker is None or self._should_leave(self.worker):
             self._move(self._place)
+        return leaves
 
     def _is_misplaced(self, worker: WorkerProcess) -> bool:
-        shared = worker.tenant is None
-        return worker.retired or (shared and self._pool.trust.is_suspect(self.tenant, self.agent))
+        """A suspect leaves the worker that tenants share, between two of its steps."""
+        shared = worker.tenant is None and self._owed == 1
+        return shared and self._pool.trust.is_suspect(self.tenant, self.agent)
 
     def _should_leave(self, worker: WorkerProcess) -> bool:
         held_up = worker.stalled and worker.culprit is not self and worker.place is not Place.HEAVY
@@ -173,7 +182,7 @@ class RemoteRun:
         self._leave()
         if loss is Loss.BYSTANDER or (loss is Loss.UNEXPLAINED and not self._owed):
             if self._owed:
-                self._begin()
+                self._pool.strand(self)
             return
         at = loss, self._events if loss is Loss.UNEXPLAINED else fed
         self._lost_at, self._losses = at, self._losses + 1 if at == self._lost_at else 1
@@ -264,6 +273,8 @@ class RemoteRun:
 class RemoteCheck:
     """One try at a check."""
 
+    move_cost = 1
+
     def __init__(self, pool: WorkerPool, tenant: str, agent: str) -> None:
         self.tenant, self.agent = tenant, agent
         self._pool = pool
@@ -285,9 +296,10 @@ class RemoteCheck:
         if not self._outcome.done():
             self._outcome.set_result(report)
 
-    def on_stall(self) -> None:
-        if self._pool.has_free(self.tenant, self.agent, self._place):
+    def on_stall(self) -> bool:
+        if leaves := self._pool.has_free(self.tenant, self.agent, self._place):
             self.on_report(Loss.BYSTANDER)
+        return leaves
 
     def on_lost(self, loss: Loss, fed: int) -> None:
         self.on_report(loss)

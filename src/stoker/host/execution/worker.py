@@ -18,14 +18,16 @@ from stoker.host.execution.budget import MeteredPlayback, TooHeavy
 from stoker.host.execution.fairness import SHARED_SLICE_S, FairQueue, SessionQueue
 from stoker.host.execution.interface import AgentParked, AgentRan, AgentTask, StartAgent
 from stoker.host.execution.mirror import Reporter
+from stoker.host.execution.pipe import WorkerPipe
 from stoker.host.execution.playback import Playback
-from stoker.net.pipe import Pipe
 from stoker.observe.garbage import collect_garbage
 from stoker.protocol.outcomes import Entry, Status
 from stoker.workflow.calls import Blocking, MessagesDropped, Parked, Program, strayed
 from stoker.workflow.replay import watchdog
 from stoker.workflow.replay.loop import run_watched
 
+SLEEP_TICK_S = 0.25
+"""The host notices a sleeping step sooner, so the watchdog's thread can look seldom."""
 _FED = Entry("", 0, 0, Status.OK, b"", 0.0)
 """Takes the place of each entry that a run has had."""
 
@@ -35,10 +37,6 @@ class Apps(NamedTuple):
     """By version."""
     error: str
     """Why a version may be missing."""
-
-
-class _Pipe(Pipe[wire.Order]):
-    weighers = wire.WEIGHERS
 
 
 class _Job:
@@ -100,8 +98,9 @@ class Worker:
     ) -> None:
         self.place = place
         self._has_work = asyncio.Event()
-        self.queue = FairQueue(perf_counter, self._has_work.set, SHARED_SLICE_S)
-        self._pipe = _Pipe(connection, wire.Order, self._obey, _end)
+        self.queue = FairQueue(perf_counter, lambda: None, SHARED_SLICE_S)
+        self._pipe: WorkerPipe[wire.Order] = WorkerPipe(connection, wire.Order, self._obey, _end)
+        self._pipe.after_reading = self._run_slice
         self.send: Callable[[wire.Report], None] = self._pipe.send
         self._slot = slot
         self._programs, self._load_error = apps
@@ -111,21 +110,26 @@ class Worker:
 
     async def serve(self) -> None:
         """Until the host closes the connection."""
+        watchdog.WATCHDOG.start(SLEEP_TICK_S)
         self.pulse()
         await self._pipe.open()
         await asyncio.gather(self._work(), collect_garbage(self._jobs.__len__))
 
     async def _work(self) -> None:
-        """The host acts on one slice's calls while this runs the next."""
         while await self._has_work.wait():
-            self.queue.run_slice()
-            if not self.queue:
-                self._orders_done = self._orders
-                self._has_work.clear()
-            self.pulse()
-            self._pipe.flush()
-            if self.queue:
-                await asyncio.sleep(0)
+            self._has_work.clear()
+            await asyncio.sleep(0)
+            self._run_slice()
+
+    def _run_slice(self) -> None:
+        """The host acts on one slice's calls while this runs the next."""
+        self.queue.run_slice()
+        if self.queue:
+            self._has_work.set()
+        else:
+            self._orders_done = self._orders
+        self.pulse()
+        self._pipe.flush()
 
     def pulse(self, job: int = 0, fed: int = 0) -> None:
         self._pulses += 1
@@ -133,7 +137,6 @@ class Worker:
 
     def _obey(self, order: wire.Order) -> None:
         self._orders += 1
-        self._has_work.set()
         match order:
             case wire.Feed():
                 if (job := self._jobs.get(order.job)) is not None:

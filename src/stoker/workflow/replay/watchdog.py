@@ -108,6 +108,7 @@ class Watchdog:
         self.budget_s: float | None = None
         """In place of `BLOCKING_S_MAX`, set by a caller that has somewhere else to run a step."""
         self._started = False
+        self._sleep_tick_s = _SLEEP_TICK_S
         self._cpu_s = 0.0
         self._asleep_step = -1
         self._charged_step = -1
@@ -115,10 +116,10 @@ class Watchdog:
         self._filling_step = -1
         self._fillers: set[CodeType] = set()
 
-    def start(self) -> None:
+    def start(self, sleep_tick_s: float = _SLEEP_TICK_S) -> None:
         if self._started or threading.current_thread() is not threading.main_thread():
             return
-        self._started = True
+        self._started, self._sleep_tick_s = True, sleep_tick_s
         signal.signal(_SLEEP_SIGNAL, self._count_sleep)
         os.register_at_fork(after_in_child=self.__init__)  # type: ignore[misc]
         threading.Thread(target=self._look_for_sleep, name="stoker-watchdog", daemon=True).start()
@@ -138,7 +139,7 @@ class Watchdog:
         step = -1
         while True:
             resting, step = self.watched is None and step == self.steps, self.steps
-            time.sleep(_RESTING_TICK_S if resting else _SLEEP_TICK_S)
+            time.sleep(max(_RESTING_TICK_S * resting, self._sleep_tick_s))
             lasts = self.watched is not None and step == self.steps
             if lasts and process.status() == psutil.STATUS_SLEEPING:
                 self._asleep_step = step
@@ -146,7 +147,7 @@ class Watchdog:
 
     def _count_sleep(self, number: int, frame: FrameType | None) -> None:
         if self._asleep_step == self.steps:
-            self._charge(_SLEEP_TICK_S, frame)
+            self._charge(self._sleep_tick_s, frame)
 
     def _count_cpu(self, number: int, frame: FrameType | None) -> None:
         before_s, self._cpu_s = self._cpu_s, time.thread_time()
