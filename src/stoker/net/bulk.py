@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from stoker.limits import MIB
 from stoker.protocol import moves, requests, steps
-from stoker.protocol.outcomes import Result
 
 COPIED_BYTES_MAX = MIB
 """Up to this size, a copy is quicker than a search for large values."""
@@ -72,10 +71,6 @@ def _with_each_value(whole: Any, change: Callable[[bytes], bytes]) -> Any:
     return whole
 
 
-def result_bytes(result: Result) -> int:
-    return len(result.value) + len(result.state or b"")
-
-
 def work_bytes(work: steps.Prompt | steps.Invoke | None) -> int:
     if type(work) is steps.Invoke:
         target = work.target
@@ -85,7 +80,7 @@ def work_bytes(work: steps.Prompt | steps.Invoke | None) -> int:
 
 BETWEEN_NODES: Weighers = {
     steps.Run: lambda run: work_bytes(run.work),
-    steps.Done: lambda done: result_bytes(done.result),
+    steps.Done: lambda done: done.result.size,
     steps.Advise: lambda advise: work_bytes(advise.prompt),
     moves.Offer: lambda offer: work_bytes(offer.run.work),
     requests.Ask: lambda ask: request_bytes(ask.request),

@@ -5,7 +5,7 @@ from typing import TypeVar
 from msgspec import Struct
 
 from stoker.net import pipe
-from stoker.net.bulk import Weighers, result_bytes, work_bytes
+from stoker.net.bulk import Weighers, work_bytes
 from stoker.protocol.outcomes import Result
 from stoker.protocol.steps import Run, Wire
 from stoker.sandbox.jobs import Prepare
@@ -87,7 +87,7 @@ ToWorker = Begin | Stop | Forget
 FromWorker = Catalog | Broken | Prepared | Ended | Stopped | Gone
 _WEIGHERS: Weighers = {
     Begin: lambda begin: work_bytes(begin.run.work),
-    Ended: lambda ended: result_bytes(ended.result),
+    Ended: lambda ended: ended.result.size,
 }
 
 T = TypeVar("T")
