@@ -65,7 +65,7 @@ by up to 17 s.
 
 ## A stalled worker
 
-The host reads a worker's shared memory every 10 ms while it has orders, and charges a step for CPU time and for sleep, but not for waiting for a core. After 30 ms, the runs that have work move to a new worker, which takes 14 ms
+The host reads a worker's shared memory every 10 ms while an answer is overdue, and charges a step for CPU time and for sleep, but not for waiting for a core. After 30 ms, the runs that have work move to a new worker, which takes 14 ms
 to fork and answer. Runs at rest stay, so a short stall costs few replays. The step itself is never cut off before its limit of 5 s. That one rule covers loops, sleeps, imports and calls into C, and leaves no table half filled.
 A worker that dies is noticed by its socket. Its other runs are replayed when they next have work, and the run that it died in is tried twice more in a heavy worker, and then parks.
 
@@ -75,11 +75,25 @@ A worker that dies is noticed by its socket. Its other runs are replayed when th
 |---|---|---|
 | a lower priority | 396 (3.3x) | 357 (3.4x) |
 | `SCHED_IDLE` | 253 (2.7x) | 227 (2.4x) |
-| **a lower priority, and half of the cores** | 233 (2.6x), 247 (2.6x), 305 (2.3x) | 186 (2.1x), 221 (2.3x), 216 (1.7x) |
+| **a lower priority, and half of the cores** | 233 (2.6x), 247 (2.6x), 305 (2.3x), **312 (3.1x)** | 186 (2.1x), 221 (2.3x), 216 (1.7x), 179 (2.0x) |
 
 I chose the cores because `SCHED_IDLE` would all but stop heavy agents on a full machine. Twenty sessions that fault gave 145 (1.6x). Twenty in endless calls gave 267 (2.9x), and 189 (1.8x) once the stalled worker
-was also given the lower priority. Twelve with 15 MB results gave 285 and 244 (2.8x, 2.7x), since the connection now [copies no large value](large-values.md). A fan-out of 20 x 9,999 gave 338, 414, 319 and, with stalls
-noticed sooner, 280 (2.8x). On the loop it gave 315. Its slow turns are all in the first quarter second.
+was also kept to those cores. Twelve with 15 MB results gave 285 and 244 (2.8x, 2.7x), since the connection now [copies no large value](large-values.md). A fan-out of 20 x 9,999 gave 338, 414, 319 and, with stalls
+noticed sooner, 280 and 261 (2.8x, **3.1x**). On the loop it gave 315. Its slow turns are all in the first quarter second.
+
+## Losing a full worker
+
+All tenants share one worker, so one crash or endless call makes every working run in it replay. `python -m experiments.agent_workers.crash crash` (or `stick`) has 500 working runs of 60 entries and 3,000 resting ones,
+at 850 steps a second, which is about one host of `peak --scale 0.1 --speed 3`. These are other tenants' waits for a step, in ms, on four cores, one run each. They are usually under 10.
+
+| | after a crash: p99, longest | after an endless call |
+|---|---|---|
+| all replay at once, in one new worker | 2,824, 2,968 | no step ended in 2 s |
+| **paced, shortest first, in up to eight workers (three here)** | 671, 841 | 853, 1,071 |
+
+Replays that share a worker fairly all end late. Pacing also means that a short stall moves few runs. **On a busy host this is still a pause of up to a second for the other tenants' working sessions**, once for each guilty tenant,
+which is then kept apart for an hour. The replays need about 3 s of CPU, so only more cores or fewer runs in a worker can shorten it, and more workers cost wake-ups at every commit. Starting those 3,500 runs moved none,
+and no run of `peak` started a worker that it did not need.
 
 ## No second copy of chats
 
@@ -90,6 +104,9 @@ and the run is replayed with its messages kept, as are that agent's later runs. 
 
 If it dies, its successor reads the app from disk. With every agent in a worker, an edit made meanwhile gave live sessions other answers under the same version. The successor now reports a digest of its files' names, sizes and times.
 If that differs, the host ends and says why, and the other hosts take its sessions.
+
+An import inside a function had the same fault, with no process lost: each new worker read the file again. Workers now note the source of each such module in a file in memory that their host keeps, and compile that source
+if the file on disk differs. Compiled extensions and deleted files are not covered. Importing such modules in the forking process would cover them, but would run unproven code where a crash ends every worker.
 
 ## The step on the loop
 
