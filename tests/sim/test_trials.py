@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 from collections import Counter
+from itertools import chain, takewhile
 from pathlib import Path
 
 import pytest
@@ -30,8 +31,12 @@ RARE_PATHS = (
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize("batch", range(BATCHES))
 def test_the_promises_hold_through_random_faults(batch):
-    reached = Counter()
-    for seed in range(batch * SEEDS_PER_BATCH, (batch + 1) * SEEDS_PER_BATCH):
+    """Any change of timing deals the faults anew, so a batch that has missed a rare path goes on
+    with spare seeds until it reaches it."""
+    reached, first = Counter(), batch * SEEDS_PER_BATCH
+    spare = range(first + BATCHES * SEEDS_PER_BATCH, first + (BATCHES + 1) * SEEDS_PER_BATCH)
+    needed = takewhile(lambda _: not all(reached[path] for path in RARE_PATHS), spare)
+    for seed in chain(range(first, first + SEEDS_PER_BATCH), needed):
         verdict = run_trial(seed)
         assert not verdict.violations, f"seed {seed}"
         reached += verdict.counters
