@@ -10,6 +10,8 @@ a step's cost in `benchmarks/host_cost.py`. **Both are missed.**
 `stoker bench peak --scale 0.1 --speed 3 --seed 7301 --set run.warmup_s=270 --set run.measure_s=90 --set run.drain_s=0 --set 'load.bursts=[]'`, on an idle 32-core VM. In each of three rounds the versions
 ran at the same time, on ten cores each. The new code has the changes below, huge pages for hosts' heaps, and agents that start in workers.
 
+**These figures are for `trust_agents = true`**, with which a busy host runs agents that have a clean record on its own loop. The default keeps every agent in a worker and costs much more CPU, as `agents-in-workers.md` shows.
+
 | | 0.3.0 | new |
 |---|---|---|
 | cores of the hosts | 0.85, 0.82, 0.82 | **0.95, 0.93, 0.90** |
