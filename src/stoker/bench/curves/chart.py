@@ -1,6 +1,7 @@
 """Slowdown, short steps and throughput against live sessions."""
 
 from collections.abc import Sequence
+from itertools import cycle
 from math import ceil
 from pathlib import Path
 from statistics import median
@@ -43,12 +44,14 @@ def draw(rows: Sequence[Row], path: Path, only: str | None = None, best: bool = 
     down = ceil(len(panels) / across)
     figure = Figure(figsize=(5 * across + 2, 4 * down), layout="constrained")
     policies = list(dict.fromkeys(row.point.policy for row in rows))
+    caps = dict(zip(dict.fromkeys(row.point.label for row in rows if row.point.cap), cycle("s^Dv")))
     legend: dict[str, Line2D] = {}
     for number, (setup, lines, key, limit) in enumerate(panels, 1):
         axes = figure.add_subplot(down, across, number)
         for name, line in lines.items():
             point = line[0].point
-            style = "--" if point.cap and not best else ":" if point.mode == "sim" else "-"
+            usual = "o:" if point.mode == "sim" else "o-"
+            style = f"{caps[point.label]}--" if point.cap and not best else usual
             legend[name] = _plot(axes, line, key, f"C{policies.index(point.policy)}", style)
         _dress(axes, setup, _TITLES[key], limit)
     figure.legend(legend.values(), legend, loc="outside right upper", frameon=False)
@@ -89,7 +92,7 @@ def _plot(axes: Axes, rows: Sequence[Row], key: str, colour: str, style: str) ->
     loads, values = list(by_load), by_load.values()
     width = 2.6 if rows[0].point.policy == "aware" else 1.4
     axes.vlines(loads, list(map(min, values)), list(map(max, values)), colors=colour, lw=1)
-    return axes.plot(loads, list(map(median, values)), f"o{style}", c=colour, lw=width, ms=4)[0]
+    return axes.plot(loads, list(map(median, values)), style, c=colour, lw=width, ms=4)[0]
 
 
 def _dress(axes: Axes, title: str, label: str, limit: float | None) -> None:
