@@ -85,12 +85,14 @@ async def _runs(records: list[Record], breathe: Breathe) -> AsyncIterator[list[R
         yield records[start : start + RUN_RECORDS]
 
 
-def _is_wasteful(history: History, row: Row, size: int) -> bool:
+def _is_wasteful(history: History, row: Row, size: int, pressed: bool) -> bool:
     """Whether to rewrite a session whole. That needs room for two copies for a moment, so a large
-    one is rewritten only if that gains much. Above all, closing it must not fill the ledger."""
+    one is rewritten only if that gains much. Above all, closing it must not fill the ledger: in one
+    that is `pressed`, the copy must fit in the quarter of its quota that is kept in reserve."""
     if history.finished and history.size < CHUNK_BYTES_MIN:
         return True
-    return size > 2 * history.size or len(row.chunks) >= max(CHUNKS_MAX, size / CHUNK_BYTES_MIN)
+    scattered = len(row.chunks) >= max(CHUNKS_MAX, size / CHUNK_BYTES_MIN)
+    return scattered or size > (4 if pressed else 2) * history.size
 
 
 def _row_is_stale(session: Session) -> bool:
@@ -153,7 +155,7 @@ class Folder:
         old = self._stretches[: len(self._stretches) - (0 if everything else self._count_young())]
         wrote = False
         for session in sessions:
-            size = await self._visit(session, old, breathe)
+            size = await self._visit(session, old, breathe, pressed=everything)
             wrote = wrote or size > 0
             await breathe(3 * size + 2000)
         del self._stretches[: len(old)]
@@ -202,7 +204,9 @@ class Folder:
                 ]
                 tail.records = list(chain.from_iterable(needed))
 
-    async def _visit(self, session: Session, old: list[_Stretch], breathe: Breathe) -> int:
+    async def _visit(
+        self, session: Session, old: list[_Stretch], breathe: Breathe, pressed: bool
+    ) -> int:
         """Store what the session has in the old stretches, or everything if it is not working.
         Returns the size of its new row, if any. Later records commit while this goes on."""
         log, history = self._shard.log, session.history
@@ -224,7 +228,7 @@ class Folder:
         if row is None and young:
             value = await drive(chunks.applying(records), breathe)
             size = value.size
-        elif row is None or (records and _is_wasteful(history, row, size)):
+        elif row is None or (records and _is_wasteful(history, row, size, pressed)):
             self._take(session, self._stretches)
             value, through, size, session.unfolded = history, log.applied, history.size, []
         chunk = await self._write(session.id, through, value, breathe)
