@@ -42,8 +42,25 @@ and other sessions are committing too. A flood that has the host to itself, and 
 The price is that such a flood goes at about a third of its speed beside other sessions, and closing one of its sessions waits for its last record. A fixed limit on a tenant's bytes a second was not built,
 since the right number depends on the ledger's machines.
 
+## A ledger that is nearly full
+
+`ledger-full` fills its ledger within seconds, so its p99 is one episode, and the runs above do not show that rests help it. Its slow commits of 30 to 100 ms come in runs, whatever their size.
+They fall in the seconds when the ledger is over two thirds full, and so is compacted every second, and just after its sessions are closed. A batch of a compaction is 100 keys, which here is 20 MB.
+
+The second design was a smaller batch. These are the neighbours' p99s in eight runs of each, in turns on four machines:
+
+| Keys in a batch | While it fills | After closing |
+|---|---|---|
+| **100** | 168, 177, 187, 195, 198, 239, 253, 344 | 120, 128, 172, 175, 217, 228, 232, 373 |
+| 16 | 141, 147, 157, 177, 183, 185, 197, 355 | 108, 115, 121, 127, 128, 158, 258, 444 |
+
+The median is better, but one run in eight misses with either. With 16 a pass can handle only about 1,400 keys a second, which [a busy ledger outruns](ledger-tail.md#compaction), so I kept 100.
+A small batch with a shorter sleep between batches might have both. etcd 3.5.16 has a flag for that sleep, and I have not tried it.
+
+One run in five of the whole case stopped every tenant for 4 s. Closing a session drops its journal, which left its chunks at just over twice its size, so the fold rewrote it whole.
+That copy took the ledger to etcd's own limit. In a simulation the ledger went from 74% to 126% of its quota. While its tenant is held back, a session is now rewritten only past four times its size, so that the copy fits in the reserve.
+
 ## What is left
 
-- `ledger-full` fills its ledger within seconds, so its p99 is one episode, and the runs above do not show that rests help it. Its slow commits of 30 to 50 ms come in runs, whatever their size. I suspect etcd's compaction, and have not shown it.
 - A chat of thousands of small messages is still copied whole when it is first sent. Beside chats of 8 MB (`long-chats`) the p99 was 201 and 229 ms.
 - Loading a session from the ledger copies each large value once.
