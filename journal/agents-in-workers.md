@@ -42,6 +42,16 @@ I expected one shared worker to be nearly free, since it takes the agents' own t
 of its samples, and most of the rest was waking, reading and writing. The host pays a write and a wake-up too, about as much as it saves. With a worker for each of `peak`'s many tenants (32 workers at most), each step pays
 for that alone, in cold caches.
 
+## Steps that take no time
+
+`stoker bench no-op --set run.measure_s=12 --set run.drain_s=5`, and the same with `--set load.sessions=1`, on four cores of a busy machine, one run each:
+
+| | steps a second | hosts' cores | one session: overhead p50, p99, ms | its hosts' cores |
+|---|---|---|---|---|
+| 0.3.0 | 10,925 | 1.38 | 9.1, 30 | 0.30 |
+| loop | 8,621 | 1.56 | 11.6, 27 | 0.39 |
+| one shared worker | 9,188 | 1.96 | 8.9, 20 | 0.43 |
+
 ## Why one shared worker
 
 I first made earned trust the default, for its CPU. A probe then got a trusted agent to end a host after ten seconds of load (see below). Faults that depend on the input are the usual kind, so on a busy cluster the old exception
