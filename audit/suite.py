@@ -40,7 +40,7 @@ JOBS = [
     _probes("unruly_agents"),
     _probes("unruly_veterans", "unruly_crowds"),
     _probes("late_copies", "reuse_in_a_storm"),
-    _probes("failed_copies"),
+    _probes("failed_copies", "late_imports", "stale_handles"),
     _probes("large_values_in_a_storm"),
     _probes("lost_workers", "changed_files_and_lost_workers"),
     _probes("other_ways_to_fill"),

@@ -5,6 +5,7 @@ import contextlib
 import decimal
 import enum
 import hashlib
+import importlib
 import itertools
 import json
 import mimetypes
@@ -344,3 +345,8 @@ async def edition() -> int:
     """Computes for long enough to be moved, if its message says so."""
     sum(n * n for n in range(await stoker.receive(int)))
     return EDITION
+
+
+@app.agent
+async def late_edition() -> int:
+    return importlib.import_module("late_edition").EDITION

@@ -155,4 +155,24 @@ async def reuse_in_a_storm(lab):
     lab.expect("  and each is opened once", len(runs), len({label for label, _ in runs}))
 
 
-PROBES = [late_copies, reuse_in_a_storm]
+async def stale_handles(lab):
+    hosts, token, id = [*lab.wire.hosts.values()], lab.plan.tokens["red"], lab.name()
+    async with stoker.AsyncClient(hosts, token=token, ssl=_trust(lab)) as client:
+        opener, reader = await client.open("echo", id=id), client.session(id)
+        await opener.send("old")
+        await reader.next_event()
+        await client.session(id).delete()
+        successor = await client.open("echo", id=id)
+        for word in ("new", "newer"):
+            await successor.send(word)
+        for name, handle in (("opened", opener), ("read", reader)):
+            (outcome,) = await asyncio.gather(handle.next_event(), return_exceptions=True)
+            claim = f"a handle that {name} a session does not follow its successor"
+            lab.expect(claim, type(outcome), stoker.NotFound)
+    path = f"/v1/sessions/{lab.name()}?generation="
+    bad = ["zz", "0", "f" * 400, "5be1c0a7d3%0A"]
+    statuses = [(await lab.call("PUT", path + each, {"agent": "echo"})).status for each in bad]
+    lab.expect("a malformed generation is refused", statuses, [400] * len(bad))
+
+
+PROBES = [late_copies, reuse_in_a_storm, stale_handles]

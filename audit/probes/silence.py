@@ -122,6 +122,16 @@ async def changed_files_and_lost_workers(outer):
             lab.expect(claim, editions, [1, 1, 1])
 
 
+async def late_imports(outer):
+    async with _cases(outer) as (lab, path):
+        editions = []
+        for edition in (1, 22):
+            path.with_name("late_edition.py").write_text(f"EDITION = {edition}")
+            editions.append(await lab.run("late_edition"))
+            lab.box.kill_children(leaves=True)
+        lab.expect("a module that an agent imports is the same in each worker", editions, [1, 1])
+
+
 async def other_arguments(outer):
     for first, second in [(1, True), (0, False), ([1], [2]), (2**70, 2**70 + 1)]:
         id = await outer.open("echo", first=first)
@@ -139,5 +149,6 @@ PROBES = [
     failed_copies,
     changed_files,
     changed_files_and_lost_workers,
+    late_imports,
     other_arguments,
 ]
