@@ -6,7 +6,8 @@
 so the policy had been tuned on a quick imitation of the host. That imitation once had a gate which real hosts lacked
 ([crowds.md](crowds.md)). The target was three minutes, or 163 us a step with the checking of answers.
 
-**The target is missed.** On one busy machine the run went from 27 minutes to 16, and a second design that keeps only the cores took over 6.
+**The target is missed.** On one busy machine the run went from 27 minutes to between 16 and 18, and on an idle VM it takes over 14.
+A second design, which keeps only the cores, takes 5.5 minutes on that VM.
 
 The machines are AMD EPYC VMs with Python 3.11, and their speed varies by 40% from minute to minute. Small gains were therefore
 measured by running two commits by turns on one core, and by counting calls, which has no noise:
@@ -36,28 +37,29 @@ No function has over 4% of the time.
 
 ## The designs
 
-| design | what it leaves out | CPU time | us a step |
+| design | policy | CPU time on an idle VM, s | on a busy machine, s |
 |---|---|---|---|
-| The whole stack, at `0731c29` | etcd, sockets and worker processes | 1,615 s | 1,460 |
-| **The whole stack, now** | the same | 983 s | 890 |
-| The same with `--policy sticky`, under a sampler | the same | 735 s | 670 |
-| Only the cores | also asyncio, storage, replay, leases, clients, text and checks | 377 s | 342 |
+| The whole stack, at `0731c29` | `aware` | | 1,615 |
+| **The whole stack, now** | `aware` | over 840 | 983 and 1,082 |
+| The same | `sticky` | 597 | 735, under a sampler |
+| Only the cores: no asyncio, storage, replay, leases, clients, text or checks | `aware` | 331 | 377 and 450 |
+| The same | `sticky` | 164 | 203 |
 
-Each is one run on a busy machine, at different times.
+Each figure is one run. The idle VM ran three at a time, on `6f75f64`, and the first was stopped after 840 s, at second 5,171 of about 5,200.
 
     python experiments/fast_simulator/cores.py gpu-peak 0.04
 
 The second design drives the host's core, the controllers, the policy and the engines' schedulers from a plain heap of events.
 It was given every advantage: agents are generators, messages take no time, and text is filler. Its figures agree with the first's
 (slowdown 1.51 and 2.97 at p50 and p99, against 1.52 and 3.05, and 2,786 turns an hour against 2,788). In it the policy takes 36% of the time
-and the engines' schedulers 18%, which is 185 of its 342 us. So **the policy and the engines alone take the three minutes**, with no host at all.
+and the engines' schedulers 18%, which is about 180 s on the idle VM. So **the policy and the engines alone take the three minutes**, with no host at all.
 The imitation confirms that: it took 141 us a step on `peak`, with the simpler `lane` engine.
 
-The first design is kept. The second is over twice as fast, but it misses the target too, checks no answer, and cannot
+The first design is kept. The second is over twice as fast, but it meets the target only under `sticky`, checks no answer, and cannot
 restart a host. It also has its own copy of the shells' logic, such as when to commit and what the door does, and that is how the imitation drifted.
 Compiling the unchanged source gained nothing ([compiled-simulator.md](compiled-simulator.md)).
 
-For tuning, run many seeds or loads at once, with `--jobs`. A run needs one core and about 700 MB.
+For tuning, run many seeds or loads at once, with `--jobs`. A run needs one core and about 1 GB.
 
 ## What each change gains
 
@@ -97,6 +99,7 @@ or 300 s after 200 in the first row. Each cell is simulated / real.
 |---|---|---|---|
 | `gpu-peak` | 1.62 / 1.59 | 1,164 / 1,128 | 1.22 / 1.28 |
 | `gpu-peak`, while real commits were slow | 1.36 / 1.37 | 702 / 666 | **1.20 / 1.60** |
+| `gpu-peak`, again on `6f75f64` | 1.36 / 1.35 | 702 / 738 | 1.20 / 1.32 |
 | `peak` | 1.01 / 1.01 | 684 / 684 | 1.57 / 1.61 |
 | `gpu-prefixes` | 3.44 / 3.40 | 2,808 / 2,790 | **3.12 / 2.65** |
 | `gpu-trace` | **29.1 / 23.5** | 1,980 / 1,980 | **17.3 / 15.6** |
@@ -106,7 +109,10 @@ The simulator has no slow disks and no shortage of CPU, so its short steps are t
 
 Where the fleet is overloaded, a short window is chaotic. Five simulations that differed only in `commit_every_ms`, from 9.8 to 10.2, gave short steps of
 2.76 to 3.12 on `gpu-prefixes`. On `gpu-trace`, which `aware` cannot carry, they gave a slowdown of 28 to 34, 1,570 to 2,050 turns an hour and short steps of 17 to 59.
-So one such run cannot show agreement within 10%, and the figures in bold **miss** it. [docs/benchmarks.md](../docs/benchmarks.md) has runs of full length.
+So one such run cannot show agreement within 10%, and the figures in bold **miss** it.
+
+Whole runs of `gpu-peak` on `0731c29`, on three seeds, agree within 1% on slowdown and throughput. Simulated short steps are 5, 10 and **22%** too low, in step with
+the real runs' overhead, whose p99 was 47, 74 and 165 ms. [docs/benchmarks.md](../docs/benchmarks.md) has the other scenarios.
 
 One fault was found on the way. The numbers of simulated hosts and nodes followed the cores that the run could use, so at large scales one seed
 gave different results on different machines. A simulation is now laid out as on 32 cores.
