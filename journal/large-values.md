@@ -55,7 +55,8 @@ The second design was a smaller batch. These are the neighbours' p99s in eight r
 | 16 | 141, 147, 157, 177, 183, 185, 197, 355 | 108, 115, 121, 127, 128, 158, 258, 444 |
 
 The median is better, but one run in eight misses with either. With 16 a pass can handle only about 1,400 keys a second, which [a busy ledger outruns](ledger-tail.md#compaction), so I kept 100.
-A small batch with a shorter sleep between batches might have both. etcd 3.5.16 has a flag for that sleep, and I have not tried it.
+A batch of 16 with a sleep of 1 ms between batches, in place of 10, gained nothing: 135 to 255 ms while filling and 107 to 352 after closing in eight runs, against 146 to 288 and 101 to 210 in seven.
+So compaction may not be the whole cause.
 
 One run in five of the whole case stopped every tenant for 4 s. Closing a session drops its journal, which left its chunks at just over twice its size, so the fold rewrote it whole.
 That copy took the ledger to etcd's own limit. In a simulation the ledger went from 74% to 126% of its quota. While its tenant is held back, a session is now rewritten only past four times its size, so that the copy fits in the reserve.

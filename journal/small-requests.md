@@ -21,7 +21,7 @@ I also thought of naming the owner in each reply, and keeping that in the sessio
 ## Figures
 
 `python benchmarks/interfaces.py requests` gives the CPU time of three hosts and their workers for each request, in ms, with their idle time in it. These are means of four runs of each version, in turns, on two idle virtual machines.
-Single runs differ by up to a quarter. The newer version also starts every agent in a worker process, and its client asks for [a generation](late-copies.md) before it opens a session.
+Single runs differ by up to a quarter. The newer version also starts every agent in a worker process, but could still move a busy host's agents to its loop, which is no longer the default. Its client asks for [a generation](late-copies.md) before it opens a session.
 
 | | 0.3.0, one at a time | Now | 0.3.0, 48 at once | Now |
 |---|---|---|---|---|
