@@ -133,7 +133,7 @@ Peers and Stoker start their stand-ins from the same scenario keys, so they have
 - The routers' trees of cached text are sized for the host tier, and vllm-program's cost models are the batched engine's own coefficients.
 - `smg` 1.13.0 is a peer. It routes only the model name that its servers report, so its requests carry that name.
 
-These runs are short and small, and only good for choosing settings. Each is **one run on seed 1**, on a busy shared machine:
+[gpu-curves.md](gpu-curves.md) has the full-length runs, with caps. The runs here are short and small, and only good for choosing settings. Each is **one run on seed 1**, on a busy shared machine:
 
     stoker bench SCENARIO --peer NAME --scale 0.01 --speed 8 --set run.warmup_s=400 --set run.measure_s=300 --set run.drain_s=400
 
