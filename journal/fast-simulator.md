@@ -72,7 +72,8 @@ For tuning, run many seeds or loads at once, with `--jobs`. A run needs one core
 | The memory ledger reads one key without a range, and checks a single write for nothing | 12 to 7 calls |
 | Hosts scan the fleet in fewer passes, and plan shards' moves only when something has changed | 64 idle instances cost 5.1 ms a second with two hosts, from 6.1, and 17.4 ms with eight, from 21.8 |
 
-All of them together took a step from 1,068 to 802 us between the run's seconds 400 and 500. Later, when caches are full, the gain is larger.
+Alternating three times on an idle VM, the first 480 s (`--seed 9411 --set run.warmup_s=420 --set run.measure_s=60 --set run.drain_s=0 --set 'load.bursts=[]'`) took 106, 95 and 90 s on `0731c29`,
+and 66, 66 and 62 s on `30ce702`. That is 31% less. All of them together took a step from 1,068 to 802 us between the run's seconds 400 and 500. Later, when caches are full, the gain is larger.
 The loop's changes and huge pages alter no event: the sum of the steps' ending times is equal to the last digit.
 
 Real nodes now use huge pages too, once they hold 200 MB. A host alone in a process went from 233 to 201 us a step
