@@ -76,12 +76,13 @@ def run(no_cuts, hurried, trusting, without, **options):
 @main.command()
 @_folder
 @click.argument("names", nargs=-1, type=click.Choice([*probes.PROBES]))
+@click.option("--seed", default=0, help="Of the probes' storms. Default: a fresh one for each.")
 @_without
 @_older
-def probe(folder, names, without, older):
+def probe(folder, names, seed, without, older):
     """Try the docs' other claims, or those NAMES, one by one, in the new FOLDER."""
     network.enter()
-    plan = Plan(folder, 0, 0, 0, "quiet", older=older)
+    plan = Plan(folder, seed, 0, 0, "quiet", older=older)
     plan.lay_out([])
     plan.write(app="audit.probes.app:app")
     if without:

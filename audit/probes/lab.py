@@ -155,7 +155,7 @@ class Lab:
     @contextlib.asynccontextmanager
     async def storm(self, seconds, profile="storm"):
         """Gives a task that ends with the last fault."""
-        seed = secrets.randbelow(10**9)
+        seed = self.plan.seed or secrets.randbelow(10**9)
         print(f"  seed {seed}, profile {profile}", flush=True)
         plan = dataclasses.replace(self.plan, seed=seed, seconds=seconds, profile=profile)
         await self.wire.ready()
