@@ -110,3 +110,4 @@ the gateway sends a repaired copy of a chat that an engine refused; seven kinds 
 
 `2a958d5` keeps a gateway session's spare ids in its own shard. On it, the author of that change ran `tangle` again with the seed that had failed, and all 31 checks held. `gateway`, `engines` and `storm` held on fresh seeds.
 `unruly_tools` has its 20 s timeout back, and held. The causes of the failures in `one_machine_commands` and `expiry_in_a_storm` are documented and not fixed, and the whole suite was not run again.
+[A later audit](audit-workers.md) found both fixed.

@@ -33,7 +33,7 @@ The product changed throughout, so each row names its commit. `d56037e` was the 
 | `c6cf79b` | The whole suite of 38, with 0.3.0 as the older release | 37 passed, among them `expiry_in_a_storm` and `one_machine_commands`. All five removed safeguards were caught. **`crowd` failed** |
 | `d56037e`, with agents in workers | 22 of those jobs | 21 passed. **`engines` failed** |
 | `d56037e` | The new probes, in seven jobs | **Three failed**: `unruly_veterans` twice, and `changed_files_and_lost_workers` |
-| `afc914f` to `6f75f64` | 12 jobs, of which seven had trusted agents moving to and from the loop | All passed |
+| `afc914f` to `6f75f64` | 12 jobs, of which seven runs had trusted agents moving to and from the loop | All passed |
 | `84f3bb5`, with trust off by default | Nine jobs, among them `neighbours` (worst turn 2.8x) and `unruly_veterans` (1.6x) | All passed |
 | `84f3bb5` | Outside the suite: `fatal_request`, `slow_clients`, `backups_in_a_storm`, `needed_after_a_cut`, `long_outage`, `back_in_time`, `single_faults` | All held. The VM of `single_faults` was given back after 22 of its claims, before it had ended |
 
@@ -44,7 +44,7 @@ The product changed throughout, so each row names its commit. `d56037e` was the 
 | A module that an agent imported was read from the disk again in each worker, so equal sessions gave different answers | `late_imports` | Fixed in `31e2721` |
 | A hung model call whose copy was refused or aborted once took 61 s. In `engines`, seed 619349320, two copies gave no result and a session stood still for 110 s. The fault is older than these changes | `all_finish`, then `failed_copies` | Fixed in `2e229b1`: 21 s |
 | A handle that had only read events went on with the next session of its id, and skipped an event | A script, now `stale_handles` | Fixed in `db17af3` |
-| A generation that ended in a newline got 500 | The same | Fixed |
+| A generation that ended in a newline got 500 | The same | Fixed by `84f3bb5` |
 | A setting that a library keeps in C, such as `csv.field_size_limit(n)`, is neither saved nor refused | A habit that was not kept | **Open.** The manual leaves out "the effects of its functions" |
 
 **`crowd`** missed the 3x with seed 92620166: its p99 was 3.3x, from 3 late steps of 241. All three were tools that raised and ran again, a miss that the promises already state.
@@ -57,18 +57,45 @@ To see whether it had become more common, two VMs then alternated old and new co
 
 Every late step had raised. These runs cannot tell the two apart.
 
+## Second pass, at `7f22cbf`
+
+**All 45 jobs of the suite passed at the first try**, on fresh seeds and with 0.3.0 as the older release. Its 19 runs with no safeguard removed had 104,741 futures and 874 moves of a holder.
+All five removed safeguards were caught. `crowd` had a p99 of 2.4x, and the worst turn of `neighbours` took 2.8x. Beside agents that crashed or hung, another tenant's worst turn took 1.5x.
+
+Each seed that had failed before was also run once. A seed fixes the faults and not the timing, so a pass proves less than a probe's does.
+
+| Job and seed | Verdict |
+|---|---|
+| `crowd`, 92620166 and 103079951 | Held, at 2.4x and 2.3x. Nothing was changed for it, so it can still miss |
+| `engines`, 619349320; `tangle`, 538961030; `expiry_in_a_storm`, 507985794 | Held |
+| `without-fence`, 299591504 | **Not caught, again.** All 31 checks held with the fence removed. Two fresh seeds did catch it, one in each pass |
+
+Outside the suite, `single_faults`, `door`, `every_disk_in_turn`, `forgetful_majority`, `majority_of_disks_lost`, `full_disks` and `replacing_a_member` all held.
+
+**A crowd of bad agents still delays its own tenant.** `unruly_crowds` judges only the other tenant, and prints the rest. Beside 60 sessions that each computed for about a second,
+the worst turn of an innocent session of the same agent and tenant took 14 s (28x). Beside 12 long calls into C it took 26 s (52x). With at most three culprits it stayed within 2.1x.
+None of those sessions was stopped, and no host ended.
+
 ## On several machines
 
 Three VMs each ran a ledger member, a host and a third of the other nodes, and a fourth ran 24 users for 150 s. Besides the seed's own faults, whole VMs were partitioned
 both ways and one way, paused for 8 to 14 s, and lost power, which drops their unsynced writes. Clocks were taken to agree within 0.15 s.
 
-| Commit | Profile and seed | Power cuts | Futures | Moves of a holder | Verdict |
+| Commit | Profile and seed | Power cuts and splits | Futures | Moves of a holder | Verdict |
 |---|---|---|---|---|---|
 | `c6cf79b` | `storm`, 306684069 | 2, and a split into three | 14,673 | 205 | All 31 checks hold |
 | `d56037e` | `thinkers`, 470398670 | 3, two of them at once | 8,873 | 103 | All 31 checks hold |
 | `6f75f64` | `bulk`, 736305057 | 2 | 14,594 | 171 | All 31 checks hold |
+| `7f22cbf` | `storm`, 578132961 | 3, two of them at once, and a split into three | 12,083 | 151 | All 31 checks hold |
+
+These runs do not judge the 3x, since most steps meet a fault. Their short steps had a p99 of 6.6x, 3.5x, 3.8x and 9.4x.
 
 ## The audit's own mistakes
 
 - Its count of outcomes seen in a worker read 0 in every run, since it looked for a module's old name. No check uses that count.
 - `changed_files_and_lost_workers` first required the host to live on. The fix ends the host, so the probe now puts the old file back once it has ended. It still accepts only the old code's answer.
+
+## Not tried
+
+No run used a real model server, or a proxy in front of the hosts. No probe deletes 1,024 sessions of one shard under a late copy, or crashes a worker that holds hundreds of sessions.
+`failed_copies` has one server, so only the profile `engines` meets a copy that fails on a peer.
