@@ -132,3 +132,17 @@ So separate passes gain nothing, and were dropped. No function of the executor o
 already fit in one.
 
 The whole host is still dearer than 0.3.0's in this benchmark. With `--sessions 400 --steps 40000`, by turns on one core, a step took 212 and 229 µs against 171 and 195, and a replayed entry 85 and 82 against 63 and 64.
+
+## The final code against 0.3.0, at full length
+
+`stoker bench peak --scale 0.1 --speed 3 --set run.drain_s=1200`, on five 8-core VMs. Each ran 0.3.0 and then `7f22cbf` on one seed, so each cell is old / new. Every run was valid, and every answer right.
+
+| seed | slowdown p99 | short steps | overhead p50, ms | overhead p99, ms | cores | memory, GB |
+|---|---|---|---|---|---|---|
+| 9375 | 1.050 / 1.053 | 2.59 / 2.69 | 24 / 26 | 98 / 116 | 4.17 / 4.70 | 4.6 / 4.8 |
+| 9376 | 1.029 / 1.037 | 1.96 / 2.21 | 14 / 19 | 31 / 59 | 4.04 / 4.72 | 4.2 / 4.6 |
+| 9377 | 1.034 / 1.041 | 2.18 / 2.42 | 17 / 24 | 53 / 68 | 4.03 / 4.79 | 4.4 / 4.6 |
+| 9378 | 1.032 / 1.048 | 2.03 / 2.51 | 15 / 24 | 40 / 91 | 4.06 / 4.68 | 4.4 / 4.8 |
+| 9379 | 1.043 / 1.034 | 2.51 / 2.17 | 24 / 18 | 85 / 53 | 4.11 / 4.75 | 4.4 / 4.5 |
+
+So the aim of no worse figures is missed. The runtime takes 16% more CPU, and on a nearly full VM that shows in short steps. The VMs' speed drifts, which is probably why one pair went the other way.
