@@ -126,6 +126,22 @@ all four real runs are at the top of their ranges. It is the best peer of that l
 **Not explained:** `aware`'s short steps on `gpu-prefixes` at 48,000, where it is collapsing. Without the tier they were 85, 87 and 100 on real processes, and 100 to 106 when simulated on the same commit.
 With the tier they were 2.25 to 2.42, against 2.10 to 2.23. Slowdown and throughput agree there.
 
+### A second design: charging a crowded machine's delays
+
+If the missing overhead were the cause, a simulator that has it should agree. `experiments/fast_simulator/crowded.py` makes each message take 1 to 2 ms and each commit 6 to 12 ms. That gives an overhead of 20 ms at the median and 41 to 45 at p99.
+I ran it on the five points that had missed, with the real runs' seeds. Cells are the simulated median's difference from the real one in percent, for slowdown / short steps / throughput.
+
+| point | the simulator | with those delays |
+|---|---|---|
+| `gpu-trace`, `aware`, 28,000 | +3 / **-14** / -2 | **-17** / **-24** / +1 |
+| `gpu-trace`, `sticky`, 28,000 | **-17** / -5 / +1 | -7 / -7 / -1 |
+| `gpu-prefixes`, `aware`, 38,400 | 0 / **-10.3** / 0 | 0 / **-11** / 0 |
+| `gpu-prefixes`, `aware`, 48,000 | +6 / **-14** / -1 | **+18** / -10 / -1 |
+| the same with no tier | -5 / **+18** / 0 | -1 / **+13** / +3 |
+
+It still misses four of the five, so it was not adopted. The differences moved about as much as another history of the same seed would move them. A steady delay is also the wrong shape: the crowded VMs had a long tail,
+with a p99 of up to 374 ms. More seeds, and one real run to a VM, would be needed to tell a bias from that noise.
+
 ## Wrong guesses
 
 - **That `sticky` stands for the routers.** It does for `sglang`, within about 10% on `gpu-peak` and `gpu-prefixes`. On `gpu-prefixes` without the tier, `smg` has 8.6 where they have 21 and 23 at their best caps.
