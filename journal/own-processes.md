@@ -173,3 +173,9 @@ SIGKILL pending for one process, and counts the descendant's writes in the 0.1 s
 A namespace's processes are killed by its init as that exits, so they run until it has been scheduled. It narrows the gap and does not close it. Without privileges it also needs a user namespace, which Docker's default
 profile forbids, and in which root's files seem to be `nobody`'s. The worker and the forker already are subreapers, but a subreaper has to run in order to kill, and so does whoever writes to `cgroup.kill`. A seccomp filter could hold
 `setsid` and `setpgid` until the group is covered. We did not build it, since it needs `no_new_privs`, which would stop `sudo` in every tool.
+
+## A pool's callbacks
+
+A test of leftovers failed once on a busy machine: a writer went on after its call had been reported as failed. A pool's work counted until its future was done, but the pool's thread runs the future's callbacks after that.
+In between, the worker looked quiet. A callback that itself went on writing was never seen at all, which gave a test that fails every time. Each callback is now tracked as work of its own, from when it is added until it returns.
+Tracking the future until all its callbacks had run would be simpler, but asyncio's callback wakes the loop first, so every `to_thread` could have looked like a leftover. That was not built.

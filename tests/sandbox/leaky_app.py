@@ -59,6 +59,13 @@ def resubmit(path):
     POOL.submit(write, path).add_done_callback(lambda _: POOL.submit(writer, path))
 
 
+def in_callback(path):
+    """The callback is added before the work can end, so the pool's thread runs it."""
+    added = threading.Event()
+    POOL.submit(added.wait).add_done_callback(lambda _: writer(path))
+    added.set()
+
+
 def reader(path):
     hold(pair := socket.socketpair())
     pair[0].send(b"never read")
@@ -106,6 +113,7 @@ WAYS = {
     "to_thread": lambda path: loop().run_in_executor(None, writer, path),
     "own pool": lambda path: POOL.submit(writer, path),
     "pool's callback": resubmit,
+    "inside a pool's callback": in_callback,
     "process pool": process_pool,
     "popen": lambda path: hold(subprocess.Popen(shell(path), shell=True)),
     "os.system": lambda path: os.system(f"sh -c {shlex.quote(shell(path))} &"),

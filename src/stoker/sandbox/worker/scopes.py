@@ -137,6 +137,26 @@ def _watch_threads(slot: memoryview) -> None:
         (scope or UNOWNED).track(future)
         return future
 
+    def add_tracked(future: Future[T], callback: Callable[[Future[T]], object]) -> None:
+        """A pool's thread runs callbacks after its future is done, so each is work of its own.
+        asyncio's only wakes the loop, which must not then find it unfinished."""
+        scope = CURRENT.get()
+        owner = scope or UNOWNED
+        wakes_loop = getattr(callback, "__module__", None) == "asyncio.futures"
+        if wakes_loop or future not in owner.work or callback == owner.work.pop:
+            return add_callback(future, callback)
+        owed: Future[None] = Future()
+        owed.set_running_or_notify_cancel()
+        owner.track(owed)
+
+        def call(done: Future[T]) -> None:
+            try:
+                run(scope, partial(callback, done))
+            finally:
+                owed.set_result(None)
+
+        return add_callback(future, call)
+
     def start_noted(*args: Any) -> int:
         scope = CURRENT.get() or UNOWNED
         scope.threaded = scope.spawned = True
@@ -148,6 +168,8 @@ def _watch_threads(slot: memoryview) -> None:
             _note_start()
         plain_start(thread)
 
+    add_callback = Future.add_done_callback
+    Future.add_done_callback = add_tracked  # type: ignore[method-assign, assignment]
     plain_start = threading.Thread.start
     threading.Thread.start = start_thread  # type: ignore[method-assign, assignment]
     start, _thread.start_new_thread = _thread.start_new_thread, start_noted
