@@ -179,3 +179,4 @@ profile forbids, and in which root's files seem to be `nobody`'s. The worker and
 A test of leftovers failed once on a busy machine: a writer went on after its call had been reported as failed. A pool's work counted until its future was done, but the pool's thread runs the future's callbacks after that.
 In between, the worker looked quiet. A callback that itself went on writing was never seen at all, which gave a test that fails every time. Each callback is now tracked as work of its own, from when it is added until it returns.
 Tracking the future until all its callbacks had run would be simpler, but asyncio's callback wakes the loop first, so every `to_thread` could have looked like a leftover. That was not built.
+A callback that itself wakes the loop can still be running when its call ends, and the call then counts as having left work. That errs on the safe side.

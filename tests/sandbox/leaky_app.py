@@ -62,7 +62,8 @@ def resubmit(path):
 def in_callback(path):
     """The callback is added before the work can end, so the pool's thread runs it."""
     added = threading.Event()
-    POOL.submit(added.wait).add_done_callback(lambda _: writer(path))
+    future = contextvars.Context().run(POOL.submit, added.wait)  # Not the call's own work.
+    future.add_done_callback(fn=lambda _: writer(path))
     added.set()
 
 

@@ -12,7 +12,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import Context, ContextVar
 from functools import partial
 from typing import Any, TypeVar
-from weakref import ref
+from weakref import WeakSet, ref
 
 from msgspec import Struct
 
@@ -119,6 +119,7 @@ def _watch_tasks(slot: memoryview) -> None:
 def _watch_threads(slot: memoryview) -> None:
     """The node is shown when pools are busy, since a crash may then not be the loop's."""
     counting, submit = threading.Lock(), ThreadPoolExecutor.submit
+    pooled = WeakSet[Future[Any]]()
 
     def run(scope: Scope | None, work: Callable[[], T]) -> T:
         token = CURRENT.set(scope)
@@ -135,23 +136,21 @@ def _watch_threads(slot: memoryview) -> None:
         scope = CURRENT.get()
         future = submit(pool, run, scope, partial(function, *args, **kwargs))
         (scope or UNOWNED).track(future)
+        pooled.add(future)
         return future
 
-    def add_tracked(future: Future[T], callback: Callable[[Future[T]], object]) -> None:
+    def add_tracked(future: Future[T], fn: Callable[[Future[T]], object]) -> None:
         """A pool's thread runs callbacks after its future is done, so each is work of its own.
         asyncio's only wakes the loop, which must not then find it unfinished."""
-        scope = CURRENT.get()
-        owner = scope or UNOWNED
-        wakes_loop = getattr(callback, "__module__", None) == "asyncio.futures"
-        if wakes_loop or future not in owner.work or callback == owner.work.pop:
-            return add_callback(future, callback)
-        owed: Future[None] = Future()
+        if future not in pooled or getattr(fn, "__module__", None) == "asyncio.futures":
+            return add_callback(future, fn)
+        scope, owed = CURRENT.get(), Future[None]()
         owed.set_running_or_notify_cancel()
-        owner.track(owed)
+        (scope or UNOWNED).track(owed)
 
         def call(done: Future[T]) -> None:
             try:
-                run(scope, partial(callback, done))
+                run(scope, partial(fn, done))
             finally:
                 owed.set_result(None)
 
