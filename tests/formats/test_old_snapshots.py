@@ -1,0 +1,42 @@
+"""Snapshots of format 2 restore whole, with what they hold from outside their objects.
+
+The last release of format 2 wrote `snapshots-2.json` by running this file. For each class it has
+the snapshot after two calls, and the answers of the next two. Never record it again.
+"""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+RECORDED = Path(__file__).with_name("snapshots-2.json")
+CLASSES = ["Records", "Outside", "SavesItself"]
+
+
+def two_calls(name, state=None):
+    """Each in a new process. Returns their answers and the last snapshot."""
+    answers = []
+    for _ in range(2):
+        output = subprocess.check_output(
+            [sys.executable, "-m", "tests.formats.keeping", name, *filter(None, [state])],
+            cwd=Path(__file__).parents[2],
+            env=os.environ | {"KEEPING_API_KEY": "sk-0123456789abcdef"},
+        )
+        answer, state = json.loads(output)
+        answers.append(answer)
+    return answers, state
+
+
+@pytest.mark.parametrize("name", CLASSES)
+def test_an_object_goes_on_from_an_old_snapshot(name):
+    recorded = json.loads(RECORDED.read_text())[name]
+    assert two_calls(name, recorded["snapshot"])[0] == recorded["answers"]
+
+
+if __name__ == "__main__":
+    states = {name: two_calls(name)[1] for name in CLASSES}
+    found = {k: {"snapshot": v, "answers": two_calls(k, v)[0]} for k, v in states.items()}
+    RECORDED.write_text(json.dumps(found, indent=1) + "\n")
