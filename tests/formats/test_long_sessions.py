@@ -82,7 +82,7 @@ def test_a_global_controller_is_elected_over_the_term_that_format_1_stored():
 def test_values_that_have_not_changed_are_stored_as_before():
     """An older supervisor reads them while the ledger's members are upgraded one at a time."""
     assert stored.encode(7) == b"\x01\x07"
-    assert stored.encode(Head(1, "a", 1))[0] == 2
+    assert stored.encode(Head(1, "a", 1))[0] == stored.FORMAT
 
 
 if __name__ == "__main__":

@@ -54,6 +54,8 @@ class Invoke(Wire):
     version: str
     target: Target | None = None
     tenant: str = ""
+    rules: int = 0
+    """The session's loop rules. 0: the newest."""
 
 
 class Run(Wire):

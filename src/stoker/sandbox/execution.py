@@ -8,6 +8,8 @@ from stoker.protocol.outcomes import Result, Status, Timing
 from stoker.protocol.steps import Invoke, Run
 from stoker.sandbox.jobs import Prepare
 from stoker.workflow.app import App
+from stoker.workflow.calls import LOOP_RULES
+from stoker.workflow.rules import follow
 from stoker.workflow.tooling import Step, find_routine, result_of, run_as
 
 
@@ -21,6 +23,7 @@ async def execute(
     invoke = run.work
     assert isinstance(invoke, Invoke)
     target = invoke.target
+    follow(invoke.rules or LOOP_RULES)
     try:
         routine = find_routine(app, invoke.name, invoke.version)
         if target is None:

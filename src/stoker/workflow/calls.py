@@ -12,9 +12,9 @@ from msgspec import Struct
 from stoker.protocol.outcomes import Entry, Status
 from stoker.protocol.transcript import Transcript
 
-LOOP_RULES = 2
+LOOP_RULES = 3
 """The version of the rules by which an agent's loop runs things. A new session records it, and
-all its agents follow those rules for as long as it lives."""
+all its agents follow those rules until its first agent restarts, which records the newest."""
 KNOWN_LOOP_RULES = range(1, LOOP_RULES + 1)
 """The rules that this release can replay."""
 
@@ -89,6 +89,8 @@ class Start(NamedTuple):
     """Where calls, chats and objects are numbered from. Above 0 after a restart."""
     loop_rules: int = LOOP_RULES
     """Those that its session recorded."""
+    args_rules: int = 0
+    """Those by which `args` were encoded, after a restart. 0: by `loop_rules`."""
 
 
 class Ended(NamedTuple):

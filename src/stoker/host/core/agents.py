@@ -14,7 +14,7 @@ from stoker.host.storage.records import Ending, Finished, Restarted
 from stoker.limits import PENDING_CALLS_MAX
 from stoker.protocol.outcomes import CANCEL_INDEX, OK, Entry, Status
 from stoker.protocol.requests import Span
-from stoker.workflow.calls import Call, Ended, Kind, Start
+from stoker.workflow.calls import LOOP_RULES, Call, Ended, Kind, Start
 
 LAUNCHES_MAX = 16
 """How many agents of one session start at once. Each may make `PENDING_CALLS_MAX` calls."""
@@ -49,8 +49,12 @@ class Agents:
     def add(self, session: Session, tree: Tree, start: Start, caller: Future | None) -> Agent:
         """Siblings are added together, so the policy knows of them all before their first step."""
         history = session.history
+        start = start._replace(loop_rules=history.loop_rules, args_rules=0)
         if again := history.restarts.get(start.agent):
-            start = start._replace(args=again.args, at=again.at, first_index=again.first_index)
+            start = start._replace(
+                args=again.args, at=again.at, first_index=again.first_index,
+                args_rules=again.args_rules,
+            )  # fmt: skip
         agent = Agent(start, history.opened.version, session, f"{start.uid}/{start.agent}", caller)
         for entry in history.journals.get(start.agent, ()):
             if entry.timing is not None:
@@ -208,7 +212,10 @@ class Agents:
             # If it never waits between restarts, it would never get to hear of the cancellation.
             ended = Ended(Status.CANCELLED, b"null", ended.next_index)
         if ended.status is Status.RESTARTED:
-            record = Restarted(agent.start.agent, ended.value, ended.next_index, at)
+            # Only when the first agent restarts is nothing of the session left to replay.
+            path, old = agent.start.agent, agent.start.loop_rules
+            new = LOOP_RULES if agent.caller is None else old
+            record = Restarted(path, ended.value, ended.next_index, at, new, old)
             proposals.propose(session, record)
         elif agent.caller is None:
             proposals.propose(session, Finished(_ENDINGS[ended.status], ended.value, at))

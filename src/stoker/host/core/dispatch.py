@@ -217,7 +217,8 @@ class Dispatch:
             name = step.future.owner.key("@", item.number)
             order = call.index
             target = Target(name, history.fence, order, item.init_args, item.state_version, state)
-        return Invoke(call.name, call.args, history.opened.version, target, step.session.tenant)
+        version, tenant = history.opened.version, step.session.tenant
+        return Invoke(call.name, call.args, version, target, tenant, history.loop_rules)
 
     def _drop(self, instance: str, key: str, shard_number: int) -> None:
         server, shard = self._servers.get(instance), self._state.shards.get(shard_number)

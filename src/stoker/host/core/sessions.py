@@ -10,10 +10,11 @@ from stoker.host.core.calls import STEP_KINDS, Calls
 from stoker.host.core.effects import Defer, Outbox, notify
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.salts import Salts
-from stoker.host.core.state import ROOT, Future, HostState, Session, ShardState, Tree
+from stoker.host.core.state import Future, HostState, Session, ShardState, Tree
 from stoker.host.core.turns import Turns
 from stoker.host.storage.history import History
 from stoker.host.storage.records import (
+    ROOT,
     Delivered,
     Emitted,
     Ending,
@@ -135,10 +136,11 @@ class Sessions:
             return
         assert not session.unsettled, "an entry on its way would settle a call a second time"
         history, opened = session.history, session.history.opened
-        if opened.version not in self._state.versions or opened.loop_rules not in KNOWN_LOOP_RULES:
+        rules = history.loop_rules
+        if opened.version not in self._state.versions or rules not in KNOWN_LOOP_RULES:
             reason = (
                 f"the session began on version {opened.version!r} of the app with loop rules "
-                f"{opened.loop_rules}; this host has versions {self._state.versions} and rules "
+                f"{rules}; this host has versions {self._state.versions} and rules "
                 f"{list(KNOWN_LOOP_RULES)}. Keep the old app in `App(previous=[...])`"
             )
             self.park(session, Parked(reason))
@@ -148,9 +150,8 @@ class Sessions:
             self._turns.begin(session, since=history.turn_at)
             tree.spans_from = history.turn_at
         start = Start(
-            session.id, opened.uid, opened.tenant, ROOT, opened.agent, opened.args, opened.at,
-            loop_rules=opened.loop_rules,
-        )  # fmt: skip
+            session.id, opened.uid, opened.tenant, ROOT, opened.agent, opened.args, opened.at
+        )
         if self._agents.add(session, tree, start, None).cancelled:
             tree.cancelled_unseen = history.journals[ROOT][-1].index == CANCEL_INDEX
             self._allow_clean_up(session)

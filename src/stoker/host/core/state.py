@@ -17,13 +17,12 @@ from stoker.host.core.fleet import Fleet
 from stoker.host.core.timers import Timer, Timers
 from stoker.host.execution.interface import AgentTask
 from stoker.host.storage.history import History
-from stoker.host.storage.records import Emitted, Record, Row
+from stoker.host.storage.records import ROOT, Emitted, Record, Row
 from stoker.policy.interface import AgentInfo, Dispatcher, StepInfo, TurnInfo
 from stoker.protocol.outcomes import Entry, Failure, Result, Suspicion
 from stoker.protocol.requests import Provisional, Span, State
 from stoker.workflow.calls import Call, ChatState, Ended
 
-ROOT = "0"
 SKEW_S = 1.0
 """A record from further in the future than this was made on a clock that is ahead of ours."""
 

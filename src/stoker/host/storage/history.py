@@ -10,6 +10,7 @@ from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
 from stoker.host.storage.records import (
+    ROOT,
     Delivered,
     Emitted,
     Finished,
@@ -81,6 +82,11 @@ class History(Struct):
     @classmethod
     def begin(cls, opened: Opened) -> "History":
         return cls(opened, opened.at, opened.at, weight(opened))
+
+    @property
+    def loop_rules(self) -> int:
+        again = self.restarts.get(ROOT)
+        return (again and again.loop_rules) or self.opened.loop_rules
 
     def apply(self, record: Record, size: int = 0) -> Entry | None:
         """Add a committed record, whose weight is `size` if that is known. Returns the journal

@@ -16,6 +16,9 @@ from stoker.protocol.outcomes import Entry
 
 Ending = Literal["done", "failed", "cancelled", "closed"]
 
+ROOT = "0"
+"""The path of a session's first agent."""
+
 HEADS = b"head/"
 USAGES = b"usage/"
 
@@ -67,6 +70,10 @@ class Restarted(_Record, tag=5):
     args: bytes
     first_index: int
     at: float
+    loop_rules: int = 0
+    """Of the next run. 0 before format 3: they are still those that the session was opened with."""
+    args_rules: int = 0
+    """Of the run that encoded `args`."""
 
 
 class Finished(_Record, tag=6):
@@ -100,7 +107,8 @@ Item = tuple[str, Record]
 
 
 class Head(Struct, array_like=True, frozen=True):
-    stored_format: ClassVar[int] = 2
+    stored_format: ClassVar[int] = 3
+    """Always the newest, so that an earlier release can never take the shard back."""
     epoch: int
     owner: str
     """A host's incarnation, or empty once it has let the shard go."""

@@ -27,6 +27,7 @@ from stoker.errors import BadRequest, TooLarge
 from stoker.limits import VALUE_BYTES_MAX
 from stoker.workflow.encoding.exact import exactness
 from stoker.workflow.encoding.models import dump_model, is_model, mentions_model, validate
+from stoker.workflow.rules import current_rules
 
 HOLE = b"\0"
 """Stands for a value that is not known yet. JSON text never holds this byte."""
@@ -62,14 +63,17 @@ class Owned:
 
 
 def _is_careful() -> bool:
-    """False in an agent of loop rules 1, whose journal may hold values that are now refused."""
-    origin = getattr(asyncio._get_running_loop(), "origin", None)
-    return origin is None or origin.loop_rules >= 2
+    """False in a session of loop rules 1, which may hold values that are now refused."""
+    return current_rules() >= 2
+
+
+def _in_agent() -> bool:
+    return hasattr(asyncio._get_running_loop(), "origin")
 
 
 def _to_plain(value: Any) -> Any:
     if is_model(value.__class__):
-        return dump_model(value, binary=_is_careful())
+        return dump_model(value, binary=_is_careful() or not _in_agent())
     if isinstance(value, PurePath):
         return str(value)
     if isinstance(value, Owned):

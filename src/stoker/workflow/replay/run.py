@@ -35,6 +35,7 @@ from stoker.workflow.replay.futures import Future, Work, describe_call, fingerpr
 from stoker.workflow.replay.loop import AgentLoop
 from stoker.workflow.replay.mailbox import UNREAD, Mailbox
 from stoker.workflow.replay.watchdog import BLOCKING_S_MAX, WATCHDOG, Blocked
+from stoker.workflow.rules import following
 
 _log = logging.getLogger("stoker.workflow")
 
@@ -221,7 +222,9 @@ class Run(AgentLoop):
             fields = split_object(self.origin.args, signature.name)
             if UNREAD in fields:
                 self.mailbox.inherit(fields.pop(UNREAD))
-            value = await self._function(**signature.decode_fields(fields))
+            with following(self.origin.args_rules):
+                given = signature.decode_fields(fields)
+            value = await self._function(**given)
             holes: list[Future[Any]] = []
             data = signature.result.encode(value, signature.result_what, holes)
             if any(hole._index >= 0 for hole in holes):
