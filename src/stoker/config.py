@@ -112,6 +112,11 @@ class ClusterConfig(_Table, kw_only=True):
     tls: TlsConfig | None = None
     tenants: dict[str, TenantConfig] = field(default_factory=dict)
 
+    def states(self, key: str) -> bool:
+        """Whether the file gives this number, even if it gives the default. Only an absent key has
+        the very object that is the default, which is also how it is left out when written."""
+        return getattr(self, key) is not getattr(ClusterConfig(app=""), key)
+
     @property
     def token_holders(self) -> dict[str, TenantConfig]:
         """With none, the cluster is open to every user of its machine."""

@@ -7,6 +7,8 @@ from stoker.cluster.data.shape import check_shape
 from stoker.cluster.data.usage import USAGE_KEY
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
+from stoker.ledger.directory import LINEAGE
+from stoker.ledger.durable import durable_file
 from stoker.ledger.interface import TXN_BYTES_MAX, Put
 from stoker.ledger.memory import MemoryLedger
 from stoker.ledger.vetting import IDENTITY_KEY
@@ -19,8 +21,8 @@ def fresh():
 
 
 def data_of(ledgers):
-    """All but the two records that a restore writes by itself."""
-    own = (IDENTITY_KEY, USAGE_KEY)
+    """All but the records that a restore writes by itself."""
+    own = (IDENTITY_KEY, USAGE_KEY, LINEAGE)
     return [{k: v for k, v in ledger.items.items() if k not in own} for ledger in ledgers]
 
 
@@ -61,6 +63,38 @@ async def test_nodes_refuse_half_a_restore_until_it_is_run_again(saved):
         await check_shape(target, 8)
     await restore(target, EIGHT, path)
     assert data_of(target) == items
+
+
+async def test_any_write_of_a_restore_may_land_again_at_any_later_time(saved):
+    class Echoing(MemoryLedger):
+        def __init__(self):
+            super().__init__()
+            self.sent = []
+
+        async def txn(self, *args):
+            done = self.apply(*args)
+            self.sent.append(args)
+            for earlier in reversed(self.sent):
+                self.apply(*earlier)
+            return done
+
+    items, path = saved
+    await restore(target := [Echoing(), Echoing()], EIGHT, path)
+    assert data_of(target) == items
+
+
+async def test_a_second_backup_to_one_name_is_refused_and_harms_nothing(saved):
+    _, path = saved
+    good = path.read_bytes()
+    await restore(source := fresh(), EIGHT, path)
+    with durable_file(path) as slow:
+        slow.write(good[:1000])
+        slow.flush()
+        with pytest.raises(ConfigError, match="another process is writing it"):
+            await back_up(source, 8, path)
+        assert path.read_bytes() == good
+        slow.write(good[1000:])
+    assert path.read_bytes() == good
 
 
 @pytest.mark.parametrize(

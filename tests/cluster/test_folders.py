@@ -1,6 +1,8 @@
 """What the folder of `stoker up` and `dev` keeps from one start to the next, on real processes."""
 
+import re
 import shutil
+from functools import partial
 
 import aiohttp
 import pytest
@@ -19,6 +21,22 @@ from stoker.ledger.vetting import IDENTITY_KEY
 from stoker.standins.server import Fleet, Served, serving
 
 SMALL = {"dev": (), "up": ("--hosts", "1", "--sandboxes", "1")}
+SHOP = """
+import stoker
+
+app = stoker.App("shop")
+
+@app.stateful
+class Till:
+    async def charge(self, who: str) -> list[str]:
+        return [stoker.step().key, stoker.step().object]
+
+@app.agent
+async def shop() -> None:
+    till = Till()
+    while True:
+        stoker.emit(await till.charge(await stoker.receive(str)))
+"""
 
 
 @pytest.fixture
@@ -38,9 +56,9 @@ async def model():
         yield "--model", f"coder={urls['real']}"
 
 
-async def status_without_a_token(url):
+async def status_without_a_token(url, path="/v1/sessions"):
     try:
-        async with aiohttp.ClientSession() as http, http.get(f"{url}/v1/sessions") as response:
+        async with aiohttp.ClientSession() as http, http.get(url + path) as response:
             return response.status
     except aiohttp.ClientError:
         return None
@@ -57,16 +75,31 @@ async def test_a_token_takes_effect_and_lasts(run, ready, add, ended, until, com
     url, untouched = await ready(first), file.read_text()
     token = admin.add_tenant(file, "acme", False)
 
-    async def closed():
-        return await status_without_a_token(url) == 401
+    async def closed(url=url, path="/v1/sessions"):
+        return await status_without_a_token(url, path) == 401
+
+    async def stopped():
+        status = await status_without_a_token(url)
+        assert status != 200
+        return status is None
 
     await until(closed, 120)
     assert await add(first, 1, after=0, token=token) == 2
     with_token = file.read_text()
-    file.write_text(untouched)
+    file.write_text("[" + with_token)
     await until(lambda: "keeps its tenants" in first.log.read_text())
     assert await closed()
+    for revoked in untouched, "[" + untouched:
+        file.write_text(revoked)
+        await until(stopped)
+        file.write_text(with_token)
+        await until(closed, 120)
+    for node in parse_config(file).nodes:
+        if node.http:
+            await until(partial(closed, f"http://{node.http}", "/metrics"), 120)
     await first.stop()
+
+    file.write_text(untouched)
 
     code, said = await ended(run(command, "d"))
     assert code == 1 and "had tenants with tokens (acme)" in said
@@ -91,6 +124,95 @@ async def test_tokens_go_with_a_backup_and_are_given_up_only_on_request(
         assert await client.list() == []
     file.write_text('app = "../app.py"\nallow_open = true\n')
     assert await status_without_a_token(await ready(run("dev", "d"))) == 200
+
+
+async def test_a_token_that_is_changed_while_the_app_loads_stays_changed(run, ready, tmp_path):
+    (file := tmp_path / "d/cluster.toml").parent.mkdir()
+    file.write_text('app = "../app.py"\n')
+    admin.add_tenant(file, "stays", False)
+    (tmp_path / "edited").write_text(file.read_text())
+    admin.add_tenant(file, "leaves", False)
+    with (tmp_path / "app.py").open("a") as app:
+        app.write(
+            "import os\nif os.path.exists('edited'): os.replace('edited', 'd/cluster.toml')\n"
+        )
+    await ready(run("dev", "d"))
+    assert list(parse_config(file).tenants) == ["stays"]
+
+
+async def test_a_token_that_is_revoked_while_nothing_runs_is_not_in_a_backup(
+    run, ready, ended, stoker, tmp_path
+):
+    (file := tmp_path / "d/cluster.toml").parent.mkdir()
+    file.write_text('app = "../app.py"\n')
+    admin.add_tenant(file, "leaves", False)
+    admin.add_tenant(file, "stays", False)
+    await ready(first := run("dev", "d"))
+    await first.stop()
+    file.write_text(re.sub(r"\[tenants.leaves]\n.*\n", "", file.read_text()))
+    await ended(stoker("backup", str(file), "saved"))
+    await ready(run("dev", "copy", "--restore", "saved"))
+    assert list(parse_config(tmp_path / "copy/cluster.toml").tenants) == ["stays"]
+
+
+async def test_sessions_never_expire_sooner_unless_the_file_says_so(
+    run, ready, ended, stoker, tmp_path
+):
+    (file := tmp_path / "d/cluster.toml").parent.mkdir()
+    file.write_text('app = "../app.py"\nretention_s = 9e6\nidle_expiry_s = 8e6\n')
+    await ready(first := run("dev", "d"))
+    await first.stop()
+    await ended(stoker("backup", str(file), "saved"))
+    await ready(run("dev", "copy", "--restore", "saved"))
+    copy = parse_config(tmp_path / "copy/cluster.toml")
+    assert (copy.retention_s, copy.idle_expiry_s) == (9e6, 8e6)
+
+    (bare := tmp_path / "bare.toml").write_text('app = "app.py"\ndata = "."\nshards = 12\n')
+    file.unlink()
+    for refused in stoker("restore", str(bare), "saved"), run("dev", "d"):
+        code, said = await ended(refused)
+        assert code == 1 and "kept with `retention_s = 9000000`" in said
+    file.write_text('app = "../app.py"\nretention_s = 86400\nidle_expiry_s = 60\n')
+    await ready(run("dev", "d"))
+    assert parse_config(file).states("retention_s")
+
+
+async def test_a_pool_that_only_the_previous_version_uses_is_still_served(
+    run, ready, model, tmp_path
+):
+    await ready(child := run("dev", "d", *model))
+    await child.stop()
+    (tmp_path / "app.py").rename(tmp_path / "older.py")
+    newer = "import stoker, older\napp = stoker.App('tally', version='2', previous=[older.app])\n"
+    (tmp_path / "app.py").write_text(newer + "@app.agent\nasync def tally() -> None: ...\n")
+    for options in (), model:
+        await ready(child := run("dev", "d", *options))
+        await child.stop()
+        assert "coder" in {
+            each.pool for each in parse_config(tmp_path / "d/cluster.toml").instances
+        }
+
+
+async def test_a_restored_session_gives_other_calls_other_keys(run, ready, ended, stoker, tmp_path):
+    (tmp_path / "app.py").write_text(SHOP)
+
+    async def charge(who, data, *options):
+        async with AsyncClient(await ready(child := run("dev", data, *options))) as client:
+            session = await client.open("shop", id="shop")
+            session.cursor = (await session.status()).events
+            await session.send(who)
+            seen = (await session.next_event()).value
+        await child.stop()
+        return seen
+
+    await charge("first", "d")
+    await ended(stoker("backup", "d/cluster.toml", "saved"))
+    key, till = await charge("alice", "d")
+    same_key, copied_till = await charge("alice", "same", "--restore", "saved")
+    other_key, other_till = await charge("bob", "other", "--restore", "saved")
+    assert key == same_key != other_key
+    assert len({till, copied_till, other_till}) == 3
+    assert (await charge("carol", "other"))[1] == other_till
 
 
 async def test_an_edit_is_kept_announced_or_refused(run, ready, ended, tmp_path):

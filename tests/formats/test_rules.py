@@ -30,6 +30,16 @@ async def read() -> Reading:
     return Reading(2**53 + 1)
 
 
+@app.tool
+async def key_for(text: str) -> str:
+    return stoker.step().key
+
+
+@app.agent
+async def keyed() -> str:
+    return await key_for("text")
+
+
 @app.agent
 async def child(again: bool) -> int:
     return stoker.restart(False) if again else current_rules()
@@ -44,9 +54,9 @@ async def reporter(reading: Reading | None = None) -> None:
     stoker.restart(reading)
 
 
-async def open_by(rules, c):
+async def open_by(rules, c, agent="reporter"):
     with patch("stoker.host.serving.service.LOOP_RULES", rules):
-        return await c.client().open("reporter")
+        return await c.client().open(agent)
 
 
 @pytest.mark.parametrize("rules", range(1, LOOP_RULES))
@@ -59,6 +69,14 @@ def test_an_old_session_takes_the_newest_rules_when_it_restarts(rules):
                 await crash_hosts(c)
                 assert await turn(session, "report") == [expected] * 3
                 await session.send("restart")
+
+    sim.run(story())
+
+
+def test_a_call_of_an_old_session_keeps_the_key_that_it_may_have_in_flight():
+    async def story():
+        async with cluster(app, seed=1) as c:
+            assert (await (await open_by(2, c, "keyed")).result()).endswith("/0.0")
 
     sim.run(story())
 

@@ -43,7 +43,7 @@ async def test_tools_that_opt_in_share_a_worker_and_sync_ones_do_not():
         assert len(shared) == 1
         assert len({*shared, own, os.getpid()}) == 3
         assert value(await rig.call("sync_pid")) == own
-        assert value(await rig.call("key", key="the-key")) == "the-key"
+        assert value(await rig.call("key", key="the-key")).startswith("the-key-")
     assert not any(map(alive, [*shared, own]))
 
 
@@ -268,9 +268,9 @@ async def test_a_burst_of_sync_calls_all_run_at_once(tmp_path, started):
 
 async def test_a_sync_tool_runs_as_in_a_script():
     async with sandboxes() as rig:
-        assert value(await rig.call("like_a_script", key="first")) == "first"
+        assert value(await rig.call("like_a_script", key="first")).startswith("first-")
         assert "StopIteration" in failure(await rig.call("sync_raise")).traceback
-        assert value(await rig.call("like_a_script", key="second")) == "second"
+        assert value(await rig.call("like_a_script", key="second")).startswith("second-")
 
 
 async def test_stopping_a_call_spares_a_client_that_another_started_for_all(started):

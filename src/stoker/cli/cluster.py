@@ -196,8 +196,8 @@ def certs(config: Path) -> None:
 def token(config: Path, tenant: str, operator: bool) -> None:
     """Add TENANT to CONFIG, and print its bearer token.
 
-    Only the token's hash is kept. Hosts read it when they next start. A running `up` or `dev`
-    restarts its hosts by itself.
+    Only the token's hash is kept. Nodes read it when they next start. A running `up` or `dev`
+    restarts its nodes by itself.
     """
     from stoker.cluster import admin
 

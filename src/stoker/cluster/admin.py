@@ -12,6 +12,7 @@ from stoker.api.checks import check_name
 from stoker.cluster.configuration import credentials
 from stoker.cluster.configuration.configfile import (
     absolute_app,
+    editing,
     parse_config,
     read_config,
     write_config,
@@ -32,8 +33,10 @@ _TLS = credentials.tls_files(Path("tls"))
 
 
 async def take_backup(config: ClusterConfig, path: Path) -> str:
+    digests = [each.token_sha256 for each in config.token_holders.values()]
     async with open_ledgers(config) as ledgers:
-        return f"Saved {await backup.back_up(ledgers, config.shards, path):,} keys to {path}."
+        keys = await backup.back_up(ledgers, config.shards, path, digests)
+    return f"Saved {keys:,} keys to {path}."
 
 
 async def restore_backup(config: ClusterConfig, path: Path) -> str:
@@ -43,8 +46,13 @@ async def restore_backup(config: ClusterConfig, path: Path) -> str:
     said = f"Restored the ledger as it was at {taken:%Y-%m-%d %H:%M:%S} UTC, as a new cluster."
     if usage.tenants is None and not config.token_holders:
         said += (
-            "\nWarning: the backup does not say whether its cluster had tenants. This one has "
-            "none, so it is open to every user of the machine. `stoker token` adds one."
+            "\nThe backup names no tenant, and this cluster has none, so it is open to every user "
+            "of the machine. `stoker token` adds one."
+        )
+    if not usage.limits_s.get("retention_s") and not config.states("retention_s"):
+        said += (
+            "\nThe backup does not say how long its results were to be kept. This cluster keeps "
+            f"them for {config.retention_s:g} s, unless you set `retention_s`."
         )
     try:
         check_stays_closed(usage.tenants or {}, config)
@@ -88,7 +96,7 @@ def check(path: Path) -> str:
 
 def _doubts(config: ClusterConfig) -> Iterator[str]:
     try:
-        pools = load_app(config.app).pools
+        pools = pools_of(config.app)
     except ConfigError as error:
         file = config.app.partition(":")[0]
         absent = file.endswith(".py") and not Path(file).exists()
@@ -110,6 +118,12 @@ def _doubts(config: ClusterConfig) -> Iterator[str]:
             yield f"Warning: the app's pool {pool} has no server."
         elif len(nodes) == 1:
             yield f"Warning: the pool {pool} stops whenever the node {min(nodes)} does."
+
+
+def pools_of(app: str) -> list[str]:
+    """Those of every version that it serves."""
+    versions = load_app(app).versions().values()
+    return list(dict.fromkeys(pool for version in versions for pool in version.pools))
 
 
 def _describe(config: ClusterConfig) -> str:
@@ -148,11 +162,13 @@ def add_tenant(path: Path, name: str, operator: bool) -> str:
 
 def _append(path: Path, tables: dict[str, object]) -> None:
     """Keeps the file's comments and layout."""
-    before = path.read_bytes()
-    with path.open("ab") as file:  # A running `stoker up` never sees half a file.
-        file.write(b"\n" + msgspec.toml.encode(tables))
-    try:
-        parse_config(path)
-    except ConfigError:
-        path.write_bytes(before)
-        raise ConfigError(f"cannot add to {path}: write its inline tables as [tables]") from None
+    with editing(path):
+        before = path.read_bytes()
+        with path.open("ab") as file:  # A running `stoker up` never sees half a file.
+            file.write(b"\n" + msgspec.toml.encode(tables))
+        try:
+            parse_config(path)
+        except ConfigError:
+            path.write_bytes(before)
+            advice = "write its inline tables as [tables]"
+            raise ConfigError(f"cannot add to {path}: {advice}") from None

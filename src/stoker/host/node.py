@@ -21,7 +21,7 @@ from stoker.host.serving.views import session_counts, timeline_with
 from stoker.host.shards.holdings import Holdings
 from stoker.host.shards.ownership import BEAT_S, Ownership
 from stoker.host.shards.space import SpaceMonitor
-from stoker.ledger.directory import Directory, Member
+from stoker.ledger.directory import LINEAGE, Directory, Member
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
 from stoker.protocol import requests as rq
@@ -217,7 +217,10 @@ class Host:
         while True:
             with suppress(LedgerUnavailable):
                 ledger = self._ctx.ledgers[0]
-                reply = await ledger.txn([Guard(_SECRET, None)], [secret], [Range.key(_SECRET)])
+                reads = [Range.key(_SECRET), Range.key(LINEAGE)]
+                reply = await ledger.txn([Guard(_SECRET, None)], [secret], reads)
+                for _, lineage in reply.reads[1]:
+                    self._rt.state.lineage = stored.decode(lineage, str)
                 self._door.secret = stored.decode(reply.reads[0][0][1], bytes)
                 await self._directory.refresh()
                 return

@@ -16,6 +16,8 @@ POLL_S = 0.5
 VERSION = b"directory/version"
 MEMBERS = b"directory/member/"
 DRAINING = b"directory/draining/"
+LINEAGE = b"cluster/lineage"
+"""A token that each restore draws. A cluster that was never restored has none."""
 
 
 class Member(Struct, frozen=True):

@@ -1,6 +1,8 @@
 """Files that are whole or absent after a power cut."""
 
 import contextlib
+import errno
+import fcntl
 import os
 from collections.abc import Iterator
 from pathlib import Path
@@ -9,19 +11,35 @@ from typing import BinaryIO
 
 @contextlib.contextmanager
 def durable_file(path: Path) -> Iterator[BinaryIO]:
-    """What is written takes the path's place once it is all on disk. Only its owner can read it."""
+    """What is written takes the path's place once it is all on disk. Only its owner can read it.
+
+    Raises `OSError` if another process is writing the same path.
+    """
     draft = path.with_name(path.name + ".partial")
-    try:
-        with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+    with open(os.open(draft, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        if not _claim(file, draft):
+            raise OSError(errno.EBUSY, "another process is writing it")
+        try:
+            file.truncate()
             yield file
             file.flush()
             os.fsync(file.fileno())
-        draft.replace(path)
-    finally:
-        with contextlib.suppress(OSError):
-            draft.unlink()
+            draft.replace(path)
+        except BaseException:
+            with contextlib.suppress(OSError):
+                draft.unlink()
+            raise
     folder = os.open(path.parent, os.O_RDONLY)
     try:
         os.fsync(folder)
     finally:
         os.close(folder)
+
+
+def _claim(file: BinaryIO, draft: Path) -> bool:
+    """The lock's last holder may have renamed the file since it was opened."""
+    try:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        return os.path.samestat(os.fstat(file.fileno()), draft.stat())
+    except (BlockingIOError, FileNotFoundError):
+        return False

@@ -5,14 +5,15 @@ from functools import partial
 from itertools import pairwise
 
 from stoker.ledger.etcd import EtcdLedger
-from stoker.ledger.interface import Items, Ledger, Put, Range
+from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Put, Range
 from stoker.ledger.retry import patiently
 from stoker.protocol import stored
 
 OWN_PREFIX = b"ledger/"
 """Keys about the etcd cluster itself."""
 HOLD_KEY = OWN_PREFIX + b"hold"
-"""While this key keeps being rewritten, old revisions are not compacted."""
+"""While this key keeps being rewritten, old revisions are not compacted. All backups share
+it, so none deletes it: it lapses by itself."""
 DATA = (Range(b"\0", OWN_PREFIX), Range(Range.prefix(OWN_PREFIX).end, b"\xff"))
 """All the other keys."""
 
@@ -27,13 +28,22 @@ async def snapshot(ledger: Ledger, cuts: Iterable[bytes] = ()) -> AsyncIterator[
         for items in await ledger.read(DATA):
             yield items
         return
-    hold = partial(ledger.txn, [], [Put(HOLD_KEY, stored.encode(True))])
-    revision = (await patiently(hold)).revision
+    hold = partial(_hold, ledger)
+    revision = await patiently(hold)
     for span in _pieces(set(cuts)):
         async for _, items in ledger.pages([span], revision, attempts=30):
             yield items
             await patiently(hold)
-    await patiently(partial(ledger.txn, [], [Range.key(HOLD_KEY)]))
+
+
+async def _hold(ledger: Ledger) -> int:
+    """Returns the newest revision. A full ledger takes no hold, but makes few revisions either."""
+    try:
+        return (await ledger.txn([], [Put(HOLD_KEY, stored.encode(True))])).revision
+    except LedgerUnavailable as error:
+        if not error.full:
+            raise
+        return (await ledger.txn([], [])).revision
 
 
 def _pieces(cuts: set[bytes]) -> list[Range]:

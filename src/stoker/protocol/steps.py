@@ -56,6 +56,8 @@ class Invoke(Wire):
     tenant: str = ""
     rules: int = 0
     """The session's loop rules. 0: the newest."""
+    lineage: str = ""
+    """The token of the restore that made the cluster, if one did."""
 
 
 class Run(Wire):
@@ -64,7 +66,7 @@ class Run(Wire):
 
     instance: str
     key: str
-    """The future's id, unique in the cluster and the same on each attempt: the idempotency key."""
+    """The future's id, unique in the cluster and the same on each attempt."""
     shard: int
     epoch: int
     attempt: int

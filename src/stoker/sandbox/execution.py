@@ -4,13 +4,28 @@ import asyncio
 from collections.abc import Callable
 from typing import Any
 
+from xxhash import xxh3_64_hexdigest
+
 from stoker.protocol.outcomes import Result, Status, Timing
 from stoker.protocol.steps import Invoke, Run
 from stoker.sandbox.jobs import Prepare
 from stoker.workflow.app import App
 from stoker.workflow.calls import LOOP_RULES
-from stoker.workflow.rules import follow
+from stoker.workflow.rules import current_rules, follow
 from stoker.workflow.tooling import Step, find_routine, result_of, run_as
+
+
+def _step_of(run: Run, invoke: Invoke) -> Step:
+    """A replay, or a restored session, can make another call in the same place, so the key also
+    names the call. Before rules 3 it did not, and a call in flight must keep its key."""
+    key, target = run.key, invoke.target
+    if current_rules() >= 3:
+        key += "-" + xxh3_64_hexdigest(target.init_args if target else b"", run.fingerprint)
+    if target is None:
+        return Step(key, run.instance, run.session, run.tries)
+    # A restored cluster counts fences again from its backup, so its objects are other objects.
+    name = f"{target.object}-{invoke.lineage}" if invoke.lineage else target.object
+    return Step(key, run.instance, run.session, run.tries, name, target.fence)
 
 
 async def execute(
@@ -26,10 +41,9 @@ async def execute(
     follow(invoke.rules or LOOP_RULES)
     try:
         routine = find_routine(app, invoke.name, invoke.version)
+        run_as(_step_of(run, invoke))
         if target is None:
-            run_as(Step(run.key, run.instance, run.session, run.tries))
             return Result(Status.OK, await routine.call(invoke.args), Timing())
-        run_as(Step(run.key, run.instance, run.session, run.tries, target.object, target.fence))
         timing = Timing()
         if prepare is not Prepare.REUSE:
             clock = asyncio.get_running_loop().time

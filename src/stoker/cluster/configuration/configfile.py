@@ -1,6 +1,10 @@
 """Reads and writes the cluster's TOML file."""
 
+import contextlib
+import fcntl
+import os
 import re
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -34,6 +38,17 @@ def parse_config(path: Path) -> ClusterConfig:
         ca, cert, key = (_beside(folder, file) for file in astuple(config.tls))
         config.tls = TlsConfig(ca=ca, cert=cert, key=key)
     return config
+
+
+@contextlib.contextmanager
+def editing(path: Path) -> Iterator[None]:
+    """Keep Stoker's other commands from changing the file. The lock is on its folder."""
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        fcntl.flock(folder, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(folder)
 
 
 def write_config(config: ClusterConfig, path: Path, editable: bool = False) -> None:

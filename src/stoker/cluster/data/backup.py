@@ -17,12 +17,14 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from stoker.cluster.data.identity import RUNNING_NODES, Identity
+from stoker.cluster.data.inference import infer_usage
 from stoker.cluster.data.shape import SHAPE_KEY, Shape
 from stoker.cluster.data.usage import EVIDENCE, USAGE_KEY, Usage
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
-from stoker.host.storage.records import chunk_prefix, log_prefix, row_prefix
-from stoker.ledger.directory import DRAINING
+from stoker.host.storage.records import HEADS, chunk_prefix, log_prefix, row_prefix
+from stoker.ledger.channel import EtcdError
+from stoker.ledger.directory import DRAINING, LINEAGE
 from stoker.ledger.durable import durable_file
 from stoker.ledger.interface import (
     TXN_BYTES_MAX,
@@ -39,16 +41,22 @@ from stoker.ledger.snapshot import DATA, snapshot
 from stoker.ledger.vetting import IDENTITY_KEY
 from stoker.protocol import stored
 
+_TRIES = 3
+"""A backup starts again if its moment is compacted away: it stalled, or the ledger filled."""
+_SESSIONS = (Range.prefix(HEADS), Range.prefix(b"log/"), Range.prefix(b"row/"))
 _MAGIC = b"stoker-backup\n"
 _STAMPS = (Range.key(SHAPE_KEY), Range.key(IDENTITY_KEY))
-_NOT_RESTORED = (*_STAMPS, *RUNNING_NODES, Range.prefix(DRAINING), Range.key(USAGE_KEY))
-"""The restored cluster has nodes of its own, and the restore writes the stamps and the usage."""
+_WRITTEN = (*_STAMPS, Range.key(USAGE_KEY), Range.key(LINEAGE))
+_NOT_RESTORED = (*_WRITTEN, *RUNNING_NODES, Range.prefix(DRAINING))
+"""The restored cluster has nodes of its own, and the restore writes the rest anew."""
 
 
 class Header(Struct, tag=True):
     shards: int
     ledgers: int
     taken_at: float
+    token_digests: list[str] | None = None
+    """Those in the cluster's file. The ledger learns of a revocation only when a host starts."""
 
 
 class Page(Struct, tag=True):
@@ -68,12 +76,27 @@ class Summary(NamedTuple):
     usage: Usage
 
 
-async def back_up(ledgers: Sequence[Ledger], shards: int, path: Path) -> int:
+async def back_up(
+    ledgers: Sequence[Ledger], shards: int, path: Path, token_digests: list[str] | None = None
+) -> int:
     """Save each ledger as it was at one moment, while it runs. Returns the number of keys."""
+    attempt = partial(_back_up, ledgers, shards, path, token_digests)
+    for _ in range(_TRIES - 1):
+        try:
+            return await attempt()
+        except EtcdError as error:
+            if "compacted" not in str(error):
+                raise
+    return await attempt()
+
+
+async def _back_up(
+    ledgers: Sequence[Ledger], shards: int, path: Path, digests: list[str] | None
+) -> int:
     keys = 0
     cuts = [cut for n in range(shards) for cut in (log_prefix(n), row_prefix(n), _chunks_start(n))]
     with _writing(path) as write:
-        write(Header(shards, len(ledgers), time.time()))
+        write(Header(shards, len(ledgers), time.time(), digests))
         for position, ledger in enumerate(ledgers):
             if (stamp := await _read_stamp(ledger)) is None:
                 raise ConfigError("no node has used this ledger, so there is nothing to back up")
@@ -95,16 +118,22 @@ def _chunks_start(shard: int) -> bytes:
 
 def summarise(path: Path) -> Summary:
     """Reads the whole file, so that a damaged one is refused before anything is done with it."""
-    evidence: Items = []
-    for record in _reading(path):
-        if isinstance(record, Header):
-            header = record
-        elif isinstance(record, Page):
-            evidence += [each for each in record.items if _in(EVIDENCE, each)]
+    header = next(_reading(path))
+    assert isinstance(header, Header)
+    evidence = _items_in(EVIDENCE, path)
     usage = Usage.read(evidence)
     if USAGE_KEY not in dict(evidence) and not usage.real_pools:
         usage = replace(usage, pools_unknown=True)
+    if not usage.limits_s:
+        usage = infer_usage(usage, header.shards, _items_in(_SESSIONS, path))
+    if header.token_digests is not None:
+        usage = usage.keeping_tokens(header.token_digests)
     return Summary(header, usage)
+
+
+def _items_in(spans: Sequence[Range], path: Path) -> Items:
+    pages = (record for record in _reading(path) if isinstance(record, Page))
+    return [each for page in pages for each in page.items if _in(spans, each)]
 
 
 async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) -> Summary:
@@ -117,6 +146,7 @@ async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) 
             f"configuration has {shards} on {len(ledgers)}. Set `shards = {header.shards}` in it, "
             f"with {header.ledgers} [[ledgers]]"
         )
+    usage.check_keeps_as_long(config)
     shapes = [Shape(shards, len(ledgers), position) for position in range(len(ledgers))]
     stamps = [await _read_stamp(ledger) for ledger in ledgers]
     # Nodes check the first ledger first, and it is finished last: its mark speaks for them all.
@@ -128,14 +158,15 @@ async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) 
         )
     marks = [stored.encode(replace(shape, restoring=secrets.token_hex(8))) for shape in shapes]
     for ledger, stamp, mark in zip(ledgers, stamps, marks, strict=True):
-        await _write(ledger, stamp, [Put(SHAPE_KEY, mark)], mark)
-        await _write(ledger, mark, _all_data_but(SHAPE_KEY), mark)
+        # The clearing changes its own guard, so a late repeat cannot delete what is restored.
+        await _write(ledger, stamp, [*_all_data_but(SHAPE_KEY), Put(SHAPE_KEY, mark)], mark)
     for record in _reading(path):
         if isinstance(record, Page):
             mark = marks[record.position]
             for batch in _batches([each for each in record.items if not _in(_NOT_RESTORED, each)]):
                 await _write(ledgers[record.position], mark, batch, mark)
-    await _write(ledgers[0], marks[0], [Put(USAGE_KEY, stored.encode(usage))], marks[0])
+    lineage = Put(LINEAGE, stored.encode(secrets.token_hex(4)))
+    await _write(ledgers[0], marks[0], [Put(USAGE_KEY, stored.encode(usage)), lineage], marks[0])
     identity = Put(IDENTITY_KEY, stored.encode(Identity.draw(config)))
     for ledger, mark, shape in reversed(list(zip(ledgers, marks, shapes, strict=True))):
         stamp = stored.encode(shape)

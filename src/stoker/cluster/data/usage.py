@@ -4,6 +4,8 @@ The record is in the first ledger, and so in every backup.
 """
 
 from collections.abc import Collection, Iterable
+from math import inf
+from typing import ClassVar
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -17,15 +19,20 @@ from stoker.protocol import stored
 USAGE_KEY = b"cluster/usage"
 EVIDENCE = (Range.key(USAGE_KEY), Range.prefix(MEMBERS))
 """The keys that `Usage.read` needs."""
+LIMITS = {"retention_s": "delete results", "idle_expiry_s": "close waiting sessions"}
+"""The settings by which sessions expire, and what each does."""
 
 
 class Usage(Struct, frozen=True):
+    stored_format: ClassVar[int] = 3
     real_pools: dict[str, bool] = field(default_factory=dict)
     """For each model pool that has been served, whether a real model ever served it."""
     pools_unknown: bool = False
     """The data is from a backup that does not show what served its pools."""
     tenants: dict[str, TenantConfig] | None = None
     """Those with tokens, when a host last started. None if no host has recorded them."""
+    limits_s: dict[str, float] = field(default_factory=dict)
+    """The values of `LIMITS` when a host last started. Earlier formats did not record them."""
 
     @classmethod
     def read(cls, items: Items) -> "Usage":
@@ -39,12 +46,44 @@ class Usage(Struct, frozen=True):
 
     def after(self, config: ClusterConfig, serves_clients: bool) -> "Usage":
         """The record once a node has started with this file. Raises if the file would leave a
-        cluster that had tokens open to all."""
+        cluster that had tokens open to all, or expire its sessions sooner without saying so."""
         usage = self._with_pools((i.pool, i.engine != STANDIN_ENGINE) for i in config.instances)
         if not serves_clients:
             return usage
         check_stays_closed(self.tenants or {}, config)
-        return replace(usage, tenants=config.token_holders)
+        self.check_keeps_as_long(config)
+        limits_s = {key: getattr(config, key) for key in LIMITS}
+        return replace(usage, tenants=config.token_holders, limits_s=limits_s)
+
+    def check_keeps_as_long(self, config: ClusterConfig) -> None:
+        for key, before_s in self.limits_s.items():
+            if before_s > (now_s := getattr(config, key)) and not config.states(key):
+                had = f"a longer `{key}`" if before_s == inf else f"`{key} = {before_s:.15g}`"
+                raise ConfigError(
+                    f"these sessions were kept with {had}, and this cluster's file has none, so "
+                    f"it would {LIMITS[key]} after {now_s:.15g} s. Put `{key}` at the top of the "
+                    "file, with the value that you want"
+                )
+
+    def lend_settings(self, config: ClusterConfig) -> dict[str, object]:
+        """Those that a new cluster's file takes from a backup, where it has none of its own."""
+        settings: dict[str, object] = {
+            key: value
+            for key, value in self.limits_s.items()
+            if value not in (inf, getattr(config, key)) and not config.states(key)
+        }
+        holders = {name: each for name, each in (self.tenants or {}).items() if each.token_sha256}
+        if holders and not (config.tenants or config.allow_open):
+            settings["tenants"] = holders
+        return settings
+
+    def keeping_tokens(self, digests: Collection[str]) -> "Usage":
+        """Any other tenant keeps its name, so that the cluster is still known to have had some."""
+        tenants = self.tenants and {
+            name: each if each.token_sha256 in digests else TenantConfig()
+            for name, each in self.tenants.items()
+        }
+        return replace(self, tenants=tenants)
 
     def may_be_real(self, pool: str) -> bool:
         return self.real_pools.get(pool, self.pools_unknown)

@@ -56,10 +56,14 @@ def ledgers(folder: Path, in_file: list[LedgerConfig]) -> list[LedgerConfig]:
     return in_file or chosen
 
 
+def has_ledger(folder: Path) -> bool:
+    return any((folder / name).exists() for name in _LEDGER_FILES)
+
+
 def shards(folder: Path, for_new: int, in_file: int | None, in_backup: int | None) -> int:
     """The count is final once the folder holds a ledger. A backup brings its own."""
     path = folder / "shards"
-    if not any((folder / name).exists() for name in _LEDGER_FILES):
+    if not has_ledger(folder):
         count = in_backup or in_file or for_new
         with durable_file(path) as file:
             file.write(stored.encode(count))

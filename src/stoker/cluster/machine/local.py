@@ -38,6 +38,7 @@ class LocalCluster:
     node's or a ledger member's; a member's process is its supervisor, with etcd as its child. The
     data folder gets `cluster.toml`, `logs/NAME.log` and a folder for each name that needs one.
     With no ledgers it is embedded: the first node's process runs them all, on SQLite.
+    With `written`, the caller has put the configuration in the file already.
     """
 
     def __init__(
@@ -46,6 +47,7 @@ class LocalCluster:
         *,
         env: Mapping[str, str] | None = None,
         launches: Mapping[str, Launch] | None = None,
+        written: bool = False,
     ) -> None:
         self.data = Path(config.data).resolve()
         self.config = replace(config, data=str(self.data))
@@ -55,7 +57,7 @@ class LocalCluster:
         self.children: dict[str, Child] = {}
         """The last start of each name, but for those stopped or killed through this object."""
         self._env = env or {}
-        self._written: ClusterConfig | None = None
+        self._written = copy.deepcopy(self.config) if written else None
         self.launches = dict(launches or {})
 
     @property

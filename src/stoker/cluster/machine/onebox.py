@@ -17,8 +17,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from stoker.cluster.admin import restore_backup
-from stoker.cluster.configuration.configfile import absolute_app, parse_config, write_config
+from stoker.cluster.admin import pools_of, restore_backup
+from stoker.cluster.configuration.configfile import (
+    absolute_app,
+    editing,
+    parse_config,
+    write_config,
+)
 from stoker.cluster.configuration.layout import LOOPBACK, plan
 from stoker.cluster.configuration.starter import SANDBOX_SLOTS, model_name
 from stoker.cluster.configuration.tomlfile import naming, read_toml
@@ -44,7 +49,6 @@ from stoker.engines import open_engine
 from stoker.errors import ConfigError
 from stoker.ledger.binary import find_etcd
 from stoker.standins.server import Fleet, Served, serving
-from stoker.workflow.loading import load_app
 
 Say = Callable[[str], None]
 
@@ -75,7 +79,7 @@ async def up(wishes: Wishes, say: Say) -> None:
     """Run each node as its own process, until cancelled."""
     find_etcd()
     async with _configured(wishes, say, embedded=False) as config:
-        cluster = LocalCluster(config)
+        cluster = LocalCluster(config, written=True)
         say(f"Starting {len(cluster.members)} ledger replicas and {len(cluster.nodes)} nodes.")
         if len(cluster.urls) > config.shards:
             say(f"This data has {config.shards} shards, so only that many hosts will work.")
@@ -96,9 +100,9 @@ async def _supervise(cluster: LocalCluster, tenants: TenantWatch, say: Say) -> N
     while True:
         await asyncio.sleep(_WATCH_S)
         if tenants.changed():
-            hosts = [node.name for node in cluster.config.nodes if node.role == "host"]
-            await cluster.stop(*hosts)  # Together, so that none is left open.
-            cluster.start(*hosts)
+            await cluster.stop(*cluster.nodes)  # Together, so that none is left open.
+            if tenants.serving:
+                cluster.start(*cluster.nodes)
         for name, child in list(cluster.children.items()):
             if child.exit_code is not None:
                 say(f"{name} exited with code {child.exit_code}; restarting it. See {child.log}.")
@@ -108,7 +112,6 @@ async def _supervise(cluster: LocalCluster, tenants: TenantWatch, say: Say) -> N
 async def dev(wishes: Wishes, say: Say) -> None:
     """Run every part in this process until cancelled."""
     async with _configured(wishes, say, embedded=True) as config:
-        write_config(config, wishes.file)
         say(f"The ledger has one replica, in {wishes.data}. `stoker up` runs three.")
         await _open_data(wishes, config, say)
         url = f"{'https' if config.tls else 'http'}://{config.nodes[0].http}"
@@ -116,7 +119,11 @@ async def dev(wishes: Wishes, say: Say) -> None:
         tenants = TenantWatch(wishes.file, config, say)
         while True:
             async with asyncio.TaskGroup() as tasks:
-                nodes = tasks.create_task(run_nodes(tenants.config, config.nodes, announce))
+                nodes = tasks.create_task(
+                    run_nodes(tenants.config, config.nodes, announce)
+                    if tenants.serving
+                    else asyncio.sleep(0)
+                )
                 while not tenants.changed():  # noqa: ASYNC110
                     await asyncio.sleep(_WATCH_S)
                 nodes.cancel()
@@ -154,12 +161,15 @@ async def _configured(wishes: Wishes, say: Say, embedded: bool) -> AsyncIterator
     """The folder is locked, and stand-ins serve, for the length of the block."""
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(folder.locked(wishes.data))
-        has_file = wishes.file.exists()
-        earlier = parse_config(wishes.file) if has_file else ClusterConfig(app="")
+        pools = pools_of(wishes.app)  # What is slow comes before the file is read.
         backup = summarise(wishes.restore) if wishes.restore else None
+        with editing(wishes.file):
+            document = _document(wishes.file)
+            has_file = document is not None
+            earlier = parse_config(wishes.file) if has_file else ClusterConfig(app="")
         hosts_before = sum(node.role == "host" for node in earlier.nodes) if earlier.ledgers else 0
         hosts = 1 if embedded else wishes.hosts or hosts_before or _HOSTS
-        stated = earlier.shards if has_file and "shards" in read_toml(wishes.file) else None
+        stated = earlier.shards if document and "shards" in document else None
         ledgers = (
             [] if embedded and not earlier.ledgers else folder.ledgers(wishes.data, earlier.ledgers)
         )
@@ -173,21 +183,31 @@ async def _configured(wishes: Wishes, say: Say, embedded: bool) -> AsyncIterator
             ),
             ledgers=[] if embedded else ledgers,
         )
-        if backup and backup.usage.tenants and not (base.tenants or base.allow_open):
-            base.tenants = backup.usage.tenants
-            say(f"The backup's tenants keep their tokens. They are now in {wishes.file}.")
+        lent = backup.usage.lend_settings(base) if backup else {}
+        if lent and not folder.has_ledger(wishes.data):
+            base = replace(base, **lent)
+            say(f"The backup's {' and '.join(lent)} are kept. They are now in {wishes.file}.")
         if not embedded:
             stack.enter_context(folder.own_ledger(base))
-        models = await stack.enter_async_context(_models(wishes, earlier, say))
+        models = await stack.enter_async_context(_models(wishes, pools, earlier, say))
         config = _lay_out(wishes, base, models, hosts)
         with naming(wishes.file) if has_file else contextlib.nullcontext():
             validate(config, embedded)
             check_policy(config)
         if backup:
             _refuse_standins(backup.usage, config)
-        if has_file:
-            _announce_differences(wishes.file, earlier, config, say)
+        with editing(wishes.file):
+            if _document(wishes.file) != document:
+                raise ConfigError(f"{wishes.file} was changed during this start: start again")
+            if has_file:
+                _announce_differences(wishes.file, earlier, config, say)
+            write_config(config, wishes.file)
         yield config
+
+
+def _document(path: Path) -> dict[str, object] | None:
+    with naming(path):
+        return read_toml(path) if path.exists() else None
 
 
 def _announce_differences(
@@ -231,10 +251,9 @@ def _serve_clients_on(port: int, host: NodeConfig) -> None:
 
 @contextlib.asynccontextmanager
 async def _models(
-    wishes: Wishes, earlier: ClusterConfig, say: Say
+    wishes: Wishes, pools: list[str], earlier: ClusterConfig, say: Say
 ) -> AsyncIterator[list[InstanceConfig]]:
     """The model servers. Stand-ins serve for the length of the block."""
-    pools = load_app(wishes.app).pools
     models = wishes.models or [m for m in carrying.real_models_of(earlier) if m.pool in pools]
     if models or not pools:
         await _check_models(models, pools)

@@ -6,6 +6,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from stoker.cluster.configuration.configfile import read_config
+from stoker.cluster.configuration.inputs import read_limited
 from stoker.cluster.data.usage import check_stays_closed
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
@@ -14,26 +15,41 @@ from stoker.errors import ConfigError
 class TenantWatch:
     def __init__(self, path: Path, config: ClusterConfig, say: Callable[[str], None]) -> None:
         self._path, self._say = path, say
-        self._seen: tuple[int, int] | None = None
+        self._seen: bytes | None = None
         self.config = config
         """That of the start, with the latest tenants."""
+        self.serving = True
+        """False while a token has been revoked in a file that no node can start with."""
 
     def changed(self) -> bool:
-        """A file that cannot be used changes nothing, and is complained of once."""
+        """Whether every node must stop now, and start again if `serving`."""
         try:
-            stat = self._path.stat()
-            before, self._seen = self._seen, (stat.st_mtime_ns, stat.st_size)
-            if self._seen == before:
-                return False
+            before, self._seen = self._seen, read_limited(self._path)
+        except (OSError, ConfigError):  # An editor may be replacing it.
+            return False
+        if self._seen == before:
+            return False
+        try:
             edited = read_config(self._path, embedded=True)
             check_stays_closed(self.config.token_holders, edited)
-        except FileNotFoundError:  # An editor may be replacing it.
-            return False
         except ConfigError as error:
-            self._say(f"The running cluster keeps its tenants, because {error}.")
+            return self._on_unusable(self._seen, error)
+        if self.serving and edited.tenants == self.config.tenants:
             return False
-        if edited.tenants == self.config.tenants:
-            return False
-        self._say(f"The tenants in {self._path} have changed, so the hosts are restarting.")
+        self._say(f"The tenants in {self._path} have changed, so the nodes are restarting.")
         self.config = replace(self.config, tenants=edited.tenants, allow_open=edited.allow_open)
+        self.serving = True
         return True
+
+    def _on_unusable(self, text: bytes, error: ConfigError) -> bool:
+        """A token that has left the file must stop working, whatever else is wrong with it."""
+        if not self.serving:
+            self._say(f"The nodes stay stopped, because {error}.")
+            return False
+        digests = (each.token_sha256.encode() for each in self.config.token_holders.values())
+        self.serving = all(digest in text for digest in digests)
+        if self.serving:
+            self._say(f"The running cluster keeps its tenants, because {error}.")
+        else:
+            self._say(f"A token is revoked. The nodes stop until the file is mended: {error}.")
+        return not self.serving

@@ -217,8 +217,10 @@ class Dispatch:
             name = step.future.owner.key("@", item.number)
             order = call.index
             target = Target(name, history.fence, order, item.init_args, item.state_version, state)
-        version, tenant = history.opened.version, step.session.tenant
-        return Invoke(call.name, call.args, version, target, tenant, history.loop_rules)
+        return Invoke(
+            call.name, call.args, history.opened.version, target, step.session.tenant,
+            history.loop_rules, self._state.lineage,
+        )  # fmt: skip
 
     def _drop(self, instance: str, key: str, shard_number: int) -> None:
         server, shard = self._servers.get(instance), self._state.shards.get(shard_number)

@@ -302,6 +302,8 @@ class HostState:
     fleet: Fleet
     rng: Random
     counters: Counter[str]
+    lineage: str = ""
+    """Set once, before any shard is taken."""
     now: float = 0.0
     wall: float = 0.0
     """Both are those of the event in hand."""

@@ -1,0 +1,41 @@
+"""What the sessions in an earlier release's backup show of the settings that it did not record."""
+
+from math import inf
+
+from msgspec.structs import replace
+
+from stoker.api.checks import DEFAULT_TENANT
+from stoker.cluster.data.usage import Usage
+from stoker.config import ClusterConfig, TenantConfig
+from stoker.host.shards.expiry import has_expired, seems_idle
+from stoker.host.storage.chunks import read_log
+from stoker.host.storage.records import Head, Opened, Row, head_key, log_prefix, row_prefix
+from stoker.ledger.interface import Items
+from stoker.protocol import stored
+
+_LATE_S = 3600.0
+"""A session that has outlived a limit by this much was not just about to be removed."""
+
+
+def infer_usage(usage: Usage, shards: int, items: Items) -> Usage:
+    """`items` are the heads, rows and logs. A limit that is known only to be longer than the
+    default is infinite, and a tenant whose token is not known has none."""
+    heads, defaults = dict(items), ClusterConfig(app="")
+    by_prefix: dict[bytes, Items] = {}
+    for key, value in sorted(items):
+        by_prefix.setdefault(key[: len(row_prefix(0))], []).append((key, value))
+    tenants: set[str] = set()
+    limits_s: dict[str, float] = {}
+    for shard in range(shards):
+        for _, records in read_log(by_prefix.get(log_prefix(shard), [])):
+            tenants |= {each.tenant for _, each in records if isinstance(each, Opened)}
+        for _, value in by_prefix.get(row_prefix(shard), []):
+            row, head = stored.decode(value, Row), stored.decode(heads[head_key(shard)], Head)
+            tenants.add(row.tenant)
+            if has_expired(row, head.uptime_s - _LATE_S, defaults):
+                limits_s["retention_s"] = inf
+            if seems_idle(row, head.uptime_s - _LATE_S, defaults):
+                limits_s["idle_expiry_s"] = inf
+    if usage.tenants is None and (named := sorted(tenants - {DEFAULT_TENANT, ""})):
+        usage = replace(usage, tenants={name: TenantConfig() for name in named})
+    return replace(usage, limits_s=usage.limits_s or limits_s)
