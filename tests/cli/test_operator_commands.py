@@ -52,7 +52,14 @@ def test_arguments_are_text_or_json(stoker):
     assert stoker("start", "same", "--file", "-", "-f", input='{"value": true}') == "true\n"
 
 
-def test_a_users_text_cannot_steer_the_terminal(stoker):
+def test_text_reaches_a_file_as_it_is(stoker):
+    text = "a\x0c\x1b[1mb\rc"
+    assert stoker("start", "same", f"value={text}", "--id", "exact", "-f") == text + "\n"
+    assert stoker("result", "exact") == text + "\n"
+
+
+def test_a_users_text_cannot_steer_the_terminal(stoker, monkeypatch):
+    monkeypatch.setattr("click.testing._NamedTextIOWrapper.isatty", lambda _: True, raising=False)
     assert stoker("start", "same", "value=\x1b]0;x\x07", "-f") == "\\u001b]0;x\\u0007\n"
     assert "\x1b" not in stoker("start", "fail", "message=\x1b[2J", "--id", "esc", "-f", code=1)
     assert "ValueError: \\u001b[2J" in stoker("show", "esc")

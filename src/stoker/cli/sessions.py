@@ -37,16 +37,22 @@ def _read_file(file: BinaryIO) -> Any:
 
 
 def _parse_arguments(pairs: tuple[str, ...], file: BinaryIO | None) -> dict[str, Any]:
+    args: dict[str, Any] = {}
     try:
-        args = msgspec.json.decode(_read_file(file), type=dict[str, Any]) if file else {}
+        if file:
+            args = msgspec.json.decode(_read_file(file), type=dict[str, msgspec.Raw])
     except msgspec.ValidationError as error:
         raise BadRequest(f"--file must hold an object of arguments, by name: {error}") from None
+    named = set()
     for pair in pairs:
         name, equals, text = pair.partition("=")
         if not equals or not name.rstrip(":"):
             raise click.UsageError(f"{pair!r} is not an argument: write NAME=TEXT or NAME:=JSON")
+        if (key := name.removesuffix(":")) in named:
+            raise click.UsageError(f"the argument `{key}` is given twice")
+        named.add(key)
         if name.endswith(":"):
-            args[name[:-1]] = _parse_json(f"`{name[:-1]}`", text.encode(errors="surrogateescape"))
+            args[key] = _parse_json(f"`{key}`", text.encode(errors="surrogateescape"))
         else:
             args[name] = text
     return args
@@ -114,6 +120,8 @@ def follow(client: Client, as_json: bool, session_id: str, after: int, tokens: b
 
 
 def _follow(session: Session, after: int, tokens: bool, as_json: bool) -> None:
+    from stoker.workflow.encoding.clients import read_output
+
     floor = Floor()
     try:
         for item in session.stream(after=after) if tokens else session.events(after=after):
@@ -131,7 +139,7 @@ def _follow(session: Session, after: int, tokens: bool, as_json: bool) -> None:
         echo_json(status)
     elif status.state != "done":
         echo(state_of(status.id, status.state), err=True)
-    elif (value := msgspec.json.decode(status.result)) is not None:
+    elif (value := read_output(Any, status.result, "the result")) is not None:
         echo_value(value)
 
 

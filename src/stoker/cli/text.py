@@ -1,6 +1,7 @@
 """Writing to a terminal. What users and models wrote is shown, never obeyed as escape codes."""
 
 import re
+import sys
 from collections.abc import Sequence
 
 import click
@@ -25,11 +26,13 @@ def echo_json(value: object) -> None:
 
 
 def echo_value(value: object) -> None:
-    """A string as it is, and anything else as JSON."""
-    if isinstance(value, str):
+    """A string as it is, and anything else as JSON. A file or a pipe gets its exact UTF-8."""
+    if not isinstance(value, str):
+        echo_json(value)
+    elif sys.stdout.isatty():
         echo(value)
     else:
-        echo_json(value)
+        click.echo(value.encode())
 
 
 def echo_table(headings: Sequence[str], rows: Sequence[Sequence[str]]) -> None:

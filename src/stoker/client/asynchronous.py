@@ -24,7 +24,7 @@ from stoker.limits import RETRY_AFTER_MAX_S
 from stoker.observe.overview import Overview
 from stoker.protocol import requests
 from stoker.protocol.requests import ClusterStats, Provisional, Sessions, State
-from stoker.workflow.encoding.values import codec_for, to_json
+from stoker.workflow.encoding.clients import read_output, write_arguments, write_message
 
 if TYPE_CHECKING:
     import typing_extensions
@@ -111,7 +111,7 @@ class AsyncClient:
         `stream` has the first turn's model calls send their tokens to `AsyncSession.stream`.
         """
         session = self.session(self._new_id() if id is None else id, tenant=tenant)
-        encoded = to_json(dict(args or {}), "the arguments")
+        encoded = write_arguments(args)
         waited_s, in_doubt = 0.0, False
 
         async def once(link: Link) -> None:
@@ -223,7 +223,7 @@ class AsyncSession:
     async def send(self, value: object, *, id: str | None = None, stream: bool = False) -> Status:
         """Returns once the message is durable. Give `id` to make your own retries safe too."""
         message_id = self._client._new_id() if id is None else check_name("message id", id)
-        encoded = to_json(value, "the message")
+        encoded = write_message(value)
         request = requests.Send(self.id, self.tenant, message_id, encoded, stream)
         return await self._change(request)
 
@@ -329,4 +329,4 @@ class AsyncSession:
 
 
 def _decode(what: str, data: Raw, returns: type[T]) -> T:
-    return cast(T, codec_for(cast(Any, returns)).decode(data, what))
+    return cast(T, read_output(returns, data, what))
