@@ -29,6 +29,8 @@ class Prompt(Wire):
     suspicion: Suspicion | None = None
     salt_optional: bool = False
     """An engine without salts may serve it all the same. The result then has `cache_shared`."""
+    verbatim: bool = False
+    """A gateway client wrote the messages, and gets the reply as it is."""
 
 
 class Target(Wire):
