@@ -4,6 +4,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Iterable
 from math import inf
 
+from stoker.config import SANDBOX_POOL
 from stoker.control.controller import Controller
 from stoker.control.effects import Outbox, Send
 from stoker.control.election import supersedes
@@ -17,6 +18,13 @@ from stoker.protocol.messages import Message
 from stoker.protocol.moves import Answer, Offer
 from stoker.protocol.signals import Instance, Load
 from stoker.protocol.steps import Advise, Drop, Drops, Holding, Publish, Report, Returned, Run, Sync
+
+_Kin = tuple[str, tuple[str, ...]]
+
+
+def _kin(instance: Instance, versions: tuple[str, ...]) -> _Kin:
+    """Steps move within a pool, and only between sandboxes that have the same code."""
+    return instance.pool, versions if instance.pool == SANDBOX_POOL else ()
 
 
 class Switchboard:
@@ -128,19 +136,23 @@ class Switchboard:
 
     def on_membership(self, members: Iterable[Member], draining: Collection[str]) -> None:
         self._listeners = {}
-        pools: defaultdict[str, dict[str, str]] = defaultdict(dict)
+        pools: defaultdict[_Kin, dict[str, str]] = defaultdict(dict)
+        own: tuple[str, ...] = ()
         for member in members:
+            if member.name == self._node:
+                own = member.versions
             if member.role != "instances":
                 self._listeners[member.address] = None
             elif member.name not in draining:
                 for instance in member.instances:
                     if instance.name not in draining:
-                        pools[instance.pool][instance.name] = member.address
+                        pools[_kin(instance, member.versions)][instance.name] = member.address
         rings = {pool: sorted(addresses) for pool, addresses in pools.items()}
         self._peer_nodes, self._watchers = {}, {}
         for name, controller in self.controllers.items():
             controller.draining = name in draining or self._node in draining
-            addresses, ring = pools[controller.instance.pool], rings.get(controller.instance.pool)
+            kin = _kin(controller.instance, own)
+            addresses, ring = pools[kin], rings.get(kin)
             peers = peers_of(ring.index(name), ring) if ring and name in addresses else []
             controller.mover.set_peers({peer: addresses[peer] for peer in peers})
             for peer in peers:

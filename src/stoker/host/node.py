@@ -73,7 +73,9 @@ class Host:
         self._holdings = Holdings(
             ctx, rt, self._spawn, self._draining, self._poke_hosts, self._space
         )
-        self._ownership = Ownership(ctx, self._holdings, self._forwarder.on_moved)
+        self._ownership = Ownership(
+            ctx, self._holdings, self._forwarder.on_moved, tuple(program.versions())
+        )
         rt.wall = self._ownership.wall
         self._desk = FrontDesk(
             ctx,
@@ -230,8 +232,8 @@ class Host:
         if self._running:
             directory, rt = self._directory, self._rt
             rt.handle(events.DirectoryChanged(directory.members, directory.draining))
-            incarnations = (member.incarnation for member in directory.members.values())
-            self._heard_s = {name: self._heard_s.get(name, rt.now()) for name in incarnations}
+            incarnations = {member.incarnation for member in directory.members.values()}
+            self._heard_s = {name: s for name, s in self._heard_s.items() if name in incarnations}
 
     def _program_for(self, agent: str) -> Program:
         if self._builtin is not None and agent in self._builtin.agent_names():
@@ -240,12 +242,16 @@ class Host:
 
     def _newest_common_program(self) -> Program:
         """During a rolling deploy, new sessions wait for the last node to have the code. A node
-        that has only just gone silent may come back as it was, so it still counts."""
-        since_s, heard = self._rt.now() - RETURNING_S, self._heard_s
-        members = self._directory.members.values()
+        that has only just gone silent may come back as it was, so it still counts. One that this
+        host has never heard does not, but some sandbox must have enrolled with the version."""
+        since_s = self._rt.now() - RETURNING_S
+        heard = self._heard_s | dict.fromkeys(self._ownership.hosts, self._rt.now())
+        members = [member for member in self._directory.members.values() if member.versions]
         live = [m for m in members if heard.get(m.incarnation, since_s) > since_s]
+        sandboxes = [member for member in members if member.role == "instances"]
         for version, program in self._program.versions().items():
-            if all(version in member.versions for member in live if member.versions):
+            served = not sandboxes or any(version in member.versions for member in sandboxes)
+            if served and all(version in member.versions for member in live):
                 return program
         return self._program
 

@@ -1,10 +1,12 @@
 """Who is in the cluster. Nodes enrol here; whether they are alive is learnt from their traffic."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
+from typing import ClassVar
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from stoker.config import Role
 from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range, Write
@@ -21,6 +23,7 @@ LINEAGE = b"cluster/lineage"
 
 
 class Member(Struct, frozen=True):
+    stored_format: ClassVar[int] = 3
     name: str
     role: Role
     address: str
@@ -28,6 +31,22 @@ class Member(Struct, frozen=True):
     instances: tuple[Instance, ...] = ()
     versions: tuple[str, ...] = ()
     """The versions of the app that it can run, newest first. Empty if it runs no user code."""
+    serial: int = 0
+    """Above that of every node that had enrolled before this one started."""
+
+
+def _current(entries: Iterable[Member]) -> dict[str, Member]:
+    """Entries are never removed, so an address or an instance belongs to its latest claimant."""
+    members: dict[str, Member] = {}
+    addresses: set[str] = set()
+    instances: set[str] = set()
+    for entry in sorted(entries, key=lambda entry: (entry.serial, entry.name), reverse=True):
+        if entry.address not in addresses:
+            addresses.add(entry.address)
+            own = tuple(each for each in entry.instances if each.name not in instances)
+            instances.update(each.name for each in own)
+            members[entry.name] = replace(entry, instances=own)
+    return dict(sorted(members.items()))
 
 
 class Directory:
@@ -41,6 +60,7 @@ class Directory:
         self._on_change = on_change
         self._changes = 0
         self._version: bytes | None = None
+        self._entries: dict[str, Member] = {}
         self.members: dict[str, Member] = {}
         self.draining: frozenset[str] = frozenset()
         """Names of nodes and of instances."""
@@ -48,11 +68,13 @@ class Directory:
     async def keep(self, describe: Callable[[], Member]) -> None:
         """Stay enrolled and up to date until cancelled. The entry is compared on each poll, since
         an earlier incarnation's write of it may land late."""
+        serial = 0
         while True:
             with suppress(LedgerUnavailable):
                 await self.refresh()
-                member = describe()
-                if self.members.get(member.name) != member:
+                serial = serial or 1 + max((e.serial for e in self._entries.values()), default=0)
+                member = replace(describe(), serial=serial)
+                if self._entries.get(member.name) != member:
                     await self.enrol(member)
                     await self.refresh()
             await asyncio.sleep(POLL_S)
@@ -85,7 +107,8 @@ class Directory:
             await self.refresh()
             return
         decoded = (stored.decode(value, Member) for _, value in members)
-        self.members = {member.name: member for member in decoded}
+        self._entries = {member.name: member for member in decoded}
+        self.members = _current(self._entries.values())
         self.draining = frozenset(stored.decode(value, str) for _, value in drains)
         self._version = version
         self._on_change()

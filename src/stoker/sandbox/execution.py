@@ -6,7 +6,7 @@ from typing import Any
 
 from xxhash import xxh3_64_hexdigest
 
-from stoker.protocol.outcomes import Result, Status, Timing
+from stoker.protocol.outcomes import Result, Retry, Status, Timing, failed
 from stoker.protocol.steps import Invoke, Run
 from stoker.sandbox.jobs import Prepare
 from stoker.workflow.app import App
@@ -39,6 +39,8 @@ async def execute(
     assert isinstance(invoke, Invoke)
     target = invoke.target
     follow(invoke.rules or LOOP_RULES)
+    if invoke.version != app.version and invoke.version not in app.versions():
+        return failed("NotFound", f"this sandbox lacks version {invoke.version!r}", Retry.FREE)
     try:
         routine = find_routine(app, invoke.name, invoke.version)
         run_as(_step_of(run, invoke))

@@ -101,8 +101,7 @@ class Bindings:
     def _bind(self, session: Session) -> None:
         state = self._state
         for step in list(session.lease.waiting):
-            server = state.fleet.servers.get(state.policy.place(step, state.now) or "")
-            if server is not None:
+            if (server := self._dispatch.place(step)) is not None:
                 name, incarnation = server.instance.name, server.node.member.incarnation
                 fence = session.history.fence + 1
                 self._propose(session, Binding(session.uid, name, incarnation, fence), "bound")

@@ -4,7 +4,7 @@ from collections import defaultdict
 
 from stoker.host.core.backlog import Heard, session_of
 from stoker.host.core.effects import Outbox, Send
-from stoker.host.core.fleet import Node
+from stoker.host.core.fleet import Node, Server
 from stoker.host.core.lifecycle import move
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.state import (
@@ -156,11 +156,19 @@ class Dispatch:
             return
         if step.sends:
             step.home = self._home(step)
-        instance = self._policy.place(step, self._state.now)
-        if instance in self._servers:
-            self.send(step, instance)
+        if (server := self.place(step)) is not None:
+            self.send(step, server.instance.name)
         elif not self.refuse_unknown_pool(step) and step.phase is not UNPLACED:
             move(self._state, step, UNPLACED)
+
+    def place(self, step: Step) -> Server | None:
+        """The policy knows nothing of versions, which differ only until a deploy is complete."""
+        state, version = self._state, step.session.history.opened.version
+        server = self._servers.get(self._policy.place(step, state.now) or "")
+        if server is None or server.can_run(version):
+            return server
+        able = state.fleet.sandboxes_with(version, state.now)
+        return state.rng.choice(able) if able else None
 
     def refuse_unknown_pool(self, step: Step) -> bool:
         if step.pool in self._state.fleet.pools or step.pool in self._configured_pools:

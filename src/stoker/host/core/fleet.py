@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from math import inf
 
+from stoker.config import SANDBOX_POOL
 from stoker.host.core.patience import Patience
 from stoker.ledger.directory import Member
 from stoker.limits import SILENCE_S
@@ -47,6 +48,10 @@ class Server:
     up: bool = False
     """What the policy was last told."""
 
+    def can_run(self, version: str) -> bool:
+        versions = self.node.member.versions
+        return version in versions or not versions or self.instance.pool != SANDBOX_POOL
+
 
 class Fleet:
     def __init__(self, policy: Dispatcher) -> None:
@@ -60,6 +65,8 @@ class Fleet:
         self._patience = Patience(SILENCE_S)
         self._newly_lost: set[str] = set()
         self._excused_s = -inf
+        self._wanted_s: dict[str, float] = {}
+        """When a call last found no sandbox with its version of the app."""
 
     def on_directory(
         self, members: Mapping[str, Member], draining: frozenset[str], now: float
@@ -138,7 +145,17 @@ class Fleet:
 
     def warnings(self, now: float) -> list[str]:
         heard = (node for node in self.nodes.values() if now - node.reported_s < UNANSWERED_S)
-        return [warning for node in heard for warning in node.warnings]
+        return [warning for node in heard for warning in node.warnings] + [
+            f"Calls are waiting for a sandbox that has version {version!r} of the app."
+            for version, wanted_s in self._wanted_s.items()
+            if now - wanted_s < UNANSWERED_S
+        ]
+
+    def sandboxes_with(self, version: str, now: float) -> list[Server]:
+        sandboxes = (s for s in self.servers.values() if s.up and s.instance.pool == SANDBOX_POOL)
+        if not (found := [server for server in sandboxes if server.can_run(version)]):
+            self._wanted_s[version] = now
+        return found
 
     def serves(self, pool: str) -> bool:
         return any(s.up and s.instance.pool == pool for s in self.servers.values())

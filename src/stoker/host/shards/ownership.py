@@ -57,6 +57,10 @@ class Beat(Struct, array_like=True):
     wall: float = 0.0
     """Its own clock, right or wrong."""
     strained: bool = False
+    versions: tuple[str, ...] = ()
+    """Of the app, newest first."""
+    newest_needed: bool = False
+    """It has had live sessions of its newest version, which some host lacks."""
 
 
 @dataclass(slots=True)
@@ -77,13 +81,20 @@ class Holder(Protocol):
 
     def busy(self, shard: int) -> bool: ...
     def recovering(self) -> bool: ...
+    def needs(self, version: str) -> bool: ...
     def acquire(self, shard: int, head: Head) -> None: ...
     def give_up(self, shard: int) -> None: ...
     def lose(self, shard: int) -> None: ...
 
 
 class Ownership:
-    def __init__(self, ctx: NodeContext, holder: Holder, on_moved: Callable[[int], None]) -> None:
+    def __init__(
+        self,
+        ctx: NodeContext,
+        holder: Holder,
+        on_moved: Callable[[int], None],
+        versions: tuple[str, ...] = (),
+    ) -> None:
         self.hosts: dict[str, Beat] = {}
         """The live hosts, by incarnation."""
         self.cut_off = False
@@ -92,6 +103,8 @@ class Ownership:
         self._ctx = ctx
         self._holder = holder
         self._on_moved = on_moved
+        self._versions = versions
+        self._newest_needed = False
         self._values: list[bytes | None] = [None] * ctx.cluster.shards
         self._watches: dict[bytes, _Watch] = {}
         self._patience = Patience(SUSPECT_S)
@@ -177,6 +190,7 @@ class Ownership:
         if self._count:
             self._strain.on_work(gap_s, cpu_s - self._beaten[1])
         beat.wall, beat.strained = ctx.wall(), self._strain.strained
+        beat.versions, beat.newest_needed = self._versions, self._is_newest_needed()
         put = Put(_BEATS + ctx.node.name.encode(), stored.encode(beat))
         reads = [Range.prefix(_BEATS), heads, Range.prefix(CLOCKS)]
         beats, found, clocks = (await ctx.ledgers[0].txn([], [put], reads)).reads
@@ -188,6 +202,18 @@ class Ownership:
         self._observe_heads(found)
         self._observe_clocks(clocks, asked_s)
         self._set_full(False)
+
+    def _is_newest_needed(self) -> bool:
+        """Hosts that are silent count too, since one may come back as it was."""
+        mine, others = self._versions, (watch.beat for watch in self._watches.values())
+        if not self._newest_needed and any(placement.outdated(b.versions, mine) for b in others):
+            self._newest_needed = self._holder.needs(mine[0])
+        return self._newest_needed
+
+    def _is_fit(self, beat: Beat) -> bool:
+        """A host that missed a deploy would park the sessions that have begun since."""
+        ahead = (other for other in self.hosts.values() if other.newest_needed and other.fit)
+        return beat.fit and not any(placement.outdated(beat.versions, b.versions) for b in ahead)
 
     def _set_full(self, full: bool) -> None:
         self._full = full
@@ -294,7 +320,9 @@ class Ownership:
             for shard, head in enumerate(self.heads)
         ]
         unfinished = [s for s, head in enumerate(self.heads) if head.owner == me and s not in held]
-        hosts = {name: placement.Candidate(b.fit, b.home) for name, b in self.hosts.items()}
+        hosts = {
+            name: placement.Candidate(self._is_fit(b), b.home) for name, b in self.hosts.items()
+        }
         if not unfinished and (owners, hosts) == self._balanced:
             return
         moves = placement.plan(owners, hosts, len(self._ctx.ledgers), me)

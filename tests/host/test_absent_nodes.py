@@ -1,0 +1,77 @@
+"""Nodes that missed a deploy, and nodes that have been removed for good."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from stoker.config import InstanceConfig
+from tests.host.rig import crash_hosts, make_app, reach, simulated, turn
+
+
+async def deploy(c, but):
+    c.app = make_app(c.runs, "2", [c.app])
+    for name in reversed([name for name in c.running if name != but]):
+        await c.fault("kill", "host", [name], 0.3)
+        await asyncio.sleep(3)
+
+
+def warnings(c):
+    return [text for host in c.hosts.values() for text in host.stats().warnings]
+
+
+@pytest.mark.parametrize("late", ["instances-1", "host-1"])
+@simulated()
+async def test_a_node_that_missed_a_deploy_gets_no_work_of_the_new_version(c, late):
+    old = await c.user.open("talker", {})
+    c.pause(late)
+    await deploy(c, but=late)
+    await asyncio.sleep(70)
+    talkers = [await c.user.open("talker", {}) for _ in range(12)]
+    counters = [await c.user.open("counter", {"seconds": 0}) for _ in range(12)]
+    c.resume(late)
+    await asyncio.sleep(10)
+    async with asyncio.timeout(60):
+        assert (await turn(old, "a")).endswith("@1")
+        assert {(await turn(s, "a"))[-2:] for s in talkers} == {"@2"}
+        assert [await turn(s, 1) for s in counters] == [1] * 12
+    await c.fault("kill", "host", [late], 0.3)
+    await reach(lambda: all(len(host.shards) == 2 for host in c.hosts.values()))
+
+
+@simulated()
+async def test_calls_wait_for_a_sandbox_with_their_version_and_the_status_says_so(c):
+    c.pause("instances-1")
+    await deploy(c, but="instances-1")
+    await asyncio.sleep(70)
+    fans = [await c.user.open("fan", {"width": 40, "seconds": 2}) for _ in range(4)]
+    c.resume("instances-1")
+    await asyncio.sleep(5)
+    c.kill("instances-0")
+    await reach(lambda: any("sandbox that has version '2'" in text for text in warnings(c)))
+    c.start("instances-0")
+    assert [await s.result() for s in fans] == [[f"{n}@2" for n in range(40)]] * 4
+    assert not c.counters()["retries_free"]
+
+
+@simulated()
+async def test_a_removed_node_does_not_bring_the_old_version_back(c):
+    c.kill("instances-1")
+    await deploy(c, but=None)
+    await asyncio.sleep(70)
+    await crash_hosts(c)
+    assert (await (await c.user.open("talker", {})).status()).version == "2"
+
+
+@pytest.mark.parametrize("inherited", ["address", "instances"])
+@simulated()
+async def test_a_new_node_serves_with_what_a_removed_one_had(c, inherited):
+    removed = c.config.nodes.pop()
+    for name in "instances-0", removed.name:
+        c.kill(name)
+    others = [InstanceConfig(name="model-new", pool="model"), InstanceConfig(name="box-new")]
+    own = {"instances": others} if inherited == "address" else {"address": "elsewhere:1"}
+    c.config.nodes.append(replace(removed, name="a-successor", **own))
+    c.start("a-successor")
+    async with asyncio.timeout(60):
+        assert (await turn(await c.user.open("talker", {}), "a")).endswith("a@1")
