@@ -26,7 +26,7 @@ class InstanceConfig(_Table, kw_only=True):
     pool: str = SANDBOX_POOL
     slots: int = 8
     url: str = ""
-    """A model server's base URL, without `/v1`."""
+    """A model server's base URL. `/v1` is added unless its path names a version."""
     engine: str = "openai"
     model: str = ""
     """The name that the engine knows the model by. The pool's name if empty."""
@@ -107,6 +107,10 @@ class ClusterConfig(_Table, kw_only=True):
     allow_open: bool = False
     """Lets a cluster that has had tokens start with none. It is off, so that a lost or older file
     cannot open a cluster. Turn it on to give tokens up. See journal/data-folders.md."""
+    allow_media_urls: bool = False
+    """Lets gateway clients name media by address, which the engine then fetches. It is off, since a
+    client could so reach the engine's own network and files. Turn it on if the engines restrict
+    what they fetch. See journal/bug-media-urls.md."""
     ledgers: list[LedgerConfig] = []
     nodes: list[NodeConfig] = []
     tls: TlsConfig | None = None

@@ -6,8 +6,10 @@ import msgspec
 from msgspec import Struct
 from xxhash import xxh3_64_hexdigest, xxh3_128_hexdigest
 
+from stoker.protocol.requests import GATEWAY_AGENT
+
 VERSION = "gateway-1"
-AGENT = "stoker.chat"
+AGENT = GATEWAY_AGENT
 
 Message = dict[str, Any]
 

@@ -13,6 +13,7 @@ from stoker.protocol.steps import Wire
 State = Literal["working", "waiting", "parked", "done", "failed", "cancelled", "closed"]
 """`waiting`: for a message or a timer. `parked`: its code cannot replay its journal."""
 
+GATEWAY_AGENT = "stoker.chat"
 
 CALLER_WAITS = ContextVar[Callable[[], bool]]("caller_waits", default=lambda: True)
 """Whether whoever sent the request that this task serves is still connected."""

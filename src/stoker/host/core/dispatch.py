@@ -22,6 +22,7 @@ from stoker.host.core.state import (
 )
 from stoker.limits import MIB
 from stoker.protocol.outcomes import OK, Result, Retry, failed
+from stoker.protocol.requests import GATEWAY_AGENT
 from stoker.protocol.steps import (
     Advise,
     Done,
@@ -215,6 +216,7 @@ class Dispatch:
         return Prompt(
             step.chat, base, transcript.digests[base], transcript.messages[base:], call.args,
             salt, stream, step.suspicion, optional,
+            verbatim=session.history.opened.agent == GATEWAY_AGENT,
         )  # fmt: skip
 
     def _invoke(self, step: Step, whole: bool) -> Invoke:
