@@ -12,7 +12,7 @@ from uuid import UUID
 from stoker.errors import StokerError
 from stoker.workflow.encoding.values import codec_for, to_json
 from stoker.workflow.replay.futures import Future
-from stoker.workflow.replay.mailbox import Emit, Receive
+from stoker.workflow.replay.mailbox import Emit
 from stoker.workflow.replay.run import current
 
 T = TypeVar("T")
@@ -40,7 +40,7 @@ def emit(value: Any) -> Future[None]:
     """Send the client an event. Events keep their order, and there is no need to await one."""
     run = current("stoker.emit()")
     holes: list[Future[Any]] = []
-    return run.book.submit(Emit(run.mailbox, to_json(value, "the event", holes), holes))
+    return run.book.submit(Emit(run.emits, to_json(value, "the event", holes), holes))
 
 
 @overload
@@ -52,7 +52,7 @@ def receive(kind: Any = Any, /) -> Future[Any]:
     run = current("stoker.receive()")
     if "." in run.origin.agent:
         raise StokerError("only a session's first agent receives messages: pass them on from there")
-    return run.book.submit(Receive(run.mailbox, codec_for(kind)))
+    return run.mailbox.receive(codec_for(kind))
 
 
 def restart(*args: Any, **kwargs: Any) -> NoReturn:
@@ -75,4 +75,4 @@ def random() -> Random:
 
 def uuid() -> UUID:
     """A unique id that replays."""
-    return UUID(int=current("stoker.uuid()").random.getrandbits(128), version=4)
+    return UUID(int=current("stoker.uuid()").ids.getrandbits(128), version=4)

@@ -17,6 +17,8 @@ from stoker.workflow.calls import Call, Kind
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.loop import AgentLoop
+from stoker.workflow.replay.receipts import is_done
+from stoker.workflow.replay.stints import current_stint
 from stoker.workflow.replay.unhandled import FailedEmits, Unhandled
 
 _FAILURE = msgspec.json.Decoder(Failure)
@@ -44,7 +46,7 @@ class Book:
         """The run is being abandoned, so nothing starts."""
         self.errors: list[BaseException] = []
         """Each may reach itself through its traceback, so the run clears those at its end."""
-        self.unhandled = Unhandled() if loop_rules >= 2 else FailedEmits()
+        self.unhandled = Unhandled(thorough=loop_rules >= 3) if loop_rules >= 2 else FailedEmits()
         self._fresh: list[Work] = []
         self._queue: list[Work] = []
         self._advancing = False
@@ -55,21 +57,10 @@ class Book:
             if needed.get_loop() is not loop:
                 raise BadRequest(f"{call.name} was given a future that belongs to another agent")
         if not work.local:
-            if len(self.open) >= PENDING_CALLS_MAX:
-                raise TooLarge(
-                    f"an agent can have {PENDING_CALLS_MAX:,} unsettled calls "
-                    "(PENDING_CALLS_MAX): await some first"
-                )
-            call.index = self.next_index
-            self.next_index += 1
+            if call.index < 0:
+                self._number(work, len(self.open))
             self.open[call.index] = work
-        future: Future[Any] = Future(loop=loop)
-        future._serial, future._index, future._work = loop.next_serial(), call.index, work
-        future._needs = ()
-        future._consumers = future.timing = None
-        work.future = future
-        work.maker = hash(current_task(loop)) if len(loop.tasks) > 1 else 0
-        call.after = self.cause
+        future = self._make_future(work)
         waits = bool(work.holes or work.lane or self._queue or self.frozen)
         if work.holes:
             self._link(work)
@@ -82,6 +73,31 @@ class Book:
             self._start(work)  # Nothing is before it, and its start can release nothing else.
         return future
 
+    def reserve(self, work: Work, others: int) -> None:
+        """Number a call that the caller will settle, beside `others` of its kind."""
+        self._number(work, len(self.open) + others)
+        self._make_future(work)
+
+    def _number(self, work: Work, unsettled: int) -> None:
+        if unsettled >= PENDING_CALLS_MAX:
+            raise TooLarge(
+                f"an agent can have {PENDING_CALLS_MAX:,} unsettled calls "
+                "(PENDING_CALLS_MAX): await some first"
+            )
+        work.call.index = self.next_index
+        self.next_index += 1
+
+    def _make_future(self, work: Work) -> Future[Any]:
+        loop, call = self._loop, work.call
+        future = work.future = work.future_type(loop=loop)
+        future._serial, future._index, future._work = loop.next_serial(), call.index, work
+        future._needs = ()
+        future._consumers = future.timing = None
+        work.maker = hash(current_task(loop)) if len(loop.tasks) > 1 else 0
+        work.stint = current_stint()
+        call.after = self.cause
+        return future
+
     def _link(self, work: Work) -> None:
         call, needs = work.call, []
         for needed in dict.fromkeys(work.holes):
@@ -89,7 +105,8 @@ class Book:
             if needed._index >= 0 and not work.local:
                 needs.append(needed._index)
                 needed._consumers.append(call.index)
-            if needed._work is not None and not needed.done():
+            needed._pass_to(work)
+            if needed._work is not None and not is_done(needed):
                 work.waiting += 1
                 needed._work.dependents = needed._work.dependents or []
                 needed._work.dependents.append(work)
@@ -142,7 +159,7 @@ class Book:
     def deliver(self, work: Work, entry: Entry) -> None:
         future = work.future
         future.timing = entry.timing
-        if future.done():
+        if is_done(future):
             work.abandon(entry)
             self._settle(work)
         elif entry.status is OK:
@@ -172,7 +189,18 @@ class Book:
         else:
             if work.started >= 0:
                 work.abandon(None)
+            work.waiting = -1  # It has taken nothing from its dependencies.
             self._settle(work)
+        self._advance()
+
+    def succeed(self, work: Work, value: Any, data: bytes) -> None:
+        """Settle a reserved call."""
+        self._succeed(work, value, data)
+        self._advance()
+
+    def fail(self, work: Work, error: CallFailed) -> None:
+        """Settle a reserved call."""
+        self._fail(work, error)
         self._advance()
 
     def renew(self, work: Work) -> None:
@@ -203,7 +231,7 @@ class Book:
             if needed.cancelled():
                 message = f"its dependency {needed.id} was cancelled"
                 return self._fail(work, CallFailed(work.call.name, "Cancelled", message), needed)
-            if needed.done() and isinstance(error := self.unhandled.error_of(needed), CallFailed):
+            if is_done(needed) and isinstance(error := self.unhandled.error_of(needed), CallFailed):
                 same = CallFailed(error.call, error.kind, error.message, error.traceback)
                 return self._fail(work, same, needed)
         raise AssertionError("no dependency failed")
@@ -217,7 +245,8 @@ class Book:
 
     def _settle(self, work: Work) -> None:
         work.settled, work.holes, work.future._work = True, (), None
-        self.open.pop(work.call.index, None)
+        if self.open.get(work.call.index) is work:  # A receive's number is its fetch's too.
+            del self.open[work.call.index]
         if work.lane is not None:
             self._leave_lane(work)
 

@@ -13,6 +13,7 @@ from stoker.protocol.outcomes import Entry, Timing
 from stoker.workflow.calls import Call, Kind, Start
 from stoker.workflow.encoding.values import Owned
 from stoker.workflow.replay.loop import Numbered
+from stoker.workflow.replay.stints import Stint
 
 T = TypeVar("T")
 
@@ -80,6 +81,9 @@ class Future(Numbered, Owned, asyncio.Future[T]):
     def _id(self, index: int) -> str:
         return f"{self._run.origin.agent}.{index}"
 
+    def _pass_to(self, work: Work) -> None:
+        """It has been given to a call."""
+
     def _as_argument(self) -> Future[T]:
         return self
 
@@ -92,7 +96,7 @@ class Future(Numbered, Owned, asyncio.Future[T]):
         return True
 
     def __repr__(self) -> str:
-        return f"<stoker.Future {self.id} {'done' if self.done() else 'pending'}>"
+        return f"<stoker.Future {self.id} {'done' if super().done() else 'pending'}>"
 
     def __format__(self, spec: str) -> str:
         raise TypeError("a future has no text yet: await it, or pass it as an argument of its own")
@@ -102,12 +106,15 @@ class Work:
     """Each kind of call says how to make its request, and what its entry means."""
 
     __slots__ = (
-        "call", "dependents", "future", "holes", "lane", "maker", "settled", "started", "waiting",
+        "call", "dependents", "future", "holes", "lane", "maker", "settled", "started", "stint",
+        "waiting",
     )  # fmt: skip
 
     local = False
     """It is done on the spot, with no index and no entry."""
+    future_type: type[Future[Any]] = Future
     future: Future[Any]
+    stint: Stint | None
     maker: int
     """The hash of the task that made the call, or 0 if the agent had only one."""
 

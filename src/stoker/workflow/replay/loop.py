@@ -19,6 +19,8 @@ from typing import Any, NoReturn
 from msgspec import Struct
 
 from stoker.errors import StokerError
+from stoker.workflow.calls import LOOP_RULES
+from stoker.workflow.replay.reach import out_of_reach
 from stoker.workflow.replay.watchdog import WATCHDOG, Blocked
 
 _log = logging.getLogger("stoker.workflow")
@@ -26,6 +28,7 @@ _set_running_loop = asyncio._set_running_loop
 _get_running_loop = asyncio._get_running_loop
 _UNDYING: list[Any] = []
 """Coroutines that swallow even `GeneratorExit`. Collecting one would run it as some other agent."""
+CANCELLATIONS = asyncio.CancelledError, GeneratorExit
 _ONE_TASK_A_THREAD = sys.version_info >= (3, 14)
 
 
@@ -57,7 +60,7 @@ class Numbered:
         return self._serial
 
 
-class _Task(Numbered, asyncio.Task[Any]):
+class NumberedTask(Numbered, asyncio.Task[Any]):
     __slots__ = ("_serial",)
 
     def __init__(self, coroutine: Any, loop: AgentLoop, **options: Any) -> None:
@@ -95,14 +98,36 @@ def _as_completed_arguments(frame: FrameType | None) -> Any:
     return None
 
 
+def _sort_completions(batch: list[Callback], given: dict[int, int], first: int) -> None:
+    """`as_completed` has queued its callbacks for the futures that were done in the order of a
+    set, which coroutines' addresses had a part in. Put them in the order `given`."""
+    later = enumerate(batch[first:], first)
+    places = [n for n, each in later if each.args and id(each.args[0]) in given]
+    callbacks = sorted((batch[n] for n in places), key=lambda each: given[id(each.args[0])])
+    for place, callback in zip(places, callbacks, strict=True):
+        batch[place] = callback
+
+
+def _refuse_foreign_task(task: Any) -> None:
+    """A task's constructor asks its loop for nothing but its first step."""
+    if isinstance(task, asyncio.Task) and not isinstance(task, NumberedTask):
+        task._log_destroy_pending = False  # type: ignore[attr-defined]
+        task.get_coro().close()
+        raise StokerError(
+            "a task that is made with asyncio.Task(...) cannot be replayed: in an agent, "
+            "use asyncio.create_task(...)"
+        )
+
+
 class AgentLoop(asyncio.AbstractEventLoop):
     __slots__ = (
         "_early", "_generators", "_ready", "_serial", "_timers", "_timers_max",
-        "blocked_at", "clock", "replaying", "tasks",
+        "blocked_at", "clock", "replaying", "rules", "tasks",
     )  # fmt: skip
 
-    def __init__(self, clock: float, seed: int) -> None:
+    def __init__(self, clock: float, seed: int, rules: int = LOOP_RULES) -> None:
         self.clock = clock
+        self.rules = rules
         self.replaying = False
         self.blocked_at: str | None = None
         self.tasks: dict[asyncio.Task[Any], None] = {}
@@ -142,7 +167,12 @@ class AgentLoop(asyncio.AbstractEventLoop):
 
     def run_ready(self) -> None:
         """Run callbacks, then timers that are due, until nothing can go on without an entry."""
-        while self._ready or (self._timers and self._release_timer()):
+        self.run_callbacks()
+        while self._timers and self._release_timer():
+            self.run_callbacks()
+
+    def run_callbacks(self) -> None:
+        while self._ready:
             batch, self._ready = self._ready, []
             for callback in batch:
                 if self.blocked_at is not None:
@@ -168,8 +198,12 @@ class AgentLoop(asyncio.AbstractEventLoop):
             heappop(timers)
         return timers[0][0] if timers else None
 
+    def roots(self) -> list[Any]:
+        """With its calls, these lead to all that the agent can reach while it waits."""
+        return [*self.tasks, *self._timers]
+
     def _keep_generator(self, generator: AsyncGenerator[Any, Any]) -> None:
-        # Held until the agent ends: if the garbage collector closed it, replay would differ.
+        # If the garbage collector closed it, replay would differ.
         kept = self._generators = self._generators or []
         while kept and kept[-1].ag_frame is None:
             kept.pop()
@@ -180,8 +214,21 @@ class AgentLoop(asyncio.AbstractEventLoop):
         unfinished = [kept for kept in self._generators or () if kept.ag_frame is not None]
         self._generators = None
         for generator in unfinished:
-            self.create_task(_await(generator.aclose()))
+            self._close_generator(generator)
         return bool(unfinished)
+
+    def close_abandoned_generators(self, others: Callable[[], list[Any]]) -> bool:
+        """Start closing those that neither its roots nor `others` lead to. False if none."""
+        kept = self._generators = [each for each in self._generators or () if each.ag_frame]
+        idle = [[each] for each in kept if each.ag_await is None]
+        abandoned = idle and out_of_reach(idle, [*self.roots(), *others()], thorough=True)
+        for (generator,) in abandoned:
+            kept.remove(generator)
+            self._close_generator(generator)
+        return bool(abandoned)
+
+    def _close_generator(self, generator: AsyncGenerator[Any, Any]) -> asyncio.Task[Any]:
+        return self.spawn(_await(generator.aclose()))
 
     def close_tasks(self) -> None:
         """End by force the tasks that cancellation did not."""
@@ -204,6 +251,8 @@ class AgentLoop(asyncio.AbstractEventLoop):
         return self.clock
 
     def call_soon(self, callback: Any, *args: Any, context: Any = None) -> Any:  # type: ignore[override]
+        if not args and self.rules >= 3:
+            _refuse_foreign_task(getattr(callback, "__self__", None))
         handle = Callback(callback, args, copy_context() if context is None else context)
         self._ready.append(handle)
         return handle
@@ -238,6 +287,9 @@ class AgentLoop(asyncio.AbstractEventLoop):
         if not self._early and (given := _as_completed_arguments(sys._getframe(1))) is not None:
             if not isinstance(given, Collection) or isinstance(given, set | frozenset):
                 raise TypeError("in an agent, give asyncio.as_completed its coroutines as a list")
+            if self.rules >= 3:
+                places = {id(each): n for n, each in enumerate(given) if asyncio.isfuture(each)}
+                self.call_soon(_sort_completions, self._ready, places, len(self._ready))
             coroutines = dict.fromkeys(filter(inspect.iscoroutine, given))
             self._early = {coroutine: self.spawn(coroutine) for coroutine in coroutines}
         if self._early and coro in self._early:
@@ -251,11 +303,14 @@ class AgentLoop(asyncio.AbstractEventLoop):
     def spawn(
         self, coroutine: Any, name: str | None = None, context: Context | None = None
     ) -> asyncio.Task[Any]:
-        task = _Task(coroutine, self, name=name or "task", context=context)
+        task = self._new_task(coroutine, name or "task", context)
         task._log_destroy_pending = False  # type: ignore[attr-defined]
         self.tasks[task] = None
         task.add_done_callback(self._task_ended)
         return task
+
+    def _new_task(self, coroutine: Any, name: str, context: Context | None) -> asyncio.Task[Any]:
+        return NumberedTask(coroutine, self, name=name, context=context)
 
     def _task_ended(self, task: asyncio.Task[Any]) -> None:
         self.tasks.pop(task, None)

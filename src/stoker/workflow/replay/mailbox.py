@@ -9,43 +9,75 @@ import msgspec
 from stoker.protocol.outcomes import Entry, Status
 from stoker.workflow.calls import Call, Kind
 from stoker.workflow.encoding.values import Codec, fill
+from stoker.workflow.replay.book import Book
 from stoker.workflow.replay.futures import Future, Work, fingerprint
+from stoker.workflow.replay.reach import Boundary
+from stoker.workflow.replay.receipts import Receipt
 
 UNREAD = "$unread"
 """Beside the arguments of a restart: messages that were committed, but that nobody took."""
 
-_WHAT = "the message"
+MESSAGE = "the message"
 
 
-class Mailbox:
-    __slots__ = ("emits", "receives", "unread")
+def receive_call() -> Call:
+    return Call(-1, Kind.RECEIVE, "receive", b"{}", fingerprint(Kind.RECEIVE, "receive", b""), 0.0)
 
-    def __init__(self) -> None:
-        self.emits: list[Work] = []
+
+def inherited(unread: msgspec.Raw) -> list[bytes]:
+    return list(map(bytes, msgspec.json.decode(unread, type=list[msgspec.Raw])))
+
+
+def bequeath(args: bytes, unread: list[bytes]) -> bytes:
+    if not unread:
+        return args
+    fields: dict[str, Any] = msgspec.json.decode(args, type=dict[str, msgspec.Raw])
+    return msgspec.json.encode(fields | {UNREAD: list(map(msgspec.Raw, unread))})
+
+
+class Mailbox(Boundary):
+    """Loop rules 1 and 2: the oldest receive takes the next message, whether or not it is read."""
+
+    __slots__ = ("_book", "latest", "queue", "receives")
+
+    def __init__(self, book: Book) -> None:
+        self._book = book
         self.receives: list[Work] = []
-        self.unread: list[bytes] = []
+        self.queue: list[bytes] = []
         """Messages whose receive was cancelled while its entry was on the way."""
+        self.latest: list[Receipt] = []
+        """The receives that have taken a message since the last that is known to be read."""
 
-    @staticmethod
-    def check(work: Work | None, value: bytes) -> None:
-        if isinstance(work, Receive):
-            work.codec.decode_message(value, _WHAT)
+    def add(self, message: bytes) -> None:
+        self.queue.append(message)
 
-    def inherit(self, unread: msgspec.Raw) -> None:
-        self.unread += map(bytes, msgspec.json.decode(unread, type=list[msgspec.Raw]))
+    def check(self, value: bytes) -> None:
+        if self.receives and isinstance(work := self.receives[0], Receive):
+            work.codec.decode_message(value, MESSAGE)
 
-    def bequeath(self, args: bytes) -> bytes:
-        if not self.unread:
-            return args
-        fields: dict[str, Any] = msgspec.json.decode(args, type=dict[str, msgspec.Raw])
-        return msgspec.json.encode(fields | {UNREAD: list(map(msgspec.Raw, self.unread))})
+    def receive(self, codec: Codec) -> Future[Any]:
+        return self._book.submit(Receive(self, codec))
+
+    def drop_read(self) -> None:
+        for number in reversed(range(len(self.latest))):
+            if self.latest[number]._read or self.latest[number]._consumers is not None:
+                del self.latest[: number + 1]
+                return
+
+    def unread(self) -> list[bytes]:
+        """No replay depends on this, so it includes what was taken and never read."""
+        self.drop_read()
+        return [receipt._data for receipt in self.latest] + self.queue
+
+    def forget(self) -> None:
+        self.latest.clear()
 
 
 class Emit(Work):
     __slots__ = ()
 
-    def __init__(self, mailbox: Mailbox, value: bytes, holes: list[Future[Any]]) -> None:
-        super().__init__(Call(-1, Kind.EMIT, "emit", value, 0, 0.0), holes, mailbox.emits)
+    def __init__(self, lane: list[Work], value: bytes, holes: list[Future[Any]]) -> None:
+        super().__init__(Call(-1, Kind.EMIT, "emit", value, 0, 0.0), holes, lane)
 
     def prepare(self, values: list[bytes]) -> None:
         call = self.call
@@ -61,18 +93,20 @@ class Emit(Work):
 
 
 class Receive(Work):
-    __slots__ = ("_unread", "codec")
+    __slots__ = ("_mailbox", "codec")
+
+    future_type = Receipt
+    future: Receipt
 
     def __init__(self, mailbox: Mailbox, codec: Codec) -> None:
-        mark = fingerprint(Kind.RECEIVE, "receive", b"")
-        super().__init__(Call(-1, Kind.RECEIVE, "receive", b"{}", mark, 0.0), (), mailbox.receives)
+        super().__init__(receive_call(), (), mailbox.receives)
         self.codec = codec
-        self._unread = mailbox.unread
+        self._mailbox = mailbox
 
     def prepare(self, values: list[bytes]) -> tuple[Any, bytes] | None:
-        if not self._unread:
+        if not self._mailbox.queue:
             return None
-        return self._read(self._unread.pop(0))
+        return self._read(self._mailbox.queue.pop(0))
 
     def accept(self, entry: Entry) -> tuple[Any, bytes]:
         return self._read(entry.value)
@@ -81,8 +115,11 @@ class Receive(Work):
         """A message that was queued has had no check. Journals of rules 1 hold rounded ones."""
         careful = self.future._run.origin.loop_rules >= 2
         decode = self.codec.decode_message if careful else self.codec.decode
-        return decode(message, _WHAT), message
+        value = decode(message, MESSAGE)
+        self._mailbox.drop_read()
+        self._mailbox.latest.append(self.future)
+        return value, message
 
     def abandon(self, entry: Entry | None) -> None:
         if entry is not None and entry.status is Status.OK:
-            self._unread.append(entry.value)
+            self._mailbox.add(entry.value)

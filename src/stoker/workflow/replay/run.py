@@ -32,8 +32,9 @@ from stoker.workflow.encoding.values import fill
 from stoker.workflow.failures import describe
 from stoker.workflow.replay.book import Book
 from stoker.workflow.replay.futures import Future, Work, describe_call, fingerprint, guess_call
-from stoker.workflow.replay.loop import AgentLoop
-from stoker.workflow.replay.mailbox import UNREAD, Mailbox
+from stoker.workflow.replay.inbox import Inbox
+from stoker.workflow.replay.loop import CANCELLATIONS, AgentLoop
+from stoker.workflow.replay.mailbox import UNREAD, Mailbox, bequeath, inherited
 from stoker.workflow.replay.watchdog import BLOCKING_S_MAX, WATCHDOG, Blocked
 from stoker.workflow.rules import following
 
@@ -51,12 +52,16 @@ def current(what: str) -> Run:
 
 
 class Run(AgentLoop):
-    """Implements `calls.AgentRun`. `names` are those that the app's calls can have."""
+    """Implements `calls.AgentRun`. `names` are those that the app's calls can have.
+
+    It ends as loop rules 1 and 2 do, which must not change. `SweptRun` has the later rules.
+    """
 
     __slots__ = (
         "_abandoned", "_alarms", "_alarms_from", "_asked_to_stop", "_callback_error", "_function",
-        "_inherited", "_mailbox", "_main", "_names", "_outcome", "_random", "_spared", "_stopping",
-        "book", "calls", "cancels", "chats", "ended", "objects", "origin", "signature",
+        "_ids", "_inherited", "_late_error", "_mailbox", "_main", "_names", "_outcome", "_random",
+        "_spared", "_stopping", "book", "calls", "cancels", "chats", "emits", "ended", "objects",
+        "origin", "signature",
     )  # fmt: skip
 
     def __init__(
@@ -67,7 +72,7 @@ class Run(AgentLoop):
         names: Callable[[], Sequence[str]],
     ) -> None:
         self.origin = start
-        super().__init__(start.at, xxh3_64_intdigest(self._seed()))
+        super().__init__(start.at, xxh3_64_intdigest(self._seed()), start.loop_rules)
         self.signature = signature
         self.book = Book(self, start.first_index, start.loop_rules)
         self.calls: list[Call] = []
@@ -91,8 +96,12 @@ class Run(AgentLoop):
         """Sleep calls that are out, latest wake time first."""
         self._alarms_from = 0
         """Those with a lower index have been cancelled."""
-        self._mailbox: Mailbox | None = None
+        self._late_error: bytes | None = None
+        """A failure that the agent raised after it had called `restart`."""
+        self.emits: list[Work] = []
+        self._mailbox: Mailbox | Inbox | None = None
         self._random: Random | None = None
+        self._ids: Random | None = None
 
     def _seed(self) -> bytes:
         return f"{self.origin.uid}/{self.origin.agent}/{self.origin.first_index}".encode()
@@ -103,8 +112,17 @@ class Run(AgentLoop):
         return self._random
 
     @property
-    def mailbox(self) -> Mailbox:
-        self._mailbox = self._mailbox or Mailbox()
+    def ids(self) -> Random:
+        """Out of the agent's reach, so that it cannot make its ids repeat by seeding it."""
+        if self.rules < 3:
+            return self.random
+        self._ids = self._ids or Random(b"ids:" + self._seed())
+        return self._ids
+
+    @property
+    def mailbox(self) -> Mailbox | Inbox:
+        if self._mailbox is None:
+            self._mailbox = Inbox(self, self.book) if self.rules >= 3 else Mailbox(self.book)
         return self._mailbox
 
     def inherit(self, chats: Mapping[int, ChatState], objects: Mapping[int, ObjectState]) -> None:
@@ -125,7 +143,9 @@ class Run(AgentLoop):
         return item
 
     def check_message(self, index: int, value: bytes) -> None:
-        Mailbox.check(self.book.open.get(index), value)
+        if self._mailbox is not None and index in self.book.open:
+            with following(self.rules):
+                self._mailbox.check(value)
 
     def start(self, replaying: bool) -> None:
         WATCHDOG.start()
@@ -180,14 +200,17 @@ class Run(AgentLoop):
                 book.deliver(work, entry)
             else:
                 self._signal(entry)
-        self.run_ready()
-        while self._wind_down():
-            self.run_ready()
+        self._run_until_idle()
         book.hand_over(self.calls)
         if self._timers and self._stopping < 2:
             self._set_alarm()
         if self._stopping == 2 and not book.open and not self._alarms:
             self._end()
+
+    def _run_until_idle(self) -> None:
+        self.run_ready()
+        while self._wind_down():
+            self.run_ready()
 
     def _signal(self, entry: Entry) -> None:
         """The agent is told to stop, or an alarm has rung or been cancelled."""
@@ -221,7 +244,8 @@ class Run(AgentLoop):
         try:
             fields = split_object(self.origin.args, signature.name)
             if UNREAD in fields:
-                self.mailbox.inherit(fields.pop(UNREAD))
+                for message in inherited(fields.pop(UNREAD)):
+                    self.mailbox.add(message)
             with following(self.origin.args_rules):
                 given = signature.decode_fields(fields)
             value = await self._function(**given)
@@ -235,6 +259,8 @@ class Run(AgentLoop):
                 self._outcome = self._outcome or (Status.CANCELLED, b"null", ())
             elif self._outcome is None:
                 self._fail(error)
+            elif self._has_returned() and not isinstance(error, CANCELLATIONS):
+                self._fail_late(error)
             error.__traceback__ = None
 
     def _fail(self, error: BaseException) -> None:
@@ -245,6 +271,10 @@ class Run(AgentLoop):
             )
         self._outcome = Status.FAILED, msgspec.json.encode(failure), ()
         self._stopping = min(self._stopping, 1)
+
+    def _fail_late(self, error: BaseException) -> None:
+        """Its journal may hold the results of calls that ran on, so only its end can change."""
+        self._late_error = msgspec.json.encode(describe(error))
 
     def _task_ended(self, task: asyncio.Task[Any]) -> None:
         self.tasks.pop(task, None)
@@ -326,9 +356,17 @@ class Run(AgentLoop):
             return error
         book = self.book
         ending = self._stopping == 2 and not book.open
-        return book.unhandled.take(self, book.open.values(), book.fed, ending)
+        return book.unhandled.take(self, self._unsettled(), book.fed, ending)
+
+    def _unsettled(self) -> Collection[Work]:
+        return self.book.open.values()
 
     def _cancel_tasks(self) -> None:
+        self._spare_others_calls()
+        for task in list(self.tasks):
+            task.cancel()
+
+    def _spare_others_calls(self) -> None:
         """A leftover task takes with it only the calls that it made itself."""
         if self.tasks and self.origin.loop_rules >= 2:
             leftover = set(map(hash, self.tasks))
@@ -337,8 +375,6 @@ class Run(AgentLoop):
                 for index, work in self.book.open.items()
                 if work.maker not in leftover and work.call.kind is not Kind.RECEIVE
             }
-        for task in list(self.tasks):
-            task.cancel()
 
     def _cancel_calls(self) -> None:
         """After a return, calls run to their end. A wait for a person or a timer does not."""
@@ -359,8 +395,10 @@ class Run(AgentLoop):
                 value = fill(value, [hole._data for hole in holes], self.signature.result_what)
         except (Exception, asyncio.CancelledError) as error:
             status, value = Status.FAILED, msgspec.json.encode(describe(error))
+        if status is Status.RESTARTED and self._late_error is not None:
+            status, value = Status.FAILED, self._late_error
         if status is Status.RESTARTED and self._mailbox is not None:
-            value = self._mailbox.bequeath(value)
+            value = bequeath(value, self._mailbox.unread())
         used = max(len(self.chats), len(self.objects), 1)
         self.ended = Ended(status, value, max(self.book.next_index, self.origin.first_index + used))
 
@@ -376,6 +414,8 @@ class Run(AgentLoop):
         if self.tasks:
             self.enter(lambda _: self.close_tasks(), None)
         del self.book.cancels[kept:]
+        if self._mailbox is not None:
+            self._mailbox.forget()
         self.book.forget()
         self.forget()
         self._main = self._mailbox = self._callback_error = None

@@ -61,11 +61,12 @@ class FailedEmits:
 
 
 class Unhandled:
-    """Loop rules 2: any call or task fails its agent, once nothing can handle its failure."""
+    """From loop rules 2: any call or task fails its agent, once nothing can handle its failure."""
 
-    __slots__ = ("_search_at", "pending")
+    __slots__ = ("_search_at", "_thorough", "pending")
 
-    def __init__(self) -> None:
+    def __init__(self, thorough: bool) -> None:
+        self._thorough = thorough
         self.pending: dict[asyncio.Future[Any], _Failure] = {}
         """Each failed future, oldest first, with the failure that it shares."""
         self._search_at = 0
@@ -102,7 +103,7 @@ class Unhandled:
             # A search takes time for each call and failure, so many of them make it rarer.
             gap = (len(calls) + len(self.pending)) // 2
             self._search_at = fed + max(_ENTRIES_BETWEEN_SEARCHES, gap)
-            failures = out_of_reach(failures, [*run.tasks, *run._timers, *calls])
+            failures = out_of_reach(failures, [*run.roots(), *calls], self._thorough)
         if not failures:
             return None
         error = failures[0][0].exception()

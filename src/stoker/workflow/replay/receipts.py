@@ -1,0 +1,57 @@
+"""The future of a receive, which knows whether the agent has read its message."""
+
+from __future__ import annotations
+
+import asyncio
+import sys
+from collections.abc import Generator
+from types import FrameType
+from typing import Any
+
+from stoker.workflow.replay.futures import Future
+
+is_done = asyncio.Future.done
+"""Unlike `Receipt.done`, this only looks."""
+
+
+class Receipt(Future[Any]):
+    __slots__ = ("_read",)
+
+    def __init__(self, *, loop: asyncio.AbstractEventLoop) -> None:
+        super().__init__(loop=loop)
+        self._read = False
+
+    def _poll(self) -> None:
+        """The agent asks about it without waiting."""
+
+    def result(self) -> Any:
+        self._poll()
+        value = super().result()
+        self._read = True
+        return value
+
+    def exception(self) -> BaseException | None:
+        self._poll()
+        return super().exception()
+
+    def done(self) -> bool:
+        self._poll()
+        if not is_done(self):
+            return False
+        self._read = self._read or _tells_the_agent(sys._getframe(1))
+        return True
+
+    def __await__(self) -> Generator[Any, None, Any]:
+        if not is_done(self):
+            yield from super().__await__()
+        return self.result()
+
+    __iter__ = __await__
+
+
+def _tells_the_agent(caller: FrameType) -> bool:
+    """An agent may use a message as a mere signal. Were that one kept for the next receive, a
+    loop on it would never rest. But a `wait` that reports other things too proves nothing."""
+    if caller.f_code is asyncio.tasks._wait.__code__:  # type: ignore[attr-defined]
+        return all(isinstance(each, Receipt) for each in caller.f_locals["fs"] if is_done(each))
+    return caller.f_globals is not vars(asyncio.tasks)

@@ -1,0 +1,30 @@
+"""What tells an agent's clean-up from its ordinary work, once the agent is being stopped."""
+
+from contextvars import Context, ContextVar
+
+
+class Stint:
+    """A task's work between two cancellations. Calls, tasks and callbacks begun in it share it."""
+
+    __slots__ = ("spared",)
+
+    def __init__(self, spared: bool = False) -> None:
+        self.spared = spared
+        """It is clean-up, so it goes on although the agent is being stopped."""
+
+
+_STINT: ContextVar[Stint | None] = ContextVar("stoker.stint", default=None)
+current_stint = _STINT.get
+
+
+def begin_stint(context: Context, spared: bool) -> Stint:
+    stint = Stint(spared)
+    try:
+        context.run(_STINT.set, stint)
+    except RuntimeError:  # It is the context that is running.
+        _STINT.set(stint)
+    return stint
+
+
+def is_spared(stint: Stint | None) -> bool:
+    return stint is not None and stint.spared

@@ -1,0 +1,184 @@
+"""Stops an agent's ordinary work at once, and lets its clean-up finish.
+
+Each task is cancelled once, the oldest first, so that it can pass that on to its own children. One
+that is already handling a cancellation is left to do so. Any change needs a new `LOOP_RULES`.
+See journal/bug-stopped-agent-goes-on.md.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import gc
+from collections import deque
+from contextvars import Context, copy_context
+from types import AsyncGeneratorType, CoroutineType, GeneratorType
+from typing import Any, cast
+
+from stoker.workflow.replay.futures import Future, Work
+from stoker.workflow.replay.loop import CANCELLATIONS, AgentLoop, NumberedTask
+from stoker.workflow.replay.stints import Stint, begin_stint, current_stint, is_spared
+from stoker.workflow.replay.waiters import is_shielded
+
+_AWAITED = {
+    CoroutineType: "cr_await",
+    GeneratorType: "gi_yieldfrom",
+    AsyncGeneratorType: "ag_await",
+}
+_WRAPPERS = {
+    "async_generator_asend",
+    "async_generator_athrow",
+    "anext_awaitable",
+    "coroutine_wrapper",
+}
+"""Python has no names for these types. Each refers first to what it drives."""
+
+
+class Task(NumberedTask):
+    __slots__ = ("_context_used", "_sweep", "parent_stint", "shielded", "stint", "swept", "told")
+
+    def __init__(
+        self, coroutine: Any, loop: AgentLoop, sweep: Sweep, name: str, context: Context | None
+    ) -> None:
+        self._sweep = sweep
+        self._context_used = copy_context() if context is None else context
+        self.parent_stint = inherited = current_stint()
+        if inherited is None or not sweep.begun:
+            inherited = begin_stint(self._context_used, spared=False)
+        self.stint: Stint = inherited
+        self.told = False
+        """It has had the one cancellation that the agent's end gives it."""
+        self.swept = False
+        """That did not come from its owner, who may yet send one too."""
+        self.shielded = False
+        super().__init__(coroutine, loop, name=name, context=self._context_used)
+
+    @property
+    def is_ward(self) -> bool:
+        """Clean-up started it, or may be counting on it."""
+        return not self.told and (self.shielded or is_spared(self.parent_stint))
+
+    def renew(self, spared: bool) -> None:
+        """What it has begun so far is ordinary work."""
+        if self.stint is not self.parent_stint:
+            self.stint.spared = False
+        self.stint = begin_stint(self._context_used, spared)
+
+    def tell(self) -> None:
+        self.renew(spared=True)
+        self.told = True
+
+    def unwind(self) -> None:
+        """It is about to clean up, though nothing has cancelled it."""
+        if not (self.told or self.is_ward):
+            self.renew(spared=self._sweep.begun)
+            self.told, self.swept = self._sweep.begun, True
+
+    def cancel(self, msg: Any = None) -> bool:
+        if self.done():
+            return False
+        running = asyncio.current_task(self.get_loop())
+        if self.swept and running is not None:
+            self.swept = False
+            if running is self or is_unwinding(self):
+                return True
+        if not (self.told or self.is_ward or (self.cancelling() and is_unwinding(self))):
+            if self._sweep.begun:
+                self.tell()
+            else:
+                self.renew(spared=False)
+        return super().cancel(msg)
+
+
+def is_unwinding(future: Any) -> bool:
+    """It is a task that is handling a cancellation, or it waits for such a task."""
+    if not isinstance(future, asyncio.Task):
+        return any(map(is_unwinding, getattr(future, "_children", ())))
+    return _handles_cancellation(future) or is_unwinding(future._fut_waiter)  # type: ignore[attr-defined]
+
+
+def _handles_cancellation(task: asyncio.Task[Any]) -> bool:
+    frame: Any = task.get_coro()
+    while True:
+        if (kind := type(frame)) in _AWAITED:
+            # The last thing that a coroutine refers to is the exception that it is handling.
+            if _is_cancellation(gc.get_referents(frame)[-1]):
+                return True
+            frame = getattr(frame, _AWAITED[kind])
+        elif kind.__name__ in _WRAPPERS:
+            frame = gc.get_referents(frame)[0]
+        else:
+            return False
+
+
+def _is_cancellation(error: Any) -> bool:
+    while isinstance(error, BaseException):
+        if isinstance(error, CANCELLATIONS):
+            return True
+        error = error.__context__
+    return False
+
+
+class Sweep:
+    __slots__ = ("_due", "_unchecked", "begun")
+
+    def __init__(self) -> None:
+        self.begun = False
+        self._due: deque[Task] | None = None
+        self._unchecked = 0
+        """No call with a lower index is ordinary work that has yet to be cancelled."""
+
+    def begin(self, loop: AgentLoop, calls: list[Work]) -> None:
+        """From now on a task's work counts as clean-up, unless it has to be cancelled after all."""
+        self.begun, self._unchecked = True, 0
+        tasks = cast(list[Task], list(loop.tasks))
+        for future in (*tasks, *(work.future for work in calls)):
+            if is_shielded(future):
+                _shelter(future)
+        for task in tasks:
+            task.told = task.told and is_unwinding(task)
+            if cleaning_up := _handles_cancellation(task):
+                _shelter(task._fut_waiter)  # type: ignore[attr-defined]
+            if task.is_ward or task.told or (cleaning_up and (task.cancelling() or task.swept)):
+                task.stint.spared = True
+            else:
+                task.renew(spared=True)
+
+    def cancel_a_task(self, loop: AgentLoop) -> bool:
+        """False if none is to be cancelled now."""
+        if not self._due:
+            tasks = cast(list[Task], list(loop.tasks))
+            if all(task.is_ward for task in tasks):  # The clean-up that they were for is over.
+                for task in tasks:
+                    task.stint.spared = task.shielded = False
+                    task.parent_stint = None
+            self._due = deque(task for task in tasks if not task.told)
+        while self._due:
+            task = self._due.popleft()
+            if not (task.done() or task.told or task.is_ward or is_unwinding(task)):
+                task.tell()
+                task.cancel()
+                task.swept, self._unchecked = True, 0
+                return True
+        return False
+
+    def cancel_calls(self, calls: list[Work], next_index: int) -> bool:
+        """Cancel those that are not clean-up, the newest first. False if there are none."""
+        first, self._unchecked = self._unchecked, next_index
+        doomed = [work for work in calls if work.call.index >= first and not is_spared(work.stint)]
+        return sum(work.future.cancel() for work in reversed(doomed) if not work.settled) > 0
+
+
+def _shelter(future: Any) -> None:
+    """Let this, and what it needs, go on while there is clean-up that may be counting on it."""
+    futures, seen = [future], set()
+    for each in futures:
+        if each in seen:
+            continue
+        seen.add(each)
+        if isinstance(each, Task):
+            each.shielded = True
+        elif isinstance(each, Future) and (work := each._work) is not None:
+            work.stint = Stint(spared=True)
+            futures += work.holes
+        else:
+            futures += getattr(each, "_children", ())

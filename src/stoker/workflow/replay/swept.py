@@ -1,0 +1,166 @@
+"""A run from loop rules 3 on. It acts when its outcome is decided, not when its last task ends."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import AsyncGenerator
+from contextvars import Context
+from typing import Any, cast
+
+from stoker.errors import StokerError
+from stoker.protocol.outcomes import Status
+from stoker.workflow.calls import Kind
+from stoker.workflow.replay.futures import Future, Work
+from stoker.workflow.replay.inbox import Fetch, Inbox
+from stoker.workflow.replay.run import Run
+from stoker.workflow.replay.sweep import Sweep, Task, is_unwinding
+
+_CANCELLED = Status.CANCELLED, b"null", ()
+
+
+class SweptRun(Run):
+    __slots__ = ("_forced", "_sweep", "_sweep_due")
+
+    _main: Task | None
+    _mailbox: Inbox | None
+
+    def __init__(self, *args: Any) -> None:
+        super().__init__(*args)
+        self._sweep = Sweep()
+        self._sweep_due = False
+        """It has failed, and its work has yet to be swept for that."""
+        self._forced = False
+        """Its clean-up waited for something that could never happen, and was cancelled."""
+
+    def _new_task(self, coroutine: Any, name: str, context: Context | None) -> asyncio.Task[Any]:
+        return Task(coroutine, self, self._sweep, name, context)
+
+    def _close_generator(self, generator: AsyncGenerator[Any, Any]) -> asyncio.Task[Any]:
+        task = cast(Task, super()._close_generator(generator))
+        task.unwind()
+        return task
+
+    def _unsettled(self) -> list[Work]:
+        calls = [work for work in self.book.open.values() if type(work) is not Fetch]
+        return calls if self._mailbox is None else [*self._mailbox.claims, *calls]
+
+    def _run_until_idle(self) -> None:
+        self.run_callbacks()
+        while self._go_on():
+            self.run_callbacks()
+
+    def _go_on(self) -> bool:
+        """No callback is ready. Make some ready if that is possible without an entry."""
+        assert self._main is not None
+        if self._sweep_due or (self._main.done() and not self._sweep.begun):
+            self._begin_sweep()
+        if self._sweep.begun and (self._sweep.cancel_a_task(self) or self._sweep_calls()):
+            return True
+        inbox = self._mailbox
+        if (inbox is not None and inbox.match()) or (self._timers and self._release_timer()):
+            return True
+        if self._generators and self.close_abandoned_generators(self._unsettled):
+            return True
+        if inbox is not None:
+            inbox.fetch()
+        return bool(self._ready) or self._wind_down()
+
+    # Deciding the outcome
+
+    def _fail(self, error: BaseException) -> None:
+        super()._fail(error)
+        self._sweep_due = True
+
+    _fail_late = _fail
+
+    def _stop(self) -> None:
+        assert self._main is not None
+        if self._asked_to_stop:
+            return
+        self._asked_to_stop = True
+        decided = self._outcome is not None
+        if self._has_returned():
+            self._outcome = _CANCELLED
+        self._stopping = min(self._stopping, 1)
+        self._begin_sweep()
+        if not decided:
+            self._main.tell()
+            self._main.cancel()
+
+    def restart(self, args: bytes, holes: list[Future[Any]]) -> None:
+        """Its tasks go on until its function has ended, but a message would be lost on them."""
+        assert self._main is not None
+        if self._outcome is None:
+            for hole in holes:
+                hole.done()  # A message that is here is handed on as an argument.
+            self._outcome = _CANCELLED if self._asked_to_stop else (Status.RESTARTED, args, holes)
+            caller = cast(Task | None, asyncio.current_task())
+            if caller is not None:
+                caller.unwind()
+            if caller is not self._main:
+                self._main.cancel()
+            if "." not in self.origin.agent:
+                inbox = cast(Inbox, self.mailbox)
+                inbox.readers = self._main, caller
+                self._cancel_receives()
+        elif asyncio.current_task() is not self._main and not is_unwinding(self._main):
+            self._main.cancel()
+
+    def _heeds_failures(self) -> bool:
+        """A failure must not cut short the clean-up of an agent that is told to stop. It counts
+        again if that agent carries on, and comes to wait for a message."""
+        if not self._asked_to_stop or self._outcome is not None:
+            return True
+        kinds = {work.call.kind for work in self.book.open.values()}
+        return kinds == {Kind.RECEIVE} and not is_unwinding(self._main)
+
+    # Acting on it
+
+    def _begin_sweep(self) -> None:
+        self._sweep_due, self._stopping = False, max(self._stopping, 1)
+        self._spare_others_calls()
+        self._sweep.begin(self, self._unsettled())
+
+    def _sweep_calls(self) -> bool:
+        """After a return, calls run to their end. A wait for a person does not."""
+        if self._has_returned():
+            calls: list[Work] = [*self._mailbox.claims] if self._mailbox else []
+            return self._sweep.cancel_calls(calls, 0)
+        return self._sweep.cancel_calls(self._unsettled(), self.book.next_index)
+
+    def _cancel_receives(self) -> None:
+        for claim in reversed(self._mailbox.claims if self._mailbox else []):
+            claim.future.cancel()
+
+    def _wind_down(self) -> bool:
+        failing = self.book.unhandled.pending or self._callback_error is not None
+        if failing and self._heeds_failures() and (error := self._take_unhandled()) is not None:
+            if self._outcome is None or self._has_returned():
+                self._fail(error)
+            return True
+        if self.tasks:
+            stuck = not self.book.open and self.next_timer() is None
+            if stuck:
+                self._break_deadlock()
+            return stuck
+        if self._stopping == 2:
+            return False
+        if not self.close_generators():
+            self._stopping = 2
+            self._cancel_receives()
+            self._cancel_calls()
+        return True
+
+    def _break_deadlock(self) -> None:
+        if self._outcome is None and self._asked_to_stop:
+            self._outcome = _CANCELLED
+        if self._outcome is None:
+            self._fail(StokerError("the agent waits for something that can never happen"))
+        elif not self._sweep.begun:
+            self._begin_sweep()
+        elif self._forced:
+            self.close_tasks()
+        else:
+            self._forced = True
+            for task in cast(list[Task], list(self.tasks)):
+                task.cancel()

@@ -1,0 +1,70 @@
+"""Who is waiting for a future. asyncio does not say, so this reads it from the future's callbacks.
+
+It follows from the agent's code and journal alone, so replay repeats it exactly.
+"""
+
+import asyncio
+from collections.abc import Iterable
+from enum import IntEnum
+from typing import Any
+
+from stoker.workflow.replay.loop import _Future
+
+
+class Interest(IntEnum):
+    NONE = 0
+    DORMANT = 1
+    """It is part of something, such as an `as_completed`, that may be awaited again."""
+    WAITING = 2
+
+
+def callbacks_of(future: asyncio.Future[Any]) -> list[Any]:
+    return [callback for callback, _ in future._callbacks or ()]
+
+
+def from_asyncio(callback: Any) -> bool:
+    """It is one by which `gather`, `shield`, `wait` or `as_completed` hears of a future."""
+    return getattr(callback, "__globals__", None) is vars(asyncio.tasks)
+
+
+def is_shielded(future: asyncio.Future[Any]) -> bool:
+    return any(
+        from_asyncio(callback) and callback.__name__ == "_inner_done_callback"
+        for callback in callbacks_of(future)
+    )
+
+
+def interest_of(callbacks: Iterable[Any]) -> Interest:
+    return max(map(_interest, callbacks), default=Interest.NONE)
+
+
+def _interest(callback: Any) -> Interest:
+    if not from_asyncio(callback):
+        return Interest.WAITING
+    cells = zip(callback.__code__.co_freevars, callback.__closure__ or (), strict=True)
+    names = {name: cell.cell_contents for name, cell in cells}
+    queue = names.get("done") or getattr(getattr(callback, "__self__", None), "_done", None)
+    if queue is not None:  # `as_completed`
+        taking = any(not getter.done() for getter in queue._getters)
+        return Interest.WAITING if taking else Interest.DORMANT
+    outer = names.get("outer", names.get("waiter"))
+    if outer is None or outer.done():
+        return Interest.NONE
+    # `shield` watches its own future. One that nothing has ever waited for may be being polled.
+    watchers = [each for each in callbacks_of(outer) if not _is_shield_s_own(each)]
+    if not watchers and not getattr(outer, "_forsaken", False):
+        return Interest.WAITING
+    return max(interest_of(watchers), Interest.DORMANT)
+
+
+def _is_shield_s_own(callback: Any) -> bool:
+    return from_asyncio(callback) and callback.__name__ == "_outer_done_callback"
+
+
+def _remove_done_callback(future: Any, callback: Any) -> int:
+    future._forsaken = True
+    return asyncio.Future.remove_done_callback(future, callback)
+
+
+asyncio.tasks._GatheringFuture.remove_done_callback = _remove_done_callback  # type: ignore[attr-defined]
+_Future.remove_done_callback = _remove_done_callback  # type: ignore[method-assign]
