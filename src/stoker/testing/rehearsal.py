@@ -15,7 +15,7 @@ from stoker.testing.scripts import ModelRequest, Script, ScriptedModels
 from stoker.testing.stage import EPOCH, Player, Stage
 from stoker.workflow.app import App
 from stoker.workflow.calls import Kind, Start
-from stoker.workflow.encoding.values import to_json
+from stoker.workflow.encoding.clients import write_arguments, write_message
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.handles import Agent
 
@@ -42,7 +42,7 @@ class Rehearsal:
         if asyncio._get_running_loop() is not None:
             raise RuntimeError("a rehearsal has its own event loop, so use a plain `def` test")
         name = agent if isinstance(agent, str) else agent.signature.name
-        data = to_json(dict(args or {}), "the arguments")
+        data = write_arguments(args)
         app.check_args(name, data)
         self._signature = app.agents[name].signature
         self._runner = asyncio.Runner(loop_factory=SkippingLoop)
@@ -113,7 +113,7 @@ class Rehearsal:
         """Send a message, and run until the session waits again."""
         if self._root.ended is not None:
             raise Conflict(f"the session is {self.state}, so it takes no messages")
-        self._inbox.append(to_json(value, "the message"))
+        self._inbox.append(write_message(value))
         self._runner.run(self._settle())
 
     def advance(self, seconds: float) -> None:

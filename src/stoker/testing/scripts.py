@@ -11,7 +11,7 @@ import msgspec
 from xxhash import xxh3_64_hexdigest
 
 from stoker.protocol.outcomes import Result, Status, Timing
-from stoker.workflow.encoding.values import to_json
+from stoker.workflow.encoding.codecs import to_json
 from stoker.workflow.tooling import result_of
 
 

@@ -10,7 +10,7 @@ from typing import Any, NoReturn, TypeVar, overload
 from uuid import UUID
 
 from stoker.errors import StokerError
-from stoker.workflow.encoding.values import codec_for, to_json
+from stoker.workflow.encoding.codecs import codec_for, to_json
 from stoker.workflow.replay.futures import Future
 from stoker.workflow.replay.mailbox import Emit
 from stoker.workflow.replay.run import current

@@ -15,7 +15,7 @@ from typing import Any
 
 from stoker.errors import StokerError
 from stoker.protocol.outcomes import Entry, Status
-from stoker.workflow.encoding.values import Codec
+from stoker.workflow.encoding.codecs import Codec
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.replay.book import Book
 from stoker.workflow.replay.futures import Future, Work
@@ -142,7 +142,7 @@ class Inbox(Boundary):
 
     def check(self, value: bytes) -> None:
         if self._next is not None:
-            self._next.codec.decode_message(value, MESSAGE)
+            self._next.codec.receive(value, MESSAGE)
 
     def receive(self, codec: Codec) -> Future[Any]:
         claim = Claim(self, codec, self._book.fed)
@@ -241,13 +241,13 @@ class Inbox(Boundary):
             return False
         message = self._queue.pop(0)
         try:
-            value = claim.codec.decode_message(message[1], MESSAGE)
+            value, data = claim.codec.receive(message[1], MESSAGE)
         except StokerError as error:
             self._close(claim)
             self._book.fail(claim, CallFailed("receive", type(error).__name__, str(error)))
         else:
             claim.message, claim.watchers = message, callbacks_of(claim.future)
-            self._book.succeed(claim, value, message[1])
+            self._book.succeed(claim, value, data)
         return True
 
     def _take_back(self, claim: Claim) -> None:

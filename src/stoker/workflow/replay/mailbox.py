@@ -8,7 +8,7 @@ import msgspec
 
 from stoker.protocol.outcomes import Entry, Status
 from stoker.workflow.calls import Call, Kind
-from stoker.workflow.encoding.values import Codec, fill
+from stoker.workflow.encoding.codecs import Codec, fill
 from stoker.workflow.replay.book import Book
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.reach import Boundary
@@ -53,7 +53,7 @@ class Mailbox(Boundary):
 
     def check(self, value: bytes) -> None:
         if self.receives and isinstance(work := self.receives[0], Receive):
-            work.codec.decode_message(value, MESSAGE)
+            work.codec.receive(value, MESSAGE)
 
     def receive(self, codec: Codec) -> Future[Any]:
         return self._book.submit(Receive(self, codec))
@@ -67,7 +67,7 @@ class Mailbox(Boundary):
     def unread(self) -> list[bytes]:
         """No replay depends on this, so it includes what was taken and never read."""
         self.drop_read()
-        return [receipt._data for receipt in self.latest] + self.queue
+        return [bytes(receipt._data) for receipt in self.latest] + self.queue
 
     def forget(self) -> None:
         self.latest.clear()
@@ -112,13 +112,11 @@ class Receive(Work):
         return self._read(entry.value)
 
     def _read(self, message: bytes) -> tuple[Any, bytes]:
-        """A message that was queued has had no check. Journals of rules 1 hold rounded ones."""
-        careful = self.future._run.origin.loop_rules >= 2
-        decode = self.codec.decode_message if careful else self.codec.decode
-        value = decode(message, MESSAGE)
+        """A message that was queued has had no check."""
+        outcome = self.codec.receive(message, MESSAGE)
         self._mailbox.drop_read()
         self._mailbox.latest.append(self.future)
-        return value, message
+        return outcome
 
     def abandon(self, entry: Entry | None) -> None:
         if entry is not None and entry.status is Status.OK:

@@ -27,8 +27,8 @@ from stoker.workflow.calls import (
     Start,
     strayed,
 )
+from stoker.workflow.encoding.codecs import fill
 from stoker.workflow.encoding.signatures import Signature, split_object
-from stoker.workflow.encoding.values import fill
 from stoker.workflow.failures import describe
 from stoker.workflow.replay.book import Book
 from stoker.workflow.replay.futures import Future, Work, describe_call, fingerprint, guess_call
