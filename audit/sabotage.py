@@ -43,8 +43,8 @@ EDITS = {
     "supervisor": [
         (
             "ledger/supervisor/shell.py",
-            "start = self._folder.take_override() if self._log else None",
-            "start = Start.RESUME if self._log else None",
+            "word = self._folder.override() if",
+            "word = Start.RESUME if",
         )
     ],
 }

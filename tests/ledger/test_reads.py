@@ -5,6 +5,7 @@ from functools import partial
 import pytest
 
 from stoker.config import LedgerConfig, LedgerMember
+from stoker.ledger.checksums import seal
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable, Put, Range
 from stoker.ledger.retry import patiently
@@ -30,8 +31,9 @@ class Member:
         if all(op.HasField("range") for op in request.success):
             assert all(op.range.serializable for op in request.success)
             answer.header.revision = self.applied
+        value = seal(b"k", b"%d" % answer.header.revision)
         for _ in request.success:
-            answer.responses.add().range.kvs.add(key=b"k", value=b"%d" % answer.header.revision)
+            answer.responses.add().range.kvs.add(key=b"k", value=value)
         return answer
 
 

@@ -1,6 +1,9 @@
 """Upkeep, against members that count their free pages as late as etcd's may."""
 
+import pytest
+
 from stoker.config import LedgerConfig
+from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.supervisor.upkeep import Upkeep, compaction_due
 from stoker.ledger.wire import etcd_pb2 as pb
 
@@ -10,14 +13,16 @@ QUOTA = 1000
 class Member:
     """Stands for a member's channel and for its ledger. `in_use` is what it last counted."""
 
+    in_touch = True
+
     def __init__(self, leads, live, in_use, alarms):
         self.leads, self.live, self.in_use, self.size = leads, live, in_use, in_use
-        self.alarms, self.cluster = alarms, [self]
+        self.alarms, self.cluster, self.id = alarms, [self], 7 if leads else 8
 
     async def status(self):
         return pb.StatusResponse(
-            header=pb.Header(member_id=7),
-            leader=7 if self.leads else 8,
+            header=pb.Header(member_id=self.id),
+            leader=7,
             db_size=self.size,
             db_size_in_use=self.in_use,
             errors=["NOSPACE" for _ in self.alarms],
@@ -25,6 +30,10 @@ class Member:
 
     async def statuses(self):
         return [await member.status() for member in self.cluster]
+
+    async def commit_nothing(self):
+        if not self.in_touch:
+            raise LedgerUnavailable("no answer")
 
     async def look_up(self, key, default):
         return QUOTA
@@ -47,12 +56,33 @@ def upkeep_of(member, folder):
 
 
 async def test_a_full_ledger_recovers_though_a_follower_has_not_counted_what_was_freed(tmp_path):
-    alarms = {7}
+    alarms = {8}
     leader, follower = Member(True, 10, 10, alarms), Member(False, 10, 2 * QUOTA, alarms)
-    leader.cluster.append(follower)
+    leader.cluster = follower.cluster = [leader, follower]
     for member in (leader, follower, leader):
         await upkeep_of(member, tmp_path).step(await member.status())
     assert follower.size == 10 and not alarms
+
+
+async def test_a_follower_with_a_higher_limit_does_not_keep_the_ledger_full(tmp_path):
+    """It was restarted on a large file, so it sees no need to shrink that."""
+    alarms, file = {7}, tmp_path / "follower/member/snap/db"
+    file.parent.mkdir(parents=True)
+    file.write_bytes(bytes(2 * QUOTA))
+    leader, follower = Member(True, 10, 10, alarms), Member(False, 10, 10, alarms)
+    leader.size = follower.size = 2 * QUOTA
+    leader.cluster = follower.cluster = [leader, follower]
+    await upkeep_of(follower, tmp_path / "follower").step(await follower.status())
+    await upkeep_of(leader, tmp_path / "leader").step(await leader.status())
+    assert (leader.size, follower.size, alarms) == (10, 2 * QUOTA, set())
+
+
+async def test_a_member_that_may_be_sent_a_copy_does_not_defragment(tmp_path):
+    follower = Member(False, 10, 10, {8})
+    follower.size, follower.in_touch = 2 * QUOTA, False
+    with pytest.raises(LedgerUnavailable):
+        await upkeep_of(follower, tmp_path).step(await follower.status())
+    assert follower.size == 2 * QUOTA
 
 
 async def test_pages_that_a_copy_pinned_do_not_put_off_the_next_compaction(tmp_path):

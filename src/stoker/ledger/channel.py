@@ -2,6 +2,7 @@
 
 import asyncio
 import ssl
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TypeVar, cast
 from urllib.parse import unquote
@@ -9,6 +10,7 @@ from urllib.parse import unquote
 from google.protobuf.message import Message
 
 from stoker.config import TlsConfig, split_address
+from stoker.ledger.checksums import Damaged, unseal
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.vetting import IDENTITY_KEY, Vetting
 from stoker.ledger.wire import etcd_pb2 as pb
@@ -19,9 +21,11 @@ from stoker.protocol import stored
 R = TypeVar("R", bound=Message)
 T = TypeVar("T")
 
+ABSENT_KEY = b"ledger/absent"
 _PREFIX_BYTES = 5
 """Before each message: whether it is compressed, and its length."""
 _LAST_LOOK_S = 0.005
+_ASKING_S = 1.0
 _SILENCE_S = 2.0
 """After a partition, a silent connection would sit in TCP's backoff. A new one does not."""
 _PING_DELAY_S = 0.5
@@ -115,10 +119,20 @@ def _expire(answer: asyncio.Future[Response]) -> None:
 
 
 class Channel:
-    """Connects on first use, and again after a loss. It never resends a call."""
+    """Connects on first use, and again after a loss. It never resends a call.
 
-    def __init__(self, address: str, tls: TlsConfig | None, vetting: Vetting | None = None) -> None:
+    `is_checked` is given a time limit, and says whether the member's data may be relied on.
+    """
+
+    def __init__(
+        self,
+        address: str,
+        tls: TlsConfig | None,
+        vetting: Vetting | None = None,
+        is_checked: Callable[[float], Awaitable[bool]] | None = None,
+    ) -> None:
         self.address = address
+        self._is_checked = is_checked
         self._vetting = vetting
         self._context = _context(tls) if tls else None
         self._connection: _Connection | None = None
@@ -159,7 +173,12 @@ class Channel:
             request = pb.RangeRequest(key=IDENTITY_KEY, serializable=True)
             listing = await ask("Cluster/MemberList", pb.Empty(), pb.MemberListResponse)
             found = (await ask("KV/Range", request, pb.RangeResponse)).kvs
-            identity = found[0].value if found else None
+            if self._is_checked and not await self._is_checked(max(timeout_s, _ASKING_S)):
+                raise EtcdError(self.address, "its supervisor has not vouched for its data")
+            try:
+                identity = unseal(IDENTITY_KEY, found[0].value) if found else None
+            except Damaged as error:
+                raise EtcdError(self.address, str(error)) from None
             if why := vetting.objection(self.address, listing.members, identity):
                 raise EtcdError(self.address, why)
         connection.vetted = True
@@ -186,7 +205,13 @@ class Channel:
         """A stored value of the default's type, from the member's own copy."""
         request = pb.RangeRequest(key=key, serializable=True)
         found = (await self.call("KV/Range", request, pb.RangeResponse, timeout_s)).kvs
-        return stored.decode(found[0].value, type(default)) if found else default
+        return stored.decode(unseal(key, found[0].value), type(default)) if found else default
+
+    async def commit_nothing(self, timeout_s: float = 2.0) -> pb.Header:
+        """Take an empty entry through the log, which even a full ledger allows. The answer shows
+        that this member is in touch with a majority, and has applied all that came before."""
+        nothing = pb.DeleteRequest(key=ABSENT_KEY)
+        return (await self.call("KV/DeleteRange", nothing, pb.Ack, timeout_s)).header
 
     async def close(self) -> None:
         if self._connection:

@@ -4,9 +4,11 @@ import asyncio
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import suppress
+from functools import partial
 
 from stoker.config import LedgerConfig, TlsConfig
-from stoker.ledger.channel import Channel, EtcdError
+from stoker.ledger.channel import ABSENT_KEY, Channel, EtcdError
+from stoker.ledger.checksums import Damaged, seal, unseal
 from stoker.ledger.interface import (
     TXN_OPS_MAX,
     Committed,
@@ -21,6 +23,7 @@ from stoker.ledger.interface import (
     check_txn,
 )
 from stoker.ledger.steering import Steering
+from stoker.ledger.supervisor import reports
 from stoker.ledger.vetting import Vetting
 from stoker.ledger.wire import etcd_pb2 as pb
 
@@ -28,10 +31,11 @@ _PAGE_BYTES = 4 << 20
 _PAGE_KEYS_FIRST = 100
 _PAGE_KEYS_MAX = 4096
 _READ_ATTEMPTS = 3
+_ETCD_OPS_MAX = 128
 _CALLS_AT_ONCE = 48
 """Of reads, and of writes, which so never wait behind reads. With TLS etcd may refuse 250."""
 _SURVEY_GAP_S = 0.5
-NO_WRITE = Range.key(b"ledger/absent")
+NO_WRITE = Range.key(ABSENT_KEY)
 """Deleting this changes nothing, but takes a transaction through Raft's log. We use that in place
 of etcd's linearizable reads. In 3.4, one that meets an election holds up all of its member's reads
 for 6 s, and before 3.4.42, 3.5.28 and 3.6.9 one can be stale after a leader was paused."""
@@ -44,13 +48,29 @@ _REWOUND = (
 
 
 class EtcdLedger:
-    """Talks to one member at a time, the leader if it can, since that saves a hop."""
+    """Talks to one member at a time, the leader if it can, since that saves a hop.
 
-    def __init__(self, config: LedgerConfig, tls: TlsConfig | None = None) -> None:
+    It uses a member only once that member's supervisor has checked its data. The supervisors, which
+    do the checking, pass `unchecked`.
+    """
+
+    def __init__(
+        self, config: LedgerConfig, tls: TlsConfig | None = None, *, unchecked: bool = False
+    ) -> None:
         self._config = config
+        self._tls = tls
         self._quota_bytes = config.quota_bytes
         self._vetting = Vetting(config)
-        self.channels = [Channel(member.client, tls, self._vetting) for member in config.members]
+        self.channels = [
+            Channel(
+                member.client,
+                tls,
+                self._vetting,
+                None if unchecked else partial(reports.is_checked, member, tls),
+            )
+            for member in config.members
+        ]
+        self._alert: asyncio.Task[None] | None = None
         self._steering = Steering(len(self.channels))
         self._survey: asyncio.Task[None] | None = None
         self._surveyed_at = -_SURVEY_GAP_S
@@ -79,11 +99,41 @@ class EtcdLedger:
         self, guards: Sequence[Guard], writes: Sequence[Write], reads: Sequence[Range] = ()
     ) -> Committed:
         size = check_txn(guards, writes, reads)
-        async with self._writing:
-            reply = await self._send(_transaction(guards, writes, reads), size)
+        expected = [Guard(key, None if it is None else seal(key, it)) for key, it in guards]
+        while True:
+            async with self._writing:
+                reply = await self._send(_transaction(expected, writes, reads), size)
+            if reply.succeeded or (held := self._as_held(guards, expected, reply)) == expected:
+                break
+            expected = held
         answers = reply.responses[-len(reads) :] if reads else ()
-        found = [[(kv.key, kv.value) for kv in answer.range.kvs] for answer in answers]
+        found = [self._items(answer.range) for answer in answers]
         return Committed(reply.succeeded, reply.header.revision, found)
+
+    def _as_held(
+        self, guards: Sequence[Guard], sent: list[Guard], refusal: pb.TxnResponse
+    ) -> list[Guard]:
+        """The guards in the form that the ledger holds their values in. One of an earlier format
+        has no checksum, and a guard that failed only for that reason is worth sending again."""
+        held = {
+            key: (value, kv.value)
+            for answer in refusal.responses
+            for kv, (key, value) in zip(answer.range.kvs, self._items(answer.range), strict=True)
+        }
+        return [
+            Guard(key, held[key][1]) if key in held and held[key][0] == value else before
+            for (key, value), before in zip(guards, sent, strict=True)
+        ]
+
+    def _items(self, page: pb.RangeResponse) -> Items:
+        try:
+            return [(kv.key, unseal(kv.key, kv.value)) for kv in page.kvs]
+        except Damaged as error:
+            address = self.channel.address
+            self._steering.failed(self._steering.member, timed_out=False)
+            if not self._alert or self._alert.done():
+                self._alert = asyncio.create_task(reports.ask_to_check(self._config, self._tls))
+            raise EtcdError(address, str(error)) from None
 
     async def read(self, ranges: Sequence[Range]) -> list[Items]:
         found: list[Items] = [[] for _ in ranges]
@@ -110,6 +160,7 @@ class EtcdLedger:
                         await self._exchange(_transaction([], [], []), 0)
                     current = True
                 pages = await self._page([r for _, r in batch], page_keys // len(batch), revision)
+                found = [self._items(page) for page in pages]
             except EtcdError as error:
                 failures += 1
                 if failures == attempts:
@@ -119,8 +170,7 @@ class EtcdLedger:
                 unread.extendleft(batch)
                 continue
             keys = size = failures = 0
-            for (index, span), page in zip(batch, pages, strict=True):
-                items = [(kv.key, kv.value) for kv in page.kvs]
+            for (index, span), page, items in zip(batch, pages, found, strict=True):
                 keys += len(items)
                 size += sum(len(value) for _, value in items)
                 if page.more:
@@ -217,9 +267,9 @@ class EtcdLedger:
         return Health(members, self._quota_bytes)
 
     async def close(self) -> None:
-        if self._survey is not None:
+        for task in filter(None, (self._survey, self._alert)):
             # It is brief, and uvloop logs an error if it is cancelled as a TLS handshake ends.
-            await asyncio.wait([self._survey])
+            await asyncio.wait([task])
         for channel in self.channels:
             await channel.close()
 
@@ -242,10 +292,12 @@ def _transaction(
     for write in writes or [NO_WRITE]:
         if isinstance(write, Put):
             put = then().put
-            put.key, put.value = write
+            put.key, put.value = write.key, seal(*write)
         else:
             delete = then().delete
             delete.key, delete.range_end = write.start, _end(write)
+    for key in [key for key, value in guards if value is not None][: _ETCD_OPS_MAX - len(reads)]:
+        otherwise().range.key = key
     for span in reads:
         for target in (then().range, otherwise().range):
             target.key, target.range_end = span.start, _end(span)

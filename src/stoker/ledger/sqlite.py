@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from stoker.errors import ConfigError
+from stoker.ledger.checksums import seal, unseal
 from stoker.ledger.interface import (
     Committed,
     Guard,
@@ -81,7 +82,7 @@ class SqliteLedger:
                 db.execute("UPDATE revision SET revision = revision + 1")
                 for write in writes:
                     if isinstance(write, Put):
-                        db.execute("REPLACE INTO items VALUES (?, ?)", write)
+                        db.execute("REPLACE INTO items VALUES (?, ?)", (write.key, seal(*write)))
                     else:
                         db.execute("DELETE FROM items WHERE key >= ? AND key < ?", write)
             revision = self._number("SELECT revision FROM revision")
@@ -89,7 +90,7 @@ class SqliteLedger:
 
     def _scan(self, span: Range) -> Items:
         query = "SELECT key, value FROM items WHERE key >= ? AND key < ? ORDER BY key"
-        return self._db.execute(query, span).fetchall()
+        return [(key, unseal(key, data)) for key, data in self._db.execute(query, span)]
 
     def _number(self, query: str) -> int:
         return int(self._db.execute(query).fetchone()[0])

@@ -28,11 +28,29 @@ class Log(Struct, frozen=True):
     founding: str = ""
     """Tells apart ledgers founded at the same addresses, to which etcd gives the same ids. Empty
     until the member has learnt it."""
+    commit_term: int = 0
+    """The term of the committed entry, if it is known."""
+    live: bool = False
+    """It is a running etcd's account: the current term, and the last entry that was applied."""
+    promoted: bool = False
+    """Its end shows that the member was given a vote."""
+
+    @property
+    def readable(self) -> bool:
+        return self != UNREADABLE
+
+    def holds(self, term: int, index: int) -> bool:
+        """Whether it has all that was confirmed of a log that ends at this entry."""
+        return self.commit >= index or (not self.live and (self.term, self.index) >= (term, index))
 
     @property
     def used(self) -> bool:
         """Term 1 holds only the founding membership; the first leader has term 2."""
         return self.term > 1
+
+
+UNREADABLE = Log(0, 0, 2, 0, 0)
+"""A log whose head is damaged. Unlike an empty disk, it is a reason not to found a new ledger."""
 
 
 class Report(Struct, frozen=True):
@@ -45,9 +63,13 @@ class Report(Struct, frozen=True):
     waiting: str = ""
     """Why it has not started, for an operator."""
     starting: bool = False
-    """Its etcd runs but has not answered yet, and may still fail. For an operator."""
+    """Its etcd runs but does not serve clients yet, and may still fail. For an operator."""
     peers: tuple[str, ...] = ()
     """The members of its ledger, by peer address. Another cluster's supervisor has others."""
+    delayed: bool = False
+    """It is unfit only for now, by a full disk or a start that hung. Its log is a voter's."""
+    unchecked: bool = False
+    """Its data has not been found equal to a majority's since its etcd started."""
 
     @property
     def used(self) -> bool:
@@ -96,20 +118,44 @@ def after_barrier(me: Report, barrier: Barrier) -> Start | Wait:
             return Start.REJOIN
         # A late founder must not join: two members that join at once wait for each other for ever.
         return Start.TAKE_SEAT if seat.learner else Start.FOUND
+    if not log.readable:
+        return Start.REJOIN
     if log.used and _of_several_clusters([log, barrier]):
         return Wait(
             "its disk belongs to another cluster. Move its data folder away to join this one"
         )
     seated = seat is not None and seat.member_id == log.member_id
-    intact = seated and log.index >= barrier.recorded_index and not me.unfit
+    # An unstamped disk may be from an earlier ledger at these addresses.
+    known = log.founding == barrier.founding or not log.used
+    intact = seated and known and log.index >= barrier.recorded_index and not me.unfit
     return Start.RESUME if intact else Start.REJOIN
 
 
 def without_majority(name: str, reports: Mapping[str, Report | None]) -> Start | Wait:
     """`reports` has every member, this one included; None for those that did not answer."""
-    majority = len(reports) // 2 + 1
+    chosen = starters(reports)
+    if isinstance(chosen, Wait):
+        return chosen
+    if name not in chosen:
+        return Wait(f"{', '.join(chosen)} start first")
+    me = reports[name]
+    return Start.RESUME if me and me.log else Start.FOUND
+
+
+def by_override(word: Start, reports: Mapping[str, Report | None]) -> Start | Wait | None:
+    """What comes of an operator's word. None if the ledger can do without it."""
+    running = _voting(reports)
+    if len(running) > len(reports) // 2 or not isinstance(starters(reports), Wait):
+        return None
+    if word is Start.ALONE and running:
+        return Wait(f"it cannot start alone beside {', '.join(running)}. Stop the others first")
+    return word
+
+
+def starters(reports: Mapping[str, Report | None]) -> list[str] | Wait:
+    """The members that are to run so that a majority forms, if it is safe for any to start."""
+    majority, running = len(reports) // 2 + 1, _voting(reports)
     known = {member: report for member, report in reports.items() if report}
-    running = [member for member, report in known.items() if report.running and not report.unfit]
     if len(running) >= majority:
         return Wait("a majority is running, and must commit without it first")
     if silent := [member for member in reports if member not in known]:
@@ -118,26 +164,55 @@ def without_majority(name: str, reports: Mapping[str, Report | None]) -> Start |
             "every member. If one is lost for good, see `stoker ledger force-start --help`"
         )
     if not any(report.used for report in known.values()):
-        return Start.RESUME if known[name].log else Start.FOUND
+        return list(known)
 
-    logs = {member: r.log for member, r in known.items() if r.log and not r.unfit}
-    stopped = [member for member in logs if member not in running]
-    stopped.sort(key=lambda member: (logs[member].term, logs[member].index, member), reverse=True)
+    logs = _attributable(known, majority)
+    fit = {member: log for member, log in logs.items() if not known[member].unfit}
+    stopped = [member for member in fit if member not in running]
+    stopped.sort(key=lambda member: (fit[member].term, fit[member].index, member), reverse=True)
     chosen = running + stopped[: majority - len(running)]
     if len(chosen) < majority:
         return Wait(
             f"only {len(chosen)} of {len(reports)} members have a usable disk, so confirmed writes "
             "may be lost. Restore a backup, or see `stoker ledger force-start --help`"
         )
-    if _of_several_clusters(logs.values()):
-        return Wait("the members' disks belong to different clusters. Move the stray one away")
-    committed = max(report.log.commit for report in known.values() if report.log)
-    if committed > max((logs[member].index for member in chosen if member in logs), default=0):
+    voters = {member: log for member, log in logs.items() if member in fit or known[member].delayed}
+    if _of_several_clusters(voters.values()):
+        owners = (f"{m} to {log.founding[:8]}-{log.cluster_id:x}" for m, log in voters.items())
         return Wait(
-            "a member that cannot vote has seen writes that the others lack. "
-            "See `stoker ledger force-start --help`"
+            f"the members' disks belong to different clusters: {', '.join(owners)}. "
+            "Move the stray one away"
         )
-    return Start.RESUME if name in chosen else Wait(f"{', '.join(chosen)} start first")
+    ours = [fit[member] for member in chosen if member in fit]
+    for member, log in logs.items():
+        if member in voters and member not in fit:
+            # Its last entries may be confirmed ones, whose other copies were on an old disk.
+            if not any(each.holds(log.term, log.index) for each in ours):
+                return Wait(f"{member} has the newest log, and cannot start yet")
+        elif not any(e.holds(log.commit_term, log.commit) and e.index >= log.commit for e in ours):
+            return Wait(
+                f"{member} cannot vote, and has seen writes that the others lack. "
+                "See `stoker ledger force-start --help`"
+            )
+    return chosen
+
+
+def _voting(reports: Mapping[str, Report | None]) -> list[str]:
+    return [member for member, each in reports.items() if each and each.running and not each.unfit]
+
+
+def _attributable(reports: Mapping[str, Report], majority: int) -> dict[str, Log]:
+    """The logs that say which ledger they are of. Where most do not, the ledger has only just been
+    founded, or has never run under a release that stamps its disks."""
+    logs = {member: each.log for member, each in reports.items() if each.log and each.log.readable}
+    blank = [member for member, log in logs.items() if not log.founding]
+    if len(blank) >= majority or len(blank) == len(logs):
+        return logs
+    return {
+        member: log
+        for member, log in logs.items()
+        if log.founding or not log.used or reports[member].running
+    }
 
 
 def _of_several_clusters(views: Collection[Log | Barrier]) -> bool:

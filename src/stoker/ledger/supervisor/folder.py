@@ -1,7 +1,9 @@
 """One member's folder: etcd's data, and marks that must outlive the supervisor."""
 
+import contextlib
 import errno
 import mmap
+import os
 import re
 import shutil
 import tempfile
@@ -9,6 +11,7 @@ import time
 from pathlib import Path
 
 import msgspec
+import xxhash
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -16,7 +19,7 @@ from stoker.errors import ConfigError
 from stoker.ledger.binary import Version
 from stoker.ledger.durable import durable_file
 from stoker.ledger.supervisor.admission import Log, Start
-from stoker.ledger.supervisor.wal import read_log
+from stoker.ledger.supervisor.wal import read_log, segments
 from stoker.protocol import stored
 
 OVERRIDE_S = 600
@@ -32,6 +35,14 @@ class Stamp(Struct, frozen=True):
     """See `Log.founding`."""
     peer_url: str = ""
     """Where the other members knew it."""
+    members: int = 0
+    """How many its ledger has."""
+    checksum: int = 0
+    """Of the rest. Earlier releases wrote none."""
+
+    def sealed(self) -> "Stamp":
+        rest = stored.encode(replace(self, checksum=0))
+        return replace(self, checksum=xxhash.xxh3_64_intdigest(rest))
 
 
 class Folder:
@@ -54,14 +65,20 @@ class Folder:
     def read_log(self) -> Log | None:
         """Of a stopped member."""
         log = read_log(self.data)
-        return log and replace(log, founding=self.read_stamp().founding)
+        return replace(log, founding=self.read_stamp().founding) if log and log.readable else log
+
+    def fingerprint(self) -> list[tuple[int, ...] | None]:
+        """Changes if anything that was read from a stopped member's disk may have."""
+        paths = [self._stamp, self.data / "member/snap/db", *segments(self.data)]
+        return [(self.path.is_dir(),), *map(_version, paths)]
 
     def read_stamp(self) -> Stamp:
         """A blank one if the disk has none that can be read."""
         try:
-            return stored.decode(self._stamp.read_bytes(), Stamp)
-        except (OSError, IndexError, ConfigError, msgspec.DecodeError):
+            stamp = stored.decode(self._stamp.read_bytes(), Stamp)
+        except (OSError, IndexError, ValueError, ConfigError, msgspec.DecodeError):
             return Stamp()
+        return stamp if not stamp.checksum or stamp == stamp.sealed() else Stamp()
 
     def moved_from_elsewhere(self, peer_url: str) -> bool:
         """Whether the disk last served at another address. Its etcd would then call the members
@@ -84,7 +101,7 @@ class Folder:
 
     def amend_stamp(self, **facts: object) -> Stamp:
         before = self.read_stamp()
-        if (stamp := replace(before, **facts)) != before:
+        if (stamp := replace(before, **facts).sealed()) != before:
             with durable_file(self._stamp) as file:
                 file.write(stored.encode(stamp))
         return stamp
@@ -94,20 +111,29 @@ class Folder:
         draft.write_text(start.name)
         draft.replace(self._override)
 
-    def take_override(self) -> Start | None:
-        """An operator's word counts once, and not for a later outage than the one they saw."""
-        if not self._override.exists():
+    def override(self) -> Start | None:
+        """An operator's word, while it is fresh."""
+        try:
+            word, given = self._override.read_bytes(), self._override.stat().st_mtime
+        except FileNotFoundError:
             return None
-        start, age_s = (
-            Start[self._override.read_text()],
-            time.time() - self._override.stat().st_mtime,
-        )
-        self._override.unlink()
-        return start if age_s < OVERRIDE_S else None
+        starts = {start.name.encode(): start for start in (Start.RESUME, Start.ALONE)}
+        return starts.get(word) if abs(time.time() - given) < OVERRIDE_S else None
 
-    def mark_learner(self) -> None:
-        with durable_file(self.learner_mark):
-            pass
+    def drop_override(self) -> None:
+        """It counts once, and not for a later outage than the one that the operator saw."""
+        self._override.unlink(missing_ok=True)
+
+    def mark_learner(self, given_up: Log | None) -> None:
+        with durable_file(self.learner_mark) as file:
+            file.write(b"%d" % (given_up.member_id if given_up else 0))
+
+    def is_learner(self, log: Log | None) -> bool:
+        """The mark outlasts the promotion if the supervisor is killed just then."""
+        with contextlib.suppress(FileNotFoundError):
+            given_up = self.learner_mark.read_bytes()
+            return not (log and log.promoted and given_up not in (b"", b"%d" % log.member_id))
+        return False
 
     def discard_data(self) -> None:
         """Renames first, so that a crash cannot leave half a disk."""
@@ -115,3 +141,39 @@ class Folder:
         shutil.rmtree(discarded, ignore_errors=True)
         if self.data.exists():
             shutil.rmtree(self.data.rename(discarded))
+
+
+class OpenLog:
+    """Notices when the log is swapped for another under the etcd that writes it."""
+
+    def __init__(self, data: Path) -> None:
+        self._data = data
+        self._held: tuple[Path, int] | None = None
+        self._swapped = False
+        self.in_place()
+
+    def in_place(self) -> bool:
+        """Call it about once a second, to follow the log from one segment to the next."""
+        try:
+            if self._held and not os.path.samestat(self._held[0].stat(), os.fstat(self._held[1])):
+                self._swapped = True
+            for last in segments(self._data)[-1:]:
+                held = last, os.open(last, os.O_RDONLY)
+                self.close()
+                self._held = held
+        except FileNotFoundError:
+            self._swapped = True
+        return not self._swapped
+
+    def close(self) -> None:
+        if self._held:
+            os.close(self._held[1])
+            self._held = None
+
+
+def _version(path: Path) -> tuple[int, ...] | None:
+    try:
+        state = path.stat()
+    except OSError:
+        return None
+    return state.st_dev, state.st_ino, state.st_size, state.st_mtime_ns, state.st_ctime_ns

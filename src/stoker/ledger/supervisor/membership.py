@@ -1,22 +1,35 @@
-"""What a supervisor asks of the running cluster."""
+"""What a supervisor asks of the running cluster.
 
+A ledger of five needs three votes whether it has five voters or four, and only two if it has three.
+So a voter is removed only from a full count. Counting and then removing would be a race, so the
+seat is first moved to `VACATED`. etcd lets only one seat have an address, and no other is removed.
+"""
+
+import asyncio
 import contextlib
 import secrets
 from collections.abc import Iterable
+
+from google.protobuf.message import Message
 
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.errors import ConfigError
 from stoker.ledger.binary import Version
 from stoker.ledger.channel import Channel, EtcdError
-from stoker.ledger.etcd import NO_WRITE, EtcdLedger
+from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.ledger.snapshot import OWN_PREFIX
+from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.admission import Barrier, Seat
 from stoker.ledger.supervisor.member import url
 from stoker.ledger.wire import etcd_pb2 as pb
 from stoker.protocol import stored
 
+VACATED = "127.0.0.1:0"
+"""Nothing can listen there."""
 _TIMEOUT_S = 5.0
+_ABSENCE_S = 5.0
+"""How long a learner's etcd may be stopped before another member takes its turn."""
 _FOUNDING_KEY = OWN_PREFIX + b"founding"
 
 
@@ -24,21 +37,33 @@ class Membership:
     """One member's seat in the cluster. Every call may raise `LedgerUnavailable`."""
 
     def __init__(self, config: LedgerConfig, member: LedgerMember, tls: TlsConfig | None) -> None:
-        self.ledger = EtcdLedger(config, tls)
+        self.ledger = EtcdLedger(config, tls, unchecked=True)
         self.own = self.ledger.channels[config.members.index(member)]
+        self._config = config
+        self._tls = tls
         self._name = member.name
         self._peer_url = url(member.peer, tls)
-        self._peer_urls = {url(each.peer, tls) for each in config.members}
+        self._vacated_url = url(VACATED, tls)
+        self._names = {url(each.peer, tls): each.name for each in config.members}
         self._record_key = OWN_PREFIX + b"position/" + member.name.encode()
+        self._recorded: bytes | None = None
+        self._absent_since: dict[int, float] = {}
 
     async def aclose(self) -> None:
         await self.ledger.close()
 
     async def record(self, index: int) -> None:
-        await self.ledger.txn([], [Put(self._record_key, stored.encode(index))])
+        """The mark only ever rises, however late a write arrives."""
+        key = self._record_key
+        while self._recorded is None or stored.decode(self._recorded, int) < index:
+            guard, put = Guard(key, self._recorded), Put(key, stored.encode(index))
+            done = await self.ledger.txn([guard], [put], [Range.key(key)])
+            self._recorded = dict(done.reads[0]).get(key)
 
     async def founding(self) -> str:
         """What sets this ledger apart from any other. The first to ask draws it."""
+        if drawn := await self.own.look_up(_FOUNDING_KEY, ""):  # A full ledger takes no put.
+            return drawn
         draw = Put(_FOUNDING_KEY, stored.encode(secrets.token_hex(16)))
         done = await self.ledger.txn([Guard(_FOUNDING_KEY, None)], [draw], [Range.key(draw.key)])
         return stored.decode(done.reads[0][0][1], str)
@@ -56,15 +81,21 @@ class Membership:
         channel, listing = await self._members()
         recorded = await channel.look_up(self._record_key, 0, _TIMEOUT_S)
         founding = await channel.look_up(_FOUNDING_KEY, "", _TIMEOUT_S)
-        mine = (each for each in listing.members if self._peer_url in each.peer_urls)
-        seat = next((Seat(m.id, m.is_learner, bool(m.client_urls)) for m in mine), None)
+        mine = _at(self._peer_url, listing)
+        seat = Seat(mine.id, mine.is_learner, bool(mine.client_urls)) if mine else None
         return Barrier(listing.header.cluster_id, seat, recorded, founding)
 
     async def check_joinable(self, version: Version) -> None:
-        """Once this member has left, the cluster moves up to the oldest version of the rest."""
-        others = [Version.parse(each.version) for each in await self.ledger.statuses() if each]
+        """Raise unless this member could copy the ledger now, and should."""
+        statuses = await self.ledger.statuses()
+        # Once this member has left, the cluster moves up to the oldest version of the rest.
+        others = [Version.parse(each.version) for each in statuses if each]
         if version.series < (oldest := min(others, default=version)).series:
             raise LedgerUnavailable(f"the others run etcd {oldest}, which {version} cannot join")
+        for member, status in zip(self._config.members, statuses, strict=True):
+            leads = status and status.leader == status.header.member_id
+            if leads and not await reports.is_checked(member, self._tls, _TIMEOUT_S):
+                raise LedgerUnavailable(f"it would copy {member.name}, whose data is not checked")
 
     async def peers(self) -> dict[str, str]:
         """The names and URLs that a member with no disk starts with."""
@@ -72,49 +103,114 @@ class Membership:
         return self._by_name(listing.members)
 
     async def reseat(self) -> dict[str, str]:
-        """Swap this member's seat for a new learner's. Returns what `peers` does."""
-        channel, listing = await self._members()
-        for each in listing.members:
-            if self._peer_urls.isdisjoint(each.peer_urls):
+        """Swap this member's seat for a new learner's. Returns what `peers` does.
+
+        Each change is chosen from a new listing, so it can be broken off and begun again anywhere.
+        """
+        while True:
+            channel, listing = await self._members()
+            for each in self._strangers(listing):
                 raise LedgerUnavailable(
                     f"the cluster has a member at {each.peer_urls[0]}, and this configuration does "
                     "not. Update the file, or if it is right, run `stoker ledger replace`"
                 )
-        for each in listing.members:
-            if self._peer_url in each.peer_urls:
-                await _remove(channel, each)
-        request = pb.MemberAddRequest(peer_urls=[self._peer_url], is_learner=True)
-        added = await channel.call("Cluster/MemberAdd", request, pb.MemberAddResponse, _TIMEOUT_S)
-        return self._by_name(added.members)
+            mine = _at(self._peer_url, listing)
+            if learner := next((each for each in listing.members if each.is_learner), None):
+                if learner is not mine:  # etcd admits one learner at a time.
+                    await self._check_absent(learner)
+                await self._change(channel, "Remove", pb.MemberRequest(id=learner.id))
+            elif await self._remove_vacated(channel, listing):
+                continue
+            elif mine:
+                await self._move(channel, mine, self._vacated_url)
+            else:
+                request = pb.MemberAddRequest(peer_urls=[self._peer_url], is_learner=True)
+                await self._change(channel, "Add", request)
+                return await self.peers()
 
     async def evict_strangers(self) -> list[str]:
         """Remove the member that this one replaces, and return its URL if there was one."""
         channel, listing = await self._members()
-        strangers = [m for m in listing.members if self._peer_urls.isdisjoint(m.peer_urls)]
-        seated = any(self._peer_url in each.peer_urls for each in listing.members)
-        if len(strangers) > (0 if seated else 1):
+        strangers = self._strangers(listing)
+        if len(strangers) > (0 if _at(self._peer_url, listing) else 1):
             found = ", ".join(f"{each.name} at {each.peer_urls[0]}" for each in strangers)
             raise ConfigError(
                 f"the file leaves out {found}. Change one member at a time, and name the new one"
             )
         for each in strangers:
-            await _remove(channel, each)
+            if each.is_learner:
+                await self._change(channel, "Remove", pb.MemberRequest(id=each.id))
+                continue
+            await self.check_spare(each.id)
+            await self._remove_vacated(channel, listing)
+            await self._move(channel, each, self._vacated_url)
+            with contextlib.suppress(LedgerUnavailable):  # The new member does it otherwise.
+                await self._remove_vacated(*await self._members())
         return [each.peer_urls[0] for each in strangers]
 
     async def promote(self, member_id: int) -> None:
         """The leader refuses until the learner has caught up."""
-        channel, _ = await self._members()
-        await channel.call(
-            "Cluster/MemberPromote", pb.MemberRequest(id=member_id), pb.Ack, _TIMEOUT_S
-        )
+        channel, listing = await self._members()
+        await self._remove_vacated(channel, listing)
+        await self._change(channel, "Promote", pb.MemberRequest(id=member_id))
+
+    async def claim_address(self) -> int:
+        """Returns the number of voters. A disk that is forced to start alone keeps the peer address
+        that it had, which is wrong if it has moved."""
+        listing = await self.own.call("Cluster/MemberList", pb.Empty(), pb.MemberListResponse, 2.0)
+        if len(listing.members) == 1 and not _at(self._peer_url, listing):
+            await self._move(self.own, listing.members[0], self._peer_url)
+        return len(_voters(listing))
+
+    async def check_spare(self, member_id: int) -> None:
+        """Raise unless the other voters that are in touch make a majority without this one."""
+        _, listing = await self._members()
+        calls = (channel.commit_nothing() for channel in self.ledger.channels)
+        answers = await asyncio.gather(*calls, return_exceptions=True)
+        up = {each.member_id for each in answers if isinstance(each, pb.Header)} - {member_id}
+        voters = _voters(listing)
+        if len(up & voters.keys()) <= len(voters) // 2:
+            away = [m.name for m in voters.values() if m.id not in up and m.id != member_id]
+            needed = voters[member_id].peer_urls[0] if member_id in voters else "that address"
+            raise LedgerUnavailable(
+                f"the ledger has no majority without the member at {needed}. "
+                + (f"Start {', '.join(away)} first" if away else "It is the only voter")
+            )
+
+    async def _remove_vacated(self, channel: Channel, listing: pb.MemberListResponse) -> bool:
+        seat = _at(self._vacated_url, listing)
+        if seat is None or len(_voters(listing)) < len(self._names):
+            return False
+        await self._change(channel, "Remove", pb.MemberRequest(id=seat.id))
+        return True
+
+    async def _check_absent(self, learner: pb.Member) -> None:
+        name = self._names[learner.peer_urls[0]]
+        report = (await reports.gather(self._config, self._tls))[name]
+        now = asyncio.get_running_loop().time()
+        since = now if report and report.running else self._absent_since.get(learner.id, now)
+        self._absent_since = {learner.id: since}
+        if now - since < _ABSENCE_S:
+            raise LedgerUnavailable(f"{name} copies the ledger first")
+        if learner.id in _voters((await self._members())[1]):
+            raise LedgerUnavailable(f"{name} has just been promoted")
+
+    def _strangers(self, listing: pb.MemberListResponse) -> list[pb.Member]:
+        known = {*self._names, self._vacated_url}
+        return [each for each in listing.members if known.isdisjoint(each.peer_urls)]
+
+    async def _move(self, channel: Channel, seat: pb.Member, peer_url: str) -> None:
+        request = pb.MemberUpdateRequest(id=seat.id, peer_urls=[peer_url])
+        await self._change(channel, "Update", request)
+
+    async def _change(self, channel: Channel, verb: str, request: Message) -> None:
+        await channel.call(f"Cluster/Member{verb}", request, pb.Ack, _TIMEOUT_S)
 
     async def _members(self) -> tuple[Channel, pb.MemberListResponse]:
         """A list is one member's own view, so it is asked of one that has just proved current."""
-        probe = pb.DeleteRequest(key=NO_WRITE.start)
-        first = self.ledger.channel
-        for channel in dict.fromkeys([first, *self.ledger.channels]):
+        for channel in dict.fromkeys([self.ledger.channel, *self.ledger.channels]):
             with contextlib.suppress(EtcdError):
-                await channel.call("KV/DeleteRange", probe, pb.Ack, 2.0)
+                await channel.commit_nothing()
                 listing = pb.MemberListResponse
                 return channel, await channel.call("Cluster/MemberList", pb.Empty(), listing, 2.0)
         raise LedgerUnavailable("no majority of the ledger answers")
@@ -127,5 +223,9 @@ class Membership:
         }
 
 
-async def _remove(channel: Channel, member: pb.Member) -> None:
-    await channel.call("Cluster/MemberRemove", pb.MemberRequest(id=member.id), pb.Ack, _TIMEOUT_S)
+def _at(peer_url: str, listing: pb.MemberListResponse) -> pb.Member | None:
+    return next((each for each in listing.members if peer_url in each.peer_urls), None)
+
+
+def _voters(listing: pb.MemberListResponse) -> dict[int, pb.Member]:
+    return {each.id: each for each in listing.members if not each.is_learner}

@@ -1,7 +1,9 @@
-"""How supervisors tell each other of their logs. Nothing can be changed through this port."""
+"""How supervisors tell each other and their clients of their members. No data passes this port."""
 
 import asyncio
 import contextlib
+import errno
+import ssl
 from collections.abc import AsyncIterator, Callable
 
 import aiohttp
@@ -15,18 +17,28 @@ from stoker.ledger.supervisor.member import url
 from stoker.ledger.vetting import same_ledger
 from stoker.net.tls import client_context, server_context
 
+NO_ANSWER = (aiohttp.ClientError, TimeoutError, msgspec.DecodeError)
 _PATH = "/v1/report"
+_CHECK_PATH = "/v1/check"
 
 
 @contextlib.asynccontextmanager
 async def serving(
-    member: LedgerMember, tls: TlsConfig | None, report: Callable[[], Report | None]
+    member: LedgerMember,
+    tls: TlsConfig | None,
+    report: Callable[[], Report | None],
+    check_soon: Callable[[], None],
 ) -> AsyncIterator[None]:
+    async def check(_: web.Request) -> web.Response:
+        check_soon()
+        return web.Response()
+
     async def answer(_: web.Request) -> web.Response:
         return web.json_response(body=msgspec.json.encode(report()))
 
     app = web.Application()
     app.router.add_get(_PATH, answer)
+    app.router.add_put(_CHECK_PATH, check)  # A web page cannot send a PUT unasked.
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
     try:
@@ -49,19 +61,54 @@ async def gather(
 ) -> dict[str, Report | None]:
     """Every member's report, or None where none came from this ledger's supervisor."""
     peers = [member.peer for member in ledger.members]
-    context = client_context(tls) if tls else True
 
     async def ask(member: LedgerMember) -> Report | None:
         try:
-            async with http.get(url(member.supervisor, tls) + _PATH, ssl=context) as response:
-                report = msgspec.json.decode(await response.read(), type=Report)
-        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
+            report = await _report_of(member, tls, 2.0)
+        except NO_ANSWER:
             return None
         if report.peers and not same_ledger(report.peers, peers):
             on_stranger(member)
             return None
         return report
 
-    async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=2)) as http:
-        reports = await asyncio.gather(*map(ask, ledger.members))
+    reports = await asyncio.gather(*map(ask, ledger.members))
     return {member.name: report for member, report in zip(ledger.members, reports, strict=True)}
+
+
+async def is_checked(member: LedgerMember, tls: TlsConfig | None, timeout_s: float) -> bool:
+    """Ask once connected to the member's etcd, so that the answer is about that process."""
+    try:
+        return not (await _report_of(member, tls, timeout_s)).unchecked
+    except NO_ANSWER as error:
+        # A supervisor takes its etcd with it, so this etcd never had one.
+        return isinstance(error, OSError) and error.errno == errno.ECONNREFUSED
+
+
+async def ask_to_check(ledger: LedgerConfig, tls: TlsConfig | None) -> None:
+    """Have every supervisor that answers compare its member's data with the others'."""
+    asked = (fetch(each.supervisor, _CHECK_PATH, tls, method="PUT") for each in ledger.members)
+    await asyncio.gather(*asked, return_exceptions=True)
+
+
+async def _report_of(member: LedgerMember, tls: TlsConfig | None, timeout_s: float) -> Report:
+    return msgspec.json.decode(await fetch(member.supervisor, _PATH, tls, timeout_s), type=Report)
+
+
+async def fetch(
+    address: str, path: str, tls: TlsConfig | None, timeout_s: float = 2.0, method: str = "GET"
+) -> bytes:
+    """The body of the answer, whatever its status. Raises one of `NO_ANSWER`."""
+    async with (
+        aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=timeout_s)) as http,
+        http.request(method, url(address, tls) + path, ssl=_context(tls)) as response,
+    ):
+        return await response.read()
+
+
+def _context(tls: TlsConfig | None) -> ssl.SSLContext | bool:
+    if tls is None:
+        return True
+    context = client_context(tls)
+    context.minimum_version = ssl.TLSVersion.TLSv1_2  # The newest that etcd 3.4 speaks.
+    return context

@@ -10,6 +10,7 @@ import errno
 import os
 import socket
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 SILENCE_S = 4
@@ -32,19 +33,30 @@ class Sockets:
             raise OSError(errno.ENOSYS, "only Linux can")
         self._folder = Path(f"/proc/{pid}/fd")
         self._process = _system_call(_PIDFD_OPEN, pid, 0)
-        self._seen: set[str] = set()
+        self._ages: dict[str, int] = {}
 
     def limit_new(self) -> None:
         """Accepted connections inherit the limits of their listener. Dialled ones need a visit."""
-        seen, self._seen = self._seen, set()
+        self._visit(0, _limit)
+
+    def hang_up_old(self) -> None:
+        """End the connections that have lasted through `SILENCE_S` calls, one a second.
+
+        A joining etcd asks each peer in turn for its version. It would wait for ever for one that
+        is frozen, whose kernel keeps the connection alive. It does without an answer that fails.
+        """
+        self._visit(SILENCE_S, _hang_up)
+
+    def _visit(self, age: int, action: Callable[[socket.socket], None]) -> None:
+        ages, self._ages = self._ages, {}
         for path in self._folder.iterdir():
             with contextlib.suppress(FileNotFoundError):
                 if (name := os.readlink(path)).startswith("socket:"):
-                    if name not in seen:
-                        self._limit(int(path.name))
-                    self._seen.add(name)
+                    self._ages[name] = ages.get(name, -1) + 1
+                    if self._ages[name] == age:
+                        self._borrow(int(path.name), action)
 
-    def _limit(self, number: int) -> None:
+    def _borrow(self, number: int, action: Callable[[socket.socket], None]) -> None:
         try:
             borrowed = _system_call(_PIDFD_GETFD, self._process, number, 0)
         except OSError as error:
@@ -52,13 +64,10 @@ class Sockets:
                 return
             raise
         try:
-            with contextlib.suppress(OSError):  # It is not TCP.
+            with contextlib.suppress(OSError):  # It is not TCP, or not connected.
                 each = socket.socket(fileno=borrowed)
                 try:
-                    each.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * SILENCE_S)
-                    each.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, SILENCE_S // 2)
-                    each.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
-                    each.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+                    action(each)
                 finally:
                     each.detach()
         finally:
@@ -66,3 +75,16 @@ class Sockets:
 
     def close(self) -> None:
         os.close(self._process)
+
+
+def _limit(each: socket.socket) -> None:
+    each.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * SILENCE_S)
+    each.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, SILENCE_S // 2)
+    each.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+    each.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+
+
+def _hang_up(each: socket.socket) -> None:
+    # A listener has no peer, and the stream to systemd's journal is not TCP.
+    if each.getpeername() and each.family != socket.AF_UNIX:
+        each.shutdown(socket.SHUT_RDWR)

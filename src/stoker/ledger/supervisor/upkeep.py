@@ -8,7 +8,7 @@ from pathlib import Path
 
 from stoker.config import LedgerConfig
 from stoker.ledger.channel import Channel
-from stoker.ledger.etcd import NO_WRITE, QUOTA_KEY, EtcdLedger
+from stoker.ledger.etcd import QUOTA_KEY, EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable, Put
 from stoker.ledger.snapshot import HOLD_KEY
 from stoker.ledger.supervisor.member import hard_quota_bytes
@@ -83,10 +83,13 @@ class Upkeep:
         self._stuck_steps = self._stuck_steps + 1 if stuck else 0
         # Freed pages are reused, so this is worth its pause only when writes have stopped anyway.
         if full and status.db_size_in_use < self._roomy_bytes <= status.db_size:
+            # Before 3.5.23, it would put the old file in the place of a copy that came meanwhile.
+            # A member that is up to date is not sent one.
+            await self._own.commit_nothing()
             log.warning("the ledger is full: defragmenting", extra={"bytes": status.db_size})
             await self._own.call("Maintenance/Defragment", pb.Empty(), pb.Ack, _CHORE_TIMEOUT_S)
-        if full and leading:
-            await self._disarm()
+        if full:
+            await self._disarm(status.header.member_id)
         owed = self._padding.owed(status.raft_index, segments_written(self._data))
         for _ in range(0, owed if leading else 0, _PADDING_AT_ONCE):
             await self._pad()
@@ -103,11 +106,7 @@ class Upkeep:
         return has_space and all(status and not status.is_learner for status in statuses)
 
     async def _pad(self) -> None:
-        nothing = pb.DeleteRequest(key=NO_WRITE.start)
-        calls = (
-            self._own.call("KV/DeleteRange", nothing, pb.Ack, _TIMEOUT_S)
-            for _ in range(_PADDING_AT_ONCE)
-        )
+        calls = (self._own.commit_nothing(_TIMEOUT_S) for _ in range(_PADDING_AT_ONCE))
         await asyncio.gather(*calls)
 
     async def keep_compacting(self) -> None:
@@ -135,22 +134,28 @@ class Upkeep:
         if status := await self._own.status():
             self._compacted_bytes = status.db_size_in_use
 
-    async def _disarm(self) -> None:
-        sizes = [status.db_size for status in await self._ledger.statuses() if status]
-        if max(sizes, default=0) >= self._roomy_bytes:
+    async def _disarm(self, me: int) -> None:
+        """Each member has a limit of its own, raises an alarm in its own name, and lifts it. The
+        leader also lifts those of members that are away, or under the least limit there can be."""
+        sizes = {s.header.member_id: s.db_size for s in await self._ledger.statuses() if s}
+        alarms = (await self._alarms(pb.AlarmRequest())).alarms
+        raisers = {alarm.member_id for alarm in alarms if alarm.type == pb.Alarm.NOSPACE}
+        cleared = {m for m in raisers if self._leading and sizes.get(m, 0) < self._quota_bytes}
+        if me in raisers and sizes.get(me, self._roomy_bytes) < self._roomy_bytes:
+            cleared.add(me)
+        for member in cleared:
+            action = pb.AlarmRequest.DEACTIVATE
+            await self._alarms(
+                pb.AlarmRequest(action=action, member_id=member, type=pb.Alarm.NOSPACE)
+            )
+        if cleared and cleared == raisers:
+            log.warning("the ledger has room again")
+        elif raisers and self._leading:
             log.error(
                 "the ledger is full. Its members will restart with more room, if all are up and "
                 "have the disk space. Then delete sessions, or raise quota_bytes"
             )
             await self._recount()
-            return
-        for alarm in (await self._alarms(pb.AlarmRequest())).alarms:
-            if alarm.type == pb.Alarm.NOSPACE:
-                action = pb.AlarmRequest.DEACTIVATE
-                await self._alarms(
-                    pb.AlarmRequest(action=action, member_id=alarm.member_id, type=alarm.type)
-                )
-        log.warning("the ledger has room again")
 
     async def _recount(self) -> None:
         """A member counts its free pages only when it writes to its file. Of the writes that a

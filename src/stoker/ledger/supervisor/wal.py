@@ -1,43 +1,58 @@
 """A stopped member's write-ahead log, in the format that etcd has kept since 3.0."""
 
+import contextlib
 import os
 from collections.abc import Iterator
 from pathlib import Path
 
 from google.protobuf.message import DecodeError
 
-from stoker.ledger.supervisor.admission import Log
+from stoker.ledger.supervisor.admission import UNREADABLE, Log
 from stoker.ledger.wire import etcd_pb2 as pb
 
 _LENGTH_MASK = (1 << 56) - 1
+_EMPTY_SECTOR = bytes(512)
 
 
 def read_log(data_dir: Path) -> Log | None:
-    """None if there is no log. A torn tail was never confirmed, and is left out."""
+    """None if there is no log. It ends where etcd would cut it, as at a torn write."""
+    if not (paths := segments(data_dir)):
+        return None
     records: list[pb.WalRecord] = []
-    for segment in reversed(segments(data_dir)):
+    for segment in reversed(paths):
         records[:0] = (record for record, _ in _whole_records(segment))
         if any(record.type == pb.WalRecord.ENTRY for record in records):
             break
     identity, term, index, commit = None, 0, 0, 0
-    try:
+    terms: dict[int, int] = {}
+    promotions: dict[int, int] = {}
+    with contextlib.suppress(DecodeError):
         for record in records:
             if record.type == pb.WalRecord.METADATA:
                 identity = pb.WalMetadata.FromString(record.data)
             elif record.type == pb.WalRecord.ENTRY:  # A later entry overrules a longer log.
                 entry = pb.WalEntry.FromString(record.data)
                 term, index = entry.term, entry.index
+                promotions[index] = _promotes(entry)
             elif record.type == pb.WalRecord.STATE:
                 commit = pb.WalState.FromString(record.data).commit
             elif record.type == pb.WalRecord.SNAPSHOT:
                 snapshot = pb.WalSnapshot.FromString(record.data)
                 if snapshot.index > index:
                     term, index = snapshot.term, snapshot.index
-    except DecodeError:
-        pass
+            terms[index] = term
     if identity is None:
-        return None
-    return Log(identity.cluster_id, identity.member_id, term, index, min(commit, index))
+        return UNREADABLE
+    commit, me = min(commit, index), identity.member_id
+    promoted = any(at <= commit and member == me for at, member in promotions.items())
+    commit_term = terms.get(commit, 0)
+    return Log(identity.cluster_id, me, term, index, commit, "", commit_term, promoted=promoted)
+
+
+def _promotes(entry: pb.WalEntry) -> int:
+    """The member that the entry gives a vote to, or 0."""
+    change = pb.MemberChange.FromString(entry.data if entry.changes_members else b"")
+    return change.member_id if change.type == pb.MemberChange.ADD_VOTER else 0
 
 
 def commit_whole_log(data_dir: Path) -> None:
@@ -76,15 +91,22 @@ def segments(data_dir: Path) -> list[Path]:
 
 
 def _whole_records(segment: Path) -> list[tuple[pb.WalRecord, int]]:
-    """Up to the first that a power cut left with a hole in it, where etcd too cuts the log.
+    """Up to the first that fails its checksum, of those that matter. Python is too slow for all.
 
-    A write ends with a state, and is synced before the next begins. So only the last is checked.
+    etcd cuts the log at a damaged record that has a sector of zeros, and refuses to start on any
+    other. So those are checked, and so are the ones that a `Log` is made from: all but entries and
+    states, and the last write. A write ends with a state.
     """
     records = list(_records(segment.read_bytes()))
-    states = (n for n, (record, _) in enumerate(records[:-1]) if record.type == pb.WalRecord.STATE)
-    for n in range(max(states, default=0) + 1, len(records)):
+    kinds = [record.type for record, _ in records]
+    states = [n for n, kind in enumerate(kinds[:-1]) if kind == pb.WalRecord.STATE]
+    entries = [n for n, kind in enumerate(kinds) if kind == pb.WalRecord.ENTRY]
+    recent = min(max(states, default=0), max(entries, default=0))
+    for n in range(1, len(records)):
         previous, record = records[n - 1][0], records[n][0]
-        if record.crc != _crc32c(previous.crc, record.data):
+        bulk = record.type in (pb.WalRecord.ENTRY, pb.WalRecord.STATE)
+        matters = n >= recent or not bulk or _EMPTY_SECTOR in record.data
+        if matters and record.crc != _crc32c(previous.crc, record.data):
             return records[:n]
     return records
 

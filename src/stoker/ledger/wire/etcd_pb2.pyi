@@ -140,6 +140,22 @@ class CompactionRequest(_message.Message):
     physical: bool
     def __init__(self, revision: _Optional[int] = ..., physical: bool = ...) -> None: ...
 
+class HashRequest(_message.Message):
+    __slots__ = ("revision",)
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    revision: int
+    def __init__(self, revision: _Optional[int] = ...) -> None: ...
+
+class HashResponse(_message.Message):
+    __slots__ = ("header", "hash", "compact_revision")
+    HEADER_FIELD_NUMBER: _ClassVar[int]
+    HASH_FIELD_NUMBER: _ClassVar[int]
+    COMPACT_REVISION_FIELD_NUMBER: _ClassVar[int]
+    header: Header
+    hash: int
+    compact_revision: int
+    def __init__(self, header: _Optional[_Union[Header, _Mapping]] = ..., hash: _Optional[int] = ..., compact_revision: _Optional[int] = ...) -> None: ...
+
 class StatusResponse(_message.Message):
     __slots__ = ("header", "version", "db_size", "leader", "raft_index", "raft_term", "raft_applied_index", "errors", "db_size_in_use", "is_learner")
     HEADER_FIELD_NUMBER: _ClassVar[int]
@@ -226,6 +242,14 @@ class MemberRequest(_message.Message):
     id: int
     def __init__(self, id: _Optional[int] = ...) -> None: ...
 
+class MemberUpdateRequest(_message.Message):
+    __slots__ = ("id", "peer_urls")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    PEER_URLS_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    peer_urls: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, id: _Optional[int] = ..., peer_urls: _Optional[_Iterable[str]] = ...) -> None: ...
+
 class MemberAddRequest(_message.Message):
     __slots__ = ("peer_urls", "is_learner")
     PEER_URLS_FIELD_NUMBER: _ClassVar[int]
@@ -285,12 +309,16 @@ class WalMetadata(_message.Message):
     def __init__(self, member_id: _Optional[int] = ..., cluster_id: _Optional[int] = ...) -> None: ...
 
 class WalEntry(_message.Message):
-    __slots__ = ("term", "index")
+    __slots__ = ("changes_members", "term", "index", "data")
+    CHANGES_MEMBERS_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
     INDEX_FIELD_NUMBER: _ClassVar[int]
+    DATA_FIELD_NUMBER: _ClassVar[int]
+    changes_members: bool
     term: int
     index: int
-    def __init__(self, term: _Optional[int] = ..., index: _Optional[int] = ...) -> None: ...
+    data: bytes
+    def __init__(self, changes_members: bool = ..., term: _Optional[int] = ..., index: _Optional[int] = ..., data: _Optional[bytes] = ...) -> None: ...
 
 class WalState(_message.Message):
     __slots__ = ("term", "vote", "commit")
@@ -309,3 +337,21 @@ class WalSnapshot(_message.Message):
     index: int
     term: int
     def __init__(self, index: _Optional[int] = ..., term: _Optional[int] = ...) -> None: ...
+
+class MemberChange(_message.Message):
+    __slots__ = ("type", "member_id")
+    class Type(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        ADD_VOTER: _ClassVar[MemberChange.Type]
+        REMOVE: _ClassVar[MemberChange.Type]
+        UPDATE: _ClassVar[MemberChange.Type]
+        ADD_LEARNER: _ClassVar[MemberChange.Type]
+    ADD_VOTER: MemberChange.Type
+    REMOVE: MemberChange.Type
+    UPDATE: MemberChange.Type
+    ADD_LEARNER: MemberChange.Type
+    TYPE_FIELD_NUMBER: _ClassVar[int]
+    MEMBER_ID_FIELD_NUMBER: _ClassVar[int]
+    type: MemberChange.Type
+    member_id: int
+    def __init__(self, type: _Optional[_Union[MemberChange.Type, str]] = ..., member_id: _Optional[int] = ...) -> None: ...

@@ -1,0 +1,43 @@
+"""The checksum that a ledger on disk keeps with each value, and checks at each read.
+
+It covers the key too. Callers never see it, so their guards and backups deal in bare values.
+"""
+
+import xxhash
+
+from stoker.ledger.interface import LedgerUnavailable
+
+_MARK = b"\x03\xc1"
+"""The format that brought checksums, and a byte that starts no MessagePack value. So no single
+damaged byte makes a value pass for one of an earlier format."""
+_HEAD_BYTES = len(_MARK) + 8
+_EARLIER_FORMATS = (b"\x01", b"\x02")
+_SUPERVISORS_PREFIX = b"ledger/"
+"""These values stay bare, since supervisors of earlier releases read them during an upgrade."""
+
+
+class Damaged(LedgerUnavailable):
+    def __init__(self, key: bytes) -> None:
+        super().__init__(
+            f"the ledger's value for {key.decode(errors='replace')!r} does not match its checksum, "
+            "so the disk that it was read from is damaged"
+        )
+
+
+def seal(key: bytes, value: bytes) -> bytes:
+    return value if key.startswith(_SUPERVISORS_PREFIX) else _head(key, value) + value
+
+
+def unseal(key: bytes, data: bytes) -> bytes:
+    """Raises `Damaged`."""
+    earlier = data[:1] in _EARLIER_FORMATS and data[1:2] != _MARK[1:]
+    if earlier or key.startswith(_SUPERVISORS_PREFIX):
+        return data
+    value = data[_HEAD_BYTES:]
+    if data[:_HEAD_BYTES] != _head(key, value):
+        raise Damaged(key)
+    return value
+
+
+def _head(key: bytes, value: bytes) -> bytes:
+    return _MARK + xxhash.xxh3_64_digest(value, seed=xxhash.xxh3_64_intdigest(key))

@@ -1,0 +1,85 @@
+"""Moves the lead away from a member that should not have it."""
+
+import asyncio
+import logging
+import re
+from collections.abc import Mapping
+
+from stoker.config import LedgerConfig, LedgerMember, TlsConfig
+from stoker.ledger.supervisor import reports
+from stoker.ledger.supervisor.membership import Membership
+from stoker.ledger.wire import etcd_pb2 as pb
+
+log = logging.getLogger(__name__)
+
+SLOW_S = 0.05
+_SLOW_STEPS = 3
+_TIMES_FASTER = 4
+_SYNCS = re.compile(rb"^etcd_disk_wal_fsync_duration_seconds_(sum|count) (\S+)$", re.MULTILINE)
+
+
+def faster_disks(name: str, sync_s: Mapping[str, float]) -> list[str]:
+    """The members that sync much faster than this one, fastest first, if they are a majority of
+    those that answer. Otherwise every commit waits for a slow disk, whoever leads."""
+    own_s = sync_s.get(name, 0.0)
+    faster = sorted(
+        (m for m in sync_s if _TIMES_FASTER * sync_s[m] < own_s), key=sync_s.__getitem__
+    )
+    return faster if own_s > SLOW_S and 2 * len(faster) > len(sync_s) else []
+
+
+class Leadership:
+    """A leader with a slow disk sends its heartbeats in time, and makes every commit late."""
+
+    def __init__(
+        self, ledger: LedgerConfig, name: str, tls: TlsConfig | None, membership: Membership
+    ) -> None:
+        self._ledger = ledger
+        self._name = name
+        self._tls = tls
+        self._membership = membership
+        self._totals: dict[str, tuple[float, float]] = {}
+        self._slow_steps = 0
+
+    async def step(self, leading: bool, commit_s: float) -> None:
+        """Call it about once a second, with how long a commit took. Raises `LedgerUnavailable`."""
+        if not leading or commit_s < SLOW_S:
+            self._totals, self._slow_steps = {}, 0
+            return
+        faster = faster_disks(self._name, await self._sync_times())
+        self._slow_steps = self._slow_steps + 1 if faster else 0
+        if self._slow_steps >= _SLOW_STEPS:
+            await self.hand_over(faster, "its disk is slow")
+
+    async def hand_over(self, candidates: list[str], why: str) -> None:
+        """To the first of these that votes and whose data is checked, if this member leads."""
+        own = await self._membership.own.status()
+        if own is None or own.leader != own.header.member_id:
+            return
+        members = {member.name: member for member in self._ledger.members}
+        statuses = dict(zip(members, await self._membership.ledger.statuses(), strict=True))
+        for name in candidates:
+            votes = (status := statuses[name]) and not status.is_learner
+            if status and votes and await reports.is_checked(members[name], self._tls, 2.0):
+                log.warning("handing the lead to %s: %s", name, why)
+                request = pb.MemberRequest(id=status.header.member_id)
+                await self._membership.own.call("Maintenance/MoveLeader", request, pb.Ack, 5.0)
+                return
+
+    async def _sync_times(self) -> dict[str, float]:
+        """Each member's mean since the last call."""
+        before, self._totals = self._totals, {}
+        await asyncio.gather(*map(self._read_totals, self._ledger.members))
+        return {
+            name: (seconds - before[name][0]) / (count - before[name][1])
+            for name, (seconds, count) in self._totals.items()
+            if name in before and count > before[name][1]
+        }
+
+    async def _read_totals(self, member: LedgerMember) -> None:
+        try:
+            found = dict(_SYNCS.findall(await reports.fetch(member.client, "/metrics", self._tls)))
+        except reports.NO_ANSWER:
+            return
+        if len(found) == 2:
+            self._totals[member.name] = float(found[b"sum"]), float(found[b"count"])

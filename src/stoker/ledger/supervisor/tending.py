@@ -1,0 +1,270 @@
+"""Looks after one etcd process, from its start until it exits or has to be stopped."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from typing import NamedTuple
+
+from stoker.config import LedgerConfig, LedgerMember, TlsConfig
+from stoker.ledger.binary import Version
+from stoker.ledger.clocks import keep_telling_time
+from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.interface import LedgerUnavailable
+from stoker.ledger.leash import leashed
+from stoker.ledger.supervisor import reports
+from stoker.ledger.supervisor.admission import Log, Report, Wait, starters
+from stoker.ledger.supervisor.comparison import Verdict, examine
+from stoker.ledger.supervisor.folder import Folder, OpenLog
+from stoker.ledger.supervisor.leadership import Leadership
+from stoker.ledger.supervisor.member import etcd_environment, url
+from stoker.ledger.supervisor.membership import Membership
+from stoker.ledger.supervisor.shredder import Shredder
+from stoker.ledger.supervisor.sockets import Sockets
+from stoker.ledger.supervisor.upkeep import Upkeep
+from stoker.ledger.wire import etcd_pb2 as pb
+
+log = logging.getLogger(__name__)
+
+POLL_S = 0.1
+UPKEEP_S = 1.0
+_STOP_GRACE_S = 1.5
+_CHECK_EVERY_S = 600.0
+_CHECK_GAP_S = 2.0
+_SLOWEST_LOAD_BYTES_PER_S = 20e6
+
+
+class Setting(NamedTuple):
+    ledger: LedgerConfig
+    member: LedgerMember
+    folder: Folder
+    tls: TlsConfig | None
+
+
+class Run:
+    def __init__(
+        self, setting: Setting, membership: Membership, disk: Log | None, patience_s: float
+    ) -> None:
+        self._ledger, self._member, self._folder, self._tls = setting
+        self._membership = membership
+        self._leadership = Leadership(self._ledger, self._member.name, self._tls, membership)
+        self._patience_s = patience_s
+        self._open_log = OpenLog(self._folder.data)
+        self._status: pb.StatusResponse | None = None
+        self._silent_s = 0.0
+        self._stamped = False
+        self._listening = disk is not None
+        """Whether it is past the questions that a joining etcd asks of its peers."""
+        self._check_wanted = asyncio.Event()
+        self._over = asyncio.Event()
+        self.log = disk
+        self.checked = False
+        """Its data is known to be right, so clients may use it."""
+        self.wrong = False
+        """Its data is known to be wrong."""
+        self.hung = False
+        self.stopped = False
+        """It did not exit by itself."""
+
+    @property
+    def served(self) -> bool:
+        return self._status is not None
+
+    def check_soon(self) -> None:
+        self._check_wanted.set()
+
+    async def until_exit(self, version: Version, command: list[str]) -> int:
+        """Returns etcd's exit code. If cancelled, it stops etcd first."""
+        etcd = await asyncio.create_subprocess_exec(*leashed(command), env=etcd_environment())
+        ledger, data = self._membership.ledger, self._folder.data
+        upkeep = Upkeep(self._ledger, ledger, self._membership.own, data)
+        chores = [
+            self._await_exit(etcd),
+            self._tend(version, upkeep),
+            self._keep_checking(),
+            self._watch(),
+            self._shred(),
+            upkeep.keep_compacting(),
+            keep_telling_time(ledger, self._member.name),
+        ]
+        if version.series >= (3, 5):
+            chores.append(_tend_sockets(etcd.pid, Sockets.limit_new, lambda: True))
+        if not self._listening:
+            chores.append(_tend_sockets(etcd.pid, Sockets.hang_up_old, lambda: not self._listening))
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                running = [tasks.create_task(chore) for chore in chores]
+                await self._over.wait()
+                for task in running:
+                    task.cancel()
+        finally:
+            await _stop(etcd)
+            self._open_log.close()
+        return await etcd.wait()
+
+    async def _await_exit(self, etcd: asyncio.subprocess.Process) -> None:
+        await etcd.wait()
+        self._over.set()
+
+    def _end(self, why: str) -> None:
+        log.warning("stopping etcd: %s", why)
+        self.stopped = True
+        self._over.set()
+
+    async def _tend(self, version: Version, upkeep: Upkeep) -> None:
+        membership, clock = self._membership, asyncio.get_running_loop().time
+        while True:
+            # etcd answers only once it has committed its own arrival.
+            if (status := await membership.own.status()) is None:
+                await asyncio.sleep(POLL_S)
+                continue
+            self._status, self._silent_s, self._listening = status, 0.0, True
+            header, term, index = status.header, status.raft_term, status.raft_applied_index
+            try:
+                await self._stamp(version, status)
+                ids, stamp = (header.cluster_id, header.member_id), self._folder.read_stamp()
+                self.log = Log(*ids, term, index, index, stamp.founding, term, live=True)
+                if status.is_learner:
+                    await membership.promote(header.member_id)
+                    self._folder.learner_mark.unlink(missing_ok=True)
+                    log.info("caught up, and promoted to vote")
+                    continue
+                self._folder.learner_mark.unlink(missing_ok=True)
+                if self._folder.override():
+                    await membership.own.commit_nothing()
+                    self._folder.drop_override()
+                await upkeep.step(status)
+                began = clock()
+                await membership.record(index)
+                await self._leadership.step(status.leader == header.member_id, clock() - began)
+            except LedgerUnavailable as error:
+                log.debug("upkeep failed", extra={"cause": str(error)})
+            if await upkeep.needs_restart(self._ledger.members.index(self._member)):
+                return self._end("the ledger is full, and needs a restart with room to delete")
+            await asyncio.sleep(UPKEEP_S)
+
+    async def _stamp(self, version: Version, status: pb.StatusResponse) -> None:
+        """A full disk or a full ledger only puts it off."""
+        folder, count = self._folder, len(self._ledger.members)
+        if self._stamped or not self._open_log.in_place():
+            return
+        with contextlib.suppress(LedgerUnavailable, OSError):
+            stamp = folder.amend_stamp(etcd=version, peer_url=url(self._member.peer, self._tls))
+            if not stamp.founding:
+                folder.amend_stamp(founding=await self._membership.founding())
+            if not status.is_learner and await self._membership.claim_address() == count:
+                folder.amend_stamp(members=count)
+                self._stamped = True
+
+    async def _keep_checking(self) -> None:
+        """At the start, when anyone sees damage, and now and then while the member follows."""
+        # Its long calls get connections of their own, which no other call's timeout closes.
+        ledger = EtcdLedger(self._ledger, self._tls, unchecked=True)
+        try:
+            while True:
+                await self._check_due()
+                try:
+                    await self._check(ledger)
+                except LedgerUnavailable as error:
+                    log.debug("cannot check the data yet", extra={"cause": str(error)})
+                    self.check_soon()
+                    await asyncio.sleep(_CHECK_GAP_S if self.checked else POLL_S)
+                else:
+                    await asyncio.sleep(_CHECK_GAP_S)
+        finally:
+            for channel in ledger.channels:
+                await channel.close()
+
+    async def _check_due(self) -> None:
+        while not (self.log and self.log.live and self._status) or self._status.is_learner:  # noqa: ASYNC110
+            await asyncio.sleep(POLL_S / 5)
+        while self.checked and not self._check_wanted.is_set():
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._check_wanted.wait(), _CHECK_EVERY_S)
+            if self._status.leader != self._status.header.member_id:
+                break
+        self._check_wanted.clear()
+
+    async def _check(self, ledger: EtcdLedger) -> None:
+        if not self.wrong:
+            own = ledger.channels[self._ledger.members.index(self._member)]
+            verdict, differ = await examine(ledger, own)
+            if differ and not self.checked:
+                await reports.ask_to_check(self._ledger, self._tls)
+            self.wrong = verdict is Verdict.WRONG
+            # In a dispute, a member that has been right since its start stays in use.
+            self.checked = verdict is Verdict.SOUND or (self.checked and not self.wrong)
+            if self.checked:
+                return
+        why = "its data differs from the other members'"
+        log.error("%s, so it serves no client", why)
+        others = [each.name for each in self._ledger.members if each != self._member]
+        await self._leadership.hand_over(others, why)
+        if self.wrong and self.log:  # Its log is whole, so it votes for as long as it is needed.
+            await self._membership.check_spare(self.log.member_id)
+            self._end(why)
+
+    async def _watch(self) -> None:
+        """Time is counted in steps, so that a pause of this process is not held against etcd."""
+        file = self._folder.data / "member/snap/db"
+        size = file.stat().st_size if file.exists() else 0
+        limit_s = self._patience_s + size / _SLOWEST_LOAD_BYTES_PER_S
+        # Members that wait for each other must not all give way at once.
+        turn_s = limit_s * (2 + self._ledger.members.index(self._member) / 2)
+        while self._open_log.in_place():
+            await asyncio.sleep(UPKEEP_S)
+            self._silent_s += UPKEEP_S
+            if self._listening and self._silent_s < limit_s:
+                continue
+            listens = await self._listens()
+            self._listening |= listens
+            if self._silent_s < (turn_s if listens else limit_s):
+                continue
+            if not (listens or self.served) or await self._in_the_way():
+                self.hung = True
+                return self._end(f"it has not answered for {self._silent_s:.0f} s")
+        return self._end("its log has been replaced")
+
+    async def _listens(self) -> bool:
+        """Whether etcd answers its peers, which it does even while it has no majority."""
+        with contextlib.suppress(*reports.NO_ANSWER):
+            await reports.fetch(self._member.peer, "/version", self._tls, POLL_S * 3)
+            return True
+        return False
+
+    async def _in_the_way(self) -> bool:
+        """Whether a waiting member could start in this one's place."""
+        gathered = await reports.gather(self._ledger, self._tls)
+        gathered[self._member.name] = Report(self.log, unfit=True, delayed=True)
+        return not isinstance(starters(gathered), Wait)
+
+    async def _shred(self) -> None:
+        with contextlib.closing(Shredder(self._folder.data)) as shredder:
+            while True:
+                shredder.step()
+                await asyncio.sleep(UPKEEP_S)
+
+
+async def _tend_sockets(
+    pid: int, visit: Callable[[Sockets], None], wanted: Callable[[], bool]
+) -> None:
+    try:
+        with contextlib.closing(Sockets(pid)) as sockets:
+            await asyncio.sleep(UPKEEP_S)
+            while wanted():
+                visit(sockets)
+                await asyncio.sleep(UPKEEP_S)
+    except OSError as error:
+        if not isinstance(error, FileNotFoundError | ProcessLookupError):  # etcd has exited.
+            log.warning("this etcd will be slow to give up on a silent peer: %s", error.strerror)
+
+
+async def _stop(etcd: asyncio.subprocess.Process) -> None:
+    """On SIGTERM a leader hands over, which cannot finish if the others are stopping too."""
+    with contextlib.suppress(ProcessLookupError):
+        etcd.terminate()
+        try:
+            await asyncio.wait_for(etcd.wait(), _STOP_GRACE_S)
+        except TimeoutError:
+            etcd.kill()
+            await etcd.wait()
