@@ -267,7 +267,7 @@ class Host:
             slept_s = rt.now()
             await asyncio.sleep(period_s)
             now = rt.now()
-            stalled = max(now - slept_s, self._ownership.silent_s) > SILENCE_S / 2
+            stalled = now - slept_s > SILENCE_S / 2 or self._ownership.overdue
             self._heard_s.update(dict.fromkeys(self._ownership.hosts, now))
             if not self._ownership.confirmed:
                 for shard in rt.shards.values():

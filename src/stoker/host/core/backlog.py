@@ -34,13 +34,16 @@ class Stored:
 class Heard:
     """What controllers have said of one session's steps."""
 
-    holders: dict[str, str] = field(default_factory=dict)
-    """The instance, by the step's key."""
+    holders: dict[str, dict[str, None]] = field(default_factory=dict)
+    """The instances, by the step's key."""
     results: dict[str, dict[str, Done]] = field(default_factory=dict)
     """By key, then instance."""
 
     def __contains__(self, key: str) -> bool:
         return key in self.holders or key in self.results
+
+    def add_holder(self, key: str, instance: str) -> None:
+        self.holders.setdefault(key, {})[instance] = None
 
     def add_result(self, done: Done) -> None:
         self.results.setdefault(done.key, {})[done.instance] = done
@@ -109,7 +112,7 @@ class Backlog:
     def keeps_claim(self, instance: str, key: str) -> bool:
         if (id := session_of(key)) not in self:
             return False
-        self._heard.setdefault(id, Heard()).holders[key] = instance
+        self._heard.setdefault(id, Heard()).add_holder(key, instance)
         return True
 
     def keeps_result(self, done: Done) -> bool:

@@ -10,13 +10,15 @@ from stoker.config import SANDBOX_POOL
 from stoker.host.core.dispatch import Dispatch
 from stoker.host.core.effects import Outbox, Send
 from stoker.host.core.proposals import Proposals
-from stoker.host.core.state import HostState, Session
+from stoker.host.core.state import HostState, Lease, Session
 from stoker.host.storage.records import Rebound
 from stoker.limits import LEASE_WAIT_S
 from stoker.protocol.bindings import Binding
 from stoker.protocol.steps import Discard, Release, Released
 
 RELEASE_AGAIN_S = 0.5
+HOLD_S = 2.0
+"""How long a session's calls first wait for its running ones, so that it can leave its sandbox."""
 
 
 class Bindings:
@@ -56,6 +58,7 @@ class Bindings:
         """The binding has changed in the ledger, or this host has just loaded it."""
         state, lease, binding = self._state, session.lease, session.history.binding
         lease.changing = lease.releasing = False
+        lease.held_s, lease.holds, lease.stragglers = None, 0, set()
         self.forget(session)
         if binding is not None:
             state.bound[session.uid] = session
@@ -92,11 +95,30 @@ class Bindings:
         server = self._state.fleet.servers.get(binding.instance)
         if not server or server.lost or server.node.member.incarnation != binding.incarnation:
             self._revoke(session, binding)
-        elif lease.releasing or server.draining:
-            self._ask_release(session, binding, server.node.member.address)
-        else:
-            for step in list(lease.waiting):
-                self._dispatch.send(step, binding.instance)
+            return
+        if lease.releasing or server.draining:
+            self._state.leases_stuck[session] = None
+            if self._holds_back(lease):
+                self._ask_release(session, binding, server.node.member.address)
+                return
+        lease.held_s = None
+        for step in list(lease.waiting):
+            self._dispatch.send(step, binding.instance)
+
+    def _holds_back(self, lease: Lease) -> bool:
+        """A running call may be long, or even wait for one that is held back, so a hold ends. Each
+        is twice as long as the last, so that calls which overlap cannot put a release off for ever.
+        """
+        lease.stragglers &= lease.running.keys()
+        if lease.stragglers:
+            return False
+        if not (lease.running and lease.waiting):
+            lease.held_s = None
+        elif lease.held_s is None:
+            lease.held_s = self._state.now
+        elif self._state.now - lease.held_s > HOLD_S * 2**lease.holds:
+            lease.holds, lease.stragglers = lease.holds + 1, set(lease.running)
+        return not lease.stragglers
 
     def _bind(self, session: Session) -> None:
         state = self._state
@@ -111,7 +133,7 @@ class Bindings:
                 return
 
     def _revoke(self, session: Session, binding: Binding) -> None:
-        if not self._state.fleet.serves(SANDBOX_POOL):
+        if not self._state.fleet.serves(SANDBOX_POOL) and session.history.finished is None:
             # With nowhere else to go, the fault may be ours. A revocation would only kill work.
             self._state.leases_stuck[session] = None
             return
@@ -120,12 +142,10 @@ class Bindings:
 
     def _ask_release(self, session: Session, binding: Binding, address: str) -> None:
         lease, shard, now = session.lease, session.shard, self._state.now
-        lease.releasing = True
-        self._state.leases_stuck[session] = None
         # After a takeover the sandbox may be running calls that the replay has yet to reach.
         unknown = session.tree is not None and session.tree.heard is not None
         if not lease.running and not unknown and now >= lease.asked_s + RELEASE_AGAIN_S:
-            lease.asked_s = now
+            lease.asked_s, lease.releasing = now, True
             release = Release(
                 binding.instance, binding.session, shard.number, shard.epoch, binding.fence
             )

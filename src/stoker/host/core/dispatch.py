@@ -46,6 +46,9 @@ SHORT_STEP_FLOOR_S = 0.05
 LISTENING_S = 60.0
 DROPS_BYTES_MAX = MIB
 """Of committed results that controllers keep until the next tick."""
+NO_ATTEMPT = -1
+"""No failure counts. The last attempt was given up, or an earlier owner left two and so had given
+one of them up. A success still does, and a step that nobody claims is sent again."""
 _DROP_BYTES = 4000
 
 
@@ -127,9 +130,9 @@ class Dispatch:
         self._drops_bytes = 0
 
     def _adopt(self, step: Step, heard: Heard) -> None:
-        server = self._servers.get(heard.holders.pop(step.key, ""))
-        if server is not None and not server.lost:
-            self._claimed_elsewhere(step, server.instance.name, self._state.round)
+        for holder in heard.holders.pop(step.key, ()):
+            if (server := self._servers.get(holder)) is not None and not server.lost:
+                self._claimed_elsewhere(step, holder, self._state.round)
         for done in heard.results.pop(step.key, {}).values():
             self.on_done(done)
         if step.phase is NEW and step.instance is not None:
@@ -240,7 +243,7 @@ class Dispatch:
 
     def _again(self, step: Step, delay_s: float) -> None:
         """Give up on the attempt in flight. Its success still counts, if that comes first."""
-        step.attempt = -1
+        step.attempt = NO_ATTEMPT
         if delay_s:
             move(self._state, step, BACKOFF)
             step.timer = self._state.timers.set(self._state.now + delay_s, step)
@@ -270,8 +273,13 @@ class Dispatch:
         if done.fingerprint != step.future.call.fingerprint:
             self._on_stray(step, done)
             return
+        if step.stateful and done.fence < step.session.history.fence:
+            self._on_fenced_out(step, done)
+            return
+        _note_holder(step, done.instance)
         if step.phase is NEW:
-            self._claimed_elsewhere(step, done.instance, self._state.round)
+            if step.instance is None:
+                self._claimed_elsewhere(step, done.instance, self._state.round)
             self._announce(step)
             if step.phase is SETTLED:
                 return
@@ -292,6 +300,14 @@ class Dispatch:
                 self._bounce(step)
             elif step.phase is NEW:
                 step.instance = None
+
+    def _on_fenced_out(self, step: Step, done: Done) -> None:
+        """A later holder may have begun the call again, and changed what the earlier one did."""
+        self._counters["fenced_out_results"] += 1
+        if step.instance != done.instance or step.phase not in (NEW, SENT):
+            self._drop(done.instance, done.key, done.shard)
+        elif step.phase is SENT:  # A `Drop` could abort the later attempt, and a `Run` cannot.
+            self.recall(step)
 
     def _on_failure(self, step: Step, done: Done, result: Result) -> None:
         if result.retry is Retry.FREE:
@@ -356,6 +372,7 @@ class Dispatch:
                     step.claimed_round = this_round
 
     def _claimed_elsewhere(self, step: Step, instance: str, this_round: int) -> None:
+        _note_holder(step, instance)
         if step.phase is NEW:
             if not step.stateful or _serves(step.session, instance):
                 step.instance = instance
@@ -368,7 +385,7 @@ class Dispatch:
     def _on_unknown_claim(self, instance: str, key: str, shard_number: int) -> None:
         shard = self._state.shards.get(shard_number)
         if (heard := self._heard_by(shard_number, key)) is not None:
-            heard.holders[key] = instance
+            heard.add_holder(key, instance)
         elif shard is not None and not shard.backlog.keeps_claim(instance, key):
             self._drop(instance, key, shard_number)
 
@@ -429,6 +446,11 @@ class Dispatch:
             self._outbox.append(
                 Send(server.node.member.address, Advise(instance, key, advice, prompt))
             )
+
+
+def _note_holder(step: Step, instance: str) -> None:
+    if not step.attempt and step.instance not in (None, instance):
+        step.attempt = NO_ATTEMPT
 
 
 def _serves(session: Session, instance: str) -> bool:

@@ -48,6 +48,10 @@ class Server:
     up: bool = False
     """What the policy was last told."""
 
+    @property
+    def usable(self) -> bool:
+        return not (self.lost or self.draining)
+
     def can_run(self, version: str) -> bool:
         versions = self.node.member.versions
         return version in versions or not versions or self.instance.pool != SANDBOX_POOL
@@ -133,15 +137,15 @@ class Fleet:
         return lost
 
     def reach(self) -> dict[str, int]:
-        """How many instances of each pool are not lost."""
-        return dict(Counter([s.instance.pool for s in self.servers.values() if not s.lost]))
+        """How many instances of each pool are neither lost nor drained."""
+        return dict(Counter([s.instance.pool for s in self.servers.values() if s.usable]))
 
     def proven_reach(self, now: float) -> dict[str, int]:
         """Of those, the ones that have just reported. A host that is new, was away or has grown
         patient has yet to miss the instances that the other hosts know to be dead."""
         since_s = max(now - SILENCE_S, self._excused_s + BACKLOG_S)
         heard = [s for s in self.servers.values() if s.heard_s > since_s and s.load is not None]
-        return dict(Counter([s.instance.pool for s in heard if not s.lost]))
+        return dict(Counter([s.instance.pool for s in heard if s.usable]))
 
     def warnings(self, now: float) -> list[str]:
         heard = (node for node in self.nodes.values() if now - node.reported_s < UNANSWERED_S)
@@ -183,7 +187,7 @@ class Fleet:
 
     def _tell(self, server: Server, now: float) -> None:
         willing = server.load is not None and not server.load.refusing
-        up = willing and not server.lost and not server.draining
+        up = willing and server.usable
         if up != server.up:
             server.up = up
             if up:

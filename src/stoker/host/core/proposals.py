@@ -73,11 +73,11 @@ class Proposals:
     def refuse_if_full(self, future: Future, size: int) -> bool:
         """Fail the call if its value would take the session past its limit."""
         session = future.owner.session
-        if not size or session.history.size + size <= SESSION_BYTES_MAX:
+        if not size or not session.exceeds(SESSION_BYTES_MAX, size):
             return False
         message = f"a session may hold {SESSION_BYTES_MAX} bytes of events and journals"
         value = failed("TooLarge", message).value
-        if session.history.size > 2 * SESSION_BYTES_MAX:  # the agent ignores these failures
+        if session.exceeds(2 * SESSION_BYTES_MAX):  # the agent ignores these failures
             session.doom = value
             self._state.stirred[session] = None
         self.propose(session, _entry(future, Status.FAILED, value, self.wall(session)))

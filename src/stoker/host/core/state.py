@@ -126,6 +126,12 @@ class Lease:
     """A change is on the way to the ledger."""
     releasing: bool = False
     asked_s: float = -inf
+    held_s: float | None = None
+    """Since when new calls have been held back, so that the binding can be given up."""
+    holds: int = 0
+    """How often that has failed, because other calls ran on."""
+    stragglers: set[Step] = field(default_factory=set)
+    """Those calls. Nothing is held back again until they have ended."""
     timer: Timer[Timed] | None = None
 
 
@@ -200,6 +206,15 @@ class Session:
         if latest > wall + SKEW_S:
             self.clock_origin, wall = latest - now, latest
         return wall
+
+    def exceeds(self, limit: int, more: int = 0) -> bool:
+        """Whether it surely holds more than this. Only a replay shows which snapshots have been
+        replaced, so until then none is counted."""
+        excess = self.history.size + more - limit
+        if excess > 0 and (self.tree is None or self.tree.waking):
+            entries = (entry for journal in self.history.journals.values() for entry in journal)
+            excess -= sum(len(entry.state or b"") for entry in entries)
+        return excess > 0
 
     def keeps_time(self, now: float, wall: float) -> bool:
         """It has a timer that the host's clock cannot ring."""

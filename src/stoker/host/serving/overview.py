@@ -4,6 +4,7 @@ from bisect import bisect_right
 from collections.abc import Sequence
 from typing import cast
 
+from stoker.host.core.state import NEW, SENT, SETTLED
 from stoker.host.runtime import Runtime
 from stoker.host.serving import views
 from stoker.protocol import requests as rq
@@ -25,7 +26,8 @@ def still_held(runtime: Runtime, name: str) -> int:
     """This host's steps and bindings on an instance, or on any of a node's instances."""
     servers = runtime.fleet.servers.items()
     names = {key: server for key, server in servers if name in (key, server.node.member.name)}
-    steps = sum(step.instance in names for step in runtime.state.steps.values())
+    held = (step for step in runtime.state.steps.values() if step.phase in (NEW, SENT, SETTLED))
+    steps = sum(step.instance in names for step in held)
     bound = (session.history.binding for session in runtime.state.bound.values())
     bindings = sum(binding is not None and binding.instance in names for binding in bound)
     unaware = sum(not server.draining for server in names.values())

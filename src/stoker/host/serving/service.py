@@ -272,7 +272,7 @@ class Service:
             raise Conflict(f"session {session.id!r} has ended")
         if session.unclaimed_messages >= INBOX_MESSAGES_MAX:
             raise TooLarge(f"a session may have {INBOX_MESSAGES_MAX} unread messages")
-        if session.history.size + len(value) > SESSION_BYTES_MAX:
+        if session.exceeds(SESSION_BYTES_MAX, len(value)):
             raise TooLarge(f"a session may hold {SESSION_BYTES_MAX} bytes")
         if not self._rt.state.may_store(session, len(value)):
             raise Unavailable(self._rt.state.paused[session.tenant])

@@ -6,6 +6,7 @@ to a shard. A wrong suspicion costs a replay and nothing else: the head fences t
 
 import asyncio
 import logging
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -21,6 +22,7 @@ from stoker.host.shards.clocks import ClusterClock, Reading
 from stoker.host.storage.records import HEADS, Head, head_key
 from stoker.ledger.clocks import CLOCKS
 from stoker.ledger.interface import Guard, Items, LedgerUnavailable, Put, Range, ledger_of
+from stoker.limits import SILENCE_S
 from stoker.protocol import stored
 
 logger = logging.getLogger(__name__)
@@ -118,6 +120,8 @@ class Ownership:
         names = [node.name for node in ctx.cluster.nodes if node.role == "host"]
         self._home = [*names, ctx.node.name].index(ctx.node.name) % len(ctx.ledgers)
         self._confirmed_s = -1e9
+        self._gaps_s = deque([0.0], maxlen=3)
+        """Between the ledger's latest answers."""
         self._whole = True
         """Whether every ledger cluster answered last time."""
         self._poked = asyncio.Event()
@@ -140,6 +144,11 @@ class Ownership:
     def silent_s(self) -> float:
         """How long ago the ledger last answered."""
         return self._now() - self._confirmed_s
+
+    @property
+    def overdue(self) -> bool:
+        """The ledger is silent for longer than usual, so this host may be cut off from everyone."""
+        return self.silent_s > max(SILENCE_S / 2, 2 * min(self._gaps_s)) or not self.confirmed
 
     @property
     def confirmed(self) -> bool:
@@ -198,6 +207,7 @@ class Ownership:
         self._beaten = (asked_s, cpu_s)
         self._strain.on_beat(gap_s)
         self._observe_beats(beats)
+        self._gaps_s.append(min(self.silent_s, CONFIRMED_S))
         self._confirmed_s = self._now()
         self._observe_heads(found)
         self._observe_clocks(clocks, asked_s)
