@@ -18,3 +18,10 @@ express. Stopping needs none, and loses nothing.
 An editor takes no lock, so an edit in the instant between the comparison and the write can still be overwritten.
 
 **Tests.** The three tests of tokens in `tests/cluster/test_folders.py`. `test_a_token_takes_effect_and_lasts` used to *require* that the last token kept its tenants.
+
+## A change of tokens applied other edits
+
+Another tester of the operator's tools ran `stoker certs` and then `stoker token` on a running `up`. The hosts restarted with the new `[tls]` table against a plain ledger, and never served again. Any node that `up` restarted read the file as it
+was by then. They now read a copy, which gets only the changes of tenants (`test_a_change_of_tokens_applies_no_other_edit`).
+
+Still open: the restart also loads whatever *app* is on disk. Live sessions of a version that it lacks park until that version is back in `previous`. The cure is to change tokens without a restart, which has not been tried.

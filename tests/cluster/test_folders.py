@@ -1,5 +1,6 @@
 """What the folder of `stoker up` and `dev` keeps from one start to the next, on real processes."""
 
+import asyncio
 import re
 import shutil
 from functools import partial
@@ -318,3 +319,27 @@ async def test_nodes_that_outlive_a_restore_stop_and_leave_it_alone(etcd, stoker
         for number in (2, 0):
             await session.send(number)
         assert await session.result(int) == 6
+
+
+async def test_a_drain_does_not_pass_to_another_node_that_gets_its_name(run, ready, add, tmp_path):
+    app, text = tmp_path / "app.py", (tmp_path / "app.py").read_text()
+    app.write_text(text.replace('app.model("coder")', "None"))
+    async with AsyncClient(await ready(first := run("up", "d"))) as client:
+        await client.drain("instances-0")
+    await first.stop()
+    app.write_text(text)
+    async with asyncio.timeout(120):
+        assert await add(run("up", "d"), 1, after=0) == 2
+
+
+async def test_a_change_of_tokens_applies_no_other_edit(run, ready, add, until, tmp_path):
+    first, file = run("up", "d"), tmp_path / "d/cluster.toml"
+    url = await ready(first)
+    admin.certify(file)
+    token = admin.add_tenant(file, "acme", False)
+
+    async def closed():
+        return await status_without_a_token(url) == 401
+
+    await until(closed, 120)
+    assert await add(first, 1, after=0, token=token) == 2

@@ -6,6 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from stoker.config import InstanceConfig
+from stoker.errors import ConfigError
+from stoker.ledger.directory import Directory, Member
+from stoker.ledger.memory import MemoryLedger
 from tests.host.rig import crash_hosts, make_app, reach, simulated, turn
 
 
@@ -75,3 +78,29 @@ async def test_a_new_node_serves_with_what_a_removed_one_had(c, inherited):
     c.start("a-successor")
     async with asyncio.timeout(60):
         assert (await turn(await c.user.open("talker", {}), "a")).endswith("a@1")
+
+
+@simulated()
+async def test_during_a_deploy_new_sessions_run_the_version_that_it_replaces(c):
+    first = c.app
+    await deploy(c, but=None)
+    c.app = make_app(c.runs, "3", [first, c.app])
+    await crash_hosts(c)
+    assert (await (await c.user.open("talker", {})).status()).version == "2"
+
+
+async def test_a_node_whose_name_has_been_started_again_stops(until):
+    ledger = MemoryLedger()
+
+    def start(incarnation):
+        member = Member("node", "host", f"{incarnation}:1", incarnation)
+        directory = Directory(ledger, incarnation)
+        return directory, asyncio.create_task(directory.keep(lambda: member))
+
+    directory, frozen = start("first")
+    await until(lambda: directory.members)
+    _, successor = start("second")
+    with pytest.raises(ConfigError, match="started again, at second:1"):
+        await asyncio.wait_for(frozen, 30)
+    assert not successor.done()
+    successor.cancel()

@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from tests.host.rig import noise, reach, reach_state, simulated, stored
+from tests.host.rig import noise, reach, reach_state, simulated, stored, turn
 
 SEEDS = range(int(os.environ.get("STOKER_LIFETIME_SEEDS", "6")))
 DURATION_S = 240
@@ -82,3 +82,13 @@ async def test_no_event_is_lost_and_nothing_is_left_behind(c, monkeypatch, seed)
     counters = c.counters()
     assert all(counters[name] for name in ("sessions_loaded", "sessions_expired", "takeovers"))
     assert not counters["parked"]
+
+
+@simulated(retention_s=400, idle_expiry_s=400)
+async def test_time_without_a_ledger_expires_nothing(c):
+    done, waiting = await c.user.open("once", {}), await c.user.open("mirror", {})
+    await asyncio.sleep(200)
+    await c.fault("kill", "ledger", [], 1000, count=2)
+    await asyncio.sleep(100)
+    assert await done.result() == "once@1"
+    assert await turn(waiting, "still here") == "still here"

@@ -76,7 +76,7 @@ class Host:
         self._ownership = Ownership(
             ctx, self._holdings, self._forwarder.on_moved, tuple(program.versions())
         )
-        rt.wall = self._ownership.wall
+        rt.wall, rt.serving = self._ownership.wall, lambda: self._ownership.confirmed
         self._desk = FrontDesk(
             ctx,
             rt,
@@ -249,10 +249,12 @@ class Host:
         members = [member for member in self._directory.members.values() if member.versions]
         live = [m for m in members if heard.get(m.incarnation, since_s) > since_s]
         sandboxes = [member for member in members if member.role == "instances"]
-        for version, program in self._program.versions().items():
+        programs, newest = self._program.versions(), {m.versions[0] for m in live + sandboxes}
+        # A version that is only ever in `previous` is retired, wherever that list has it.
+        for version in sorted(programs, key=lambda version: version not in newest):
             served = not sandboxes or any(version in member.versions for member in sandboxes)
             if served and all(version in member.versions for member in live):
-                return program
+                return programs[version]
         return self._program
 
     def _draining(self) -> bool:

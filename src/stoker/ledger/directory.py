@@ -9,6 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from stoker.config import Role
+from stoker.errors import ConfigError
 from stoker.ledger.interface import Guard, Ledger, LedgerUnavailable, Put, Range, Write
 from stoker.protocol import stored
 from stoker.protocol.signals import Instance
@@ -67,14 +68,17 @@ class Directory:
 
     async def keep(self, describe: Callable[[], Member]) -> None:
         """Stay enrolled and up to date until cancelled. The entry is compared on each poll, since
-        an earlier incarnation's write of it may land late."""
+        an earlier incarnation's write of it may land late. Raises if a later one has enrolled."""
         serial = 0
         while True:
             with suppress(LedgerUnavailable):
                 await self.refresh()
                 serial = serial or 1 + max((e.serial for e in self._entries.values()), default=0)
                 member = replace(describe(), serial=serial)
-                if self._entries.get(member.name) != member:
+                entry = self._entries.get(member.name)
+                if entry is not None and entry.serial > serial:
+                    raise ConfigError(f"{entry.name} has been started again, at {entry.address}")
+                if entry != member:
                     await self.enrol(member)
                     await self.refresh()
             await asyncio.sleep(POLL_S)

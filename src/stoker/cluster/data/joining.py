@@ -1,7 +1,7 @@
 """What a process settles with the ledgers before any of its nodes starts."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import partial
 
 from stoker.cluster.data.identity import RUNNING_NODES, Identity, Mark
@@ -9,7 +9,7 @@ from stoker.cluster.data.shape import SHAPE_KEY, Shape, check_shape, stamp_once,
 from stoker.cluster.data.usage import record_usage
 from stoker.config import ClusterConfig, NodeConfig
 from stoker.errors import ConfigError
-from stoker.ledger.directory import Directory, Member
+from stoker.ledger.directory import DRAINING, Directory, Member
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Guard, Ledger, Put, Range
 from stoker.ledger.vetting import IDENTITY_KEY
@@ -55,7 +55,20 @@ async def start_afresh(config: ClusterConfig, ledger: Ledger) -> None:
     await until_answered(partial(record_usage, ledger, config, True))
     put = Put(IDENTITY_KEY, stored.encode(Identity.draw(config)))
     guard = Guard(IDENTITY_KEY, await _read_identity(ledger))  # A late repeat then does nothing.
-    await until_answered(partial(ledger.txn, [guard], [put, *RUNNING_NODES]))
+    directory = Directory(ledger, "")
+    await until_answered(directory.refresh)
+    drains = [Range.key(DRAINING + name.encode()) for name in _renamed(config, directory)]
+    await until_answered(partial(ledger.txn, [guard], [put, *RUNNING_NODES, *drains]))
+
+
+def _renamed(config: ClusterConfig, directory: Directory) -> Iterator[str]:
+    """The drained names that now stand for nodes with other instances than they had."""
+    for node in config.nodes:
+        if node.name in directory.draining:
+            member = directory.members.get(node.name)
+            had = {each.name for each in member.instances} if member else set()
+            if any(each.name not in had for each in node.instances):
+                yield node.name
 
 
 async def _read_identity(ledger: Ledger) -> bytes | None:

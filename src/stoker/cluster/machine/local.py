@@ -36,9 +36,8 @@ class LocalCluster:
 
     `async with` starts everything, waits until it is ready, and stops it at the end. A name is a
     node's or a ledger member's; a member's process is its supervisor, with etcd as its child. The
-    data folder gets `cluster.toml`, `logs/NAME.log` and a folder for each name that needs one.
+    data folder gets `file`, `logs/NAME.log` and a folder for each name that needs one.
     With no ledgers it is embedded: the first node's process runs them all, on SQLite.
-    With `written`, the caller has put the configuration in the file already.
     """
 
     def __init__(
@@ -47,17 +46,17 @@ class LocalCluster:
         *,
         env: Mapping[str, str] | None = None,
         launches: Mapping[str, Launch] | None = None,
-        written: bool = False,
+        file: str = "cluster.toml",
     ) -> None:
         self.data = Path(config.data).resolve()
         self.config = replace(config, data=str(self.data))
-        self.config_path = self.data / "cluster.toml"
+        self.config_path = self.data / file
         self.members = [member.name for ledger in config.ledgers for member in ledger.members]
         self.nodes = [node.name for node in config.nodes[: None if config.ledgers else 1]]
         self.children: dict[str, Child] = {}
         """The last start of each name, but for those stopped or killed through this object."""
         self._env = env or {}
-        self._written = copy.deepcopy(self.config) if written else None
+        self._written: ClusterConfig | None = None
         self.launches = dict(launches or {})
 
     @property

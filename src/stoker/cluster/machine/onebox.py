@@ -79,7 +79,8 @@ async def up(wishes: Wishes, say: Say) -> None:
     """Run each node as its own process, until cancelled."""
     find_etcd()
     async with _configured(wishes, say, embedded=False) as config:
-        cluster = LocalCluster(config, written=True)
+        # A node that restarts must not apply edits that are meant for the next start.
+        cluster = LocalCluster(config, file="cluster.running.toml")
         say(f"Starting {len(cluster.members)} ledger replicas and {len(cluster.nodes)} nodes.")
         if len(cluster.urls) > config.shards:
             say(f"This data has {config.shards} shards, so only that many hosts will work.")
@@ -102,6 +103,7 @@ async def _supervise(cluster: LocalCluster, tenants: TenantWatch, say: Say) -> N
         if tenants.changed():
             await cluster.stop(*cluster.nodes)  # Together, so that none is left open.
             if tenants.serving:
+                cluster.config = tenants.config
                 cluster.start(*cluster.nodes)
         for name, child in list(cluster.children.items()):
             if child.exit_code is not None:

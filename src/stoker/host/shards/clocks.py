@@ -26,8 +26,9 @@ class Uptime:
     def __init__(self, seconds: float, now: float, wall: float) -> None:
         self._seconds, self._now, self._wall = seconds, now, wall
 
-    def read(self, now: float, wall: float) -> float:
-        self._seconds += max(min(now - self._now, wall - self._wall, UPTIME_STEP_MAX_S), 0)
+    def read(self, now: float, wall: float, serving: bool = True) -> float:
+        if serving:
+            self._seconds += max(min(now - self._now, wall - self._wall, UPTIME_STEP_MAX_S), 0)
         self._now, self._wall = now, wall
         return self._seconds
 

@@ -45,7 +45,7 @@ CLOSES_MAX = 1000
 
 
 def _read_uptime(uptime: Uptime, runtime: Runtime, log: ShardLog) -> float:
-    log.uptime_s = uptime.read(runtime.now(), runtime.wall())
+    log.uptime_s = uptime.read(runtime.now(), runtime.wall(), runtime.serving())
     return log.uptime_s
 
 
