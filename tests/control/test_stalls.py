@@ -37,27 +37,36 @@ class Server:
         self.config, self.fleet, self.backoff = config, fleet, Backoff()
         self.takes, self.sign_s, self.lane = float, 0.0, nullcontext()
         self.refuses, self.one_thread, self.unresponsive = None, False, False
+        self.answering, self.says = False, fleet.says
         self.signs = self.running = 0
         self.lost = None
         """How many of its requests its scheduler lacks. None: it has no count."""
 
     async def describe(self):
+        if self.answering:
+            return None
         self.unresponsive = self.one_thread and self.running > 0
         if self.unresponsive:
             return await asyncio.sleep(5)
         return Instance(self.config.name, "model", self.config.slots)
 
     async def complete(self, completion):
-        if now() < self.backoff.until_s:
-            return self.backoff.refusal()
+        if self.backoff.holds(completion.chat, now()):
+            return self.backoff.refusal(now())
         text = msgspec.json.decode(completion.messages[-1])["content"]
         self.fleet.requests.append((self.config.name, text))
         if self.refuses:
-            self.backoff.refused(*self.refuses, now())
-            return self.backoff.refusal()
+            kind, words, _ = self.refuses
+            if kind == "QuotaSpent":
+                self.backoff.unusable(*self.refuses, now())
+                return failed(kind, words, Retry.COUNTED)
+            self.backoff.refused(completion.chat, *self.refuses, now())
+            return failed(kind, words, Retry.FREE)
         self.running += 1
         try:
             async with self.lane:
+                if self.says and completion.on_text:
+                    completion.on_text(self.says.pop())
                 if (takes := self.takes(text)) is None:
                     return failed("BadRequest", "no")
                 if isinstance(takes, Result):
@@ -130,7 +139,7 @@ class Fleet(list):
 def on_fleet(size, main, slots=8):
     async def run():
         fleet = Fleet()
-        fleet.requests = []
+        fleet.requests, fleet.says = [], []
         servers = [[InstanceConfig(name=f"m{n}", pool="model", slots=slots)] for n in range(size)]
         config = sim.layout("stalls", servers, hosts=1, shards=1)
         async with sim.SimCluster(config, app, fleet.add, 0) as cluster, asyncio.timeout(20_000):
@@ -377,3 +386,28 @@ def test_aborts_use_no_retry_until_they_prove_endless(aborts, expected):
         assert (await fleet.ask())[0] == expected
 
     on_fleet(2, main)
+
+
+def test_a_probe_that_is_answered_with_an_error_aborts_no_request():
+    async def main(fleet):
+        asking = asyncio.create_task(fleet.ask(8))
+        await asyncio.sleep(2)
+        fleet[0].answering = True
+        result, took = await asyncio.wait_for(asking, 60)
+        assert (result, len(fleet.requests)) == ("ok", 1) and took < 9
+
+    on_fleet(1, main)
+
+
+@pytest.mark.parametrize("size", [1, 2])
+@pytest.mark.parametrize("first", [inf, failed("BrokenStream", "cut", Retry.FREE)])
+def test_an_attempts_text_is_withdrawn_though_the_one_that_wins_streams_none(first, size):
+    async def main(fleet):
+        for server in fleet:
+            server.takes = lambda _: first if len(fleet.requests) == 1 else 0.3
+        fleet.says.append("thrown away")
+        session = await fleet.client.open("ask", {"text": "0"}, stream=True)
+        pieces = [(piece.offset, piece.text) async for piece in session.stream()]
+        assert (pieces[-1], await session.result()) == ((0, ""), "ok")
+
+    on_fleet(size, main)

@@ -46,6 +46,27 @@ def streamed(*chunks, cut=False):
     return answer
 
 
+def either(stream, whole):
+    """Answers in the form that the request asks for."""
+
+    async def answer(request):
+        asked = await request.json()
+        return await stream(request) if asked["stream"] else web.json_response(whole)
+
+    return answer
+
+
+def refusing(is_bad, status, words):
+    """Refuses each chat of whose messages `is_bad` holds."""
+
+    async def answer(request):
+        if is_bad((await request.json())["messages"]):
+            return web.json_response({"error": {"message": words}}, status=status)
+        return web.json_response(said())
+
+    return answer
+
+
 async def never(request):
     await asyncio.Event().wait()
 
@@ -100,8 +121,8 @@ async def engine_on(*answers, kind="openai", pages=None, **config):
             yield engine, mock
 
 
-def ask(engine, options=b"{}", **rest):
-    return engine.complete(Completion("chat", [json.dumps(HELLO).encode()], options, **rest))
+def ask(engine, options=b"{}", chat="chat", **rest):
+    return engine.complete(Completion(chat, [json.dumps(HELLO).encode()], options, **rest))
 
 
 def failure(result):

@@ -13,6 +13,7 @@ from stoker.protocol.outcomes import Retry, Status
 from tests.engines.mock import DONE, HELLO, ask, delta, engine_on, failure, never, said, streamed
 
 CALL = {"id": "c1", "type": "function", "function": {"name": "f", "arguments": '{"x": 1}'}}
+NEW_VLLM = {"/version": {"version": "0.36.0"}}
 
 
 async def test_the_generic_adapter_sends_standard_fields_only():
@@ -37,7 +38,7 @@ async def test_a_private_prompt_never_reaches_a_shared_cache(kind):
         ("sglang", "0.5.10.post1", False),
         ("sglang", "0.5.9", False),
         ("sglang", "0.5.11", True),
-        ("sglang", "0.0.0.dev1+g1234", True),
+        ("sglang", "0.0.0.dev1+g1234", False),
         ("vllm", "0.8.5.post1", False),
         ("vllm", "0.10.0", True),
     ],
@@ -93,7 +94,7 @@ async def test_tool_calls_read_the_same_whole_and_streamed():
 @pytest.mark.parametrize("index", [{}, {"index": 0}])
 async def test_streamed_tool_calls_with_one_index_are_told_apart_by_id(index):
     calls = [CALL, CALL | {"id": "c2"}]
-    pieces = streamed(*(delta(tool_calls=[call | index]) for call in calls), delta("stop"))
+    pieces = streamed(*(delta(tool_calls=[call | index]) for call in calls), delta("stop"), DONE)
     async with engine_on(pieces) as (engine, _):
         assert json.loads((await ask(engine, on_text=pytest.fail)).value)["tool_calls"] == calls
 
@@ -102,13 +103,15 @@ async def test_messages_are_joined_for_a_template_that_needs_roles_to_alternate(
     image, tool = {"type": "image_url"}, {"role": "tool", "tool_call_id": "c1", "content": "5"}
     chat = [HELLO, HELLO, tool, tool, HELLO, {"role": "user", "content": [image]}]
     refusal = (400, nested("Conversation roles must alternate user/assistant/user/assistant/..."))
-    async with engine_on(refusal, said(), refusal) as (engine, mock):
-        completion = Completion("chat", [json.dumps(each).encode() for each in chat], b"{}")
-        assert (await engine.complete(completion)).status is Status.OK
-        assert failure(await engine.complete(completion)) == ("BadRequest", Retry.NEVER)
+    async with engine_on(refusal, said(), refusal, said(), refusal) as (engine, mock):
+        messages = [json.dumps(each).encode() for each in chat]
+        for _ in range(2):  # The second is accepted as it is.
+            assert (await engine.complete(Completion("chat", messages, b"{}"))).status is Status.OK
+        verbatim = await engine.complete(Completion("chat", messages, b"{}", verbatim=True))
+    assert failure(verbatim) == ("BadRequest", Retry.NEVER)
     mixed = [{"type": "text", "text": "hello"}, image]
     joined = [HELLO | {"content": "hello\n\nhello"}, tool, tool, HELLO | {"content": mixed}]
-    assert [each["messages"] for each in mock.chats] == [chat, joined, joined]
+    assert [each["messages"] for each in mock.chats] == [chat, joined, chat, chat, chat]
 
 
 async def test_a_server_that_will_not_stream_is_still_heard():
@@ -321,7 +324,7 @@ async def test_vllm_is_believed_over_its_block_count():
 async def test_vllm_gets_priorities_until_it_refuses_one():
     reply = said() | {"usage": {"prompt_tokens": 9, "prompt_tokens_details": {"cached_tokens": 8}}}
     refusal = (400, nested("Got priority 2 but Priority scheduling is not enabled."))
-    async with engine_on(refusal, reply, kind="vllm") as (engine, mock):
+    async with engine_on(refusal, reply, kind="vllm", pages=NEW_VLLM) as (engine, mock):
         results = [await ask(engine, priority=2, cache_salt="ab") for _ in range(2)]
     assert [result.timing.cached_tokens for result in results] == [8, 8]
     assert [chat.get("priority") for chat in mock.chats] == [2, None, None]

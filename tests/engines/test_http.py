@@ -54,7 +54,8 @@ async def talking(*script, keepalive_s=60, tls=None):
 )
 async def test_each_framing_is_read_and_connections_are_reused(script, connections):
     async with talking(*script) as (client, heads, writers):
-        assert [await client.request(b"x") for _ in range(2)] == [Response(200, b"ok")] * 2
+        whole = Response(200, b"ok", framed=CLOSE not in script)
+        assert [await client.request(b"x") for _ in range(2)] == [whole] * 2
     assert heads[0].startswith(b"GET /a%20b/x HTTP/1.1\r\n")
     assert len(writers) == connections
 

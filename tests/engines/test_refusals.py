@@ -96,7 +96,7 @@ async def test_a_server_that_asks_for_time_gets_no_request_until_then(status):
         assert engine.shunned(now + 600) and not engine.shunned(now + 901)
         assert "slow down" in engine.trouble(now)
         engine.backoff.until_s = now
-        assert (await ask(engine)).status is Status.OK
+        assert (await ask(engine, chat="another")).status is Status.OK
         assert not (engine.trouble(now) or engine.shunned(now))
 
 
@@ -109,21 +109,21 @@ async def test_a_server_that_keeps_aborting_is_reported():
     async with engine_on(said("hal", "abort")) as (engine, _):
         for _ in range(3):
             await ask(engine)
-        assert "'abort'" in engine.trouble(engine.backoff.until_s)
+        assert "'abort'" in engine.trouble(engine.backoff.shunned_until_s)
 
 
 def test_waits_are_bounded_and_a_late_reply_does_not_end_one():
     backoff = Backoff()
-    backoff.refused("Overloaded", "", 1e9, 0.0)
-    backoff.answered(1.0)
+    backoff.refused("a", "Overloaded", "", 1e9, 0.0)
+    backoff.answered("b", 1.0)
     assert backoff.until_s == backoff.shunned_until_s == WAIT_MAX_S
 
 
 def test_refusals_that_name_no_time_are_spaced_ever_wider():
     backoff, now, waits = Backoff(), 0.0, []
     for _ in range(8):
-        backoff.refused("Overloaded", "", None, now)
-        waits.append(max(backoff.until_s - now, 0))
+        backoff.refused("a", "Overloaded", "", None, now)
+        waits.append(next(n / 4 for n in count() if not backoff.holds("a", now + n / 4)))
         now += waits[-1]
     assert waits == [0, 0, 0.25, 0.5, 1, 2, 4, 4]
 

@@ -73,6 +73,20 @@ async def test_a_stop_string_is_not_taken_for_a_reason():
     assert result.finish_reason == "stop"
 
 
+@pytest.mark.parametrize(
+    ("stop", "options", "reason"),
+    [
+        ("max_tokens", {"max_tokens": 500}, "length"),
+        ("cancelled", {"tools": [{"enum": ["cancelled"]}]}, ""),
+        ("\nError:", {"stop": ["\nError:"]}, "stop"),
+        ("error: é", {"stop": "error: é"}, "stop"),
+    ],
+)
+async def test_only_the_calls_stop_option_holds_its_stop_strings(stop, options, reason):
+    result = await outcome(ending("stop", False, stop_reason=stop), json.dumps(options).encode())
+    assert result.finish_reason == reason
+
+
 def call(**more):
     return {"id": "c1", "type": "function", "function": {"name": "f", "arguments": "{}"}, **more}
 
@@ -192,7 +206,8 @@ async def test_no_piece_is_lost_to_the_streams_framing():
 async def test_only_text_is_passed_on_and_other_pieces_count_as_progress():
     heard, progress = [], []
     parts = delta(content=[thinking("hm")]), delta(content=[text("hi")]), delta("stop")
-    idle = streamed(b": keep-alive\n\n", delta(role="assistant", content=""), delta("stop"))
+    empty = delta(role="assistant", content="", reasoning_content="", tool_calls=[{"index": 0}])
+    idle = streamed(b": keep-alive\n\n", empty, delta("stop"))
     async with engine_on(streamed(*parts), idle, streamed(delta("stop", reasoning="hm"))) as (e, _):
         await ask(e, on_text=heard.append)
         for _ in range(2):
@@ -209,7 +224,7 @@ async def test_halves_of_an_emoji_are_joined_or_replaced(pieces, expected):
     calls += [{"function": {"arguments": piece}} for piece in (*pieces, '"}')]
     chunks = [delta(content=piece, reasoning=piece) for piece in pieces]
     heard = []
-    async with engine_on(streamed(*chunks, delta("stop", tool_calls=calls))) as (engine, _):
+    async with engine_on(streamed(*chunks, delta("stop", tool_calls=calls), DONE)) as (engine, _):
         message = json.loads((await ask(engine, on_text=heard.append)).value)
     arguments = json.loads(message["tool_calls"][0]["function"]["arguments"])
     assert {message["content"], message["reasoning"], arguments["x"], "".join(heard)} == {expected}
@@ -218,13 +233,18 @@ async def test_halves_of_an_emoji_are_joined_or_replaced(pieces, expected):
 @pytest.mark.parametrize(
     ("usage", "limit", "counted"),
     [
-        (None, 5, 5),
-        (None, 30, 10),
-        (None, 5000, 10),
+        (None, 5, -1),
+        (None, 5000, -1),
+        ({"prompt_tokens": 9}, 5, -1),
+        ({"prompt_tokens": 9, "completion_tokens": 0}, 5, 0),
+        ({"prompt_tokens": 9, "completion_tokens": 2**64}, 5, -1),
+        ({"prompt_tokens": 9.0, "completion_tokens": 60.0}, 100, 60),
+        ({"prompt_tokens": 0, "completion_tokens": 60, "total_tokens": 60}, 100, 60),
+        ({"prompt_tokens": 0, "completion_tokens": 100, "total_tokens": 100}, 100, 100),
         ({"prompt_tokens": 9, "completion_tokens": 2, "total_tokens": 59}, 50, 50),
     ],
 )
-async def test_a_cut_reply_counts_the_tokens_that_it_may_have_used(usage, limit, counted):
+async def test_a_cut_reply_has_the_servers_count_or_none(usage, limit, counted):
     answer = said("delete all", "length") | {"usage": usage}
     assert (await outcome(answer, b'{"max_tokens":%d}' % limit)).timing.output_tokens == counted
 

@@ -5,9 +5,8 @@ from random import Random
 
 import pytest
 
-from stoker.control.executors import Completion
 from stoker.protocol.outcomes import Retry
-from tests.engines.mock import DONE, HELLO, ask, delta, engine_on, failure, said, streamed
+from tests.engines.mock import DONE, ask, delta, either, engine_on, failure, said, streamed
 
 TOOLS = [
     {"type": "function", "function": {"name": "write", "parameters": {"required": ["text"]}}},
@@ -39,19 +38,44 @@ async def test_a_call_that_is_aborted_at_any_point_is_never_committed():
             assert failure(await ask_with_tools(engine)) == ("EngineError", Retry.FREE)
 
 
-@pytest.mark.parametrize(("arguments", "repeats"), [(WHOLE, 1), (WHOLE[:-1], 2)])
+@pytest.mark.parametrize(("arguments", "repeats"), [(WHOLE, 1), (WHOLE[:-1], 3)])
 async def test_a_call_that_stops_short_is_asked_for_again_unstreamed(arguments, repeats):
     whole = said(None, "tool_calls", tool_calls=[call(arguments)])
     async with engine_on(stream_of(call(WHOLE[:12])), whole) as (engine, mock):
-        assert calls_of(await ask_with_tools(engine)) == [call(arguments)]
+        result = await ask_with_tools(engine)
+    assert calls_of(result) == [call(arguments)]
+    assert result.finish_reason == ("tool_calls" if arguments == WHOLE else "length")
     assert [chat["stream"] for chat in mock.chats] == [True] + [False] * repeats
 
 
-@pytest.mark.parametrize("made", [call(WHOLE), call("{}", "look"), call("{'text': 1}")])
+@pytest.mark.parametrize("made", [call(WHOLE), call("{}", "look")])
 async def test_a_call_that_the_model_ended_is_kept_as_it_is(made):
     async with engine_on(stream_of(made)) as (engine, mock):
         result = await ask_with_tools(engine, max_tokens=6)
     assert (calls_of(result), result.finish_reason, len(mock.chats)) == ([made], "tool_calls", 1)
+
+
+async def test_a_models_own_bad_json_is_kept_once_it_has_come_unstreamed():
+    made = call("{'text': 1}")
+    async with engine_on(either(stream_of(made), reply_of(made))) as (engine, mock):
+        result = await ask_with_tools(engine)
+    assert (calls_of(result), result.finish_reason, len(mock.chats)) == ([made], "tool_calls", 2)
+
+
+async def test_arguments_that_are_cut_anywhere_are_never_reported_as_whole():
+    arguments = r'{"text": "a \"}\" \ud83d\ude00", "sums": [12.5, -1e+3, {"ok": true}], "to": null}'
+    async with engine_on() as (engine, mock):
+        for kept in range(len(arguments)):
+            mock.answers = [reply_of(call(arguments[:kept]))]
+            assert (await ask_with_tools(engine)).finish_reason == "length", kept
+
+
+@pytest.mark.parametrize(("version", "streams"), [("0.27.0", False), ("", False), ("0.36.0", True)])
+async def test_a_vllm_that_hides_aborts_in_streams_does_not_stream_tool_calls(version, streams):
+    async with engine_on(kind="vllm", pages={"/version": {"version": version}}) as (engine, mock):
+        await ask_with_tools(engine)
+        await ask(engine, on_text=len)
+    assert [chat["stream"] for chat in mock.chats] == [streams, True]
 
 
 @pytest.mark.parametrize("limit", ["max_tokens", "max_completion_tokens"])
@@ -128,7 +152,8 @@ async def test_streamed_calls_neither_merge_nor_split_in_any_style():
             calls = rng.choices(choices, k=rng.randint(1, 3))
             chunks = [delta(tool_calls=[piece]) for piece in pieces_of(calls, rng)]
             whole = reply_of(*(call(arguments, name) for name, arguments in calls))
-            mock.answers = [streamed(*chunks, delta("tool_calls"), DONE), whole]
+            mock.answers = [either(streamed(*chunks, delta("tool_calls"), DONE), whole)]
+            engine._streams_from_s = 0.0
             got = calls_of(await ask_with_tools(engine))
             assert [tuple(each["function"].values()) for each in got] == calls, seed
             assert len({each["id"] for each in got}) == len(calls), seed
@@ -138,10 +163,14 @@ def piece(id, name, arguments, index=0):
     return {"index": index, "id": id, "function": {"name": name, "arguments": arguments}}
 
 
-PLAIN_STREAMS = {
+ODD_STREAMS = {
     "two names": ([piece("", "look", ""), piece("", "write", WHOLE)], ["look", "write"]),
     "one name twice": ([piece("", "write", WHOLE)] * 2, ["write", "write"]),
     "a name in halves": ([piece("a", "wr", ""), piece(None, "ite", WHOLE)], ["write"]),
+    "a name in thirds": (
+        [piece("a", "look", ""), piece("", "u", ""), piece("", "p", "")],
+        ["lookup"],
+    ),
     "a new id in each piece": ([piece("a", "write", "{"), piece("b", None, WHOLE[1:])], ["write"]),
     "interleaved by id": (
         [piece(id, "write", "{") for id in "ab"] + [piece(id, None, WHOLE[1:]) for id in "ab"],
@@ -150,41 +179,21 @@ PLAIN_STREAMS = {
 }
 
 
-@pytest.mark.parametrize(("pieces", "names"), PLAIN_STREAMS.values(), ids=PLAIN_STREAMS)
-async def test_a_stream_with_one_meaning_is_not_asked_for_again(pieces, names):
-    chunks = [delta(tool_calls=[each]) for each in pieces]
-    async with engine_on(streamed(*chunks, delta("tool_calls"))) as (engine, mock):
-        got = calls_of(await ask_with_tools(engine))
+@pytest.mark.parametrize(("pieces", "names"), ODD_STREAMS.values(), ids=ODD_STREAMS)
+async def test_a_stream_that_does_not_mark_each_call_is_asked_for_again(pieces, names):
+    stream = streamed(*(delta(tool_calls=[each]) for each in pieces), delta("tool_calls"), DONE)
     expected = [(name, WHOLE if name == "write" else "{}") for name in names]
-    assert ([tuple(each["function"].values()) for each in got], len(mock.chats)) == (expected, 1)
+    whole = reply_of(*(call(arguments, name) for name, arguments in expected))
+    async with engine_on(either(stream, whole)) as (engine, mock):
+        got = calls_of(await ask_with_tools(engine))
+    assert ([tuple(each["function"].values()) for each in got], len(mock.chats)) == (expected, 2)
 
 
-def ask_after(engine, made, **fields):
-    chat = [HELLO, {"role": "assistant", "content": None, "tool_calls": [made], **fields}, HELLO]
-    return engine.complete(Completion("chat", [json.dumps(m).encode() for m in chat], b"{}"))
-
-
-@pytest.mark.parametrize("status", [400, 422, 500])
-@pytest.mark.parametrize("arguments", ["", None, '{"text": ', "[1]", "{'a': 1}", "{}{}", "null"])
-async def test_malformed_arguments_in_the_history_are_repaired_once_refused(arguments, status):
-    async with engine_on((status, "cannot parse"), said()) as (engine, mock):
-        assert json.loads((await ask_after(engine, call(arguments))).value)["content"] == "hello"
-    first, second = (chat["messages"][1]["tool_calls"][0] for chat in mock.chats)
-    assert first == call(arguments)
-    shown = {"malformed_arguments": arguments} if arguments else {}
-    assert json.loads(second["function"]["arguments"]) == shown
-
-
-async def test_a_name_or_a_field_that_the_server_refuses_is_repaired():
-    refusals = (400, "function.name does not match"), (400, "property 'seal' is unsupported")
-    async with engine_on(*refusals, said()) as (engine, mock):
-        await ask_after(engine, call("{}", "a.b<|c|>") | {"seal": 1}, seal=1, kept=2)
-    expected = {"role": "assistant", "content": None, "tool_calls": [call("{}", "a_b__c__")]}
-    assert mock.chats[-1]["messages"][1] == expected | {"kept": 2}
-
-
-@pytest.mark.parametrize(("arguments", "requests"), [("{}", 1), ("{", 2)])
-async def test_a_refusal_with_another_cause_is_final(arguments, requests):
-    async with engine_on((400, "temperature is too high")) as (engine, mock):
-        assert failure(await ask_after(engine, call(arguments))) == ("BadRequest", Retry.NEVER)
-    assert len(mock.chats) == requests
+@pytest.mark.parametrize(
+    ("made", "thought", "reason"),
+    [(900, 880, "tool_calls"), (200, 180, "length"), (1080, 880, "length")],
+)
+async def test_reasoning_that_the_limit_leaves_out_does_not_cut_a_call(made, thought, reason):
+    usage = {"completion_tokens": made, "completion_tokens_details": {"reasoning_tokens": thought}}
+    async with engine_on(reply_of(call(WHOLE)) | {"usage": usage}) as (engine, _):
+        assert (await ask_with_tools(engine, max_tokens=200)).finish_reason == reason

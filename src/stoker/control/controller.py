@@ -154,6 +154,15 @@ class Controller:
             self._tell(run, Tokens(run.key, step.attempt, step.streamed_chars, text))
             step.streamed_chars += len(text)
 
+    def on_text_withdrawn(self, run: Run) -> None:
+        """Tell listeners to forget the step's text, of this attempt or an earlier one."""
+        step = self._running(run)
+        if step is not None and (
+            step.streamed_chars or run.tries > 1 or run.attempt == COPY_ATTEMPT
+        ):
+            step.streamed_chars = 0
+            self.on_text(run, "")
+
     def on_warmed(self, order: Warm, result: Result, now: float) -> None:
         if result.suspicion is not None:
             self._chats.forget(order.chat)

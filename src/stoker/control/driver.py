@@ -42,6 +42,9 @@ STAY_S = (2.0, 6.0)
 """A server that came back for want of peers stays a random time, or all would leave together."""
 WARNING_S = 60.0
 """How long a request that hung is still reported."""
+_SERVERS_OWN = ("QuotaSpent", "Unauthorized", "EngineError")
+_LIMITED = ("Unauthorized", "EngineError", "NoPrivateCache")
+"""These failures are free only so many times."""
 _NUMBERS = re.compile(r"\d+")
 
 
@@ -54,6 +57,8 @@ class _Request(Struct, gc=False):
     sent_s: float
     silence: Silence
     waited_s: float = 0.0
+    heard: bool = False
+    """Listeners have had the text of the reply that it is to end with."""
     copy: asyncio.Future[Result] | None = None
     """The same request, sent again to this server."""
     peers: tuple[str, ...] = ()
@@ -119,6 +124,7 @@ class EngineDriver:
         completion = Completion(
             prompt.chat, start.messages, prompt.options, start.priority, prompt.cache_salt,
             run.timeout_s, on_text, prompt.salt_optional, on_text and partial(on_text, ""),
+            on_text and partial(self._on_reset, run), prompt.verbatim,
         )  # fmt: skip
         suspicion, now = prompt.suspicion or CLEAN, self._now()
         reply: Awaitable[Result]
@@ -179,6 +185,7 @@ class EngineDriver:
         try:
             if reply is request.copy and reply.result().status is OK:
                 self._hung_s, request.silence.since_s = self._now(), request.silence.copied_s
+                request.heard = False
             elif reply is not request.reply:
                 return
             del self._requests[run.key]
@@ -194,6 +201,10 @@ class EngineDriver:
             self._stalls.on_output(request.silence, bool(self._requests), now)
         else:
             result = self._on_failure(request, result, controller, now)
+        copy_won = request.run.attempt == COPY_ATTEMPT and result.status is OK
+        watched = request.completion.on_text or copy_won
+        if watched and not (request.heard and result.status is OK):
+            controller.on_text_withdrawn(request.run)
         controller.on_finished(request.run, result, now)
         self._flush()
 
@@ -205,13 +216,13 @@ class EngineDriver:
             self._stalls.on_idle()
         if self._remote is not None and self._up:
             self._choose_part(controller, now)
-            if kind == "QuotaSpent" and controller.refusing:  # Another server may have credit.
+            if kind in _SERVERS_OWN and controller.refusing:  # Another server may do better.
                 result.retry = Retry.FREE
         if result.retry is Retry.FREE:
             self._doubted.set()
             if result.suspicion is not None:
                 return self._judge(request, result, now)
-            if kind == "EngineError":
+            if kind in _LIMITED:
                 return aborted(result, request.suspicion)
         return result
 
@@ -233,9 +244,14 @@ class EngineDriver:
     def _on_text(self, run: Run, text: str) -> None:
         if (request := self._requests.get(run.key)) is not None:
             self._stalls.on_output(request.silence, True, self._now())
+            request.heard |= bool(text)
         if text:
             self._board.controllers[self._name].on_text(run, text)
             self._flush()
+
+    def _on_reset(self, run: Run) -> None:
+        self._board.controllers[self._name].on_text_withdrawn(run)
+        self._flush()
 
     async def _warm(self, start: StartWarm) -> None:
         controller, prompt, began_s = self._board.controllers[self._name], start.prompt, self._now()
@@ -285,6 +301,8 @@ class EngineDriver:
         unresponsive = self._remote is not None and self._remote.unresponsive
         if not up and unresponsive and self._requests:
             up = self._stalls.excuses_probe(self._now())
+        elif not up and self._remote is not None and self._remote.answering:
+            up = self._up and bool(self._requests)  # If it has died, they will show it.
         if instance is not None:
             controller = self._board.equip(instance, self._now())
             self._flush()
@@ -402,7 +420,7 @@ class EngineDriver:
         else:
             if request.copy is not None:
                 request.copy.cancel()
-            completion = replace(request.completion, on_text=None, on_progress=None)
+            completion = replace(request.completion, on_text=None, on_progress=None, on_reset=None)
             request.copy = asyncio.ensure_future(self._complete_copy(completion))
             request.copy.add_done_callback(partial(self._on_reply, request.run))
         if silence.copies and not self._stalls.silent(now):

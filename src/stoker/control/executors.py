@@ -23,6 +23,10 @@ class Completion(Struct, frozen=True):
     salt_optional: bool = False
     on_progress: Callable[[], None] | None = None
     """Called for a piece of a stream that is not text, such as reasoning."""
+    on_reset: Callable[[], None] | None = None
+    """Called when the text so far is thrown away."""
+    verbatim: bool = False
+    """A gateway client wrote the messages, and gets the reply as it is."""
 
 
 class Engine(Protocol):
@@ -47,6 +51,8 @@ class RemoteEngine(Protocol):
 
     unresponsive: bool
     """Its last probe timed out."""
+    answering: bool
+    """Its last probe failed with an HTTP status, and no request has shown that it died."""
 
     async def shows_work(self) -> bool:
         """Ask what it can answer only by working. False, or no answer: it may be stuck."""

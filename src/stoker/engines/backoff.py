@@ -1,4 +1,7 @@
-"""Keeps requests from a server that has asked to be left alone, or keeps refusing them."""
+"""Keeps requests from a server that has asked to be left alone, or that keeps refusing them.
+
+A refusal that names no time may be the request's own fault, so it holds back that chat alone.
+"""
 
 from datetime import UTC, datetime
 from email.utils import parsedate_to_datetime
@@ -10,7 +13,8 @@ from stoker.protocol.outcomes import Result, Retry, failed
 WAIT_MAX_S = 3600.0
 """A longer `Retry-After` is cut to this, so that one wrong header cannot idle a server for days."""
 REFUSALS_MIN = 3
-"""Refusals in a row that name no time, after which the server is left alone all the same."""
+"""Refusals in a row after which a chat must wait, and a server is passed over for its peers."""
+CHATS_MAX = 65_536
 GUESS_S, GUESS_MAX_S = 0.25, 4.0
 SHOWN_S = 10.0
 """How long the warning outlasts the wait, if no request comes to prove it over."""
@@ -38,37 +42,59 @@ def _date(value: bytes) -> datetime | None:
     return date if date.tzinfo else date.replace(tzinfo=UTC)
 
 
+def _guess_s(refusals: int) -> float:
+    if refusals < REFUSALS_MIN:
+        return 0.0
+    return min(GUESS_S * 2.0 ** min(refusals - REFUSALS_MIN, 16), GUESS_MAX_S)
+
+
 class Backoff:
     def __init__(self) -> None:
         self.until_s = -inf
         """No request is sent before this."""
         self.shunned_until_s = -inf
         """Until then, other servers should have its work."""
-        self.refusals = 0
+        self._refusals = 0
+        self._chats: dict[str, tuple[int, float]] = {}
+        """How often each was refused in a row, and until when it waits. The latest is last."""
         self._kind, self._words = OVERLOADED, ""
-        self._guess_s = GUESS_S
 
-    def refused(self, kind: str, words: str, wait_s: float | None, now: float) -> None:
-        """Requests still go to a server with no quota if there is no other, and so find when it
-        has credit again."""
-        self.refusals += 1
-        spent = kind == QUOTA_SPENT
-        if not (wait_s or spent) and self.refusals >= REFUSALS_MIN and now >= self.until_s:
-            wait_s, self._guess_s = self._guess_s, min(2 * self._guess_s, GUESS_MAX_S)
-        if wait_s or spent:
-            self._kind, self._words = QUOTA_SPENT if spent else OVERLOADED, words
-            self.until_s = max(self.until_s, now + min(wait_s or 0.0, WAIT_MAX_S))
-            self.shunned_until_s = max(self.until_s, now + SPENT_S * spent)
+    def holds(self, chat: str, now: float) -> bool:
+        return now < self.until_s or (chat in self._chats and now < self._chats[chat][1])
 
-    def answered(self, now: float) -> None:
+    def refused(self, chat: str, kind: str, words: str, wait_s: float | None, now: float) -> None:
+        """A chat's own wait follows the server's, so that others come first."""
+        self._refusals += 1
+        if wait_s:
+            self.until_s = max(self.until_s, now + min(wait_s, WAIT_MAX_S))
+        if wait_s or self._refusals >= REFUSALS_MIN:
+            self._kind, self._words = QUOTA_SPENT if kind == QUOTA_SPENT else OVERLOADED, words
+            shunned_s = now + _guess_s(self._refusals)
+            self.shunned_until_s = max(self.shunned_until_s, self.until_s, shunned_s)
+        if chat:
+            refusals = self._chats.pop(chat, (0, 0.0))[0] + 1
+            self._chats[chat] = refusals, max(self.until_s, now) + _guess_s(refusals)
+            if len(self._chats) > CHATS_MAX:
+                del self._chats[next(iter(self._chats))]
+
+    def unusable(self, kind: str, words: str, wait_s: float | None, now: float) -> None:
+        """It has no quota, or no such API. Requests still go to it if there is no other server,
+        and so fail with its words, or find that it works again."""
+        self.refused("", kind, words, wait_s, now)
+        self._kind, self._words = kind, words
+        self.shunned_until_s = max(self.shunned_until_s, now + SPENT_S)
+
+    def answered(self, chat: str, now: float) -> None:
         """A reply that was already under way does not end a wait."""
+        self._chats.pop(chat, None)
         if now >= self.until_s:
-            self.refusals, self._guess_s, self.shunned_until_s = 0, GUESS_S, -inf
+            self._refusals, self.shunned_until_s = 0, -inf
 
-    def refusal(self) -> Result:
-        """The answer to a request that comes before `until_s`."""
-        retry = Retry.COUNTED if self._kind == QUOTA_SPENT else Retry.FREE
-        return failed(self._kind, self._words, retry)
+    def refusal(self, now: float) -> Result:
+        """The answer to a request that it `holds`."""
+        if self._kind == QUOTA_SPENT and now < self.until_s:
+            return failed(QUOTA_SPENT, self._words, Retry.COUNTED)
+        return failed(OVERLOADED, self._words, Retry.FREE)
 
     def trouble(self, now: float) -> str:
         if now >= self.shunned_until_s + SHOWN_S:

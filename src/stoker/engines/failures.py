@@ -13,14 +13,16 @@ UNAUTHORIZED, BAD_REQUEST, BAD_REPLY = "Unauthorized", "BadRequest", "BadReply"
 BROKEN_STREAM, ENGINE_DOWN, ENGINE_ERROR = "BrokenStream", "EngineDown", "EngineError"
 EMPTY_REPLY, OVERLOADED, QUOTA_SPENT = "EmptyReply", "Overloaded", "QuotaSpent"
 
+NOT_FOUND, SERVER_ERROR = 404, 500
 BAD_GATEWAY = 502
 """What a proxy says when the server behind it has gone."""
 _BUSY = frozenset({429, BAD_GATEWAY, 503, 529})
 """Not 504: a proxy that gave up on a long reply will give up on it again."""
 _TOO_LONG = re.compile(
-    r"context[ _]?(length|size|window|limit)"
+    r"\b(max_|maximum_|exceed_)?context[ _]?(length|size|window|limit)"
     r"|max(imum)?[ _](model[ _]len|allowed length|(prompt|input|sequence) length)"
-    r"|(prompt|input|request|messages?|conversation)\b[^.:]{0,40} too long|prompt_too_long"
+    r"|(prompt|input|request|messages?|conversation)( (length|size|text|tokens|history))?"
+    r"( \(.{0,40}\))?( (is|are|was))? too long|prompt_too_long"
     r"|(input|prompt) (tokens?|length|size)\b.{0,60} (exceed|more than)"  # Gemini, Copilot
     r"|prompt exceeds|model token limit|token limit exceeded"  # Z.ai, Kimi
     r"|too many (input )?tokens|tokens (in request more than|exceeds? (the )?max)"  # Cohere
@@ -31,7 +33,13 @@ _TOO_LONG = re.compile(
 )
 _SHARED_OVERFLOW = "Context size has been exceeded"
 """llama.cpp's 500 to all the requests that share a context, when their sum is too long."""
-_DEAD = ("EngineCore encountered an issue", "Engine loop is not running", "Background loop ")
+_DEAD = (
+    "EngineCore encountered an issue",
+    "Engine loop is not running",
+    "Background loop has errored",
+    "Background loop is stopped",
+    "Background loop is not running",
+)
 """vLLM's HTTP server outlives its engine, and fails each request so, with 500 or with 400."""
 _NEVER_FITS = "Request too large"
 """OpenAI's 429 for a request that is over a whole minute's allowance of tokens."""
@@ -44,6 +52,12 @@ _SPENT = re.compile(
 _SPENT_OPENINGS = ("Your credit balance", "You have reached your specified", "Budget has been")
 _MAY_BE_SPENT = re.compile(r"exceeded your (current|monthly)|monthly (\w+ )?(quota|limit)", re.I)
 """Gemini says this of a minute's allowance too, but then adds how long to wait."""
+_NAMED_STATUSES = {
+    429: re.compile(r"rate_?limit|too_?many_?requests|resource_exhausted|throttl", re.IGNORECASE),
+    503: re.compile(r"overloaded|unavailable", re.IGNORECASE),
+}
+"""The names that errors inside a stream have, as their code or type, in place of a status."""
+_STATUS = re.compile(r"[45][0-9][0-9]")
 _RETRY_DELAY = re.compile(r"retryDelay\W+(\d+(?:\.\d+)?)s")
 
 
@@ -60,6 +74,13 @@ class EngineError(Exception):
         """0: the server did not call it an error."""
         self.wait_s = wait_s
         """How long the server asked to be left alone."""
+
+
+class IrregularStream(EngineError):
+    """The stream's pieces do not prove what the reply was, so it must be asked for unstreamed."""
+
+    def __init__(self, why: str) -> None:
+        super().__init__(BAD_REPLY, f"the stream is irregular: {why}", Retry.COUNTED)
 
 
 def from_status(status: int | None, body: bytes, wait_s: float | None = None) -> EngineError:
@@ -79,15 +100,21 @@ def from_error(status: int | None, error: Any, wait_s: float | None = None) -> E
         error = error.get("error") or error
     labels = ""
     if isinstance(error, dict):
-        code = error.get("code")
-        status = status or (code if isinstance(code, int) else None)
-        labels = f"{code} {error.get('type')}"
+        labels = " ".join(str(error.get(name)) for name in ("code", "type", "status"))
+        status = status or _own_status(labels)
         if wait_s is None and (delay := _RETRY_DELAY.search(str(error.get("details")))):
             wait_s = float(delay[1])
         error = _words(error)
-    status, words = status or 500, mend(str(error)[: 4 * MESSAGE_CHARS_MAX])
+    words = mend(str(error)[: 4 * MESSAGE_CHARS_MAX])
     kind, retry = _classify(status, words, labels, wait_s is not None)
-    return EngineError(kind, f"HTTP {status}: {words}", retry, status, wait_s)
+    opening = f"HTTP {status}" if status else "an error in the reply"
+    return EngineError(kind, f"{opening}: {words}", retry, status or SERVER_ERROR, wait_s)
+
+
+def _own_status(labels: str) -> int | None:
+    numbers = map(int, filter(_STATUS.fullmatch, labels.split()))
+    names = (status for status, named in _NAMED_STATUSES.items() if named.search(labels))
+    return next(numbers, None) or next(names, None)
 
 
 def _words(error: dict[str, Any]) -> object:
@@ -97,7 +124,7 @@ def _words(error: dict[str, Any]) -> object:
     return f"{message}: {raw}" if raw else message
 
 
-def _is_spent(status: int, words: str, labels: str, timed: bool) -> bool:
+def _is_spent(status: int | None, words: str, labels: str, timed: bool) -> bool:
     """A 400 can quote a user's text, so there only its opening words are believed."""
     if status in (403, 429):
         return bool(
@@ -106,7 +133,7 @@ def _is_spent(status: int, words: str, labels: str, timed: bool) -> bool:
     return status == 402 or words.startswith(_SPENT_OPENINGS) or bool(_SPENT.search(labels))
 
 
-def _classify(status: int, words: str, labels: str, timed: bool) -> tuple[str, Retry]:
+def _classify(status: int | None, words: str, labels: str, timed: bool) -> tuple[str, Retry]:
     if words.startswith(_DEAD):
         return ENGINE_DOWN, Retry.FREE
     if status == 429 and words.startswith(_NEVER_FITS):
@@ -117,8 +144,11 @@ def _classify(status: int, words: str, labels: str, timed: bool) -> tuple[str, R
         return OVERLOADED, Retry.FREE
     if status in (401, 403):
         return UNAUTHORIZED, Retry.COUNTED
-    if status == 413 or (_TOO_LONG.search(f"{words} {labels}") and _SHARED_OVERFLOW not in words):
+    too_long = _TOO_LONG.search(f"{words} {labels}") and _SHARED_OVERFLOW not in words
+    if status == 413 or (too_long and status in (400, 422, None)):
         return "ContextTooLong", Retry.NEVER
+    if too_long and status == SERVER_ERROR:  # Believed only if it repeats.
+        return "ContextTooLong", Retry.COUNTED
     if status in (400, 422):
         return BAD_REQUEST, Retry.NEVER
     return ENGINE_ERROR, Retry.COUNTED

@@ -5,6 +5,7 @@ import os
 import re
 from collections.abc import Sequence
 from contextlib import suppress
+from math import inf
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -17,20 +18,27 @@ from stoker.engines.calls import Call
 from stoker.engines.failures import (
     BAD_GATEWAY,
     MESSAGE_CHARS_MAX,
-    UNAUTHORIZED,
+    NOT_FOUND,
     EngineError,
     from_status,
 )
 from stoker.engines.http import Exchange, HttpClient, ReplyTooLarge, Response
-from stoker.engines.turns import ALTERNATES, join_turns
 from stoker.errors import ConfigError
 from stoker.policy.interface import Evict, Rank
-from stoker.protocol.outcomes import Result, failed
+from stoker.protocol.outcomes import Result, Retry, failed
 from stoker.protocol.signals import Instance
 
 PROBE_TIMEOUT_S = 5.0
 DEATH_CHECK_S = 2.0
 PROGRESS_S = 1.0
+IRREGULAR_MAX, UNSTREAMED_S = 3, 600.0
+"""After so many irregular streams in a row, a server is asked for none for this long."""
+HEALTH = "health"
+_WRONG_KEY = 401
+_ABSENT = (403, NOT_FOUND, 405, 501)
+"""What servers and their proxies say of a page that they do not serve."""
+_NO_USAGE = "stream_options"
+_API_VERSION = re.compile(r"/v\d+\w*(/|$)")
 _ONE_TOKEN = {"messages": [{"role": "user", "content": "hi"}], "max_tokens": 1, "stream": False}
 
 T = TypeVar("T")
@@ -69,11 +77,12 @@ class OpenAIEngine:
     """Under the 5 s after which vLLM, SGLang and llama.cpp close an idle connection."""
     takes_salt: bool | None = False
     """Whether `cache_salt` keeps one tenant's cache from another's. None: its version is unknown,
-    so it gets salts, and may ignore them."""
+    so it gets only optional salts, and may ignore them."""
     dead_statuses: tuple[int, ...] = (503,)
     """What `/health` says once the engine behind it has died."""
-    known_quirks: tuple[str, ...] = (ALTERNATES,)
-    """Refusals that `send` can avoid, each named by the words that it holds."""
+    known_quirks: tuple[str, ...] = (_NO_USAGE,)
+    """Refusals that `send` can avoid, each named by the words that it holds. None of them
+    changes what the model is asked."""
 
     def __init__(self, config: InstanceConfig) -> None:
         self._config = config
@@ -83,7 +92,15 @@ class OpenAIEngine:
             raise ConfigError(f"{config.name}: the variable {config.api_key_env} is not set")
         if not (self._key.isascii() and self._key.isprintable()):
             raise ConfigError(f"{config.name}: {config.api_key_env} is not one line of ASCII")
-        self._http = HttpClient(_base_url(config), self._key, self.keepalive_s)
+        base, self._roots = _locate(config)
+        self._http = HttpClient(base, self._key, self.keepalive_s)
+        self._passed: set[str] = set()
+        """The pages that have ever answered. The failure of any other may be a proxy's."""
+        self._unread = "it has not been probed"
+        """Why its own pages have not been read since it came up. Empty once they have."""
+        self._irregular, self._streams_from_s = 0, -inf
+        self.proven = False
+        """It has listed its models or given a reply, so its address and key are right."""
         self._cache: Cache | None = None
         self._trouble = ""
         self.context_tokens = 0
@@ -91,7 +108,7 @@ class OpenAIEngine:
         self.quirks: frozenset[str] = frozenset()
         """Those that its refusals have shown."""
         self.backoff = Backoff()
-        self.unresponsive = False
+        self.unresponsive = self.answering = False
         self._died = False
 
     async def describe(self) -> Instance | None:
@@ -101,6 +118,8 @@ class OpenAIEngine:
                 cache = self._cache = await self._probe()
         except (EngineError, ReplyTooLarge, OSError) as error:
             self._cache, self.unresponsive = None, isinstance(error, TimeoutError)
+            self.answering = isinstance(error, EngineError) and not self._died
+            self._unread = self.explain(error)
             self._trouble = f"cannot serve, and gets no work ({self.explain(error)})."
             return None
         self._trouble, self.unresponsive = "", False
@@ -112,14 +131,33 @@ class OpenAIEngine:
     def complete(self, completion: Completion) -> asyncio.Future[Result]:
         call = Call()
         now = call.get_loop().time()
-        if completion.cache_salt and self.takes_salt is False and not completion.salt_optional:
-            needs = "this tenant's private cache needs vLLM 0.9 or SGLang 0.5.11, or newer"
-            call.set_result(failed("NoPrivateCache", f"{self._config.name}: {needs}"))
-        elif now < self.backoff.until_s:
-            call.set_result(self.backoff.refusal())
+        if completion.cache_salt and not completion.salt_optional and (no := self._no_salts()):
+            call.set_result(no)
+        elif self.backoff.holds(completion.chat, now):
+            call.set_result(self.backoff.refusal(now))
         else:
             call.start(self, completion, now)
         return call
+
+    def _no_salts(self) -> Result | None:
+        """The answer to a private prompt, unless the server is known to honour salts."""
+        said = f"{self._config.name}: this tenant's private cache needs vLLM 0.9 or SGLang 0.5.11"
+        if self._unread and self.takes_salt is not False:
+            said += f", or newer, and the server's version is unknown ({self._unread})"
+            return failed("NoPrivateCache", said, Retry.FREE)
+        if self.takes_salt:
+            return None
+        hidden = ", and the server does not tell its version" * (self.takes_salt is None)
+        return failed("NoPrivateCache", f"{said}, or newer{hidden}")
+
+    def may_stream(self, options: bytes, now: float) -> bool:
+        return now >= self._streams_from_s
+
+    def note_stream(self, regular: bool, now: float) -> None:
+        """Each irregular stream is paid for twice, and may end a gateway client's in an error."""
+        self._irregular = 0 if regular else self._irregular + 1
+        if self._irregular >= IRREGULAR_MAX:
+            self._streams_from_s = now + UNSTREAMED_S
 
     def order(self, orders: Sequence[Rank | Evict]) -> None:
         """The standard API has no say over the cache."""
@@ -135,15 +173,14 @@ class OpenAIEngine:
         if completion.cache_salt and self.takes_salt is not False:
             fields["cache_salt"] = completion.cache_salt
         fields["model"] = self._model
-        fields["stream"] = completion.on_text is not None
-        if completion.on_text:
+        fields["stream"] = exchange.listener is not None
+        if exchange.listener and _NO_USAGE not in quirks:
             fields["stream_options"] = {"include_usage": True}
         options = completion.options.strip()[1:-1].strip()
         ours = msgspec.json.encode(fields)[1:-1]
         opening = b'{%b%b,"messages":[' % (options + b"," if options else b"", ours)
-        messages = completion.messages
-        prompt = b",".join(join_turns(messages) if ALTERNATES in quirks else messages)
-        self._http.send(exchange, b"v1/chat/completions", (opening, prompt, b"]}"), now)
+        prompt, path = b",".join(completion.messages), b"%bchat/completions" % self._root.encode()
+        self._http.send(exchange, path, (opening, prompt, b"]}"), now)
         return len(prompt)
 
     def explain(self, error: Exception) -> str:
@@ -166,7 +203,9 @@ class OpenAIEngine:
                 if (works := await self._works()) is not None:
                     return works
             if not self._left_alone():
-                await self._call("v1/chat/completions", {"model": self._model, **_ONE_TOKEN})
+                await self._call(
+                    f"{self._root}chat/completions", {"model": self._model, **_ONE_TOKEN}
+                )
         except (EngineError, ReplyTooLarge):
             pass  # This server will not say.
         except OSError:
@@ -185,38 +224,73 @@ class OpenAIEngine:
         """Whatever the adapter, the server may be a vLLM, whose list of models outlives it."""
         try:
             async with asyncio.timeout(DEATH_CHECK_S):
-                status = (await self._http.request(b"health")).status
-                self._died = status in (BAD_GATEWAY, *self.dead_statuses)
+                self._died = False
+                await self._check(HEALTH if HEALTH in self._passed else f"{self._root}models")
+        except EngineError as error:
+            self._died = error.status != _WRONG_KEY
         except (TimeoutError, ReplyTooLarge):
             return False
         except OSError as error:
             return isinstance(error, ConnectionRefusedError)
         return self._died
 
+    @property
+    def _root(self) -> str:
+        return self._roots[0]
+
     def _left_alone(self) -> bool:
         return asyncio.get_running_loop().time() < self.backoff.until_s
 
     async def _probe(self) -> Cache:
-        """A server that limits our rate is up, and its running requests must not be given up."""
-        if self._cache is None or not self._left_alone():
-            try:
-                await self._check_health()
-            except EngineError as error:
-                if error.status != 429:
-                    raise
-        return self._cache or await self._read_cache()
+        """Any answer shows life. What its pages fail to tell is asked again at the next probe."""
+        if self._cache is not None and self._left_alone():
+            return self._cache
+        if self._died:
+            await self._check(HEALTH)
+        await self._check_health()
+        self._died = False
+        if self._cache is not None and not self._unread:
+            return self._cache
+        try:
+            cache = await self._read_cache()
+        except EngineError as error:
+            if error.status == _WRONG_KEY:
+                raise
+            self._unread = self.explain(error)
+            return self._cache or Cache()
+        self._unread = ""
+        return cache
+
+    async def _check(self, path: str) -> Response:
+        """Read a page. Raises `EngineError` if it shows that the server cannot serve."""
+        response = await self._http.request(path.encode())
+        if response.status == 200:
+            self._passed.add(path)
+        elif self._shows_down(path, error := self._refusal(response)):
+            raise error
+        return response
+
+    def _shows_down(self, path: str, error: EngineError) -> bool:
+        if path != HEALTH and error.status == _WRONG_KEY:
+            return True
+        dead = self.dead_statuses if path == HEALTH else ()
+        return path in self._passed and error.status in (BAD_GATEWAY, *dead)
 
     async def _check_health(self) -> None:
-        if self._died and await self.has_died():
-            raise ConnectionError("its engine has died")
         await self._read_models()
 
     async def _read_models(self) -> None:
         """Whatever the adapter, the server may be a vLLM, which lists its context's length."""
-        with suppress(msgspec.DecodeError):
-            for model in msgspec.json.decode(await self._call("v1/models"), type=_Models).data:
-                if model.id == self._model:
-                    self.context_tokens = model.max_model_len or 0
+        for root in self._roots:
+            response = await self._check(f"{root}models")
+            if response.status != NOT_FOUND:
+                break
+        if response.status == 200:
+            self._roots, self.proven = (root,), True
+            with suppress(msgspec.DecodeError):
+                for model in msgspec.json.decode(response.body or b"", type=_Models).data:
+                    if model.id == self._model:
+                        self.context_tokens = model.max_model_len or 0
 
     async def _works(self) -> bool | None:
         """Whether its scheduler runs, as the engine's own pages tell. None: they do not."""
@@ -226,7 +300,10 @@ class OpenAIEngine:
         return None
 
     async def _read_cache(self) -> Cache:
-        """Asked each time that the server comes up."""
+        """Asked each time that the server comes up. Raises `EngineError` to be asked again."""
+        with suppress(EngineError, ReplyTooLarge, OSError):
+            async with asyncio.timeout(DEATH_CHECK_S):
+                await self._check(HEALTH)  # `has_died` believes only a page that has passed.
         return Cache()
 
     def _dialect(self, completion: Completion, quirks: frozenset[str]) -> dict[str, object]:
@@ -245,17 +322,20 @@ class OpenAIEngine:
         error = from_status(response.status, response.body or b"", retry_after_s(response.headers))
         if error.status == 429 and error.wait_s:
             now = asyncio.get_running_loop().time()
-            self.backoff.refused(error.kind, self.explain(error), error.wait_s, now)
+            self.backoff.refused("", error.kind, self.explain(error), error.wait_s, now)
         return error
 
     async def _ask(self, path: str, kind: type[T]) -> T | None:
-        """Read a page that this version or set-up of the engine may not have."""
+        """Read a page that this version or set-up of the engine may not have.
+
+        Raises `EngineError` if the answer shows neither the page nor that there is none.
+        """
         try:
             return msgspec.json.decode(await self._call(path), type=kind)
         except msgspec.DecodeError:
             return None
         except EngineError as error:
-            if error.kind == UNAUTHORIZED:
+            if error.status not in _ABSENT:
                 raise
             return None
 
@@ -273,13 +353,20 @@ def at_least(version: str, release: tuple[int, int, int]) -> bool | None:
     return numbers >= release if any(numbers) else None
 
 
-def _base_url(config: InstanceConfig) -> URL:
+def _locate(config: InstanceConfig) -> tuple[URL, tuple[str, ...]]:
+    """The server's base, and the paths below it where its API may be, the likeliest first."""
+    given = config.url.rstrip("/")
+    api = given.removesuffix("/chat/completions")
     try:
-        url = URL(config.url.rstrip("/").removesuffix("/v1"))
+        url = URL(api.removesuffix("/v1"))
     except ValueError:
         url = URL()
     if url.scheme not in ("http", "https") or not url.host:
         raise ConfigError(f"{config.name}: url must be like http://HOST:PORT")
     if url.raw_user or url.raw_password or url.query_string:
         raise ConfigError(f"{config.name}: url takes no password or query; use api_key_env")
-    return url
+    if api.endswith("/v1"):
+        return url, ("v1/",)
+    if api != given:
+        return url, ("",)
+    return url, ("", "v1/") if _API_VERSION.search(url.raw_path) else ("v1/",)

@@ -44,6 +44,8 @@ class Response(Struct, gc=False):
     """None: it was an event stream, and the listener has had it."""
     headers: dict[bytes, bytes] = {}
     """Of a refusal, those that say when to try again, by their names in lower case."""
+    framed: bool = True
+    """False: it ended where its connection did, so it may be cut."""
 
 
 class Exchange(Struct, eq=False):
@@ -172,7 +174,7 @@ class _Connection(asyncio.Protocol):
 
     def _response(self) -> Response:
         body = None if self._events else b"".join(self._pieces)
-        return Response(self._status, body, self._headers)
+        return Response(self._status, body, self._headers, self._framed)
 
 
 class HttpClient:

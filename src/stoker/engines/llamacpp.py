@@ -5,7 +5,8 @@ from typing import Any
 from msgspec import Struct
 
 from stoker.control.executors import Completion
-from stoker.engines.generic import Activity, Cache, OpenAIEngine
+from stoker.engines.failures import EngineError
+from stoker.engines.generic import HEALTH, Activity, Cache, OpenAIEngine
 
 
 class _Settings(Struct):
@@ -19,7 +20,11 @@ class _Props(Struct):
 
 class LlamaCppEngine(OpenAIEngine):
     async def _check_health(self) -> None:
-        await self._call("health")
+        if (await self._check(HEALTH)).status != 200:
+            await self._read_models()
+
+    def _shows_down(self, path: str, error: EngineError) -> bool:
+        return "Loading model" in str(error) or super()._shows_down(path, error)
 
     async def _works(self) -> bool | None:
         """Unlike `/health`, this page is made by the loop that generates."""

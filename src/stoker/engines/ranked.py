@@ -50,7 +50,7 @@ class RankedEngine(VllmEngine):
         models = await self._ask("v1/models", _Models)
         hints = bool(models and any(model.retention_hints for model in models.data))
         cache = await super()._read_cache()
-        self.takes_salt = True
+        self.takes_salt = self._true_endings = True
         return cache._replace(hints=hints)
 
     def _dialect(self, completion: Completion, quirks: frozenset[str]) -> dict[str, object]:

@@ -1,58 +1,102 @@
-"""Makes a chat that a server has refused acceptable, where an earlier reply is to blame.
+"""Makes a chat that a server has refused acceptable, for the reason that the refusal gives.
 
-A model can write a tool call that servers refuse to read back, and one server can add a field
-that another refuses. Either would fail every later call of the chat. The stored chat is never
-changed, and only a refusal leads here, so the chats that a server accepts cost nothing.
+A model can write a reply that servers refuse to read back, and one server can add a field that
+another refuses. Either would fail every later call of the chat. The stored chat is never changed,
+and only a refusal leads here, so the chats that a server accepts cost nothing.
 """
 
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from typing import Any
 
 import msgspec
+
+from stoker.engines.deltas import Fields
+from stoker.engines.failures import BAD_REQUEST, EngineError
+from stoker.engines.turns import ALTERNATES, join_turns
 
 _STANDARD = ("role", "content", "tool_calls", "id", "type", "function", "name", "arguments")
 _UNKNOWN_FIELD = re.compile(
     r"unsupported|not (supported|permitted|allowed)|unknown|unrecognized|unexpected", re.IGNORECASE
 )
+_BAD_ARGUMENTS = re.compile(r"argument|json|pars(e|ing)|line \d+,? column|mapping", re.IGNORECASE)
+_BAD_NAME = re.compile(r"(function|tool).{0,40}name", re.IGNORECASE)
+_EMPTY = re.compile(r"empty|content or tool_calls|content.{0,40}(null|required)", re.IGNORECASE)
 _NOT_IN_A_NAME = re.compile(r"[^a-zA-Z0-9_-]")
 _NAME_CHARS_MAX = 64
 
-
-def repair(messages: Sequence[bytes], refusal: str) -> list[bytes] | None:
-    """None if there is nothing to repair."""
-    refused = set(re.findall(r"\w+", refusal)) if _UNKNOWN_FIELD.search(refusal) else set()
-    refused.difference_update(_STANDARD)
-    names = "name" in refusal
-    repaired = [_repair(m, refused, names) if b'"assistant"' in m else m for m in messages]
-    return None if repaired == list(messages) else repaired
+_Repair = Callable[[Fields], None]
+"""Changes an earlier reply in place."""
 
 
-def _repair(encoded: bytes, refused: set[str], names: bool) -> bytes:
+def repair(messages: Sequence[bytes], refusal: EngineError, verbatim: bool) -> list[bytes] | None:
+    """Makes one kind of repair. None if there is none to make. In a `verbatim` chat only the
+    model's own replies may change."""
+    if ALTERNATES in str(refusal).lower() and not verbatim:
+        joined = join_turns(messages)
+        if len(joined) < len(messages):
+            return joined
+    for change in _repairs(str(refusal), final=refusal.kind == BAD_REQUEST):
+        repaired = [_repair(m, change) if b'"assistant"' in m else m for m in messages]
+        if repaired != list(messages):
+            return repaired
+    return None
+
+
+def _repairs(words: str, final: bool) -> Iterator[_Repair]:
+    """`final`: the call would fail at once. Templates refuse arguments in any words at all."""
+    if _BAD_ARGUMENTS.search(words):
+        yield _wrap_arguments
+    if _BAD_NAME.search(words):
+        yield _mend_names
+    if _EMPTY.search(words):
+        yield _fill
+    if _UNKNOWN_FIELD.search(words):
+        yield partial(_leave_out, set(re.findall(r"\w+", words)).difference(_STANDARD))
+    if final:
+        yield _wrap_arguments
+
+
+def _repair(encoded: bytes, change: _Repair) -> bytes:
     try:
-        message = msgspec.json.decode(encoded, type=dict[str, Any])
+        message = msgspec.json.decode(encoded, type=Fields)
         if message.get("role") != "assistant":
             return encoded
-        fixed = _without(message, refused)
-        if isinstance(calls := message.get("tool_calls"), list):
-            fixed["tool_calls"] = [_repair_call(call, refused, names) for call in calls]
-        return encoded if fixed == message else msgspec.json.encode(fixed)
+        change(message)
+        return encoded if message == msgspec.json.decode(encoded) else msgspec.json.encode(message)
     except (msgspec.DecodeError, RecursionError):
         return encoded
 
 
-def _without(fields: dict[str, Any], names: set[str]) -> dict[str, Any]:
-    return {name: value for name, value in fields.items() if name not in names}
+def _calls(message: Fields) -> list[Fields]:
+    calls = message.get("tool_calls")
+    calls = calls if isinstance(calls, list) else ()
+    return [c for c in calls if isinstance(c, dict) and isinstance(c.get("function"), dict)]
 
 
-def _repair_call(call: Any, refused: set[str], names: bool) -> Any:
-    if not (isinstance(call, dict) and isinstance(call.get("function"), dict)):
-        return call
-    function = _without(call["function"], refused)
-    function["arguments"] = _as_object(function.get("arguments"))
-    if names and isinstance(name := function.get("name"), str):
-        function["name"] = _NOT_IN_A_NAME.sub("_", name)[:_NAME_CHARS_MAX]
-    return _without(call, refused) | {"function": function}
+def _leave_out(names: set[str], message: Fields) -> None:
+    calls = _calls(message)
+    for fields in (message, *calls, *(call["function"] for call in calls)):
+        for name in names.intersection(fields):
+            del fields[name]
+
+
+def _fill(message: Fields) -> None:
+    content = message.get("content")
+    if not (message.get("tool_calls") or (content.strip() if type(content) is str else content)):
+        message["content"] = "(no reply)"
+
+
+def _mend_names(message: Fields) -> None:
+    for call in _calls(message):
+        if isinstance(name := call["function"].get("name"), str):
+            call["function"]["name"] = _NOT_IN_A_NAME.sub("_", name)[:_NAME_CHARS_MAX]
+
+
+def _wrap_arguments(message: Fields) -> None:
+    for call in _calls(message):
+        call["function"]["arguments"] = _as_object(call["function"].get("arguments"))
 
 
 def _as_object(arguments: Any) -> str:

@@ -1,4 +1,8 @@
-"""Reads the OpenAI chat API's replies, whole or streamed, into one assistant message."""
+"""Reads the OpenAI chat API's replies, whole or streamed, into one assistant message.
+
+A stream is put together only if it is regular: one choice, made of deltas, with nothing after its
+finish reason. Any other raises `IrregularStream`, and is never guessed at.
+"""
 
 import json
 from codecs import BOM_UTF8
@@ -9,11 +13,10 @@ from msgspec import Struct
 
 from stoker import limits
 from stoker.control.executors import Completion
-from stoker.engines.deltas import Fields, join_fields
+from stoker.engines.deltas import Fields, join_fields, join_text, says_something
 from stoker.engines.endings import (
     CONTENT_FILTER,
     LENGTH,
-    STOP,
     TOOL_CALLS,
     WHOLE,
     check_ending,
@@ -26,16 +29,21 @@ from stoker.engines.failures import (
     EMPTY_REPLY,
     ENGINE_ERROR,
     EngineError,
+    IrregularStream,
     from_error,
     from_status,
 )
 from stoker.engines.http import ReplyTooLarge
-from stoker.engines.toolcalls import ToolCalls
+from stoker.engines.options import stops_at, wants_several
+from stoker.engines.toolcalls import ToolCalls, stops_short
 from stoker.protocol.outcomes import OK, Result, Retry, Timing
-from stoker.protocol.replies import mend, text_of, token_limit
+from stoker.protocol.replies import BYTES_PER_TOKEN_GUESS, mend, text_of, token_limit
 
-BYTES_PER_TOKEN_GUESS = 4
-_BYTES_PER_TOKEN_LOW = 3
+UNCOUNTED = -1
+"""The `output_tokens` of a cut reply that has no count. `ask` must not go by a guess."""
+_COUNT_MAX = 2**31
+_OVERSHOOT_TOKENS = 8
+"""A server that makes several tokens in a step may pass its limit by a few."""
 
 _NOTHING: tuple[object, ...] = (None, "", [], {})
 _NOT_KEPT = frozenset({"role", "index", "token_id", "tool_calls", "function_call"})
@@ -59,20 +67,22 @@ class _Choice(Struct, gc=False):
 
 
 class _Details(Struct, gc=False):
-    cached_tokens: int | None = None
+    cached_tokens: Any = None
+    reasoning_tokens: Any = None
 
 
 class _Usage(Struct, gc=False):
-    prompt_tokens: int | None = None
-    completion_tokens: int | None = None
-    total_tokens: int | None = None
+    prompt_tokens: Any = None
+    completion_tokens: Any = None
+    total_tokens: Any = None
     prompt_tokens_details: _Details | None = None
+    completion_tokens_details: _Details | None = None
 
 
 class _Timings(Struct, gc=False):
     """llama.cpp's own counts."""
 
-    cache_n: int | None = None
+    cache_n: Any = None
 
 
 class _Body(Struct, gc=False):
@@ -95,6 +105,16 @@ def _decode_halves(encoded: bytes) -> _Body | None:
     return body
 
 
+def _broken() -> EngineError:
+    return EngineError(BROKEN_STREAM, "the stream ended before the reply did", Retry.FREE)
+
+
+def _most(before: int, count: Any) -> int:
+    """Counts only grow in a stream, so a chunk that lacks one, or has a zero, takes none back."""
+    sound = type(count) in (int, float) and 0 <= count < _COUNT_MAX
+    return max(before, int(count)) if sound else before
+
+
 def _filtered(results: Any) -> bool:
     """Azure gives a verdict for each category."""
     verdicts = results.values() if isinstance(results, dict) else ()
@@ -105,8 +125,9 @@ class Reply(Struct, eq=False):
     """Fed a whole response, or a stream in any pieces. Each method may raise `EngineError`."""
 
     _completion: Completion
+    begun: bool = False
     in_doubt: bool = False
-    """Set by `result`: the reason that it gives for its end may hide another."""
+    """Set by `result`: a tool call stops short, though the server said that the reply was whole."""
     _rest: bytes = b""
     _done: bool = False
     _failing: bool = False
@@ -119,22 +140,34 @@ class Reply(Struct, eq=False):
     """The content's pieces since the last that was not plain text."""
     _pieces: list[Fields] = []
     _calls: list[Any] = []
+    _latest: Fields | None = None
+    """The last piece that said more than text. A keep-alive may repeat it."""
+    _summary: Fields | None = None
+    """Perplexity streams the message so far beside each delta, and MiniMax ends with it."""
     _finish_reason: str = ""
+    _output_tokens: int = UNCOUNTED
     _total_tokens: int = 0
+    _reasoning_tokens: int = 0
     _timing: Timing = msgspec.field(default_factory=Timing)
 
-    @property
-    def begun(self) -> bool:
-        return bool(self._texts or self._pieces or self._calls)
-
-    def feed_whole(self, body: bytes) -> None:
-        self._tell(self._read(body or b"null"))
+    def feed_whole(self, body: bytes, framed: bool) -> str:
+        """Returns its text. A body that is not `framed` ended where its connection did."""
+        try:
+            text = self._read(body or b"null")
+        except EngineError as error:
+            unreadable = error.kind == BAD_REPLY and not framed
+            if unreadable and stops_short(body.decode(errors="replace")):
+                raise _broken() from None
+            raise
+        if not (body or framed):
+            raise _broken()
+        return mend(text) if self._halves else text
 
     def feed_events(self, piece: bytes) -> None:
         *lines, self._rest = (self._rest + piece).split(b"\n")
         if lines and not self._streamed:
             self._streamed, lines[0] = True, lines[0].removeprefix(BOM_UTF8)
-        said, before = "", len(self._pieces) + len(self._calls)
+        said, latest = "", self._latest
         for line in lines:
             name, _, value = line.partition(b":")
             value = value.strip()
@@ -149,14 +182,25 @@ class Reply(Struct, eq=False):
                 said += self._read(value)
         if said:
             self._tell(said)
-        elif self._completion.on_progress and len(self._pieces) + len(self._calls) > before:
+        elif self._completion.on_progress and self._latest != latest:
             self._completion.on_progress()
 
-    def end_events(self) -> None:
-        if self._rest.rstrip().endswith((b"}", b"]")):  # The last line may have no line break.
+    @property
+    def has_ended(self) -> bool:
+        """Whether the stream has said so itself, whatever becomes of its connection."""
+        return bool(self._done or self._finish_reason)
+
+    def end_events(self, reset: bool) -> None:
+        """`reset`: the connection broke before HTTP had ended the response."""
+        rest = self._rest.decode(errors="replace").strip()
+        if rest.endswith(("}", "]")) and not stops_short(rest):  # It may lack its line break.
             self.feed_events(b"\n")
-        if not (self._done or self._finish_reason):
-            raise EngineError(BROKEN_STREAM, "the stream ended before the reply did", Retry.FREE)
+            rest = ""
+        if not self.has_ended:
+            raise _broken()
+        # Some servers give a finish reason after each tool call.
+        if not self._done and (reset or rest or self._failing or self._calls):
+            raise IrregularStream("it broke off after a finish reason")
 
     def _blame(self, error: EngineError) -> EngineError:
         """vLLM and SGLang say 400 for their own faults in mid-reply, long after they took it."""
@@ -185,27 +229,35 @@ class Reply(Struct, eq=False):
             raise self._blame(from_status(None, encoded))
         if body.usage or body.timings:
             self._count(body)
+        choices = body.choices or []
+        if len(choices) > 1 or (choices and choices[0].index):
+            choices = self._own(choices)
         said = ""
-        for choice in body.choices or ():
-            if not choice.index:
-                said += self._read_choice(choice)
-                if not self._streamed:
-                    break
+        for choice in choices:
+            said += self._read_choice(choice)
         return said
+
+    def _own(self, choices: list[_Choice]) -> list[_Choice]:
+        """Some proxies spread one reply over several choices."""
+        if wants_several(self._completion.options):
+            choices = [choice for choice in choices if not choice.index]
+        if any(choice.index for choice in choices) if self._streamed else len(choices) > 1:
+            raise EngineError(BAD_REPLY, "it has several choices for one reply", Retry.COUNTED)
+        return choices
 
     def _read_choice(self, choice: _Choice) -> str:
         if choice.error:
             raise self._blame(from_error(None, choice.error))
+        fields = choice.message or choice.delta
+        if self._streamed:
+            fields, self._summary = choice.delta, choice.message or self._summary
+            if (self._done or self._finish_reason) and says_something(fields):
+                raise IrregularStream("it went on after its end")
         if choice.content_filter_results and _filtered(choice.content_filter_results):
             self._finish_reason = CONTENT_FILTER
-        if choice.finish_reason:
+        if choice.finish_reason and choice.finish_reason != "null":
             self._end(choice.finish_reason, choice)
-        elif self._finish_reason in WHOLE and choice.delta and choice.delta.get("content"):
-            self._finish_reason = ""  # So that was not its end.
-        # Perplexity streams the message so far beside each delta.
-        if choice.delta is not None and (self._streamed or not choice.message):
-            return self._add(choice.delta)
-        return self._add(choice.message or {})
+        return self._add(fields) if fields else ""
 
     def _end(self, word: str, choice: _Choice) -> None:
         """Proxies write `stop` over what they do not know, and add one after an abort."""
@@ -216,7 +268,7 @@ class Reply(Struct, eq=False):
             if native and meaning_of(str(native)) not in WHOLE:
                 word = str(native)
             elif meaning_of(stop := mend(str(stop))) not in ("", *WHOLE):
-                word = word if b'"%b"' % stop.encode() in self._completion.options else stop
+                word = word if stops_at(self._completion.options, stop) else stop
         self._finish_reason = word
 
     def _add(self, fields: Fields) -> str:
@@ -226,20 +278,27 @@ class Reply(Struct, eq=False):
         if type(content) is str:
             if content:
                 self._texts.append(content)
+                self.begun = True
             return content
         if type(content) is list:
-            self._pieces += {"content": "".join(self._texts) or None}, {"content": content}
+            self._pieces += {"content": join_text(self._texts) or None}, {"content": content}
             self._texts.clear()
+            self._note({"content": content})
         elif content is not None:
             raise EngineError(BAD_REPLY, "its content is neither text nor parts", Retry.COUNTED)
         return text_of(content)
 
+    def _note(self, fields: Fields) -> None:
+        if says_something(fields):
+            self._latest, self.begun = fields, True
+
     def _add_others(self, fields: Fields) -> None:
-        calls = fields.get("tool_calls")
-        if fields.get("audio") or (fields.get("function_call") and not calls):
+        self._note(fields)
+        calls = fields.get("tool_calls") or []
+        calls = list(filter(says_something, calls if type(calls) is list else [calls]))
+        if fields.get("audio") or (says_something(fields.get("function_call")) and not calls):
             raise EngineError(BAD_REPLY, "`function_call` and `audio` are not kept", Retry.NEVER)
-        if calls:
-            self._calls += calls if type(calls) is list else [calls]
+        self._calls += calls
         kept = {
             name: value
             for name, value in fields.items()
@@ -253,61 +312,69 @@ class Reply(Struct, eq=False):
         if not (self.begun or self._finish_reason):
             raise EngineError(EMPTY_REPLY, "the engine answered with nothing", Retry.COUNTED)
         reason = check_ending(self._finish_reason)
-        message: Fields = {"role": "assistant", "content": "".join(self._texts)}
+        message: Fields = {"role": "assistant", "content": join_text(self._texts)}
         try:
             if self._pieces:
                 message |= join_fields([*self._pieces, {"content": message["content"]}])
             if self._calls:
-                used = self._timing.prompt_tokens + self._timing.output_tokens
-                if reason in WHOLE and 0 < context_tokens <= used:
-                    reason = LENGTH
-                reason = self._add_calls(message, reason, prompt_bytes)
+                reason = self._add_calls(message, reason, prompt_bytes, context_tokens)
             elif reason == TOOL_CALLS:
                 raise EngineError(BAD_REPLY, "it ended for a tool call, with none", Retry.COUNTED)
             if self._halves:
                 message = json.loads(mend(json.dumps(message, ensure_ascii=False)))
-            value = msgspec.json.encode(message)
+            for name, value in (self._summary or {}).items():
+                if name not in ("role", "index") and value and value != message.get(name):
+                    raise IrregularStream("its `message` is not what its deltas add up to")
+            encoded = msgspec.json.encode(message)
         except RecursionError:
             raise EngineError(BAD_REPLY, "the reply is nested too deeply", Retry.COUNTED) from None
-        if len(value) > limits.VALUE_BYTES_MAX:
+        if len(encoded) > limits.VALUE_BYTES_MAX:
             raise ReplyTooLarge(limits.VALUE_BYTES_MAX)
-        if reason != STOP or not self._timing.prompt_tokens:
-            self._estimate(reason, prompt_bytes, len(value))
-        return Result(OK, value, self._timing, finish_reason=reason)
+        self._timing.output_tokens = self._tokens_made(reason, len(encoded))
+        self._timing.prompt_tokens = (
+            self._timing.prompt_tokens or prompt_bytes // BYTES_PER_TOKEN_GUESS
+        )
+        return Result(OK, encoded, self._timing, finish_reason=reason)
 
-    def _add_calls(self, message: Fields, reason: str, prompt_bytes: int) -> str:
+    def _add_calls(self, message: Fields, reason: str, prompt_bytes: int, context: int) -> str:
         """Returns the true reason."""
-        options = self._completion.options
+        options, made = self._completion.options, max(self._output_tokens, 0)
         calls = ToolCalls(self._calls, self._streamed, options)
-        if reason in WHOLE and 0 < (token_limit(options) or 0) <= self._timing.output_tokens:
+        full = 0 < context <= self._timing.prompt_tokens + made
+        limit = token_limit(options) or 0
+        if made > limit + _OVERSHOOT_TOKENS:  # So this server's limit leaves reasoning out.
+            made -= self._reasoning_tokens
+        if reason in WHOLE and (full or 0 < limit <= made):
             reason = LENGTH
-        self.in_doubt = reason in WHOLE and calls.in_doubt()
+        if calls.any_cut(reason in WHOLE) and reason in WHOLE:
+            self.in_doubt, reason = True, LENGTH
         message["content"] = message["content"] or None
         # Each prompt of a chat is longer than the last, so the ids that we make do not repeat.
         message["tool_calls"] = calls.finished(reason in WHOLE, seed=prompt_bytes)
         return reason
 
-    def _estimate(self, reason: str, prompt_bytes: int, reply_bytes: int) -> None:
-        """`ask` tells by the count of tokens whether a reply was cut by the caller's own limit."""
-        timing = self._timing
-        if not timing.prompt_tokens:
-            timing.prompt_tokens = prompt_bytes // BYTES_PER_TOKEN_GUESS
-            timing.output_tokens = reply_bytes // BYTES_PER_TOKEN_GUESS
-            limit = token_limit(self._completion.options) if reason == LENGTH else None
-            if limit and limit * _BYTES_PER_TOKEN_LOW <= reply_bytes:
-                timing.output_tokens = limit
-        elif reason == LENGTH:  # Gemini and xAI count reasoning in the total alone.
-            made = self._total_tokens - timing.prompt_tokens
-            timing.output_tokens = max(timing.output_tokens, made)
+    def _tokens_made(self, reason: str, reply_bytes: int) -> int:
+        """`ask` tells by this count whether a reply was cut by the caller's own limit."""
+        completion, made, prompt = self._completion, self._output_tokens, self._timing.prompt_tokens
+        if reason != LENGTH:
+            counted = made > 0 or (made == 0 and prompt)
+            return made if counted else reply_bytes // BYTES_PER_TOKEN_GUESS
+        if prompt and self._total_tokens:  # Gemini and xAI count reasoning in the total alone.
+            made = max(made, self._total_tokens - prompt)
+        may_ask = not (completion.verbatim or self._calls) and token_limit(completion.options)
+        if made <= 0 and self._streamed and may_ask:
+            raise IrregularStream("it was cut, and does not count its tokens")
+        return made
 
     def _count(self, body: _Body) -> None:
         timing = self._timing
-        if body.timings and body.timings.cache_n is not None:
-            timing.cached_tokens = body.timings.cache_n
+        if body.timings:
+            timing.cached_tokens = _most(timing.cached_tokens, body.timings.cache_n)
         if usage := body.usage:
-            timing.prompt_tokens = usage.prompt_tokens or 0
-            timing.output_tokens = usage.completion_tokens or 0
-            self._total_tokens = usage.total_tokens or 0
-            details = usage.prompt_tokens_details
-            if details and details.cached_tokens is not None:
-                timing.cached_tokens = details.cached_tokens
+            timing.prompt_tokens = _most(timing.prompt_tokens, usage.prompt_tokens)
+            self._output_tokens = _most(self._output_tokens, usage.completion_tokens)
+            self._total_tokens = _most(self._total_tokens, usage.total_tokens)
+            if details := usage.prompt_tokens_details:
+                timing.cached_tokens = _most(timing.cached_tokens, details.cached_tokens)
+            if details := usage.completion_tokens_details:
+                self._reasoning_tokens = _most(self._reasoning_tokens, details.reasoning_tokens)

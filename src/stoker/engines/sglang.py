@@ -73,6 +73,7 @@ class SGLangEngine(OpenAIEngine):
         return Activity([rank.num_tokens for rank in ranks], sum(rank.num_reqs for rank in ranks))
 
     async def _read_cache(self) -> Cache:
+        await super()._read_cache()
         self._info = (
             await self._ask("server_info", _ServerInfo)
             or await self._ask("get_server_info", _ServerInfo)

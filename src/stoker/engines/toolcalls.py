@@ -5,16 +5,21 @@ of tokens, so that reason proves nothing.
 """
 
 import json
+import re
 from typing import Any
 
 import msgspec
 from msgspec import Struct
 from xxhash import xxh32_hexdigest
 
-from stoker.engines.deltas import Fields, join_fields
-from stoker.engines.failures import BAD_REPLY, EngineError
+from stoker.engines.deltas import Fields, join_fields, join_text
+from stoker.engines.failures import BAD_REPLY, EngineError, IrregularStream
+from stoker.engines.options import offered_tools
 from stoker.protocol.outcomes import Retry
 from stoker.protocol.replies import mend
+
+_STRING = re.compile(r'"(?:[^"\\]|\\.?)*+"?', re.DOTALL)
+_ABOUT_A_SCHEMA = ("type", "title", "description", "$schema")
 
 
 class _Function(Struct, gc=False):
@@ -32,66 +37,43 @@ class _Piece(Struct, gc=False):
 
 
 class _Call(Struct):
-    id: str = ""
-    name: str = ""
+    id: str
+    name: str
     arguments: list[str] = []
     pieces: list[Fields] = []
 
     @property
     def text(self) -> str:
-        return mend("".join(self.arguments))
+        return mend(join_text(self.arguments))
 
 
-class _Parameters(Struct):
-    required: list[str] | None = None
-
-
-class _Schema(Struct):
-    name: str = ""
-    parameters: _Parameters | None = None
-
-
-class _Tool(Struct):
-    function: _Schema = msgspec.field(default_factory=_Schema)
-
-
-class _Options(Struct):
-    tools: list[_Tool] | None = None
-
-
-def _offered(options: bytes) -> dict[str, bool]:
-    """For each tool's name, whether it needs an argument."""
+def _is_object(text: str) -> bool:
     try:
-        tools = msgspec.json.decode(options, type=_Options, strict=False).tools or ()
+        msgspec.json.decode(text, type=dict[str, msgspec.Raw])
     except (msgspec.DecodeError, RecursionError):
-        return {}
-    schemas = (tool.function for tool in tools)
-    return {s.name: bool(s.parameters and s.parameters.required) for s in schemas}
+        return False
+    return True
 
 
-def _flaw(arguments: str) -> str:
-    """Why they are not JSON, in the parser's words. Empty if they are."""
-    try:
-        msgspec.json.decode(arguments, type=msgspec.Raw)
-    except (msgspec.DecodeError, RecursionError) as error:
-        return str(error)
-    return ""
+def stops_short(text: str) -> bool:
+    """Whether it opens more JSON objects and lists than it closes."""
+    rest = _STRING.sub("", text)
+    return rest.count("{") + rest.count("[") > rest.count("}") + rest.count("]")
 
 
 class ToolCalls:
     """`pieces` are the items of `tool_calls`, in all the chunks of a stream or in a whole reply.
 
-    Raises `EngineError` if one is unreadable.
+    In a regular stream each call has one name, in its first piece, and an index or an id of its
+    own. Raises `IrregularStream` for any other, and `EngineError` if a piece is unreadable.
     """
 
     def __init__(self, pieces: list[Any], streamed: bool, options: bytes) -> None:
         self._calls: list[_Call] = []
         self._by_index: dict[int | None, _Call] = {}
-        self._by_id: dict[tuple[int | None, str], _Call] = {}
+        self._ids: set[str] = set()
         self._streamed = streamed
         self._options = options
-        self._guessed = False
-        """The stream could have meant one call or two."""
         for fields in pieces:
             try:
                 self._add(msgspec.convert(fields, _Piece), fields)
@@ -104,48 +86,46 @@ class ToolCalls:
         id, name, arguments = piece.id or "", function.name or "", function.arguments
         if not isinstance(arguments, str):
             arguments = "" if arguments is None else json.dumps(arguments, ensure_ascii=False)
-        call = self._by_id.get((piece.index, id)) or self._by_index.get(piece.index)
-        if not self._streamed or call is None or self._begins_another(call, id, name, arguments):
-            self._calls.append(call := _Call())
-        call.id = call.id or id
-        if name != call.name:
-            call.name += name
+        call = self._by_index.get(piece.index)
+        if not self._streamed or (name and self._begins_call(piece.index, id)):
+            self._calls.append(call := _Call(id, name))
+            self._by_index[piece.index] = call
+            self._ids.add(id)
+        elif name or call is None or id not in ("", call.id):
+            raise IrregularStream("its pieces could be one tool call or several")
         if arguments:
             call.arguments.append(arguments)
         call.pieces.append(fields)
-        self._by_index[piece.index] = self._by_index[None] = call
-        if id:
-            self._by_id[piece.index, id] = self._by_id[None, id] = call
 
-    def _begins_another(self, call: _Call, id: str, name: str, arguments: str) -> bool:
-        """Servers give several calls one index, or one id, or neither. Others repeat the name, or
-        make up a new id, in each piece of one call."""
-        if not (name and call.name):
+    def _begins_call(self, index: int | None, id: str) -> bool:
+        if id and id in self._ids:
             return False
-        if id and call.id and id != call.id:
-            return True
-        if name != call.name:
-            return bool(call.arguments) or call.name + name not in _offered(self._options)
-        if not call.arguments:
-            self._guessed |= not call.id
-            return False
-        if arguments.lstrip()[:1] not in ("", "{") or _flaw(call.text):
-            return False
-        if id and id == call.id and not arguments:
-            return False
-        self._guessed |= bool(call.id and id in ("", call.id)) or not arguments
-        return True
+        if before := self._by_index.get(index):  # Gemini gives all its calls one index, or none.
+            return bool(id and before.id and before.arguments)
+        latest = next(reversed(self._by_index), None)
+        return not self._calls or (latest is not None and index == latest + 1)
 
-    def in_doubt(self) -> bool:
-        """Whether some call may have been cut off, or run together with another."""
+    def any_cut(self, whole: bool) -> bool:
+        """Whether some call's arguments stop short. `whole`: the server says that none does.
+
+        A stream's arguments may also have lost or repeated a piece, so unless they are a JSON
+        object, or the last and known to be cut, this raises `IrregularStream`.
+        """
+        cut = False
         for call in self._calls:
-            if text := call.text.strip():
-                flaw = _flaw(text)
-                if "truncated" in flaw or (self._streamed and "trailing characters" in flaw):
-                    return True
-            elif _offered(self._options).get(call.name):
-                return True
-        return self._guessed
+            if _is_object(text := call.text):
+                continue
+            if text.strip():
+                short = stops_short(text)
+            else:
+                schema = offered_tools(self._options).get(call.name)
+                if schema is not None and not _takes_arguments(schema):
+                    continue
+                short = self._streamed or bool(schema and schema.get("required"))
+            if self._streamed and (whole or not short or call is not self._calls[-1]):
+                raise IrregularStream("a tool call's arguments are not a JSON object")
+            cut |= short
+        return cut
 
     def finished(self, whole: bool, seed: int) -> list[Fields]:
         """A call with no id of its own gets one, made from `seed`."""
@@ -163,6 +143,10 @@ class ToolCalls:
             finished[id] = {"id": id, "type": "function", "function": function}
             finished[id] |= _others(call.pieces, _Piece)
         return list(finished.values())
+
+
+def _takes_arguments(schema: Fields) -> bool:
+    return any(value for name, value in schema.items() if name not in _ABOUT_A_SCHEMA)
 
 
 def _others(pieces: list[Fields], standard: type[Struct]) -> Fields:

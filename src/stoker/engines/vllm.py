@@ -5,7 +5,8 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from stoker.control.executors import Completion
 from stoker.engines.failures import EngineError
-from stoker.engines.generic import Activity, Cache, OpenAIEngine, at_least, int32
+from stoker.engines.generic import HEALTH, Activity, Cache, OpenAIEngine, at_least, int32
+from stoker.engines.options import offered_tools
 
 _CACHE_INFO = "vllm:cache_config_info"
 _PROGRESS = (
@@ -18,6 +19,8 @@ _REQUESTS = ("vllm:num_requests_running", "vllm:num_requests_waiting")
 _NO_PRIORITY = "priority scheduling"
 """Some versions reject a priority unless started with `--scheduling-policy priority`."""
 _SALTS_SINCE = (0, 9, 0)
+_TRUE_ENDINGS_SINCE = (0, 36, 0)
+"""Earlier releases say `tool_calls` of a stream that they abort, and may close its JSON."""
 
 
 class _Build(Struct):
@@ -28,9 +31,15 @@ class VllmEngine(OpenAIEngine):
     takes_salt: bool | None = None
     known_quirks = (*OpenAIEngine.known_quirks, _NO_PRIORITY)
     dead_statuses = (500, 503)
+    _true_endings = False
+
+    def may_stream(self, options: bytes, now: float) -> bool:
+        trusted = self._true_endings or not offered_tools(options)
+        return trusted and super().may_stream(options, now)
 
     async def _check_health(self) -> None:
-        await self._call("health")
+        if (await self._check(HEALTH)).status != 200:
+            await self._read_models()
 
     async def _works(self) -> bool | None:
         return None if await self.active_requests() is None else True
@@ -55,6 +64,11 @@ class VllmEngine(OpenAIEngine):
         self.quirks -= {_NO_PRIORITY}
         build = await self._ask("version", _Build) or _Build()
         self.takes_salt = at_least(build.version, _SALTS_SINCE)
+        self._true_endings = bool(at_least(build.version, _TRUE_ENDINGS_SINCE))
+        if build.version and HEALTH not in self._passed:  # So no proxy answers for such pages.
+            self._passed.add(HEALTH)
+            if await self.has_died():
+                raise ConnectionError("its engine has died")
         try:
             lines = await self._metrics(_CACHE_INFO)
             labels = next(iter(text_string_to_metric_families(lines[0]))).samples[0].labels

@@ -14,6 +14,7 @@ from stoker.api.checks import check_value, compacted, decode_body
 from stoker.errors import BadRequest, NotFound, TooLarge
 from stoker.gateway import echoes
 from stoker.gateway.fields import PASSED_ON_BY_0_3, options_of
+from stoker.gateway.media import names_address
 from stoker.gateway.orders import chain, digest_of
 from stoker.limits import VALUE_BYTES_MAX
 
@@ -26,6 +27,8 @@ _WHAT = "the request's body"
 _NO_TOOLS = (b"null", b"[]")
 """Some clients send these, and some servers refuse them."""
 _MAY_SAY_UUID = re.compile(rb'"(?:uuid"|[uid]{0,3}\\u00[67])')
+_STRING = re.compile(rb'"(?:[^"\\]++|\\.)*+"')
+_HAS_PARTS = re.compile(rb"[\[{]")
 _CONTAINERS_MAX = 500_000
 """JSON with more lists and objects than this would take too much memory to decode."""
 
@@ -96,10 +99,12 @@ def check_model(name: str, pools: Collection[str]) -> str:
 
 
 def read_request(
-    body: bytes, pools: list[str], keyed: bool = False, shared: bool = False
+    body: bytes, pools: list[str], keyed: bool = False, shared: bool = False, urls: bool = False
 ) -> ChatRequest:
-    """`shared`: the cluster has several tenants. The result's `earlier` must pass `check_earlier`
-    before it is sent on."""
+    """`shared`: the cluster has several tenants. `urls`: media may be named by address.
+
+    The result's `earlier` must pass `check_earlier` before it is sent on.
+    """
     body = compacted(_WHAT, body) if keyed else _without_spaces(body)
     known = decode_body(body, _Known)
     check_model(known.model, pools)
@@ -107,7 +112,7 @@ def read_request(
     messages = known.messages
     if len(messages) > MESSAGES_MAX:
         raise TooLarge(f"the request is over the limit of {MESSAGES_MAX:,} messages")
-    earlier_count = _find_last_reply(messages)
+    earlier_count = _find_last_reply(messages, urls)
     if shared and _MAY_SAY_UUID.search(body):
         _refuse_media_ids(messages)
     check_value(_WHAT, _without(body, b",".join([*messages[:earlier_count], b""])))
@@ -173,21 +178,40 @@ def _without(body: bytes, first_messages: bytes) -> bytes:
 _decode_message = msgspec.json.Decoder(_Message).decode
 
 
-def _find_last_reply(messages: list[Raw]) -> int:
-    """Its position, or 0. Checks every role on the way."""
+def _find_last_reply(messages: list[Raw], urls: bool) -> int:
+    """Its position, or 0. Checks every message on the way."""
     position = 0
     for number, message in enumerate(messages):
         try:
-            role = _decode_message(message).role
+            read = _decode_message(message)
         except msgspec.ValidationError:
-            role = ""
+            read = _Message("")
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-            role = decode_body(bytes(message), _Message).role  # Which names what is wrong.
-        if role not in _ROLES:
+            read = decode_body(bytes(message), _Message)  # Which names what is wrong.
+        if read.role not in _ROLES:
             raise BadRequest(f"the role of messages[{number}] must be one of {', '.join(_ROLES)}")
-        if role == "assistant":
+        if not urls and _HAS_PARTS.match(read.content):
+            _refuse_addresses(bytes(read.content), number)
+        if read.role == "assistant":
             position = number
     return position
+
+
+def _too_many_containers(encoded: bytes) -> bool:
+    def over(text: bytes) -> bool:
+        return text.count(b"[") + text.count(b"{") > _CONTAINERS_MAX
+
+    return over(encoded) and over(_STRING.sub(b"", encoded))
+
+
+def _refuse_addresses(content: bytes, number: int) -> None:
+    if _too_many_containers(content):
+        raise TooLarge(f"messages[{number}] has over {_CONTAINERS_MAX:,} lists and objects")
+    if names_address(decode_body(b"[%b]" % content, list[Any])):
+        raise BadRequest(
+            f"a part of messages[{number}] names an address, which the engine would fetch: send"
+            " the media as a `data:` URL, or have the operator set `allow_media_urls`"
+        )
 
 
 def _refuse_media_ids(messages: list[Raw]) -> None:
@@ -205,7 +229,7 @@ def _refuse_media_ids(messages: list[Raw]) -> None:
 def _fingerprint(body: bytes, known: _Known, options: dict[str, Raw]) -> str:
     """A digest that ignores the order of keys, then a colon, then the looser one by which release
     0.3.0 stored its keys."""
-    if body.count(b"[") + body.count(b"{") > _CONTAINERS_MAX:
+    if _too_many_containers(body):
         return digest_of(msgspec.json.encode((known.model, known.messages, options)))
     messages, plain = decode_body(msgspec.json.encode((known.messages, options)), list[Any])
     exact = digest_of(msgspec.json.encode((known.model, messages, plain), order="sorted"))

@@ -12,6 +12,7 @@ from stoker.gateway.threads import Thread
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.messages import Reply
 from stoker.workflow.replay.futures import Future
+from stoker.workflow.rules import current_rules
 
 KEYS_MAX = 4096
 
@@ -43,6 +44,14 @@ def remember(table: dict[str, Any], key: str, value: object, most: int) -> None:
         del table[next(iter(table))]
 
 
+def _is_same(stored: str, new: str) -> bool:
+    """A fingerprint is a digest that ignores the order of keys, a colon, and the looser digest
+    that release 0.3.0 stored alone."""
+    if current_rules() >= 3 and ":" in stored:
+        return stored.partition(":")[0] == new.partition(":")[0]
+    return stored in (new, new.rpartition(":")[2])
+
+
 class Calls:
     def __init__(self, memory: Memory, tell: Callable[[Notice], int]) -> None:
         self.futures: dict[str, Future[Reply]] = {}
@@ -63,7 +72,7 @@ class Calls:
             fingerprint, seq = self._memory.keys[request.key]
         else:
             return False
-        if fingerprint not in (request.fingerprint, request.fingerprint.rpartition(":")[2]):
+        if not _is_same(fingerprint, request.fingerprint):
             message = "this Idempotency-Key names another request"
             self._tell(Failed(request.id, "KeyReused", message))
         elif call:

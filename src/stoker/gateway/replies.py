@@ -8,7 +8,7 @@ from aiohttp import web
 
 from stoker.gateway.bodies import ChatRequest
 from stoker.gateway.orders import Answered, Failed
-from stoker.protocol.replies import text_of
+from stoker.protocol.replies import BYTES_PER_TOKEN_GUESS, text_of
 
 _ERRORS = {
     "ContextTooLong": (400, "context_length_exceeded"),
@@ -23,10 +23,13 @@ _HOPELESS = ("CrashesEngine", "NoPrivateCache", "QuotaSpent")
 
 
 def _usage(answer: Answered) -> dict[str, Any]:
+    made = answer.output_tokens
+    if made < 0:
+        made = len(msgspec.json.encode(answer.message)) // BYTES_PER_TOKEN_GUESS
     usage: dict[str, Any] = {
         "prompt_tokens": answer.prompt_tokens,
-        "completion_tokens": answer.output_tokens,
-        "total_tokens": answer.prompt_tokens + answer.output_tokens,
+        "completion_tokens": made,
+        "total_tokens": answer.prompt_tokens + made,
     }
     if answer.cached_tokens >= 0:
         usage["prompt_tokens_details"] = {"cached_tokens": answer.cached_tokens}

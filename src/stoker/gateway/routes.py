@@ -51,6 +51,7 @@ class _Gateway:
         pools = (each.pool for node in ctx.cluster.nodes for each in node.instances)
         self._pools = [pool for pool in dict.fromkeys(pools) if pool != SANDBOX_POOL]
         self._shared = len(ctx.cluster.tenants) > 1
+        self._urls = ctx.cluster.allow_media_urls
         self._relay = Relay(sessions, ctx.cluster.speed, ctx.cluster.shards, self._shared)
 
     async def close(self, _: web.Application) -> None:
@@ -74,6 +75,7 @@ class _Gateway:
             self._pools,
             bool(who.key),
             self._shared,
+            self._urls,
         )
         id = secrets.token_hex(12)
         exchange = _Exchange(request, id, chat)

@@ -51,6 +51,7 @@ class Timing(Struct, array_like=True, gc=False):
     cached_tokens: int = -1
     """-1: the engine did not say."""
     output_tokens: int = 0
+    """-1: the reply was cut, and the engine did not count it."""
     moves: int = 0
     gated_s: float = 0.0
     """Held on the host for capacity. The host fills this in, and `attempts`."""

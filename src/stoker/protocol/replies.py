@@ -4,6 +4,8 @@ from typing import Any
 
 import msgspec
 
+BYTES_PER_TOKEN_GUESS = 4
+
 _LIMITS = ("max_completion_tokens", "max_tokens", "max_output_tokens", "n_predict")
 _Limits = msgspec.defstruct("_Limits", [(name, float | None, None) for name in _LIMITS])
 

@@ -19,6 +19,7 @@ from stoker.host.core.state import Agent, Future, HostState, Session, Step
 from stoker.host.core.turns import Turns
 from stoker.host.execution.interface import AgentParked, AgentRan
 from stoker.host.storage.records import Record
+from stoker.protocol.moves import COPY_ATTEMPT
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.requests import Provisional
 from stoker.protocol.steps import Done, Moved, Need, Released, Returned, Tokens
@@ -188,7 +189,10 @@ class HostCore:
     # The fleet
 
     def _on_tokens(self, tokens: Tokens) -> None:
-        if (step := self._dispatch.current(tokens.key, tokens.attempt)) is not None:
+        attempt = tokens.attempt
+        if attempt == COPY_ATTEMPT and (copied := self.state.steps.get(tokens.key)):
+            attempt = copied.attempt  # A copy streams nothing, but withdraws the original's text.
+        if (step := self._dispatch.current(tokens.key, attempt)) is not None:
             piece = Provisional(tokens.key.partition("/")[2], tokens.offset, tokens.text)
             self._sessions.on_tokens(step.session, piece)
 

@@ -175,7 +175,7 @@ class ModelScheduler(BaseScheduler):
                     self._rebook(lost_s, cached, time)
             lost = max(self._mirror.whole(request.known) - cached, 0)
             timing.recompute_s = min(lost * lane.prefill_s / self._speed, timing.service_s)
-            decode_s = timing.output_tokens * lane.pace
+            decode_s = max(timing.output_tokens, 0) * lane.pace
             warm_s = decode_s + (request.tokens - request.known) * lane.prefill_s
             service_s = decode_s + (request.tokens - cached) * lane.prefill_s
             # Delay that the lane cannot explain is the network's or a busy process's.
@@ -387,7 +387,8 @@ class ModelScheduler(BaseScheduler):
             self._gauges.predicted_hits.add(request.cached / max(request.tokens, 1))
             self._gauges.observed_hits.add(cached / max(prompt, 1))
             self._mirror.correct(request.cached, cached)
-        self._lane.observe(booked, prompt - cached, timing.output_tokens, time - request.sent_s)
+        made = max(timing.output_tokens, 0)
+        self._lane.observe(booked, prompt - cached, made, time - request.sent_s)
         return True
 
     def _occupy(self, slots: int) -> None:

@@ -1,0 +1,36 @@
+"""What a request's options say about the reply that it may get."""
+
+from typing import Any
+
+import msgspec
+
+
+def _option(options: bytes, name: str) -> Any:
+    try:
+        raw = msgspec.json.decode(options, type=dict[str, msgspec.Raw]).get(name)
+        return None if raw is None else msgspec.json.decode(raw)
+    except (msgspec.DecodeError, RecursionError):
+        return None
+
+
+def wants_several(options: bytes) -> bool:
+    """Whether it asks for several replies, of which the first is kept."""
+    count = _option(options, "n")
+    return isinstance(count, int | float) and count > 1
+
+
+def stops_at(options: bytes, text: str) -> bool:
+    stop = _option(options, "stop")
+    return text in (stop if isinstance(stop, list) else [stop])
+
+
+def offered_tools(options: bytes) -> dict[str, dict[str, Any]]:
+    """For each tool's name, the schema of its parameters."""
+    tools, offered = _option(options, "tools"), {}
+    for tool in tools if isinstance(tools, list) else ():
+        match tool:
+            case {"function": {"name": str(name), "parameters": dict(schema)}}:
+                offered[name] = schema
+            case {"function": {"name": str(name)}}:
+                offered[name] = {}
+    return offered

@@ -1,0 +1,37 @@
+"""Keeps a client from reaching, through an engine, what only the engine can reach."""
+
+import re
+from collections.abc import Iterator
+from typing import Any
+
+_PROSE = ("text", "thinking", "refusal", "content")
+_NOT_READ = ("annotations", "citations")
+"""They list an earlier reply's sources."""
+_ADDRESS = re.compile(r"\s*([a-z][a-z0-9+.-]{0,30}://|file:)", re.IGNORECASE)
+_BASE64 = re.compile(r"[A-Za-z0-9+/=_\r\n-]*")
+
+
+def _strings(content: Any) -> Iterator[tuple[str, str]]:
+    """Each string, with the name of the field that holds it."""
+    pending = [("content", content)]
+    while pending:
+        name, value = pending.pop()
+        if type(value) is str:
+            yield name, value
+        elif type(value) is list:
+            pending += ((name, each) for each in value)
+        elif type(value) is dict:
+            pending += ((key.lower(), each) for key, each in value.items() if key not in _NOT_READ)
+
+
+def names_address(content: Any) -> bool:
+    """Whether a message's parts name media that an engine would fetch. Engines differ in their
+    fields, and SGLang takes a URL with no scheme for a file's path."""
+    for name, text in _strings(content):
+        if name in _PROSE or not text or text.startswith("data:"):
+            continue
+        if name.endswith(("url", "uri", "path")) or _ADDRESS.match(text):
+            return True
+        if name == "data" and not _BASE64.fullmatch(text):  # llama.cpp takes a URL here too.
+            return True
+    return False

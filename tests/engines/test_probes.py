@@ -1,0 +1,133 @@
+"""Any answer to a probe shows life, and what a probe fails to show earns no trust."""
+
+import asyncio
+from contextlib import aclosing
+
+import pytest
+
+from stoker.config import InstanceConfig
+from stoker.engines import open_engine
+from stoker.engines.backoff import Backoff
+from stoker.engines.failures import from_error
+from stoker.protocol.outcomes import Retry, Status
+from tests.engines.mock import ask, engine_on, failure, mocked, said
+
+VERSION_PAGES = {"vllm": "/version", "sglang": "/server_info"}
+
+
+@pytest.mark.parametrize("kind", VERSION_PAGES)
+@pytest.mark.parametrize("status", [429, 500, 502, 503])
+@pytest.mark.parametrize(("version", "served"), [("0.4.9", False), ("1.0.1", True)])
+async def test_a_private_prompt_waits_until_the_version_is_read(kind, status, version, served):
+    page = VERSION_PAGES[kind]
+    async with engine_on(kind=kind, pages={page: (status, "try again")}) as (engine, mock):
+        assert failure(await ask(engine, cache_salt="ab")) == ("NoPrivateCache", Retry.FREE)
+        assert mock.instance and not mock.chats
+        mock.pages[page] = {"version": version}
+        await engine.describe()
+        await ask(engine, cache_salt="ab")
+    assert bool(mock.chats) is served
+
+
+@pytest.mark.parametrize("kind", VERSION_PAGES)
+async def test_a_server_that_hides_its_version_gets_no_private_prompt(kind):
+    async with engine_on(kind=kind) as (engine, mock):
+        assert failure(await ask(engine, cache_salt="ab")) == ("NoPrivateCache", Retry.NEVER)
+    assert not mock.chats
+
+
+@pytest.mark.parametrize("status", [403, 404, 429, 500, 503, 529])
+@pytest.mark.parametrize("at_first", [False, True])
+async def test_a_server_whose_list_of_models_is_busy_or_missing_is_up(status, at_first):
+    pages = {"/v1/models": (status, "no")}
+    async with engine_on(pages=pages if at_first else {}) as (engine, mock):
+        mock.pages |= pages
+        assert await engine.describe() and (await ask(engine)).status is Status.OK
+
+
+@pytest.mark.parametrize("kind", ["openai", "vllm", "sglang", "llamacpp"])
+@pytest.mark.parametrize("status", [404, 502, 503])
+async def test_a_proxys_answer_for_pages_that_it_does_not_route_is_no_death(kind, status):
+    pages = dict.fromkeys(("/health", "/version", "/props", "/server_info"), (status, "no route"))
+    async with engine_on((500, "oops"), said(), kind=kind, pages=pages) as (engine, _):
+        assert failure(await ask(engine)) == ("EngineError", Retry.COUNTED)
+        assert await engine.describe() and (await ask(engine)).status is Status.OK
+
+
+async def test_a_vllm_that_is_dead_when_first_probed_is_down():
+    pages = {"/health": (503, ""), "/version": {"version": "0.36.0"}}
+    async with engine_on(kind="vllm", pages=pages) as (engine, mock):
+        assert mock.instance is None and await engine.describe() is None
+
+
+async def test_a_busy_health_page_alone_does_not_prove_that_requests_are_lost():
+    async with engine_on((500, "oops"), kind="vllm") as (engine, mock):
+        mock.pages["/health"] = (503, "")
+        assert await engine.describe() is None and engine.answering
+        await ask(engine)
+        assert await engine.describe() is None and not engine.answering
+
+
+@pytest.mark.parametrize(
+    ("given", "api"),
+    [
+        ("/v1beta/openai/", "/v1beta/openai"),
+        ("/api/paas/v4", "/api/paas/v4"),
+        ("/v2/endpoint/openai", "/v2/endpoint/openai/v1"),
+        ("/first", "/first/v1"),
+        ("/first/v1", "/first/v1"),
+        ("/bare/chat/completions", "/bare"),
+    ],
+)
+async def test_an_api_is_found_under_any_path(given, api):
+    pages = {f"{api}/models": {"data": []}, f"{api}/chat/completions": said()}
+    async with mocked(pages=pages) as mock:
+        engine = open_engine(InstanceConfig(name="m", pool="p", url=mock.url + given))
+        engine.aclose = engine.close
+        async with aclosing(engine):
+            assert await engine.describe() and (await ask(engine)).status is Status.OK
+
+
+async def test_a_server_with_no_such_api_fails_calls_with_its_words_and_is_passed_over():
+    async with engine_on((404, "no such page"), pages={"/v1/models": (404, "")}) as (engine, _):
+        result, now = await ask(engine), asyncio.get_running_loop().time()
+        assert failure(result) == ("EngineError", Retry.COUNTED) and b"no such page" in result.value
+        assert engine.shunned(now) and "no such page" in engine.trouble(now)
+
+
+async def test_requests_that_are_always_refused_hold_back_no_other():
+    async with engine_on((503, "no")) as (engine, mock):
+        for chat in "abcde" * 6:
+            assert failure(await ask(engine, chat=chat)) == ("Overloaded", Retry.FREE)
+        mock.answers = [said()]
+        assert (await ask(engine, chat="another")).status is Status.OK
+
+
+def test_others_come_first_after_a_wait_that_one_request_keeps_causing():
+    backoff = Backoff()
+    for now in range(8):
+        backoff.refused("odd", "Overloaded", "", 1.0, now)
+    assert [backoff.holds(chat, 10.0) for chat in ("odd", "another")] == [True, False]
+
+
+@pytest.mark.parametrize(
+    "labels",
+    [{"code": "429"}, {"code": "rate_limit_exceeded"}, {"type": "overloaded_error"}],
+)
+def test_a_busy_server_is_recognised_inside_a_stream(labels):
+    assert from_error(None, {"error": {"message": "later", **labels}}).retry is Retry.FREE
+
+
+@pytest.mark.parametrize(
+    ("status", "words", "kind", "retry"),
+    [
+        *((s, "The request took too long", "EngineError", Retry.COUNTED) for s in (408, 500, None)),
+        (504, "the context length was exceeded", "EngineError", Retry.COUNTED),
+        (500, "the context length was exceeded", "ContextTooLong", Retry.COUNTED),
+        (400, "tool get_context_length has no schema", "BadRequest", Retry.NEVER),
+        (400, "Background loop is not a valid role", "BadRequest", Retry.NEVER),
+    ],
+)
+def test_words_alone_do_not_end_a_call_or_a_server(status, words, kind, retry):
+    error = from_error(status, words)
+    assert (error.kind, error.retry) == (kind, retry)

@@ -1,0 +1,82 @@
+"""A chat is changed only for a server that refuses it as it is."""
+
+import json
+
+import pytest
+from aiohttp import web
+
+from stoker.control.executors import Completion
+from stoker.protocol.outcomes import Retry, Status
+from tests.engines.mock import HELLO, engine_on, failure, refusing, said
+
+
+def call(arguments, name="write"):
+    return {"id": "c1", "type": "function", "function": {"name": name, "arguments": arguments}}
+
+
+def after(made, **fields):
+    return [HELLO, {"role": "assistant", "content": None, "tool_calls": [made], **fields}, HELLO]
+
+
+def ask(engine, chat):
+    return engine.complete(Completion("chat", [json.dumps(m).encode() for m in chat], b"{}"))
+
+
+@pytest.mark.parametrize("status", [400, 422, 500])
+@pytest.mark.parametrize("arguments", ["", None, '{"text": ', "[1]", "{'a': 1}", "{}{}", "null"])
+async def test_malformed_arguments_in_the_history_are_repaired_once_refused(arguments, status):
+    chat = after(call(arguments))
+    async with engine_on(refusing(chat.__eq__, status, "cannot parse")) as (engine, mock):
+        assert json.loads((await ask(engine, chat)).value)["content"] == "hello"
+    *before, repaired, last = (each["messages"] for each in mock.chats)
+    assert [*before, last] == [chat] * (3 if status == 500 else 2)
+    shown = {"malformed_arguments": arguments} if arguments else {}
+    assert json.loads(repaired[1]["tool_calls"][0]["function"]["arguments"]) == shown
+
+
+async def test_a_name_or_a_field_that_the_server_refuses_is_repaired():
+    name, field = (400, "function.name does not match"), (400, "property 'seal' is unsupported")
+    chat = after(call("{}", "a.b<|c|>") | {"seal": 1}, seal=1, kept=2)
+    async with engine_on(name, field, said(), name) as (engine, mock):
+        assert (await ask(engine, chat)).status is Status.OK
+    assert mock.chats[-2]["messages"] == after(call("{}", "a_b__c__"), kept=2)
+
+
+async def test_a_repair_changes_only_what_the_refusal_is_about():
+    chat = after(call("{", "a.b"), reasoning="hm")
+    words = "unexpected end of JSON in {'name': 'a.b', 'reasoning': 'hm'}"
+    async with engine_on(refusing(chat.__eq__, 400, words)) as (engine, mock):
+        await ask(engine, chat)
+    wrapped = call('{"malformed_arguments":"{"}', "a.b")
+    assert mock.chats[1]["messages"] == after(wrapped, reasoning="hm")
+
+
+async def test_an_empty_reply_does_not_fail_the_later_calls_of_its_chat():
+    answer = refusing(lambda chat: not chat[1]["content"], 400, "the message must not be empty")
+    async with engine_on(answer) as (engine, _):
+        result = await ask(engine, [HELLO, {"role": "assistant", "content": ""}, HELLO])
+    assert result.status is Status.OK
+
+
+@pytest.mark.parametrize(("arguments", "requests"), [("{}", 1), ("{", 2)])
+async def test_a_refusal_with_another_cause_is_final(arguments, requests):
+    async with engine_on((400, "temperature is too high")) as (engine, mock):
+        assert failure(await ask(engine, after(call(arguments)))) == ("BadRequest", Retry.NEVER)
+    assert len(mock.chats) == requests
+
+
+async def echo(request):
+    return web.json_response(said(json.dumps((await request.json())["messages"])))
+
+
+@pytest.mark.parametrize("failures", [1, 2, 3])
+@pytest.mark.parametrize("status", [400, 408, 500, 504])
+@pytest.mark.parametrize(
+    "words", ["time-out", "unexpected reasoning", "roles must alternate", "cannot parse arguments"]
+)
+async def test_a_passing_fault_never_changes_the_chat_that_is_answered(words, status, failures):
+    chat = [*after(call("ls -l"), reasoning="hm"), HELLO]
+    async with engine_on(*[(status, words)] * failures, echo) as (engine, _):
+        results = [await ask(engine, chat) for _ in range(failures + 1)]
+    answered = [json.loads(each.value)["content"] for each in results if each.status is Status.OK]
+    assert answered and set(answered) == {json.dumps(chat)}

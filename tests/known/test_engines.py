@@ -1,0 +1,57 @@
+"""Bugs of the model adapters that are still open."""
+
+import asyncio
+import json
+
+import pytest
+
+from stoker import sim
+from stoker.protocol.outcomes import Status
+from tests.control import test_blame as blame
+from tests.engines.mock import DONE, ask, delta, either, engine_on, said, streamed
+
+
+@pytest.mark.xfail(strict=True, reason="an older vLLM's abort has the bytes of a whole reply")
+async def test_an_abort_between_two_tool_calls_is_not_committed():
+    calls = [{"id": n, "function": {"name": n, "arguments": "{}"}} for n in ("debit", "credit")]
+    aborted, whole = (said(None, "tool_calls", tool_calls=calls[:kept]) for kept in (1, 2))
+    pages = {"/version": {"version": "0.27.0"}}
+    async with engine_on(aborted, whole, kind="vllm", pages=pages) as (engine, _):
+        result = await ask(engine)
+    assert result.status is not Status.OK or len(json.loads(result.value)["tool_calls"]) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="a repeated piece has the bytes of a repeated word")
+async def test_a_piece_that_a_proxy_repeats_in_mid_text_is_not_committed():
+    stream = streamed(*(delta(content=digit) for digit in "1003"), delta("stop"), DONE)
+    async with engine_on(either(stream, said("103"))) as (engine, _):
+        result = await ask(engine, on_text=len)
+    assert result.status is not Status.OK or json.loads(result.value)["content"] == "103"
+
+
+@pytest.mark.xfail(strict=True, reason="only a controller that survives a crash counts it")
+def test_a_request_that_also_ends_the_controllers_node_fails_at_last(monkeypatch):
+    crashes = []
+
+    async def crash(self, completion):
+        crashes.append(completion)
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(blame.Fragile, "complete", crash)
+
+    async def play():
+        async with blame.fleet(1) as (_, answer, cluster):
+            (node,) = (n.name for n in cluster.config.nodes if n.instances)
+            asking = asyncio.ensure_future(answer(0.3, True))
+            while len(crashes) < 20 and not asking.done():
+                before = len(crashes)
+                await asyncio.sleep(0.1)
+                if len(crashes) > before:
+                    cluster.kill(node)
+                    await asyncio.sleep(1)
+                    cluster.start(node)
+            asking.cancel()
+            await asyncio.wait([asking])
+
+    sim.run(play())
+    assert len(crashes) < 20
