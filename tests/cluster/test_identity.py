@@ -174,3 +174,20 @@ async def test_nodes_of_two_clusters_exchange_nothing_and_both_say_why(
     finally:
         await a.close()
         await b.close()
+
+
+async def test_a_backup_refuses_the_ledgers_of_two_clusters(file, tmp_path):
+    config, ours, theirs = file("a"), fresh(2), fresh(2)
+    await start(config, ours)
+    await start(file("b"), theirs)
+    with pytest.raises(ConfigError, match=r"ledgers\[1\] belongs to another cluster"):
+        await back_up([ours[0], theirs[1]], config.shards, tmp_path / "backup")
+    assert not (tmp_path / "backup").exists()
+
+
+async def test_an_empty_ledger_is_refused_before_any_node_has_enrolled(file, tmp_path):
+    config, ledgers = file("a"), fresh(2)
+    await start(config, ledgers)
+    await back_up(ledgers, config.shards, tmp_path / "backup")
+    await restore(restored := fresh(2), config, tmp_path / "backup")
+    await assert_refused(config, [restored[0], *fresh()], r"ledgers\[1\] is empty")

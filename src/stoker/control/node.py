@@ -11,10 +11,11 @@ from stoker.control.effects import Abort, Retain, Send, Start, StartWarm, WakeAt
 from stoker.control.executors import Engine, Sandboxes
 from stoker.control.switchboard import Switchboard
 from stoker.ledger.directory import Directory, Member
+from stoker.net.frames import PIECE_BYTES
 from stoker.protocol.messages import Message
 from stoker.protocol.outcomes import Result
 from stoker.protocol.signals import Instance
-from stoker.protocol.steps import Discard, Need, Release, Released, Returned, Run
+from stoker.protocol.steps import Discard, Done, Need, Release, Released, Returned, Run
 
 log = logging.getLogger(__name__)
 
@@ -143,7 +144,7 @@ class InstanceNode:
             if type(effect) is Send:
                 if effect.address == endpoint.address:
                     self.board.on_message(effect.address, effect.message, self._loop.time())
-                else:
+                elif not self._is_on_its_way(effect):
                     endpoint.send(effect.address, effect.message)
             elif type(effect) is Start:
                 if driver := self._drivers.get(effect.run.instance):
@@ -161,6 +162,18 @@ class InstanceNode:
                 self._drivers[effect.instance].warm(effect)
             elif type(effect) is WakeAt:
                 self._set_alarm(effect)
+
+    def _is_on_its_way(self, send: Send) -> bool:
+        """Repeats of a large result would fill a slow link, and hold up the results behind them."""
+        done = send.message
+        return (
+            type(done) is Done
+            and done.result.size > PIECE_BYTES
+            and any(
+                address == send.address and type(other) is Done and other.result is done.result
+                for address, other in self._ctx.endpoint.in_transit()
+            )
+        )
 
     def _set_alarm(self, wake: WakeAt) -> None:
         if alarm := self._alarms.get(wake.instance):

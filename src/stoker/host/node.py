@@ -274,10 +274,20 @@ class Host:
             if not self._ownership.confirmed:
                 for shard in rt.shards.values():
                     shard.interrupt_polls()
+            self._claim_in_transit()
             rt.handle(events.Tick(stalled))
             if now - summarised_s > self._ctx.tick_s - period_s / 2:
                 summarised_s = now
                 self._summarise(now)
+
+    def _claim_in_transit(self) -> None:
+        """A node cannot list a step that has yet to reach it, so the link does."""
+        state = self._rt.state
+        for _, run in self._ctx.endpoint.in_transit():
+            if type(run) is not steps.Run:
+                continue
+            if (step := state.steps.get(run.key)) is not None and step.attempt == run.attempt:
+                self._rt.handle(events.Claimed(run.instance, {run.shard: [run.key]}, state.round))
 
     def _summarise(self, now: float) -> None:
         rt = self._rt

@@ -15,7 +15,7 @@ from io import BytesIO
 from itertools import count
 from math import inf
 from time import perf_counter
-from typing import Annotated, Generic, TypeVar
+from typing import Annotated, Any, Generic, TypeVar
 
 import msgspec
 
@@ -59,7 +59,9 @@ _decode_start = msgspec.msgpack.Decoder(_Start).decode
 
 
 class LargeMessage:
-    def __init__(self, encoded: bytes, values: Sequence[bytes] = ()) -> None:
+    def __init__(self, encoded: bytes, values: Sequence[bytes] = (), source: Any = None) -> None:
+        self.source = source
+        """What was encoded."""
         self._parts = [*values, _ARRAY_HEAD.pack(_ARRAY_32, 1), encoded]
         self._sizes = [*map(len, values), _ARRAY_HEAD.size + len(encoded)]
 
@@ -79,9 +81,9 @@ class LargeMessage:
 def encode(message: object, weighers: bulk.Weighers) -> bytes | LargeMessage:
     if (weigh := weighers.get(type(message))) and weigh(message) > bulk.COPIED_BYTES_MAX:
         marked, values = bulk.detach(message)
-        return LargeMessage(_encode(marked), values)
+        return LargeMessage(_encode(marked), values, message)
     encoded = _encode(message)
-    return encoded if len(encoded) <= PIECE_BYTES else LargeMessage(encoded)
+    return encoded if len(encoded) <= PIECE_BYTES else LargeMessage(encoded, source=message)
 
 
 class Outbox:
@@ -91,7 +93,8 @@ class Outbox:
         """At most `window` frames of large messages are out with no `ACK`."""
         self.size = 0
         self._window = window
-        self._unacknowledged = 0
+        self._unacknowledged: deque[LargeMessage] = deque()
+        """The message of each of those frames."""
         self._batches: deque[bytes] = deque()
         self._open: list[bytes] = []
         self._open_size = 0
@@ -123,18 +126,23 @@ class Outbox:
         if self._batches:
             data.append(self._batches.popleft())
             self.size -= len(data[0]) - len(PING)
-        if (self._sending or self._large) and self._unacknowledged < self._window:
-            self._unacknowledged += 1
+        if (self._sending or self._large) and len(self._unacknowledged) < self._window:
             data += self._next_frame()
         return data
 
     def acknowledge(self, frames: int) -> None:
-        self._unacknowledged = max(self._unacknowledged - frames, 0)
+        for _ in range(min(frames, len(self._unacknowledged))):
+            self._unacknowledged.popleft()
+
+    def in_transit(self) -> Iterator[Any]:
+        """The large messages that have yet to be sent, or acknowledged, in full."""
+        messages = [*self._unacknowledged, self._sending, *(entry[2] for entry in self._large)]
+        return (message.source for message in dict.fromkeys(messages) if message is not None)
 
     def rewind(self) -> None:
         """The connection has changed, so a message that was partly sent starts again."""
         self._unsent.clear()
-        self._unacknowledged = 0
+        self._unacknowledged.clear()
 
     def _close_batch(self) -> None:
         self._batches.append(batch_frame(self._open, self._open_size))
@@ -143,6 +151,8 @@ class Outbox:
     def _next_frame(self) -> list[Buffer]:
         message = self._sending = self._sending or heappop(self._large)[2]
         self._unsent = self._unsent or message.frames()
+        if self._window < inf:  # A pipe has no acknowledgements.
+            self._unacknowledged.append(message)
         if len(self._unsent) == 1:
             self.size -= len(message)
             self._large_sent += len(message)

@@ -132,6 +132,9 @@ class TcpEndpoint:
         else:
             peer.outbox.add(encoded)
 
+    def in_transit(self) -> list[tuple[str, Message]]:
+        return [(to, each) for to, peer in self._peers.items() for each in peer.outbox.in_transit()]
+
     def refused(self, address: str) -> bool:
         peer = self._peers.get(address)
         return peer is not None and not peer.links and peer.route.refused

@@ -145,6 +145,9 @@ class SimEndpoint:
         if not self._process.dead:
             self._network.send(self, address, message)
 
+    def in_transit(self) -> list[tuple[str, Message]]:
+        return []
+
     def refused(self, address: str) -> bool:
         return address not in self._network.endpoints
 

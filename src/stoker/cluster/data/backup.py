@@ -97,7 +97,10 @@ async def _back_up(
     cuts = [cut for n in range(shards) for cut in (log_prefix(n), row_prefix(n), _chunks_start(n))]
     with _writing(path) as write:
         write(Header(shards, len(ledgers), time.time(), digests))
+        identity = await _read_stamp(ledgers[0], IDENTITY_KEY)
         for position, ledger in enumerate(ledgers):
+            if await _read_stamp(ledger, IDENTITY_KEY) not in (identity, None):
+                raise ConfigError(f"ledgers[{position}] belongs to another cluster than ledgers[0]")
             if (stamp := await _read_stamp(ledger)) is None:
                 raise ConfigError("no node has used this ledger, so there is nothing to back up")
             stored.decode(stamp, Shape).require(Shape(shards, len(ledgers), position))
@@ -174,9 +177,9 @@ async def restore(ledgers: Sequence[Ledger], config: ClusterConfig, path: Path) 
     return summary
 
 
-async def _read_stamp(ledger: Ledger) -> bytes | None:
-    (found,) = await patiently(partial(ledger.read, [Range.key(SHAPE_KEY)]))
-    return dict(found).get(SHAPE_KEY)
+async def _read_stamp(ledger: Ledger, key: bytes = SHAPE_KEY) -> bytes | None:
+    (found,) = await patiently(partial(ledger.read, [Range.key(key)]))
+    return dict(found).get(key)
 
 
 async def _write(ledger: Ledger, before: bytes | None, writes: list[Write], after: bytes) -> None:

@@ -82,9 +82,10 @@ async def _identify(
 ) -> Identity:
     """Nothing is written until every ledger has been found fit.
 
-    Nodes stamp the ledgers first to last, and then enrol. These are read in the opposite order,
-    so a node that starts at the same moment cannot make a sound cluster look mixed.
+    Nodes stamp the ledgers first to last, shapes before identities, and then enrol. These are read
+    in the opposite order, so a node that starts meanwhile cannot make a sound cluster look mixed.
     """
+    founded = bool(enrolled) or any(await ledgers[0].read([Range.key(IDENTITY_KEY)]))
     keys = [Range.key(SHAPE_KEY), Range.key(IDENTITY_KEY)]
     found = [await ledger.read(keys) for ledger in reversed(ledgers)][::-1]
     used = [bool(shape) for shape, _ in found]
@@ -102,7 +103,7 @@ async def _identify(
             identity.admit(config, mark, enrolled)
     elif enrolled:  # Data of release 0.3.0 has only its directory to go by.
         Identity(identity.id, {}, "").admit(config, marks[0], enrolled)
-    if enrolled and not all(used):
+    if founded and not all(used):
         raise _mixed(used.index(False), "is empty, and this cluster kept sessions there")
     await check_shape(ledgers, config.shards)
     for position, ledger in enumerate(ledgers):

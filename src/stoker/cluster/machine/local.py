@@ -84,7 +84,7 @@ class LocalCluster:
         """Start these, or everything, unless it runs. A killed one comes back on its old data."""
         if self.members:
             find_etcd()
-        command = [sys.executable, "-m", "stoker", "node", str(self.config_path)]
+        command = [sys.executable, "-P", "-m", "stoker", "node", str(self.config_path)]
         command += [] if self.members else ["--embedded"]
         if self.config != self._written:  # A restart must not undo an operator's edit of the file.
             write_config(self.config, self.config_path)
