@@ -55,6 +55,10 @@ class Agents:
                 args=again.args, at=again.at, first_index=again.first_index,
                 args_rules=again.args_rules,
             )  # fmt: skip
+        if at := history.resumed.get(start.agent):
+            start = start._replace(at=max(start.at, at))
+        if (tree.first or not tree.waking) and start.agent not in history.journals:
+            tree.unrun[start.agent] = 0
         agent = Agent(start, history.opened.version, session, f"{start.uid}/{start.agent}", caller)
         for entry in history.journals.get(start.agent, ()):
             if entry.timing is not None:
@@ -195,6 +199,7 @@ class Agents:
         assert spans is not None
         agent.replayed_spans = None
         tree.starting -= 1
+        tree.unrun.pop(agent.start.agent, None)
         spans += map(attrgetter("span"), futures)
         spans.sort(key=attrgetter("index"))
         session.spans += spans[: max(TURN_SPANS_MAX - len(session.spans), 0)]
@@ -224,6 +229,14 @@ class Agents:
             proposals.settle(agent.caller, ended.status, ended.value)
 
     # Letting go
+
+    def unrun(self, session: Session, tree: Tree) -> dict[str, int]:
+        """For each agent, the first step that is sure to have had no effect."""
+        steps = dict(tree.unrun)
+        for path, agent in tree.live.items():
+            if agent.replayed_spans is None and agent.ended is None:
+                steps[path] = len(session.history.journals.get(path, ())) + 1 - agent.unfed
+        return steps
 
     def freeze(self, tree: Tree) -> None:
         """Run no more of its code and take no more results, but do nothing that other nodes could

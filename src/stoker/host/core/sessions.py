@@ -130,11 +130,18 @@ class Sessions:
 
     # Running
 
-    def wake(self, session: Session, in_turn: bool = False, heard: Heard | None = None) -> None:
+    def wake(
+        self,
+        session: Session,
+        in_turn: bool = False,
+        heard: Heard | None = None,
+        first: bool = False,
+    ) -> None:
         """Begin to replay its agents, unless they are in memory."""
         if session.tree is not None or session.finishing or session.parked:
             return
-        assert not session.unsettled, "an entry on its way would settle a call a second time"
+        # An entry on its way would settle a call a second time.
+        assert session.unsettled == len(session.posting)
         history, opened = session.history, session.history.opened
         rules = history.loop_rules
         if opened.version not in self._state.versions or rules not in KNOWN_LOOP_RULES:
@@ -145,7 +152,7 @@ class Sessions:
             )
             self.park(session, Parked(reason))
             return
-        tree = session.tree = Tree(heard=heard)
+        tree = session.tree = Tree(heard=heard, first=first)
         if in_turn:
             self._turns.begin(session, since=history.turn_at)
             tree.spans_from = history.turn_at
@@ -222,24 +229,29 @@ class Sessions:
 
     def park(self, session: Session, reason: Parked) -> None:
         logger.warning("session %s is parked: %s", session.id, reason)
-        if session.tree is not None and session.tree.waking and session.tree.cancelled_unseen:
+        tree, blocking = session.tree, isinstance(reason, Blocking)
+        # Clean-up that has merely failed to replay, as after a bad deploy, can still be finished.
+        hopeless = blocking or (tree and (not tree.waking or tree.cancelled_unseen))
+        if tree and tree.live[ROOT].cancelled and hopeless:
             self.close(session, "cancelled")  # as if the cancellation had come after the parking
             return
+        unrun = self._agents.unrun(session, tree) if tree else {}
         self._state.counters["parked"] += 1
         session.parked = Failure("Parked", str(reason))
         self._unload(session)
-        if isinstance(reason, Blocking):
-            self._proposals.propose(session, Halted(str(reason)))
+        if blocking:
+            self._proposals.propose(session, Halted(str(reason), unrun))
         self._bindings.release(session)
         notify(self._outbox, session)
 
     # Clients' requests
 
     def unpark(self, session: Session) -> None:
-        session.parked = None
-        self.wake(session, in_turn=True)
-        if session.history.halted and session.tree is not None:
-            self._proposals.propose(session, Halted(""))
+        if session.history.halted:  # The replay must see the times that this record sets.
+            self._proposals.propose(session, Halted("", at=self._proposals.wall(session)))
+        else:
+            session.parked = None
+            self.wake(session, in_turn=True)
 
     def post(self, session: Session, message_id: str, value: bytes, digest: int) -> None:
         self.wake(session)
@@ -288,6 +300,7 @@ class Sessions:
     # After the commit
 
     def on_committed(self, session: Session, record: Record, size: int) -> None:
+        unrun = session.history.unrun
         entry = session.history.apply(record, size)
         session.unfolded.append(record)
         if type(record) is Rebound:
@@ -297,7 +310,9 @@ class Sessions:
             return
         session.unsettled -= 1
         session.unsettled_bytes -= size
-        if type(record) is not Entry:
+        if type(record) is Halted and not record.reason:
+            self._on_resumed(session, unrun)
+        elif type(record) is not Entry:
             self._on_other(session, record)
         if (tree := session.tree) is not None:
             if entry is not None:
@@ -306,12 +321,19 @@ class Sessions:
                 # Otherwise its agent stirs it, once that has had the entry.
                 self._state.stirred[session] = None
 
+    def _on_resumed(self, session: Session, unrun: dict[str, int]) -> None:
+        session.touched_s, session.parked = self._state.now, None
+        self.wake(session, in_turn=True)
+        if session.tree is not None:
+            session.tree.unrun |= unrun  # in case it blocks again
+        notify(self._outbox, session)
+
     def _on_other(self, session: Session, record: Record) -> None:
         session.touched_s = self._state.now
         match record:
             case Opened():
                 session.opened = True
-                self.wake(session, in_turn=True)
+                self.wake(session, in_turn=True, first=True)
             case Posted(message_id):
                 del session.posting[message_id]
             case Delivered() if session.tree is not None:

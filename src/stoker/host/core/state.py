@@ -95,6 +95,10 @@ class Tree:
     sleeps: dict[Future, None] = field(default_factory=dict)
     waking: bool = True
     """The agents are still being replayed, so the rest of this is incomplete."""
+    first: bool = False
+    """No host has run any of the session before."""
+    unrun: dict[str, int] = field(default_factory=dict)
+    """For agents that have yet to catch up: the first step that no host has run, if it is known."""
     cancelled_unseen: bool = False
     """While it wakes: it is cancelled, and its agents have yet to act on that."""
     spans_from: float = inf

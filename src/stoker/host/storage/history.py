@@ -78,6 +78,10 @@ class History(Struct):
     fence: int = 0
     halted: str = ""
     finished: Finished | None = None
+    unrun: dict[str, int] = {}
+    """While it is halted: as in `Halted`."""
+    resumed: dict[str, float] = {}
+    """The start times of agents whose first step was held up by a halt."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -122,8 +126,10 @@ class History(Struct):
                 self.finished, self.halted = record, ""
                 self.size += weight(record)
                 self.updated_at = record.at
-            case Halted(reason):
-                self.halted = reason
+            case Halted(reason, unrun, at):
+                if not reason:
+                    self._postpone(at)
+                self.halted, self.unrun = reason, unrun
             case Rebound(binding, change):
                 self.binding = None if change == "over" else binding
                 self.revoked = change == "revoked"
@@ -134,6 +140,14 @@ class History(Struct):
         """A later snapshot of the same object has committed, so replay never needs this one."""
         self.size -= len(entry.state or b"")
         entry.state = b""
+
+    def _postpone(self, at: float) -> None:
+        """A step that has never run takes the time of the resume, or its timers would be spent."""
+        for agent, step in self.unrun.items():
+            if step == 0:
+                self.resumed[agent] = at
+            for entry in self.journals.get(agent, [])[max(step - 1, 0) :]:
+                entry.at = max(entry.at, at)
 
     def _journal(self, entry: Entry, size: int = 0) -> Entry:
         journal = self.journals.get(entry.agent)
@@ -148,6 +162,8 @@ class History(Struct):
 
     def _forget(self, agent: str) -> list[Entry]:
         journal = self.journals.pop(agent, [])
+        if self.resumed:
+            self.resumed.pop(agent, None)
         if len(journal) > LONG_JOURNAL:
             values = chain(map(_VALUE, journal), filter(None, map(_STATE, journal)))
             self.size -= RECORD_BYTES * len(journal) + sum(map(len, values))

@@ -93,6 +93,10 @@ class Halted(_Record, tag=8):
     """An agent blocked its host, so no owner may replay it unasked. Empty: it was resumed."""
 
     reason: str
+    unrun: dict[str, int] = {}
+    """The agents that had steps left, each with the first. Step N is the Nth entry's, from 1."""
+    at: float = 0.0
+    """When it was resumed, which is when those steps happen."""
 
 
 class Purged(_Record, tag=9):
