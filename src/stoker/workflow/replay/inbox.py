@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import asyncio
 from bisect import insort
+from itertools import takewhile
 from operator import attrgetter
 from typing import Any
 
@@ -23,11 +24,17 @@ from stoker.workflow.replay.loop import AgentLoop
 from stoker.workflow.replay.mailbox import MESSAGE, receive_call
 from stoker.workflow.replay.reach import Boundary, out_of_reach
 from stoker.workflow.replay.receipts import Receipt, is_done
-from stoker.workflow.replay.waiters import Interest, callbacks_of, from_asyncio, interest_of
+from stoker.workflow.replay.waiters import (
+    Interest,
+    callbacks_of,
+    has_told_the_agent,
+    interest_of,
+    relays_of,
+)
 
 
 class _Receipt(Receipt):
-    __slots__ = ("_claim",)
+    __slots__ = ("_claim", "_name")
     _claim: Claim | None
     """None once it has been read, has failed or has been cancelled."""
 
@@ -49,6 +56,13 @@ class _Receipt(Receipt):
             if is_done(self):
                 claim.watchers.append(callback)
 
+    def set_name(self, name: object) -> None:
+        """`create_task` returns a receive as it is, since a task around it would read it."""
+        self._name = str(name)
+
+    def get_name(self) -> str:
+        return self._name
+
     def cancel(self, msg: Any = None) -> bool:
         if (claim := self._claim) is not None:
             claim.inbox.withdraw(claim)
@@ -59,7 +73,8 @@ class Claim(Work):
     """One receive. The host hears of it only through a `Fetch`."""
 
     __slots__ = (
-        "awaited", "codec", "fetched", "inbox", "listed", "made", "message", "takers", "watchers",
+        "awaited", "codec", "fetched", "inbox", "listed", "made", "message", "relays", "takers",
+        "watchers",
     )  # fmt: skip
 
     future_type = _Receipt
@@ -77,6 +92,7 @@ class Claim(Work):
         """The calls that have it as an argument."""
         self.watchers: list[Any] = []
         """The callbacks that have heard of its message."""
+        self.relays: list[asyncio.Future[Any]] = []
 
     def live_takers(self) -> list[Work]:
         self.takers = [work for work in self.takers if work.waiting >= 0]
@@ -87,10 +103,20 @@ class Claim(Work):
             return True
         return any(work.settled or 0 <= work.started < fed for work in self.live_takers())
 
+    def is_relayed(self) -> bool:
+        """Only a `shield` or a `gather` has read it, and that has yet to get it to the agent."""
+        if self.future._read != 1 or len(self.relays) < 2 or self.live_takers():
+            return False
+        return _succeeded(self.relays[0]) and not all(map(_succeeded, self.relays))
+
     def interest(self) -> Interest:
         if self.live_takers():
             return Interest.WAITING
         return interest_of(self.watchers if self.message else callbacks_of(self.future))
+
+
+def _succeeded(future: asyncio.Future[Any]) -> bool:
+    return future.done() and not future.cancelled() and future._exception is None
 
 
 class Fetch(Work):
@@ -176,7 +202,9 @@ class Inbox(Boundary):
     def match(self) -> bool:
         """Nothing else of the agent can run. True: a receive has been given a message."""
         for claim in [claim for claim in self._line if claim.message is not None]:
-            if claim.was_read(self._book.fed) or not all(map(from_asyncio, claim.watchers)):
+            if claim.is_relayed():
+                self._review_relays(claim)
+            elif claim.was_read(self._book.fed) or any(map(has_told_the_agent, claim.watchers)):
                 self._close(claim)
             elif claim.interest() is Interest.NONE and not self._keeps_its_place(claim):
                 self._take_back(claim)
@@ -247,8 +275,18 @@ class Inbox(Boundary):
             self._book.fail(claim, CallFailed("receive", type(error).__name__, str(error)))
         else:
             claim.message, claim.watchers = message, callbacks_of(claim.future)
+            claim.relays = relays_of(claim.future)
             self._book.succeed(claim, value, data)
         return True
+
+    def _review_relays(self, claim: Claim) -> None:
+        """If one has failed, the message is back unless the agent holds one that has a copy."""
+        assert claim.message is not None
+        holders = [claim.future, *takewhile(_succeeded, claim.relays)]
+        if claim.relays[len(holders) - 1].done():
+            if out_of_reach([holders], self._loop.roots(), thorough=True):
+                insort(self._queue, claim.message)
+            self._close(claim)
 
     def _take_back(self, claim: Claim) -> None:
         assert claim.message is not None

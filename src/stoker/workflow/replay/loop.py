@@ -296,8 +296,11 @@ class AgentLoop(asyncio.AbstractEventLoop):
             return self._early.pop(coro)
         if not asyncio.isfuture(coro):
             return self.spawn(coro, options.get("name"), options.get("context"))
-        task = self.spawn(_await(coro), options.get("name"), options.get("context"))
-        task.add_done_callback(lambda _: coro.cancel())
+        return self._task_for(coro, options)
+
+    def _task_for(self, future: Any, options: dict[str, Any]) -> asyncio.Task[Any]:
+        task = self.spawn(_await(future), options.get("name"), options.get("context"))
+        task.add_done_callback(lambda _: future.cancel())
         return task
 
     def spawn(

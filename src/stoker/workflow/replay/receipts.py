@@ -19,7 +19,8 @@ class Receipt(Future[Any]):
 
     def __init__(self, *, loop: asyncio.AbstractEventLoop) -> None:
         super().__init__(loop=loop)
-        self._read = False
+        self._read = 0
+        """How many times."""
 
     def _poll(self) -> None:
         """The agent asks about it without waiting."""
@@ -27,7 +28,7 @@ class Receipt(Future[Any]):
     def result(self) -> Any:
         self._poll()
         value = super().result()
-        self._read = True
+        self._read += 1
         return value
 
     def exception(self) -> BaseException | None:
@@ -38,7 +39,7 @@ class Receipt(Future[Any]):
         self._poll()
         if not is_done(self):
             return False
-        self._read = self._read or _tells_the_agent(sys._getframe(1))
+        self._read += _tells_the_agent(sys._getframe(1))
         return True
 
     def __await__(self) -> Generator[Any, None, Any]:
@@ -54,4 +55,4 @@ def _tells_the_agent(caller: FrameType) -> bool:
     loop on it would never rest. But a `wait` that reports other things too proves nothing."""
     if caller.f_code is asyncio.tasks._wait.__code__:  # type: ignore[attr-defined]
         return all(isinstance(each, Receipt) for each in caller.f_locals["fs"] if is_done(each))
-    return caller.f_globals is not vars(asyncio.tasks)
+    return caller.f_globals.get("__package__") != "asyncio"

@@ -12,6 +12,7 @@ from stoker.protocol.outcomes import Status
 from stoker.workflow.calls import Kind
 from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.inbox import Fetch, Inbox
+from stoker.workflow.replay.receipts import Receipt
 from stoker.workflow.replay.run import Run
 from stoker.workflow.replay.sweep import Sweep, Task, is_unwinding
 
@@ -31,6 +32,13 @@ class SweptRun(Run):
         """It has failed, and its work has yet to be swept for that."""
         self._forced = False
         """Its clean-up waited for something that could never happen, and was cancelled."""
+
+    def _task_for(self, future: Any, options: dict[str, Any]) -> asyncio.Task[Any]:
+        if not isinstance(future, Receipt):
+            return super()._task_for(future, options)
+        task = cast(asyncio.Task[Any], future)
+        task.set_name(options.get("name") or "receive")
+        return task
 
     def _new_task(self, coroutine: Any, name: str, context: Context | None) -> asyncio.Task[Any]:
         return Task(coroutine, self, self._sweep, name, context)

@@ -34,15 +34,33 @@ def is_shielded(future: asyncio.Future[Any]) -> bool:
     )
 
 
+def has_told_the_agent(callback: Any) -> bool:
+    """It has been called. True: the agent's own code has heard of the outcome."""
+    if (group := _group_of(callback)) is not None:
+        return group._exiting and not (group._aborting or group._tasks)
+    return not from_asyncio(callback)
+
+
+def relays_of(future: asyncio.Future[Any]) -> list[asyncio.Future[Any]]:
+    """The futures of `shield` and `gather` that its value alone will pass through, in order."""
+    relays = []
+    while len(watchers := _watchers_of(future)) == 1 and from_asyncio(watchers[0]):
+        if (outer := _closure_of(watchers[0]).get("outer")) is None:
+            break
+        relays.append(future := outer)
+    return relays
+
+
 def interest_of(callbacks: Iterable[Any]) -> Interest:
     return max(map(_interest, callbacks), default=Interest.NONE)
 
 
 def _interest(callback: Any) -> Interest:
+    if (group := _group_of(callback)) is not None:
+        return Interest.NONE if group._aborting else Interest.WAITING
     if not from_asyncio(callback):
         return Interest.WAITING
-    cells = zip(callback.__code__.co_freevars, callback.__closure__ or (), strict=True)
-    names = {name: cell.cell_contents for name, cell in cells}
+    names = _closure_of(callback)
     queue = names.get("done") or getattr(getattr(callback, "__self__", None), "_done", None)
     if queue is not None:  # `as_completed`
         taking = any(not getter.done() for getter in queue._getters)
@@ -50,15 +68,30 @@ def _interest(callback: Any) -> Interest:
     outer = names.get("outer", names.get("waiter"))
     if outer is None or outer.done():
         return Interest.NONE
-    # `shield` watches its own future. One that nothing has ever waited for may be being polled.
-    watchers = [each for each in callbacks_of(outer) if not _is_shield_s_own(each)]
+    watchers = _watchers_of(outer)
+    # One that nothing has ever waited for may be being polled.
     if not watchers and not getattr(outer, "_forsaken", False):
         return Interest.WAITING
     return max(interest_of(watchers), Interest.DORMANT)
 
 
-def _is_shield_s_own(callback: Any) -> bool:
-    return from_asyncio(callback) and callback.__name__ == "_outer_done_callback"
+def _closure_of(callback: Any) -> dict[str, Any]:
+    cells = zip(callback.__code__.co_freevars, callback.__closure__ or (), strict=True)
+    return {name: cell.cell_contents for name, cell in cells}
+
+
+def _group_of(callback: Any) -> Any:
+    owner = getattr(callback, "__self__", None)
+    return owner if isinstance(owner, asyncio.TaskGroup) else None
+
+
+def _watchers_of(future: asyncio.Future[Any]) -> list[Any]:
+    """Its callbacks, but for the one that `shield` puts on its own future."""
+    return [
+        each
+        for each in callbacks_of(future)
+        if not (from_asyncio(each) and each.__name__ == "_outer_done_callback")
+    ]
 
 
 def _remove_done_callback(future: Any, callback: Any) -> int:

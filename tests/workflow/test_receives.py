@@ -1,0 +1,172 @@
+"""A message is the agent's only once it has read it, or a call has started with it."""
+
+import asyncio
+import contextlib
+
+import msgspec
+import pytest
+
+import stoker
+from stoker.protocol.outcomes import Status
+from stoker.workflow.calls import KNOWN_LOOP_RULES, Kind
+from stoker.workflow.replay.mailbox import UNREAD
+from tests.workflow.driver import Driver, echo
+
+
+def waiting(d, kind):
+    return [index for index, call in d.out.items() if call.kind is kind and index not in d.cancels]
+
+
+def send(d, *messages):
+    for message in messages:
+        d.confirm_cancels()
+        d.answer(waiting(d, Kind.RECEIVE)[0], message)
+
+
+def ring(d):
+    d.now += 100
+    d.answer(waiting(d, Kind.SLEEP)[0])
+
+
+def unread(d):
+    d.confirm_cancels()
+    assert d.run.ended.status is Status.RESTARTED
+    return msgspec.json.decode(d.run.ended.value).get(UNREAD, [])
+
+
+@pytest.mark.parametrize(
+    "wrap", [echo, asyncio.shield, lambda message: asyncio.shield(asyncio.gather(message))]
+)
+def test_a_receive_whose_reader_timed_out_takes_nothing_until_it_is_awaited(wrap):
+    async def main():
+        old = stoker.receive(str)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(wrap(old), 1)
+        return [await stoker.receive(str), await old]
+
+    d = Driver(main)
+    ring(d)
+    send(d, "first", "second")
+    assert d.result == ["first", "second"]
+
+
+def test_receives_that_are_made_together_keep_their_order():
+    async def main():
+        name, age = stoker.receive(str), stoker.receive(int)
+        return [await age, await name]
+
+    d = Driver(main)
+    with pytest.raises(stoker.BadRequest):
+        d.run.check_message(0, b"36")
+    send(d, "Ada", 36)
+    assert d.result == [36, "Ada"]
+
+
+def test_a_message_is_checked_against_the_receive_that_will_get_it():
+    async def main():
+        await asyncio.wait([stoker.receive(int)], timeout=1)
+        return await stoker.receive(str)
+
+    d = Driver(main)
+    ring(d)
+    (index,) = waiting(d, Kind.RECEIVE)
+    d.run.check_message(index, b'"text"')
+    with pytest.raises(stoker.BadRequest):
+        d.run.check_message(index, b"1")
+
+
+@pytest.mark.parametrize("rules", KNOWN_LOOP_RULES)
+@pytest.mark.parametrize("cancelled", [False, True])
+def test_a_message_that_was_never_read_goes_to_the_next_run(rules, cancelled):
+    async def main():
+        await stoker.receive(str)
+        held = stoker.receive(str)
+        await asyncio.sleep(1)
+        if cancelled:
+            held.cancel()
+        stoker.restart()
+
+    d = Driver(main, rules=rules)
+    send(d, "read", "unread")
+    ring(d)
+    assert unread(d) == ["unread"]
+
+
+def test_a_listener_takes_no_message_while_a_restarting_agent_cleans_up():
+    heard = []
+
+    async def listen():
+        while True:
+            heard.append(await stoker.receive(str))
+
+    async def main():
+        try:
+            await asyncio.wait([asyncio.create_task(listen())], timeout=1)
+            stoker.restart()
+        finally:
+            await echo("clean-up")
+
+    d = Driver(main)
+    (receive,) = waiting(d, Kind.RECEIVE)
+    ring(d)
+    assert receive in d.cancels
+    d.answer(receive, "on its way")
+    d.answer(waiting(d, Kind.TOOL)[0])
+    assert unread(d) == ["on its way"] and not heard
+
+
+async def by_waiting():
+    await asyncio.wait([stoker.receive()])
+
+
+async def by_asking():
+    signal = stoker.receive()
+    while not signal.done():
+        await echo("busy")
+
+
+async def by_a_callback():
+    event = asyncio.Event()
+    stoker.receive().add_done_callback(lambda _: event.set())
+    await event.wait()
+
+
+async def by_a_group():
+    async with asyncio.TaskGroup() as group:
+        group.create_task(stoker.receive())
+
+
+async def by_asking_a_gather():
+    both = asyncio.gather(stoker.receive())
+    while not both.done():
+        await echo("busy")
+
+
+@pytest.mark.parametrize(
+    "notice", [by_waiting, by_asking, by_a_callback, by_a_group, by_asking_a_gather]
+)
+def test_a_message_that_serves_as_a_signal_is_not_given_again(notice):
+    async def main():
+        await notice()
+        return await stoker.receive()
+
+    d = Driver(main)
+    send(d, "signal")
+    for index in waiting(d, Kind.TOOL):
+        d.answer(index)
+    send(d, "next")
+    assert d.result == "next"
+
+
+def test_a_call_that_is_cancelled_before_it_leaves_gives_its_message_back():
+    async def main():
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(1):
+                await echo(stoker.receive(str))
+        return await stoker.receive(str)
+
+    d = Driver(main)
+    d.now += 5
+    send(d, "with the timeout due")
+    d.confirm_cancels()
+    assert d.result == "with the timeout due"

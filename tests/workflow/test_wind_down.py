@@ -1,0 +1,338 @@
+"""When an agent is stopped, its ordinary work ends at once, and its clean-up runs to its end."""
+
+import asyncio
+import contextlib
+from random import Random
+
+import pytest
+
+import stoker
+from stoker.protocol.outcomes import Status
+from stoker.workflow.calls import KNOWN_LOOP_RULES, Kind
+from tests.workflow.driver import Driver, echo
+
+
+def out(d):
+    """What the tool calls that are out, and still wanted, were given."""
+    tools = [n for n, call in d.out.items() if call.kind is Kind.TOOL and n not in d.cancels]
+    return {d.args(index)["value"]: index for index in tools}
+
+
+def finish(d):
+    """Answer every call. Returns the ones that the agent saw through."""
+    seen = []
+    d.confirm_cancels()
+    while calls := out(d):
+        name, index = next(iter(calls.items()))
+        seen.append(name)
+        d.answer(index)
+        d.confirm_cancels()
+    return seen
+
+
+async def careful(name="tidy"):
+    try:
+        await echo(f"{name} works")
+    finally:
+        await echo(f"{name} 1")
+        await asyncio.wait_for(asyncio.gather(asyncio.sleep(0), in_a_task(f"{name} 2")), 60)
+
+
+async def in_a_task(name):
+    await asyncio.sleep(0)
+    await echo(name)
+
+
+async def pipeline():
+    await echo("build")
+    await echo("deploy")
+
+
+@pytest.mark.parametrize("rules", KNOWN_LOOP_RULES)
+@pytest.mark.parametrize("in_a_group", [False, True])
+def test_an_exception_after_a_restart_fails_the_agent(rules, in_a_group):
+    async def save(first):
+        try:
+            await first()
+        finally:
+            await echo("save")
+
+    async def restart():
+        await asyncio.sleep(0)
+        stoker.restart()
+
+    async def main():
+        if not in_a_group:
+            await save(restart)
+        async with asyncio.TaskGroup() as group:
+            group.create_task(save(asyncio.Event().wait))
+            await restart()
+
+    d = Driver(main, rules=rules)
+    d.fail(out(d)["save"])
+    assert d.failure.kind == "Boom"
+
+
+@pytest.mark.parametrize("how", ["cancel", "callback", "dropped call", "raise"])
+def test_no_ordinary_work_starts_during_clean_up(how):
+    async def main():
+        tasks = [asyncio.create_task(pipeline()), asyncio.create_task(careful())]
+        echo([echo("queued")]).add_done_callback(lambda _: echo("from a callback"))
+        asyncio.get_running_loop().call_later(5, echo, "from a timer")
+        try:
+            await echo("go")
+            if how == "raise":
+                raise ValueError(tasks)
+            if how == "callback":
+                asyncio.get_running_loop().call_soon(lambda: 1 / 0)
+            if how == "dropped call":
+                echo("dropped")
+            await asyncio.Event().wait()
+        finally:
+            if how != "raise":
+                await echo("main tidies")
+
+    d = Driver(main)
+    d.answer(out(d)["go"])
+    if how == "cancel":
+        d.stop()
+    elif how == "dropped call":
+        d.fail(out(d)["dropped"])
+    d.now += 10
+    assert sorted(finish(d)) == ["main tidies"] * (how != "raise") + ["tidy 1", "tidy 2"]
+    assert d.run.ended.status is (Status.CANCELLED if how == "cancel" else Status.FAILED)
+
+
+async def gathered():
+    await asyncio.gather(asyncio.sleep(1000), careful())
+
+
+async def grouped():
+    async with asyncio.TaskGroup() as group:
+        group.create_task(careful())
+        try:
+            await asyncio.sleep(1000)
+        finally:
+            await asyncio.wait([echo("main tidies")])
+
+
+async def cancelled_by_its_owner_too():
+    task = asyncio.create_task(careful())
+    try:
+        await asyncio.sleep(1000)
+    finally:
+        await echo("main tidies")
+        task.cancel()
+        await task
+
+
+async def beside_a_held_failure():
+    async def body():
+        failed = echo("fails")
+        await asyncio.sleep(1000)
+        await failed
+
+    try:
+        await body()
+    finally:
+        await echo("tidy 1")
+        await echo("tidy 2")
+
+
+async def already_returned():
+    task = asyncio.create_task(careful())
+    await asyncio.wait([task], timeout=0)
+
+
+async def already_restarting():
+    try:
+        stoker.restart()
+    finally:
+        await echo("tidy 1")
+        await echo("tidy 2")
+
+
+async def already_timed_out():
+    async def background():
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(0):
+                await careful()
+        await echo("deploy")
+
+    await asyncio.wait([asyncio.create_task(background())])
+
+
+async def sharing_a_call():
+    async def watch(call, then):
+        try:
+            await call
+        finally:
+            for name in then:
+                await echo(name)
+
+    call = echo("shared")
+    await asyncio.wait(
+        [asyncio.create_task(watch(call, then)) for then in ([], ["tidy 1", "tidy 2"])]
+    )
+
+
+@pytest.mark.parametrize(
+    "main",
+    [
+        gathered, grouped, cancelled_by_its_owner_too, beside_a_held_failure, already_returned,
+        already_restarting, already_timed_out, sharing_a_call,
+    ],
+)  # fmt: skip
+def test_a_cancellation_does_not_cut_clean_up_short(main):
+    d = Driver(main)
+    if "fails" in out(d):
+        d.fail(out(d)["fails"])
+    d.stop()
+    if "main tidies" in out(d):
+        d.answer(out(d)["main tidies"])
+    assert finish(d) == ["tidy 1", "tidy 2"]
+    assert d.run.ended.status is Status.CANCELLED
+
+
+def test_a_restart_from_one_of_two_tasks_lets_both_clean_up():
+    async def restarter():
+        try:
+            stoker.restart()
+        finally:
+            await echo("restarter tidies")
+
+    async def main():
+        await asyncio.gather(careful(), restarter())
+
+    d = Driver(main)
+    assert sorted(finish(d)) == ["restarter tidies", "tidy 1", "tidy 2"]
+    assert d.run.ended.status is Status.RESTARTED
+
+
+def test_a_restarting_agent_s_clean_up_still_has_its_tasks():
+    async def main():
+        task = asyncio.create_task(pipeline())
+        try:
+            stoker.restart()
+        finally:
+            await task
+
+    assert finish(Driver(main)) == ["build", "deploy"]
+
+
+@pytest.mark.parametrize("start", [lambda: echo("deploy"), lambda: asyncio.create_task(pipeline())])
+def test_shielded_work_goes_on_while_clean_up_waits_for_it(start):
+    async def main():
+        work = start()
+        try:
+            await asyncio.shield(work)
+        finally:
+            await work
+
+    d = Driver(main)
+    d.stop()
+    assert finish(d)[-1] == "deploy" and d.run.ended.status is Status.CANCELLED
+
+
+def test_an_agent_that_catches_a_cancellation_goes_on_without_its_old_tasks():
+    async def main():
+        old = asyncio.create_task(pipeline())
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.sleep(1000)
+        await asyncio.gather(in_a_task("new"))
+        return old.cancelled()
+
+    d = Driver(main)
+    d.stop()
+    assert finish(d) == ["new"] and d.result is True
+
+
+def test_a_task_that_once_swallowed_a_cancellation_is_still_stopped():
+    async def worker():
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.sleep(1000)
+        await pipeline()
+
+    async def main():
+        task = asyncio.create_task(worker())
+        await asyncio.sleep(0)
+        task.cancel()
+        await careful()
+
+    d = Driver(main)
+    d.stop()
+    assert finish(d) == ["tidy 1", "tidy 2"] and d.run.ended.status is Status.CANCELLED
+
+
+def test_a_task_that_clean_up_leaves_behind_is_cancelled_in_its_turn():
+    async def main():
+        try:
+            await asyncio.sleep(1000)
+        finally:
+            await asyncio.wait([asyncio.create_task(careful())], timeout=0)
+
+    d = Driver(main)
+    d.stop()
+    assert finish(d) == ["tidy 1", "tidy 2"] and d.run.ended.status is Status.CANCELLED
+
+
+class Tree:
+    """Random nested tasks, each of which cleans up in two calls."""
+
+    def __init__(self, seed):
+        self.seed, self.begun, self.cleaned, self.tasks = seed, [], [], []
+
+    def start(self):
+        async def main():
+            echo("fuse").add_done_callback(lambda fuse: fuse.result())
+            await self.node("0")
+
+        return Driver(main)
+
+    async def node(self, path):
+        chance = Random(f"{self.seed}/{path}")
+        children = [f"{path}.{n}" for n in range(chance.randint(1, 3))]
+        ways = ["gather", "group", "background", "wait", "wait_for", "inline"]
+        way = chance.choice(ways) if len(path) < 5 and chance.random() < 0.8 else "leaf"
+        self.begun.append(path)
+        try:
+            await self.run(way, children)
+            while True:
+                await echo(f"work {path} {chance.random()}")
+        finally:
+            await echo(f"tidy {path}")
+            await asyncio.create_task(in_a_task(f"tidy {path} more"))
+            self.cleaned.append(path)
+
+    async def run(self, way, children):
+        if way == "gather":
+            await asyncio.gather(*map(self.node, children))
+        elif way == "group":
+            async with asyncio.TaskGroup() as group:
+                for child in children:
+                    group.create_task(self.node(child))
+                await self.node(f"{children[0]}.body")
+        elif way in ("background", "wait"):
+            self.tasks += (tasks := [asyncio.create_task(self.node(each)) for each in children])
+            await (asyncio.wait(tasks) if way == "wait" else asyncio.sleep(0))
+        elif way == "wait_for":
+            await asyncio.wait_for(self.node(children[0]), 1e6)
+        elif way == "inline":
+            await self.node(children[0])
+
+
+@pytest.mark.parametrize("how", ["cancel", "fail"])
+def test_random_trees_of_tasks_stop_working_and_all_clean_up(how):
+    for seed in range(150):
+        chance, tree = Random(seed), Tree(seed)
+
+        d = tree.start()
+        for _ in range(chance.randint(0, 5)):
+            d.answer(chance.choice([n for name, n in out(d).items() if name != "fuse"]))
+        d.stop() if how == "cancel" else d.fail(out(d)["fuse"])
+        while d.out:
+            assert all(name.startswith("tidy") for name in out(d)), seed
+            index = chance.choice(list(d.out))
+            d.answer(index, status=Status.CANCELLED if index in d.cancels else Status.OK)
+        assert sorted(tree.cleaned) == sorted(tree.begun), seed
+        assert d.run.ended.status is (Status.CANCELLED if how == "cancel" else Status.FAILED)
