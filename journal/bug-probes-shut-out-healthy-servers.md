@@ -13,3 +13,5 @@
 **Cost.** The `openai` and `sglang` adapters ask for `/health` once each time a server comes up. A wrong URL now fails calls, where they used to wait.
 
 **Wrong guesses and limits.** Believing only a page that has passed would miss a vLLM that is dead when first probed, and a llama.cpp that is loading. The first is believed if its version's page answers, and the second by its words.
+
+The first fix forgot the cache's size at each failed probe. If the next reading was busy too, the server was described anew, and its controller gave up the running requests after all. The last known size is now kept.

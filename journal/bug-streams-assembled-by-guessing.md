@@ -13,3 +13,5 @@
 **Cost.** An odd server is paid twice, and a gateway stream can then end in an error. After three such streams in a row the server is not streamed from for ten minutes. Each streamed reply is scanned once more, and each piece that is not text is checked for content.
 
 **Wrong guesses and limits.** Taking every pair of equal pieces for an echo was rejected before it was run: "11" is two equal tokens, and a gateway client would get errors for it. A piece repeated or lost in mid-text has the same bytes as a model's own words, and cannot be noticed.
+
+The first fix had a bug of its own, found by rereading it. The check for content walks a piece recursively, and a field nested 900 deep raised `RecursionError` outside the one place that caught it, which ends a model node. It is now caught wherever a reply is read. `test_a_deeply_nested_field_ends_its_call_alone` shows it.

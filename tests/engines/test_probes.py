@@ -131,3 +131,14 @@ def test_a_busy_server_is_recognised_inside_a_stream(labels):
 def test_words_alone_do_not_end_a_call_or_a_server(status, words, kind, retry):
     error = from_error(status, words)
     assert (error.kind, error.retry) == (kind, retry)
+
+
+@pytest.mark.parametrize("busy", ["/version", "/metrics"])
+async def test_busy_pages_do_not_change_how_a_server_is_described(busy):
+    """A new description would make its controller give up the running requests."""
+    metrics = 'vllm:cache_config_info{block_size="16",num_gpu_blocks="100"} 1.0\n'
+    async with engine_on(kind="vllm", pages={"/metrics": metrics}) as (engine, mock):
+        mock.pages["/health"] = (503, "")
+        await engine.describe()
+        mock.pages |= {"/health": "", busy: (503, "")}
+        assert await engine.describe() == mock.instance and mock.instance.cache_tokens

@@ -80,3 +80,9 @@ async def test_a_passing_fault_never_changes_the_chat_that_is_answered(words, st
         results = [await ask(engine, chat) for _ in range(failures + 1)]
     answered = [json.loads(each.value)["content"] for each in results if each.status is Status.OK]
     assert answered and set(answered) == {json.dumps(chat)}
+
+
+async def test_a_passing_fault_does_not_keep_a_refused_chat_from_its_repair():
+    chat = after(call("{"))
+    async with engine_on((500, "bad JSON"), refusing(chat.__eq__, 400, "bad JSON")) as (engine, _):
+        assert (await ask(engine, chat)).status is Status.OK

@@ -204,3 +204,10 @@ async def test_neighbouring_parts_of_one_type_stay_apart(parts, cuts):
     async with engine_on(either(streamed(*chunks, delta("stop"), DONE), said(parts))) as (e, _):
         results = [await ask(e), await ask(e, on_text=len)]
     assert [json.loads(result.value)["content"] for result in results] == [parts] * 2
+
+
+@pytest.mark.parametrize("depth", [300, 450, 900, 5000])
+async def test_a_deeply_nested_field_ends_its_call_alone(depth):
+    chunk = event(delta("stop", content="a", deep="X")).replace(b'"X"', b"[" * depth + b"]" * depth)
+    async with engine_on(either(streamed(chunk, DONE), said())) as (engine, _):
+        assert (await ask(engine, on_text=len)).status is Status.OK

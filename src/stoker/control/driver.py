@@ -201,9 +201,8 @@ class EngineDriver:
             self._stalls.on_output(request.silence, bool(self._requests), now)
         else:
             result = self._on_failure(request, result, controller, now)
-        copy_won = request.run.attempt == COPY_ATTEMPT and result.status is OK
-        watched = request.completion.on_text or copy_won
-        if watched and not (request.heard and result.status is OK):
+        watched = request.completion.on_text or request.run.attempt == COPY_ATTEMPT
+        if (watched and not request.heard) if result.status is OK else request.heard:
             controller.on_text_withdrawn(request.run)
         controller.on_finished(request.run, result, now)
         self._flush()

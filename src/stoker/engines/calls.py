@@ -151,6 +151,8 @@ class Call(asyncio.Future[Result]):
     def _on_error(self, error: Exception, streaming: bool) -> None:
         if self.done():
             return
+        if isinstance(error, RecursionError):
+            error = EngineError(BAD_REPLY, "the reply is nested too deeply", Retry.COUNTED)
         if isinstance(error, EngineError):
             vague = error.kind in (ENGINE_ERROR, ENGINE_DOWN) or error.status == BAD_GATEWAY
             if streaming and error.kind == BAD_REPLY and error.retry is Retry.COUNTED:
@@ -208,7 +210,7 @@ class Call(asyncio.Future[Result]):
             return False
         if completion.messages is not self._original:
             self._send_again(messages)
-        elif before is None:
+        elif before is None or (error.kind == BAD_REQUEST and not self._repaired):
             self._refusal = error
             self._send_again(messages if error.kind == BAD_REQUEST else None)
         elif before.status != error.status:

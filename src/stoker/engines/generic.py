@@ -117,7 +117,7 @@ class OpenAIEngine:
             async with asyncio.timeout(PROBE_TIMEOUT_S):
                 cache = self._cache = await self._probe()
         except (EngineError, ReplyTooLarge, OSError) as error:
-            self._cache, self.unresponsive = None, isinstance(error, TimeoutError)
+            self.unresponsive = isinstance(error, TimeoutError)
             self.answering = isinstance(error, EngineError) and not self._died
             self._unread = self.explain(error)
             self._trouble = f"cannot serve, and gets no work ({self.explain(error)})."
@@ -243,7 +243,7 @@ class OpenAIEngine:
 
     async def _probe(self) -> Cache:
         """Any answer shows life. What its pages fail to tell is asked again at the next probe."""
-        if self._cache is not None and self._left_alone():
+        if self._cache is not None and not self._trouble and self._left_alone():
             return self._cache
         if self._died:
             await self._check(HEALTH)

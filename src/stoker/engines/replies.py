@@ -122,7 +122,8 @@ def _filtered(results: Any) -> bool:
 
 
 class Reply(Struct, eq=False):
-    """Fed a whole response, or a stream in any pieces. Each method may raise `EngineError`."""
+    """Fed a whole response, or a stream in any pieces. Each method may raise `EngineError`, or
+    `RecursionError`."""
 
     _completion: Completion
     begun: bool = False
@@ -313,21 +314,18 @@ class Reply(Struct, eq=False):
             raise EngineError(EMPTY_REPLY, "the engine answered with nothing", Retry.COUNTED)
         reason = check_ending(self._finish_reason)
         message: Fields = {"role": "assistant", "content": join_text(self._texts)}
-        try:
-            if self._pieces:
-                message |= join_fields([*self._pieces, {"content": message["content"]}])
-            if self._calls:
-                reason = self._add_calls(message, reason, prompt_bytes, context_tokens)
-            elif reason == TOOL_CALLS:
-                raise EngineError(BAD_REPLY, "it ended for a tool call, with none", Retry.COUNTED)
-            if self._halves:
-                message = json.loads(mend(json.dumps(message, ensure_ascii=False)))
-            for name, value in (self._summary or {}).items():
-                if name not in ("role", "index") and value and value != message.get(name):
-                    raise IrregularStream("its `message` is not what its deltas add up to")
-            encoded = msgspec.json.encode(message)
-        except RecursionError:
-            raise EngineError(BAD_REPLY, "the reply is nested too deeply", Retry.COUNTED) from None
+        if self._pieces:
+            message |= join_fields([*self._pieces, {"content": message["content"]}])
+        if self._calls:
+            reason = self._add_calls(message, reason, prompt_bytes, context_tokens)
+        elif reason == TOOL_CALLS:
+            raise EngineError(BAD_REPLY, "it ended for a tool call, with none", Retry.COUNTED)
+        if self._halves:
+            message = json.loads(mend(json.dumps(message, ensure_ascii=False)))
+        for name, value in (self._summary or {}).items():
+            if name not in ("role", "index") and value and value != message.get(name):
+                raise IrregularStream("its `message` is not what its deltas add up to")
+        encoded = msgspec.json.encode(message)
         if len(encoded) > limits.VALUE_BYTES_MAX:
             raise ReplyTooLarge(limits.VALUE_BYTES_MAX)
         self._timing.output_tokens = self._tokens_made(reason, len(encoded))

@@ -78,7 +78,7 @@ class VllmEngine(OpenAIEngine):
                 return Cache(int(tokens), block_tokens)
             return Cache(int(labels["num_gpu_blocks"]) * block_tokens, block_tokens)
         except (EngineError, LookupError, ValueError):
-            return Cache()
+            return self._cache or Cache()
 
     def _dialect(self, completion: Completion, quirks: frozenset[str]) -> dict[str, object]:
         fields: dict[str, object] = {}
