@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import inspect
 from collections import Counter
 from random import Random
 
@@ -157,7 +158,7 @@ class Reader:
 BRANCHES = ["each", "together", "group", "timeout", "timeout", "background", "clean_up"]
 LEAVES = [
     name for name, method in vars(Reader).items()
-    if asyncio.iscoroutinefunction(method) and name not in (*BRANCHES, "play")
+    if inspect.iscoroutinefunction(method) and name not in (*BRANCHES, "play")
 ]  # fmt: skip
 
 

@@ -332,7 +332,7 @@ def test_random_trees_of_tasks_stop_working_and_all_clean_up(how):
         d.stop() if how == "cancel" else d.fail(out(d)["fuse"])
         while d.out:
             assert all(name.startswith("tidy") for name in out(d)), seed
-            index = chance.choice(list(d.out))
+            index = chance.choice([n for n in d.out if n in d.cancels or n in out(d).values()])
             d.answer(index, status=Status.CANCELLED if index in d.cancels else Status.OK)
         assert sorted(tree.cleaned) == sorted(tree.begun), seed
         assert d.run.ended.status is (Status.CANCELLED if how == "cancel" else Status.FAILED)

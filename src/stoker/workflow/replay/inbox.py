@@ -24,6 +24,7 @@ from stoker.workflow.replay.loop import AgentLoop
 from stoker.workflow.replay.mailbox import MESSAGE, receive_call
 from stoker.workflow.replay.reach import Boundary, out_of_reach
 from stoker.workflow.replay.receipts import Receipt, is_done
+from stoker.workflow.replay.stints import Stint
 from stoker.workflow.replay.waiters import (
     Interest,
     callbacks_of,
@@ -31,6 +32,9 @@ from stoker.workflow.replay.waiters import (
     interest_of,
     relays_of,
 )
+
+_ALWAYS_SPARED = Stint(spared=True)
+"""A fetch is cancelled with the last receive that needs it."""
 
 
 class _Receipt(Receipt):
@@ -41,6 +45,9 @@ class _Receipt(Receipt):
     def _poll(self) -> None:
         if self._claim is not None and not is_done(self):
             self._claim.inbox.poll(self._claim)
+
+    def _may_change(self) -> bool:
+        return self._claim is not None
 
     def _pass_to(self, work: Work) -> None:
         if (claim := self._claim) is not None:
@@ -201,13 +208,19 @@ class Inbox(Boundary):
 
     def match(self) -> bool:
         """Nothing else of the agent can run. True: a receive has been given a message."""
+        set_aside: list[list[Any]] = []
         for claim in [claim for claim in self._line if claim.message is not None]:
             if claim.is_relayed():
                 self._review_relays(claim)
             elif claim.was_read(self._book.fed) or any(map(has_told_the_agent, claim.watchers)):
                 self._close(claim)
-            elif claim.interest() is Interest.NONE and not self._keeps_its_place(claim):
+            elif not claim.awaited:
+                set_aside.append([claim.future])
+            elif claim.interest() is Interest.NONE:
                 self._take_back(claim)
+        if set_aside:
+            for (future,) in out_of_reach(set_aside, self._loop.roots(), thorough=True):
+                self._take_back(future._claim)
         self._next = self._first()
         return self._lend(self._next)
 
@@ -224,6 +237,7 @@ class Inbox(Boundary):
             self._fetch = Fetch(self, self._lane, -1 if claim.fetched else claim.call.index)
             claim.fetched = True
             self._book.submit(self._fetch)
+            self._fetch.stint = _ALWAYS_SPARED
             self._fetch.call.after = self._fetch.call.after or claim.call.after
 
     def unread(self) -> list[bytes]:

@@ -217,11 +217,11 @@ class AgentLoop(asyncio.AbstractEventLoop):
             self._close_generator(generator)
         return bool(unfinished)
 
-    def close_abandoned_generators(self, others: Callable[[], list[Any]]) -> bool:
+    def close_abandoned_generators(self, others: list[Any]) -> bool:
         """Start closing those that neither its roots nor `others` lead to. False if none."""
         kept = self._generators = [each for each in self._generators or () if each.ag_frame]
         idle = [[each] for each in kept if each.ag_await is None]
-        abandoned = idle and out_of_reach(idle, [*self.roots(), *others()], thorough=True)
+        abandoned = idle and out_of_reach(idle, [*self.roots(), *others], thorough=True)
         for (generator,) in abandoned:
             kept.remove(generator)
             self._close_generator(generator)

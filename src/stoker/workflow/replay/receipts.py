@@ -25,6 +25,10 @@ class Receipt(Future[Any]):
     def _poll(self) -> None:
         """The agent asks about it without waiting."""
 
+    def _may_change(self) -> bool:
+        """Even if it is done, it could yet give its message back."""
+        return False
+
     def result(self) -> Any:
         self._poll()
         value = super().result()
@@ -36,10 +40,13 @@ class Receipt(Future[Any]):
         return super().exception()
 
     def done(self) -> bool:
+        caller = sys._getframe(1)
+        if caller.f_code is asyncio.gather.__code__ and self._may_change():
+            return False  # From Python 3.12 it would leave no callback to show that it waits.
         self._poll()
         if not is_done(self):
             return False
-        self._read += _tells_the_agent(sys._getframe(1))
+        self._read += _tells_the_agent(caller)
         return True
 
     def __await__(self) -> Generator[Any, None, Any]:

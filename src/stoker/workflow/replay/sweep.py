@@ -164,6 +164,8 @@ class Sweep:
     def cancel_calls(self, calls: list[Work], next_index: int) -> bool:
         """Cancel those that are not clean-up, the newest first. False if there are none."""
         first, self._unchecked = self._unchecked, next_index
+        if 0 < first == next_index:
+            return False
         doomed = [work for work in calls if work.call.index >= first and not is_spared(work.stint)]
         return sum(work.future.cancel() for work in reversed(doomed) if not work.settled) > 0
 

@@ -11,16 +11,17 @@ from stoker.errors import StokerError
 from stoker.protocol.outcomes import Status
 from stoker.workflow.calls import Kind
 from stoker.workflow.replay.futures import Future, Work
-from stoker.workflow.replay.inbox import Fetch, Inbox
+from stoker.workflow.replay.inbox import Inbox
 from stoker.workflow.replay.receipts import Receipt
 from stoker.workflow.replay.run import Run
 from stoker.workflow.replay.sweep import Sweep, Task, is_unwinding
 
+_SEARCHED_AN_ENTRY = 8
 _CANCELLED = Status.CANCELLED, b"null", ()
 
 
 class SweptRun(Run):
-    __slots__ = ("_forced", "_sweep", "_sweep_due")
+    __slots__ = ("_forced", "_search_at", "_sweep", "_sweep_due")
 
     _main: Task | None
     _mailbox: Inbox | None
@@ -30,6 +31,7 @@ class SweptRun(Run):
         self._sweep = Sweep()
         self._sweep_due = False
         """It has failed, and its work has yet to be swept for that."""
+        self._search_at = 0
         self._forced = False
         """Its clean-up waited for something that could never happen, and was cancelled."""
 
@@ -49,8 +51,10 @@ class SweptRun(Run):
         return task
 
     def _unsettled(self) -> list[Work]:
-        calls = [work for work in self.book.open.values() if type(work) is not Fetch]
-        return calls if self._mailbox is None else [*self._mailbox.claims, *calls]
+        return [*(self._mailbox.claims if self._mailbox else ()), *self.book.open.values()]
+
+    def _is_resting(self) -> bool:
+        return all(work.call.kind is Kind.RECEIVE for work in self.book.open.values())
 
     def _run_until_idle(self) -> None:
         self.run_callbacks()
@@ -67,11 +71,19 @@ class SweptRun(Run):
         inbox = self._mailbox
         if (inbox is not None and inbox.match()) or (self._timers and self._release_timer()):
             return True
-        if self._generators and self.close_abandoned_generators(self._unsettled):
+        if self._generators and self._tend_generators():
             return True
         if inbox is not None:
             inbox.fetch()
         return bool(self._ready) or self._wind_down()
+
+    def _tend_generators(self) -> bool:
+        """A search takes time for each task and call, so many of them make it rarer."""
+        book = self.book
+        if book.fed < self._search_at and not self._is_resting():
+            return False
+        self._search_at = book.fed + (len(self.tasks) + len(book.open)) // _SEARCHED_AN_ENTRY
+        return self.close_abandoned_generators(self._unsettled())
 
     # Deciding the outcome
 
@@ -119,8 +131,7 @@ class SweptRun(Run):
         again if that agent carries on, and comes to wait for a message."""
         if not self._asked_to_stop or self._outcome is not None:
             return True
-        kinds = {work.call.kind for work in self.book.open.values()}
-        return kinds == {Kind.RECEIVE} and not is_unwinding(self._main)
+        return bool(self.book.open) and self._is_resting() and not is_unwinding(self._main)
 
     # Acting on it
 

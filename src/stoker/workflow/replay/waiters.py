@@ -6,9 +6,15 @@ It follows from the agent's code and journal alone, so replay repeats it exactly
 import asyncio
 from collections.abc import Iterable
 from enum import IntEnum
+from functools import partial
 from typing import Any
 
 from stoker.workflow.replay.loop import _Future
+
+_BOOKKEEPING = {
+    "_outer_done_callback", "_clear_awaited_by_callback", "_discard_awaited_by",
+    "_log_on_exception",
+}  # fmt: skip
 
 
 class Interest(IntEnum):
@@ -19,7 +25,13 @@ class Interest(IntEnum):
 
 
 def callbacks_of(future: asyncio.Future[Any]) -> list[Any]:
-    return [callback for callback, _ in future._callbacks or ()]
+    """Without those by which asyncio only keeps its own books."""
+    return [each for each, _ in future._callbacks or () if not _is_bookkeeping(each)]
+
+
+def _is_bookkeeping(callback: Any) -> bool:
+    function = callback.func if type(callback) is partial else callback
+    return from_asyncio(function) and function.__name__ in _BOOKKEEPING
 
 
 def from_asyncio(callback: Any) -> bool:
@@ -44,7 +56,7 @@ def has_told_the_agent(callback: Any) -> bool:
 def relays_of(future: asyncio.Future[Any]) -> list[asyncio.Future[Any]]:
     """The futures of `shield` and `gather` that its value alone will pass through, in order."""
     relays = []
-    while len(watchers := _watchers_of(future)) == 1 and from_asyncio(watchers[0]):
+    while len(watchers := callbacks_of(future)) == 1 and from_asyncio(watchers[0]):
         if (outer := _closure_of(watchers[0]).get("outer")) is None:
             break
         relays.append(future := outer)
@@ -68,7 +80,7 @@ def _interest(callback: Any) -> Interest:
     outer = names.get("outer", names.get("waiter"))
     if outer is None or outer.done():
         return Interest.NONE
-    watchers = _watchers_of(outer)
+    watchers = callbacks_of(outer)
     # One that nothing has ever waited for may be being polled.
     if not watchers and not getattr(outer, "_forsaken", False):
         return Interest.WAITING
@@ -83,15 +95,6 @@ def _closure_of(callback: Any) -> dict[str, Any]:
 def _group_of(callback: Any) -> Any:
     owner = getattr(callback, "__self__", None)
     return owner if isinstance(owner, asyncio.TaskGroup) else None
-
-
-def _watchers_of(future: asyncio.Future[Any]) -> list[Any]:
-    """Its callbacks, but for the one that `shield` puts on its own future."""
-    return [
-        each
-        for each in callbacks_of(future)
-        if not (from_asyncio(each) and each.__name__ == "_outer_done_callback")
-    ]
 
 
 def _remove_done_callback(future: Any, callback: Any) -> int:
