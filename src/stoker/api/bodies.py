@@ -48,6 +48,7 @@ class Status(Struct, gc=False):
     pending: int
     result: Raw
     error: Failure | None
+    generation: str = ""
 
     @property
     def stopped(self) -> bool:
@@ -158,7 +159,7 @@ def present_status(status: requests.SessionStatus) -> Status:
     return Status(
         status.id, status.tenant, status.agent, status.version, status.state, status.created_at,
         status.updated_at, status.turns, status.events, status.turn_s, status.pending, result,
-        status.error,
+        status.error, status.generation,
     )  # fmt: skip
 
 

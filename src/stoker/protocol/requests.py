@@ -130,6 +130,8 @@ class SessionStatus(Struct, tag=True, tag_field="type"):
     pending: int = 0
     result: bytes | None = None
     error: Failure | None = None
+    generation: str = ""
+    """Empty only in a listing, for a session that was last stored before format 3."""
 
 
 class Generation(Struct, tag=True, tag_field="type"):

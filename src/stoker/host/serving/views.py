@@ -11,6 +11,7 @@ import msgspec
 from stoker.host.core.state import GATED, Session
 from stoker.host.runtime import Runtime
 from stoker.host.shards.shard import Shard
+from stoker.host.shards.tombstones import generation_of
 from stoker.host.storage.records import Row
 from stoker.protocol.outcomes import Failure, Timing
 from stoker.protocol.requests import ListSessions, SessionStatus, Span, Timeline
@@ -31,6 +32,7 @@ def status_of(
         id, opened.tenant, opened.agent, opened.version, found.state, opened.at,
         history.updated_at, history.turns, len(history.events), _turn_s(found, runtime.now()),
         pending=tree.steps + tree.calls_waiting if tree else 0, error=found.parked,
+        generation=generation_of(found.uid),
     )  # fmt: skip
     if finished is not None and finished.state == "failed":
         status.error = msgspec.json.decode(finished.value, type=Failure)
