@@ -22,7 +22,11 @@ from stoker.timeshare import TimeShare, Turn
 BACKLOG = 4096
 ACCEPTS_A_TURN = 64
 WAITING_MIN, WAITING_MAX = 8, 20_000
-"""How many bare sockets may wait. Between these, it is as many as there is room for."""
+"""How many sockets may wait or be built. Between these, it is as many as there is room for."""
+HANDSHAKES_MAX = 1024
+"""Each holds a quarter of a megabyte."""
+HANDSHAKE_S = 1.0
+"""At either limit, a TLS handshake that has taken this long gives way to a new connection."""
 RETRY_S = 0.1
 
 _PEEKED_BYTES = 4096
@@ -48,8 +52,9 @@ class Acceptor:
         self._room = room
         self._listeners: list[socket.socket] = []
         self._waiting: dict[socket.socket, Turn] = {}
-        self._building: set[asyncio.Task[None]] = set()
-        self._paused = False
+        self._building: dict[asyncio.Task[None], float] = {}
+        """Since when, oldest first."""
+        self._paused: asyncio.TimerHandle | None = None
 
     async def listen(self, host: str, port: int) -> None:
         """On each of the host's addresses, but for those of a family that this machine lacks."""
@@ -83,14 +88,14 @@ class Acceptor:
     def _accept(self, listener: socket.socket) -> None:
         allowed = min(max(self._room(), WAITING_MIN), WAITING_MAX)
         for _ in range(ACCEPTS_A_TURN):
-            if len(self._waiting) >= allowed:
+            if len(self._waiting) + len(self._building) >= allowed:
+                self._drop_a_stalled_handshake()
                 return self._pause()
             try:
                 client, _ = listener.accept()
             except (BlockingIOError, ConnectionAbortedError):
                 return None
             except OSError:  # There are no files left, or no memory.
-                self._loop.call_later(RETRY_S, self._resume)
                 return self._pause()
             self._queue(client, self._tenant_of(client))
         return None
@@ -115,23 +120,37 @@ class Acceptor:
         elif not tenant and (tenant := self._tenant_of(client)):
             self._queue(client, tenant)
         else:
+            if len(self._building) >= HANDSHAKES_MAX:
+                self._drop_a_stalled_handshake()
             task = asyncio.create_task(self._try_to_build(client))
-            self._building.add(task)
-            task.add_done_callback(self._building.discard)
+            self._building[task] = self._loop.time()
+            task.add_done_callback(self._on_built)
         self._resume()
+
+    def _on_built(self, task: asyncio.Task[None]) -> None:
+        del self._building[task]
+        self._resume()
+
+    def _drop_a_stalled_handshake(self) -> None:
+        for task, since_s in self._building.items():
+            if not task.cancelling():
+                if self._loop.time() - since_s > HANDSHAKE_S:
+                    task.cancel()
+                return
 
     async def _try_to_build(self, client: socket.socket) -> None:
         with suppress(OSError):  # The client has left, or its TLS handshake has failed.
             await self._build(client)
 
     def _pause(self) -> None:
-        self._paused = True
+        self._paused = self._paused or self._loop.call_later(RETRY_S, self._resume)
         for listener in self._listeners:
             self._loop.remove_reader(listener)
 
     def _resume(self) -> None:
         if self._paused:
-            self._paused = False
+            self._paused.cancel()
+            self._paused = None
             for listener in self._listeners:
                 self._loop.add_reader(listener, self._accept, listener)
 

@@ -15,7 +15,7 @@ from aiohttp import StreamReader, web
 from stoker.timeshare import TimeShare, Turn
 
 HEAD_BYTES_MAX = 32 << 10
-"""Of a request's line and headers, while they are unfinished."""
+"""Of a request's line and headers."""
 READ_AHEAD_BYTES = 4 << 10
 """aiohttp stops reading a body that waits once it holds twice this, or 2,048 chunks."""
 READ_BYTES = 64 << 10
@@ -116,14 +116,19 @@ class Requests(web.RequestHandler):
         in_body = self._last_body is not None and not self._last_body.is_eof()
         return not in_body and len(self._messages) < PIPELINED_MAX
 
+    @property
+    def head_room(self) -> int:
+        """How much to read next. A head that ends within it is not over the limit."""
+        return max(min(HEAD_BYTES_MAX // 2, HEAD_BYTES_MAX - self._head_bytes), 1)
+
     def data_received(self, data: bytes) -> None:
         requests, awaited_head = self._request_count, self.awaits_head
         super().data_received(data)
         if self._request_count != requests:
             self._last_body, self._head_bytes = self._messages[-1][1], 0
-        elif awaited_head:
+        elif awaited_head and not self._close:  # One that is closing has parsed nothing.
             self._head_bytes += len(data)
-            if self._head_bytes > HEAD_BYTES_MAX and self.transport:
+            if self._head_bytes >= HEAD_BYTES_MAX and self.transport:
                 if not self._request_in_progress:
                     self.transport.write(_TOO_LARGE)
                 self.force_close()
@@ -158,7 +163,8 @@ class Connection(asyncio.BufferedProtocol):
         self._requests.connection_made(transport)
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return self._buffer[: HEAD_BYTES_MAX // 2] if self._requests.awaits_head else self._buffer
+        requests = self._requests
+        return self._buffer[: requests.head_room] if requests.awaits_head else self._buffer
 
     def buffer_updated(self, nbytes: int) -> None:
         requests, data = self._requests, bytes(self._buffer[:nbytes])
@@ -191,6 +197,7 @@ class Connection(asyncio.BufferedProtocol):
         if self._turn is not None:
             self._turn.cancel()
             self._turn = None
+        del self._transport  # With TLS it refers back to this, and holds a large buffer.
         self._pace_closing(partial(self._requests.connection_lost, exc))
 
     def _pace_closing(self, step: Callable[[], None]) -> None:

@@ -55,11 +55,18 @@ async def collect_garbage(work: Callable[[], int]) -> None:
     while True:
         paying = await _freeze_a_round(paying)
         # Counting walks the heap, and garbage does no harm until that grows.
-        if (resident_bytes := process.memory_info().rss) > 1.03 * counted_at_bytes:
+        if (resident_bytes := _resident_bytes(process)) > 1.03 * counted_at_bytes:
             counted_at_bytes = resident_bytes
             if full.due(count(), work()):
                 _collect_all()
                 full.live_blocks = count()
+
+
+def _resident_bytes(process: psutil.Process) -> int:
+    try:
+        return process.memory_info().rss
+    except OSError:  # The process has no files left for the moment.
+        return 0
 
 
 async def _while_small(count: Callable[[], int]) -> None:

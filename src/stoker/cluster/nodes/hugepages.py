@@ -10,6 +10,7 @@ import ctypes
 import errno
 import sys
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -24,7 +25,8 @@ _PAGE_BYTES = 2 << 20
 async def keep_on_huge_pages() -> None:
     while True:
         await asyncio.sleep(EVERY_S)
-        await asyncio.to_thread(move_to_huge_pages)
+        with suppress(OSError):  # The process may have no files left for the moment.
+            await asyncio.to_thread(move_to_huge_pages)
 
 
 def move_to_huge_pages() -> None:
