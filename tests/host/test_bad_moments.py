@@ -197,3 +197,35 @@ async def test_a_paused_session_cleans_up_with_more_calls_than_its_pool_takes(c,
     await session.cancel()
     await reach_state(session, "cancelled")
     assert c.runs["sweep"] == width
+
+
+@pytest.mark.parametrize("seconds", [3, 60], ids=["finished", "running"])
+@simulated(hosts=1)
+async def test_a_paused_session_s_steps_survive_a_takeover(c, monkeypatch, seconds):
+    @c.app.tool
+    async def pay() -> None:
+        c.runs["pay"] += 1
+        await asyncio.sleep(seconds)
+
+    @c.app.agent
+    async def payer() -> None:
+        await pay()
+
+    await crash_hosts(c)
+    session = await c.user.open("payer", {})
+    await reach(lambda: c.runs["pay"])
+    with monkeypatch.context() as patch:
+        pause_everyone(c, patch)
+        start = SpaceMonitor.__init__
+
+        def start_paused(monitor, *args, **options):
+            start(monitor, *args, **options)
+            asyncio.get_running_loop().call_soon(monitor._review)
+
+        patch.setattr(SpaceMonitor, "__init__", start_paused)
+        await crash_hosts(c)
+        await asyncio.sleep(30)
+    for host in c.hosts.values():
+        host._space._on_paused({})
+    await reach_state(session, "done")
+    assert c.runs["pay"] == 1

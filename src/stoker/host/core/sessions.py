@@ -200,7 +200,7 @@ class Sessions:
             return
         if future.unwanted:
             self._calls.unhold(tree, future)
-        elif self._state.paused and self._calls.must_pause(session, tree, future.call):
+        elif self._state.paused and self._must_pause(session, tree, future):
             tree.paused[future] = None
             return
         elif future.call.kind in STEP_KINDS:
@@ -210,6 +210,11 @@ class Sessions:
             self._agents.call(tree, future)
         else:
             self._calls.act(tree, future)
+
+    def _must_pause(self, session: Session, tree: Tree, future: Future) -> bool:
+        """A step that an earlier owner sent is adopted, or it would be dropped and run again."""
+        sent = tree.heard is not None and future.owner.key(".", future.call.index) in tree.heard
+        return not sent and self._calls.must_pause(session, tree, future.call)
 
     def _review(self, session: Session, tree: Tree, finished: bool) -> None:
         """End the turn if all that the agents wait for is a person, or a distant time."""

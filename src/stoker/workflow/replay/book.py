@@ -84,8 +84,11 @@ class Book:
                 f"an agent can have {PENDING_CALLS_MAX:,} unsettled calls "
                 "(PENDING_CALLS_MAX): await some first"
             )
-        work.call.index = self.next_index
+        work.call.index = self.take_index()
+
+    def take_index(self) -> int:
         self.next_index += 1
+        return self.next_index - 1
 
     def _make_future(self, work: Work) -> Future[Any]:
         loop, call = self._loop, work.call

@@ -234,7 +234,8 @@ class Inbox(Boundary):
                 self._fetch.future.cancel()
         elif lacking:
             claim = self._next or lacking[0]
-            self._fetch = Fetch(self, self._lane, -1 if claim.fetched else claim.call.index)
+            index = self._book.take_index() if claim.fetched else claim.call.index
+            self._fetch = Fetch(self, self._lane, index)
             claim.fetched = True
             self._book.submit(self._fetch)
             self._fetch.stint = _ALWAYS_SPARED

@@ -234,8 +234,7 @@ class Run(AgentLoop):
         if last is not None and last.index >= self._alarms_from and last.at <= due:
             return
         book, mark = self.book, fingerprint(Kind.SLEEP, "sleep", repr(float(due)).encode())
-        alarm = Call(book.next_index, Kind.SLEEP, "sleep", b"{}", mark, due, book.cause)
-        book.next_index += 1
+        alarm = Call(book.take_index(), Kind.SLEEP, "sleep", b"{}", mark, due, book.cause)
         self._alarms[alarm.index] = alarm
         self.calls.append(alarm)
 
