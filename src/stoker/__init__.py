@@ -32,7 +32,7 @@ if TYPE_CHECKING:
     from stoker.workflow.chats import Chat, Model
     from stoker.workflow.failures import CallFailed
     from stoker.workflow.handles import Agent, Tool
-    from stoker.workflow.messages import Reply, ToolCall
+    from stoker.workflow.messages import Message, Reply, ToolCall
     from stoker.workflow.replay.futures import Future
     from stoker.workflow.tooling import Step, step
     from stoker.workflow.verbs import Info, emit, info, now, random, receive, restart, uuid
@@ -41,10 +41,10 @@ __version__ = "0.3.0"
 
 __all__ = [
     "Agent", "App", "AsyncClient", "AsyncSession", "BadRequest", "CallFailed", "Chat", "Client",
-    "ConfigError", "Conflict", "Event", "Forbidden", "Future", "Gone", "Info", "Model", "NotFound",
-    "Provisional", "Refused", "Reply", "Session", "SessionEnded", "SessionFailed", "Status", "Step",
-    "StokerError", "TooLarge", "Tool", "ToolCall", "Unauthorized", "Unavailable", "emit", "info",
-    "now", "random", "receive", "restart", "step", "uuid",
+    "ConfigError", "Conflict", "Event", "Forbidden", "Future", "Gone", "Info", "Message", "Model",
+    "NotFound", "Provisional", "Refused", "Reply", "Session", "SessionEnded", "SessionFailed",
+    "Status", "Step", "StokerError", "TooLarge", "Tool", "ToolCall", "Unauthorized", "Unavailable",
+    "emit", "info", "now", "random", "receive", "restart", "step", "uuid",
 ]  # fmt: skip
 
 # Loaded on first use, so that the command line and sandbox workers start quickly.
@@ -58,7 +58,7 @@ _HOMES = {
     "workflow.failures": "CallFailed",
     "workflow.replay.futures": "Future",
     "workflow.handles": "Agent Tool",
-    "workflow.messages": "Reply ToolCall",
+    "workflow.messages": "Message Reply ToolCall",
     "workflow.tooling": "Step step",
     "workflow.verbs": "Info emit info now random receive restart uuid",
 }

@@ -178,11 +178,11 @@ SLOW_TO_PARSE = {
 
 @pytest.mark.parametrize("kind", SLOW_TO_PARSE)
 async def test_json_that_is_slow_to_parse_is_checked_in_another_process(rig, monkeypatch, kind):
-    def only_small(json):
+    def only_small(json, levels):
         assert len(json) < 1000
         return False
 
-    monkeypatch.setattr(checks, "_nests_too_deep", only_small)
+    monkeypatch.setattr(checks, "nests_deeper", only_small)
     await round_trip(rig.url, "ann", SLOW_TO_PARSE[kind])
     async with AsyncClient(rig.url) as client:
         session = await client.open("echo")

@@ -173,8 +173,10 @@ async def test_a_number_that_json_lacks_is_refused_and_not_sent_as_null(client):
             await session.send(value)
         with pytest.raises(BadRequest, match="NaN"):
             await client.open("same", {"value": value})
-    await session.send({date(2024, 2, 1): [Reading(level=None), Path("a"), b"a", Raw(b"null")]})
-    sent = {"2024-02-01": [{"level": None}, "a", "YQ==", None]}
+    with pytest.raises(BadRequest, match="base64"):
+        await client.open("same", {"value": b"a"})
+    await session.send({date(2024, 2, 1): [Reading(level=None), Path("a"), Raw(b"null")]})
+    sent = {"2024-02-01": [{"level": None}, "a", None]}
     assert (await session.next_event()).value == sent
 
 

@@ -7,6 +7,7 @@ import stoker
 from stoker import limits
 from stoker.protocol.outcomes import Entry, Status, Timing
 from stoker.workflow.calls import Kind
+from tests.workflow.doors import tool_of
 from tests.workflow.driver import Box, Driver, echo, model, other
 
 
@@ -19,7 +20,7 @@ class Pair:
 def test_a_call_waits_for_futures_at_any_depth():
     async def main():
         a, b = echo(1), echo(2)
-        return await other({"list": [a], "pair": Pair(a, b)})
+        return await tool_of(dict[str, list[str] | Pair])({"list": [a], "pair": Pair(a, b)})
 
     d = Driver(main)
     d.answer(1, "b\0")

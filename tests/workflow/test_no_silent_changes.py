@@ -15,7 +15,7 @@ import pydantic
 import pytest
 
 import stoker
-from stoker.workflow.encoding.values import codec_for
+from stoker.workflow.encoding.codecs import codec_for, fill
 from tests.workflow.driver import Box, Driver, echo, model
 
 
@@ -58,7 +58,7 @@ PLACES = {
     "constructor": lambda value: Box([echo(), value]),
     "part": model.ask,
     "system": model.chat,
-    "message": lambda value: model.ask({"role": "user", "content": "a", "weight": value}),
+    "message": lambda value: model.ask(stoker.Message(role="user", content="a", weight=value)),
     "option": lambda value: model.ask("a", temperature=value),
 }
 NOT_NUMBERS = [
@@ -145,8 +145,12 @@ def test_a_real_null_and_the_word_nan_pass():
     assert not attempt(lambda: stoker.emit([None, "NaN", 1.5, Reading(None), Measure(value=[1])]))
 
 
-def passing(kind, make):
-    return lambda: codec_for(kind).encode(make(echo()), "it", [])
+def passing(kind, make, late=b'"a"'):
+    def send():
+        holes = []
+        fill(codec_for(kind).encode(make(echo()), "it", holes), [late] * len(holes), "it")
+
+    return send
 
 
 @pytest.mark.parametrize(
@@ -154,7 +158,7 @@ def passing(kind, make):
     [
         (Any, lambda future: [future, b"x"], "a bytes would come back as a str"),
         (dict, lambda future: {1: future}, "the key 1"),
-        (Any, lambda future: Ranked(future, b"x"), "a bytes would come back as a str"),
+        (Any, lambda future: Ranked(future, b"x"), "a Ranked would come back as a dict"),
         (
             list[Score] | None,
             lambda future: [Ranked(future)],
@@ -182,7 +186,8 @@ def test_the_parts_beside_a_future_are_checked(kind, make, words):
     ],
 )
 def test_parts_that_fit_their_annotation_pass_beside_a_future(kind, make):
-    assert not attempt(passing(kind, make))
+    late = b'"2031-05-06"' if kind == tuple[date, ...] else b'"YQ=="'
+    assert not attempt(passing(kind, make, late))
 
 
 class Image(pydantic.BaseModel, strict=True):
@@ -214,7 +219,7 @@ def test_binary_bytes_travel_in_a_pydantic_model(kind, value):
 
 
 def test_a_model_s_text_bytes_are_written_as_before_and_its_secrets_still_refused():
-    assert codec_for(Image).encode(Image(Data=b"ab"), "it").startswith(b'{"Data":"ab"')
+    assert b'{"Data":"ab"' in codec_for(Image).encode(Image(Data=b"ab"), "it")
     with pytest.raises(stoker.BadRequest, match="holds a secret"):
         codec_for(Locked).encode(Locked(data=b"\xff", key="k"), "it")
 

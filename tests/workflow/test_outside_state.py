@@ -113,7 +113,7 @@ CHANGES = {
     "limit": "was = resource.getrlimit(1); resource.setrlimit(1, (ord(x) << 30, -1)); return was",
     "recursion": "sys.setrecursionlimit(sys.getrecursionlimit() + 1)\n"
     "return sys.getrecursionlimit()",
-    "signal": "return signal.signal(signal.SIGUSR1, signal.SIG_IGN)",
+    "signal": "return int(signal.signal(signal.SIGUSR1, signal.SIG_IGN))",
     "path": "sys.path.insert(1, x); return sys.path[1:3]",
     "random": "x == 'a' and random.seed(1); return random.random()",
     "numpy": "import numpy\nx == 'a' and numpy.random.seed(1); return numpy.random.rand()",

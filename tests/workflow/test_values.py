@@ -14,7 +14,7 @@ from hypothesis import strategies as st
 
 import stoker
 from stoker.protocol.outcomes import Retry
-from stoker.workflow.encoding.values import codec_for
+from stoker.workflow.encoding.codecs import codec_for
 from stoker.workflow.loading import load_app
 from stoker.workflow.tooling import Step, find_routine, result_of, running
 from tests.workflow.objects import load, save

@@ -7,6 +7,7 @@ import msgspec
 
 from stoker.errors import BadRequest, TooLarge
 from stoker.limits import MIB, NAME_CHARS_MAX, VALUE_BYTES_MAX
+from stoker.workflow.encoding.nesting import nests_deeper
 
 DEFAULT_TENANT = "default"
 NESTING_MAX = 64
@@ -22,8 +23,6 @@ PARSED_CONTAINERS_MAX = 1_000_000
 """A value with more is checked without being built, which could take 600 MB."""
 
 _NAME = re.compile(NAME_PATTERN)
-_ALL_BUT_STRUCTURE = bytes(set(range(256)) - set(b'"[]{}'))
-_BRACES_AS_BRACKETS = bytes.maketrans(b"{}", b"[]")
 _STRING = rb'"[^"\\]*+(?:\\.[^"\\]*+)*+"'
 _MODEST_NUMBER = rb"\d{1,200}+(?:\.\d{1,200}+)?+(?:[eE][-+]?\d\d?+)?+(?![\d.eE])"
 """Lies within 1e-300 and 1e300, or is 0."""
@@ -84,7 +83,7 @@ def compacted(what: str, value: bytes | msgspec.Raw) -> bytes:
         raise _not_json(what, value, error) from None
     except RecursionError:
         raise too_deep(what) from None
-    if _nests_too_deep(compact):
+    if nests_deeper(compact, NESTING_MAX):
         raise too_deep(what)
     return compact
 
@@ -154,15 +153,3 @@ def _is_in_range(number: bytes) -> bool:
 
 def too_deep(what: str) -> TooLarge:
     return TooLarge(f"{what} is nested deeper than the limit of {NESTING_MAX} levels")
-
-
-def _nests_too_deep(json: bytes) -> bool:
-    """Strips valid JSON to its brackets, then peels off the innermost pairs, all at C speed."""
-    if json.count(b"[") + json.count(b"{") <= NESTING_MAX:
-        return False
-    unescaped = json.replace(b"\\\\", b"").replace(b'\\"', b"")
-    structure = unescaped.translate(_BRACES_AS_BRACKETS, _ALL_BUT_STRUCTURE).replace(b'""', b"")
-    brackets = b"".join(structure.split(b'"')[::2])
-    for _ in range(NESTING_MAX):
-        brackets = brackets.replace(b"[]", b"")
-    return bool(brackets)

@@ -10,7 +10,6 @@ from stoker.errors import ConfigError, NotFound
 from stoker.workflow.calls import AgentRun, Parked, Start
 from stoker.workflow.chats import Model
 from stoker.workflow.encoding.signatures import Signature
-from stoker.workflow.encoding.values import refuse_rounding
 from stoker.workflow.handles import Agent, Limits, Tool, make_stateful
 from stoker.workflow.replay.run import Run
 from stoker.workflow.replay.swept import SweptRun
@@ -210,7 +209,7 @@ class App:
         if agent not in self.agents:
             known = ", ".join(self.agents) or "none"
             raise NotFound(f"{self.name} has no agent {agent[:80]!r}; it has {known}")
-        refuse_rounding(args, self.agents[agent].signature.decode(args), f"an argument of {agent}")
+        self.agents[agent].signature.check(args)
 
     def check_message(self, run: AgentRun, index: int, value: bytes) -> None:
         assert isinstance(run, Run)

@@ -17,9 +17,13 @@ from stoker.protocol.outcomes import Entry
 from stoker.protocol.replies import text_of, token_limit
 from stoker.protocol.transcript import Transcript
 from stoker.workflow.calls import Call, ChatState, Kind, MessagesDropped
-from stoker.workflow.encoding.values import Codec, Owned, codec_for, to_json
+from stoker.workflow.encoding import values as earlier
+from stoker.workflow.encoding.codecs import Codec, checked_codec, codec_for, is_checked, to_json
+from stoker.workflow.encoding.holes import outcome
+from stoker.workflow.encoding.outlines import outline_options
+from stoker.workflow.encoding.values import Owned
 from stoker.workflow.handles import KEEP, Limits
-from stoker.workflow.messages import Draft, Reply, draft, finish, system_message
+from stoker.workflow.messages import Draft, Message, Reply, draft, finish, system_message
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.run import Run, current
 
@@ -44,8 +48,8 @@ _MISCOUNT_TOKENS = 8
 """Servers leave special tokens out of a reply's count."""
 _MODEL = Kind.MODEL
 _NO_MESSAGES = Transcript()
-_SAID = codec_for(_Said)
-_MESSAGE = codec_for(dict[str, Any])
+_SAID = earlier.codec_for(_Said)
+_MESSAGE = earlier.codec_for(dict[str, Any])
 
 
 class Model:
@@ -61,7 +65,18 @@ class Model:
         self.pool = pool
         self._limits = limits
         self._options = options
-        self._encoded = to_json(options, "a model's options")
+        self._encoded: dict[bool, tuple[bytes, bytes]] = {}
+        self._request()
+
+    def _request(self) -> tuple[bytes, bytes]:
+        """Its options as JSON, and what a journal holds a digest of. Sessions of any rules may
+        share one model."""
+        if (checked := is_checked()) not in self._encoded:
+            data = marked = to_json(self._options, "a model's options")
+            if checked and (outlined := outline_options(self._options)) is not None:
+                marked = to_json(outlined, "a model's options")
+            self._encoded[checked] = data, marked
+        return self._encoded[checked]
 
     def _with(self, retries: int, timeout: float | None, options: dict[str, Any]) -> Model:
         if not options and retries is KEEP and timeout is KEEP:
@@ -128,8 +143,9 @@ class _Log:
 
 
 class _Ask(Work):
-    __slots__ = ("drafts", "log", "returns")
+    __slots__ = ("drafts", "log", "marked", "returns")
     drafts: list[Draft]
+    marked: bytes
     log: _Log
     returns: Any
 
@@ -139,20 +155,24 @@ class _Ask(Work):
         if not transcript.messages:
             raise BadRequest("the chat has no messages to answer")
         self.drafts = []
-        call.fingerprint = fingerprint(_MODEL, call.name, call.args, transcript.digests[-1])
+        call.fingerprint = fingerprint(_MODEL, call.name, self.marked, transcript.digests[-1])
 
     def accept(self, entry: Entry) -> tuple[Any, bytes]:
-        outcome = self._read(entry)
+        read = self._read(entry)
         transcript = self.log.state.transcript
         transcript.append(entry.value)
         self.log.count = len(transcript.messages)
-        return outcome
+        return read
 
     def _read(self, entry: Entry) -> tuple[Any, bytes]:
         if self.returns is Reply:
-            reply = Reply(_MESSAGE.decode(entry.value, "the reply"), entry.finish_reason)
-            return reply, msgspec.json.encode(reply)
+            read = partial(_read_reply, entry.value, entry.finish_reason)
+            data = msgspec.json.encode(reply := read())
+            return reply, outcome(data, read, mutable=True) if is_checked() else data
         said = _SAID.decode(entry.value, "the reply")
+        if is_checked() and not said.refusal and type(said.content) is list:
+            parts = (p for p in said.content if type(p) is dict and p.get("type") == "refusal")
+            said.refusal = next((part.get("refusal") or "nothing" for part in parts), None)
         text = text_of(said.content)
         doubtful = entry.finish_reason != "stop" or said.refusal
         if doubtful and self.future._run.origin.loop_rules >= 2 and (why := self._cut(entry, said)):
@@ -161,7 +181,7 @@ class _Ask(Work):
             return text, msgspec.json.encode(text)
         cut = ", cut short by its token limit," if entry.finish_reason == "length" else ""
         data = text.strip().encode()
-        return codec_for(self.returns).decode(data, f"the reply{cut} {text[:200]!r}"), data
+        return codec_for(self.returns).read_reply(data, f"the reply{cut} {text[:200]!r}")
 
     def _cut(self, entry: Entry, said: _Said) -> str:
         """Why the text is not what was asked for, if it is not."""
@@ -171,14 +191,25 @@ class _Ask(Work):
             return "the reply was cut short by a content filter"
         if entry.finish_reason != "length":
             return ""
-        limit, made = token_limit(self.call.args), entry.timing and entry.timing.output_tokens
-        if limit is None or (made and made < limit - _MISCOUNT_TOKENS):
+        limit = token_limit(self.call.args)
+        made = entry.timing.output_tokens if entry.timing else -1
+        if not is_checked():
+            short = limit is None or 0 < made < limit - _MISCOUNT_TOKENS
+        elif limit is not None and made < 0:
+            return "the reply was cut short, and the server did not count its tokens to show why"
+        else:
+            short = limit is None or made < limit - min(_MISCOUNT_TOKENS, limit // 8)
+        if short:
             return "the reply was cut short by the server's own token limit, or its context's end"
         # The start of a value can be a value too, as 12 is of 1234.
         return "" if self.returns is str else "the reply was cut short by its token limit"
 
     def abandon(self, entry: Entry | None) -> None:
         self.log.keep(self.log.count)
+
+
+def _read_reply(message: bytes, finish_reason: str) -> Reply:
+    return Reply(Message(_MESSAGE.decode(message, "the reply")), finish_reason)
 
 
 class _Edit(Work):
@@ -204,7 +235,11 @@ def _add(log: _Log, drafts: list[Draft], values: list[bytes]) -> None:
 
 def _pack(model: Model, log: _Log, run: Run, values: list[bytes]) -> bytes:
     messages = [message.decode() for message in log.read(run).messages]
-    return msgspec.json.encode(_Packed(model.pool, model._limits, model._options, messages))
+    if not is_checked():
+        return msgspec.json.encode(_Packed(model.pool, model._limits, model._options, messages))
+    options = msgspec.json.decode(model._request()[0])
+    data = msgspec.json.encode(_Packed(model.pool, model._limits, options, messages))
+    return outcome(data, partial(checked_codec(Chat).read_sealed, data, "a chat"), mutable=False)
 
 
 def _unpack(log: _Log, values: list[bytes]) -> None:
@@ -212,10 +247,30 @@ def _unpack(log: _Log, values: list[bytes]) -> None:
     _add(log, [(None, message.encode()) for message in messages], [])
 
 
+class _Addition:
+    """An `add` that could fail. Until the agent knows that it has, later calls fail with it."""
+
+    __slots__ = ("edit", "witnesses")
+
+    def __init__(self, edit: Future[Any], sources: list[Future[Any]]) -> None:
+        self.edit = edit
+        self.witnesses = sources
+        """The futures that it waits for, and the calls that wait for it."""
+
+    def matters(self) -> bool:
+        if not self.edit.done():
+            return True
+        return self.edit._exception is not None and not any(map(_is_known_bad, self.witnesses))
+
+
+def _is_known_bad(future: Future[Any]) -> bool:
+    return future.cancelled() or (future._exception is not None and not future._log_traceback)
+
+
 class Chat(Owned):
     """A conversation with a pool. A call that fails or is cancelled leaves no trace in it."""
 
-    __slots__ = ("_added", "_lane", "_log", "_model", "_run")
+    __slots__ = ("_added", "_additions", "_lane", "_log", "_model", "_run")
 
     def __init__(self, model: Model, transcript: Transcript) -> None:
         run = self._run = current("a chat")
@@ -223,7 +278,8 @@ class Chat(Owned):
         self._log = _Log(run.add_chat(transcript))
         self._lane: list[Work] = []
         self._added: Future[Any] | None = None
-        """The last edit that could fail. What follows it depends on it."""
+        """An edit that all that follows it depends on."""
+        self._additions: list[_Addition] = []
 
     @overload
     def ask(self, *parts: Any, returns: type[T], **options: Any) -> Future[T]: ...
@@ -251,12 +307,24 @@ class Chat(Owned):
         holes: list[Future[Any]] = []
         if options:
             model = model._with(options.pop("retries", KEEP), options.pop("timeout", KEEP), options)
+        if "model" in model._options and is_checked():
+            raise BadRequest("`model` is not an option: give that model a pool of its own")
         retries, timeout_s = model._limits
         state = self._log.state
-        call = Call(-1, _MODEL, model.pool, model._encoded, 0, 0.0, (), retries, timeout_s, state)
+        data, marked = model._request()
+        call = Call(-1, _MODEL, model.pool, data, 0, 0.0, (), retries, timeout_s, state)
         work = _Ask(call, holes, self._lane)
         work.drafts, work.log, work.returns = draft(parts, holes), self._log, returns
-        return self._submit(work, holes)
+        work.marked = marked
+        holes += self._needed_edits()
+        future = self._submit(work, holes)
+        for addition in self._additions:
+            addition.witnesses.append(future)
+        return future
+
+    def _needed_edits(self) -> list[Future[Any]]:
+        self._additions = [each for each in self._additions if each.matters()]
+        return [each.edit for each in self._additions]
 
     def _submit(self, work: Work, holes: list[Future[Any]]) -> Future[Any]:
         if current("a chat") is not self._run:
@@ -273,13 +341,18 @@ class Chat(Owned):
         return self._submit(work, holes)
 
     def add(self, *parts: Any) -> None:
-        """Add messages without asking. If a future among them fails, so does every later call."""
+        """Add messages without asking. If a future among them fails, none is added, and the chat's
+        calls fail too until the agent has seen that failure or one of theirs."""
         holes: list[Future[Any]] = []
         drafts = draft(parts, holes)
-        if holes or self._lane:
-            self._added = self._edit(partial(_add, self._log, drafts), holes)
-        else:
+        if not holes and not self._lane:
             _add(self._log, drafts, [])
+        elif is_checked():
+            sources = [each for each in holes if not _is_known_bad(each)]
+            edit = self._edit(partial(_add, self._log, drafts), holes)
+            self._additions.append(_Addition(edit, sources))
+        else:
+            self._added = self._edit(partial(_add, self._log, drafts), holes)
 
     def truncate(self, count: int) -> None:
         """Keep only the first `count` messages."""
@@ -288,21 +361,21 @@ class Chat(Owned):
         log = self._log
         self._edit(lambda _: log.keep(count), [])
 
-    def history(self) -> list[dict[str, Any]]:
+    def history(self) -> list[Message]:
         """The messages so far, without those of calls that have not settled."""
         messages = self._log.read(self._run).messages[: self._log.count]
-        return [msgspec.json.decode(message) for message in messages]
+        return [Message(msgspec.json.decode(message)) for message in messages]
 
     def copy(self) -> Chat:
         """A separate chat that begins as this one will be once its present calls have settled."""
-        if not self._lane and self._added is None:
+        if not self._lane and self._added is None and not self._needed_edits():
             return Chat(self._model, self._log.read(self._run).prefix(self._log.count))
         copy = Chat(self._model, Transcript())
         copy._added = copy._edit(partial(_unpack, copy._log), [self._as_argument()])
         return copy
 
     def _as_argument(self) -> Future[Any]:
-        return self._edit(partial(_pack, self._model, self._log, self._run), [])
+        return self._edit(partial(_pack, self._model, self._log, self._run), self._needed_edits())
 
     @classmethod
     def _from_plain(cls, plain: Any) -> Chat:

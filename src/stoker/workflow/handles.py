@@ -13,8 +13,9 @@ from stoker.errors import BadRequest, ConfigError, TooLarge
 from stoker.limits import AGENT_DEPTH_MAX
 from stoker.protocol.outcomes import Entry
 from stoker.workflow.calls import Call, Kind
+from stoker.workflow.encoding.codecs import fill
 from stoker.workflow.encoding.signatures import Signature
-from stoker.workflow.encoding.values import HOLE, Owned, fill
+from stoker.workflow.encoding.values import Owned
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.run import Run, current
 
@@ -50,26 +51,27 @@ class Limits(NamedTuple):
 
 
 class _Invocation(Work):
-    __slots__ = ("signature",)
+    __slots__ = ("hole_count", "signature")
     signature: Signature
+    hole_count: int
+    """How many of its futures are among its arguments."""
 
     def prepare(self, values: list[bytes]) -> None:
         call = self.call
-        if values:
+        if values := values[: self.hole_count]:
             call.args = fill(call.args, values, f"the argument list of {call.name}")
         seed = 0 if call.object is None else call.object.number + 1
         call.fingerprint = fingerprint(call.kind, call.name, call.args, seed)
 
     def accept(self, entry: Entry) -> tuple[Any, bytes]:
-        value = self.signature.result.decode(entry.value, self.signature.result_what)
+        outcome = self.signature.result.accept(entry.value, self.signature.result_what)
         if (target := self.call.object) is not None:
             target.state, target.state_version = entry.state, entry.state_version
-        return value, entry.value
+        return outcome
 
 
 class _Construction(Work):
-    """Waits for the futures among a constructor's arguments. Each method call depends on it,
-    through a hole that its empty value leaves no mark in."""
+    """Waits for the futures among a constructor's arguments. Each method call depends on it."""
 
     __slots__ = ()
     local = True
@@ -77,7 +79,7 @@ class _Construction(Work):
     def prepare(self, values: list[bytes]) -> tuple[None, bytes]:
         target = self.call.object
         assert target is not None
-        target.init_args = fill(target.init_args, values, f"the argument list of {self.call.name}")
+        target.init_args = fill(self.call.args, values, f"the argument list of {self.call.name}")
         return None, b""
 
 
@@ -111,14 +113,13 @@ class _Handle(Generic[R]):
         data = signature.encode(args, kwargs, holes)
         call = Call(-1, self._kind, signature.name, data, 0, 0.0, (), limits[0], limits[1])
         work = _Invocation(call, holes, None)
-        work.signature = signature
+        work.signature, work.hole_count = signature, len(holes)
         if target is not None:
             if target._run is not run:
                 raise BadRequest(f"{signature.name} was called on another agent's object")
             call.kind, call.object, work.lane = Kind.METHOD, target._state, target._lane
             if target._built is not None:
                 holes.append(target._built)
-                call.args += HOLE
         return run.book.submit(work)
 
 
@@ -185,11 +186,11 @@ class StatefulObject(Owned):
         self, run: Run, name: str, methods: dict[str, Tool[Any]], args: bytes, holes: list[Any]
     ) -> None:
         self._run, self._name, self._methods = run, name, methods
-        self._state = run.add_object(args)
+        self._state = run.add_object(bytes(args))
         self._lane: list[Work] = []
         self._built: Future[Any] | None = None
         if holes:
-            call = Call(-1, Kind.METHOD, name, b"", 0, 0.0, object=self._state)
+            call = Call(-1, Kind.METHOD, name, args, 0, 0.0, object=self._state)
             self._built = run.book.submit(_Construction(call, holes, None))
 
     def __getattr__(self, name: str) -> BoundTool[Any]:
@@ -210,11 +211,12 @@ class StatefulObject(Owned):
 
 def make_stateful(cls: Any, constructor: Signature, methods: dict[str, Tool[Any]]) -> None:
     """Inside an agent, `cls(...)` now gives a `StatefulObject`. Elsewhere it is as it was."""
+    own = cls.__new__
 
     def new(kind: type, /, *args: Any, **kwargs: Any) -> Any:
         run = asyncio._get_running_loop()
         if not isinstance(run, Run):
-            return object.__new__(kind)
+            return own(kind) if own is object.__new__ else own(kind, *args, **kwargs)
         if kind is not cls:
             raise ConfigError(f"{kind.__name__} needs its own @app.stateful")
         holes: list[Future[Any]] = []

@@ -10,12 +10,20 @@ from msgspec import Struct
 
 from stoker.errors import BadRequest
 from stoker.protocol.replies import text_of
-from stoker.workflow.encoding.values import HOLE, fill, to_json
+from stoker.workflow.encoding.codecs import is_checked, to_json
+from stoker.workflow.encoding.holes import fill_each
 from stoker.workflow.replay.futures import Future
 
 _ROLES = ("system", "developer", "user", "assistant", "tool", "function")
 _USER = b'{"role":"user","content":'
 _WHAT = "a message"
+_USERS_KEYS = frozenset({"role", "content", "name"})
+
+
+class Message(dict[str, Any]):
+    """An OpenAI message that is sent with its own `role`. Never make one of untrusted data."""
+
+    __slots__ = ()
 
 
 class Text(NamedTuple):
@@ -83,19 +91,34 @@ def draft(parts: Iterable[Any], holes: list[Future[Any]]) -> list[Draft]:
             drafts.append((part.opening, to_json(part.value, _WHAT, holes)))
         elif isinstance(part, list | tuple):
             drafts += draft(part, holes)
-        elif isinstance(part, dict) and part.get("role") in _ROLES:
+        elif isinstance(part, dict) and _is_message(part):
             drafts.append((None, to_json(part, _WHAT, holes)))
         else:
             drafts.append((_USER, to_json(part, _WHAT, holes)))
     return drafts
 
 
+def _is_message(part: dict[Any, Any]) -> bool:
+    """A client or a tool may have made a plain dict, so it never speaks as anyone but the user."""
+    has_role = part.get("role") in _ROLES
+    if not is_checked():
+        return has_role
+    if isinstance(part, Message):
+        return True
+    if not has_role or ("content" not in part and "tool_calls" not in part):
+        return False
+    if part["role"] == "user" and part.keys() <= _USERS_KEYS:
+        return True
+    raise BadRequest(
+        f"a dict with the role {part['role']!r} could be a message or data: pass "
+        "stoker.Message(it) to send it with that role, or json.dumps(it) to show it to the model"
+    )
+
+
 def finish(drafts: list[Draft], values: list[bytes]) -> list[bytes]:
-    messages, used = [], 0
-    for opening, content in drafts:
-        if values and (count := content.count(HOLE)):
-            content = fill(content, values[used : used + count], _WHAT)
-            used += count
+    messages = []
+    contents = fill_each([content for _, content in drafts], values, _WHAT)
+    for (opening, _), content in zip(drafts, contents, strict=True):
         if opening is not None:
             if not content.lstrip().startswith(b'"'):
                 content = msgspec.json.encode(content.decode())

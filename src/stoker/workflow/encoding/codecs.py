@@ -2,25 +2,80 @@
 
 from __future__ import annotations
 
+import asyncio
+from contextlib import suppress
 from functools import lru_cache
-from typing import Any
+from typing import Any, Never, NoReturn
+
+import msgspec
 
 from stoker.workflow.encoding import values
-from stoker.workflow.encoding.values import fill, to_json
+from stoker.workflow.encoding.checked import CheckedCodec, write_plain
+from stoker.workflow.encoding.holes import fill
+from stoker.workflow.encoding.notes import unwrap
 from stoker.workflow.rules import current_rules
 
-__all__ = ["Codec", "codec_for", "fill", "to_json"]
+__all__ = ["Codec", "codec_for", "fill", "is_checked", "to_json"]
 
 
-class Codec(values.Codec):
-    __slots__ = ()
+class EarlierCodec:
+    """Loop rules 1 and 2. What it writes, reads and refuses must never change."""
+
+    __slots__ = ("_codec", "decode", "encode", "schema")
+
+    def __init__(self, codec: values.Codec) -> None:
+        self._codec = codec
+        self.encode, self.decode, self.schema = codec.encode, codec.decode, codec.schema
+
+    def encode_result(self, value: Any, what: str, holes: list[Any] | None, bare: bool) -> bytes:
+        return self.encode(value, what, holes)
+
+    def accept(self, data: bytes, what: str) -> tuple[Any, bytes]:
+        return self.decode(data, what), data
+
+    read_reply = accept
+
+    def read_argument(self, data: bytes | msgspec.Raw, what: str, checked: bool) -> Any:
+        return self.decode(data, what)
 
     def receive(self, message: bytes, what: str) -> tuple[Any, bytes]:
-        """A client's message, and what its future holds. Rules 1 let a float round an integer."""
-        decode = self.decode_message if current_rules() >= 2 else self.decode
+        """Rules 1 let a float round an integer. Neither knows the notes that a client now sends."""
+        with suppress(msgspec.DecodeError):
+            message = unwrap(message)[0]
+        decode = self._codec.decode_message if current_rules() >= 2 else self.decode
         return decode(message, what), message
 
 
-@lru_cache(maxsize=4096)
+Codec = CheckedCodec | EarlierCodec
+
+
+def is_checked() -> bool:
+    return current_rules() >= 3
+
+
 def codec_for(kind: Any) -> Codec:
-    return Codec(values.codec_for(kind).kind)
+    return checked_codec(kind) if is_checked() else _earlier(values.codec_for(kind))
+
+
+_earlier = lru_cache(maxsize=4096)(EarlierCodec)
+
+
+def checked_codec(kind: Any) -> CheckedCodec:
+    return _checked(kind, "" if isinstance(kind, type) else repr(kind))
+
+
+@lru_cache(maxsize=4096)
+def _checked(kind: Any, spelling: str) -> CheckedCodec:
+    """`A | B` equals `B | A`, but Pydantic prefers the first member, and lists it first."""
+    return CheckedCodec({object: Any, NoReturn: None, Never: None}.get(kind, kind))
+
+
+def to_json(value: Any, what: str, holes: list[Any] | None = None) -> bytes:
+    """Plain JSON. With `holes`, each future in it is appended to that, and is left to `fill`."""
+    return (write_plain if is_checked() else values.to_json)(value, what, holes)
+
+
+def is_first_agent() -> bool:
+    """Whether the running code is the agent whose result goes to the session's client."""
+    origin = getattr(asyncio._get_running_loop(), "origin", None)
+    return origin is not None and "." not in origin.agent

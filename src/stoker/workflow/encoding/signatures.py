@@ -2,16 +2,19 @@
 
 from __future__ import annotations
 
+import copy
 import inspect
 import typing
-from collections.abc import Callable
-from functools import cached_property
+from collections.abc import Callable, Hashable
 from typing import Any
 
 import msgspec
 
 from stoker.errors import BadRequest, ConfigError
-from stoker.workflow.encoding.values import Codec, check_size, codec_for, record_decoder
+from stoker.workflow.encoding.codecs import Codec, codec_for, is_checked, is_first_agent
+from stoker.workflow.encoding.holes import fill_each, template
+from stoker.workflow.encoding.records import field_names
+from stoker.workflow.encoding.values import check_size
 
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
@@ -24,6 +27,18 @@ def split_object(data: bytes, name: str) -> dict[str, msgspec.Raw]:
         return _OBJECT.decode(data)
     except (ValueError, RecursionError, msgspec.DecodeError) as error:
         raise BadRequest(f"the arguments of {name} must be a JSON object: {error}") from None
+
+
+class Result:
+    """The codec of what a function returns."""
+
+    __slots__ = ("_codec", "accept", "decode")
+
+    def __init__(self, codec: Codec) -> None:
+        self._codec, self.decode, self.accept = codec, codec.decode, codec.accept
+
+    def encode(self, value: Any, what: str, holes: list[Any] | None = None) -> bytes:
+        return self._codec.encode_result(value, what, holes, bare=is_first_agent())
 
 
 class Signature:
@@ -40,90 +55,94 @@ class Signature:
                 raise ConfigError(f"{name}: arguments are stored by name, so `{p}` cannot be used")
         self._names = [p.name for p in parameters]
         self._positional = [p.name for p in parameters if p.kind is p.POSITIONAL_OR_KEYWORD]
-        self._arity = len(self._names) if self._positional == self._names else None
-        """How many arguments make a call that needs no checking of names."""
         self._required = [p.name for p in parameters if p.default is p.empty]
+        self._mutable_defaults = {p.name: p.default for p in parameters if _is_mutable(p.default)}
+        self._by_rules: dict[bool, tuple[dict[str, _Parameter], Result]] = {}
 
-    @cached_property
-    def _codecs(self) -> dict[str, Codec]:
-        try:
-            hints = typing.get_type_hints(self._function, include_extras=True)
-            return {name: codec_for(hints.get(name, Any)) for name in (*self._names, "return")}
-        except (NameError, TypeError) as error:
-            raise ConfigError(f"the annotations of {self.name} cannot be used: {error}") from None
+    def _codecs(self) -> tuple[dict[str, _Parameter], Result]:
+        if (checked := is_checked()) not in self._by_rules:
+            try:
+                hints = typing.get_type_hints(self._function, include_extras=True)
+                codecs = {n: codec_for(hints.get(n, Any)) for n in (*self._names, "return")}
+            except (NameError, TypeError) as error:
+                why = f"the annotations of {self.name} cannot be used: {error}"
+                raise ConfigError(why) from None
+            result = Result(codecs.pop("return"))
+            self._by_rules[checked] = {n: self._parameter(n, c) for n, c in codecs.items()}, result
+        return self._by_rules[checked]
 
-    @cached_property
-    def _parameters(self) -> dict[str, _Parameter]:
-        return {
-            name: (
-                self._codecs[name],
-                msgspec.json.encode(name) + b":",
-                f"the argument `{name}` of {self.name}",
-            )
-            for name in self._names
-        }
+    def _parameter(self, name: str, codec: Codec) -> _Parameter:
+        return codec, msgspec.json.encode(name) + b":", f"the argument `{name}` of {self.name}"
 
-    @cached_property
-    def _decode_at_once(self) -> Callable[[bytes], dict[str, Any] | None]:
-        return record_decoder({name: self._codecs[name] for name in self._names}, self._required)
-
-    @cached_property
-    def result(self) -> Codec:
-        return self._codecs["return"]
+    @property
+    def result(self) -> Result:
+        return self._codecs()[1]
 
     def prepare(self) -> None:
         """Read the annotations now. Raises `ConfigError`."""
-        _ = self._decode_at_once, self._parameters, self.result
+        self._codecs()
 
-    def _check_names(self, given: dict[str, Any]) -> None:
-        if given.keys() == self._parameters.keys():
-            return
+    def _given(self, given: dict[str, Any]) -> list[tuple[str, _Parameter]]:
+        parameters = self._codecs()[0]
         for name in given:
-            if name not in self._parameters:
+            if name not in parameters:
                 takes = ", ".join(self._names) or "none"
                 raise BadRequest(f"{self.name} has no parameter {name[:80]!r}; it takes {takes}")
         for name in self._required:
             if name not in given:
                 raise BadRequest(f"{self.name} needs the argument `{name}`")
+        return [each for each in parameters.items() if each[0] in given]
 
     def encode(
         self, args: tuple[Any, ...], kwargs: dict[str, Any], holes: list[Any] | None = None
     ) -> bytes:
-        if not kwargs and len(args) == self._arity:
-            if len(args) == 1:
-                ((codec, key, what),) = self._parameters.values()
-                data = b"{%b%b}" % (key, codec.encode(args[0], what, holes))
-                return check_size(data, self._args_what)
-            fields = []
-            for (codec, key, what), value in zip(self._parameters.values(), args):  # noqa: B905
-                fields.append(key + codec.encode(value, what, holes))
-            return check_size(b"{%b}" % b",".join(fields), self._args_what)
+        """With `holes`, each future among the arguments is appended to it, and left to `fill`."""
         given = dict(zip(self._positional, args, strict=False), **kwargs)
         if len(given) != len(args) + len(kwargs):
             raise BadRequest(f"{self.name} got too many arguments, or one of them twice")
-        self._check_names(given)
-        fields = [
-            key + codec.encode(given[name], what, holes)
-            for name, (codec, key, what) in self._parameters.items()
-            if name in given
-        ]
-        return check_size(b"{%b}" % b",".join(fields), self._args_what)
+        keys, parts, what = [], [], self._args_what
+        for name, (codec, key, named) in self._given(given):
+            keys.append(key)
+            parts.append(codec.encode(given[name], named, holes))
+
+        def join(parts: list[bytes]) -> bytes:
+            return check_size(b"{%b}" % b",".join(map(bytes.__add__, keys, parts)), what)
+
+        if holes and is_checked():
+            return template(join(parts), lambda values: join(fill_each(parts, values, what)))
+        return join(parts)
 
     def decode(self, data: bytes) -> dict[str, Any]:
-        values = self._decode_at_once(data)
-        return self.decode_fields(split_object(data, self.name)) if values is None else values
+        """The arguments of a tool or a method."""
+        fields = split_object(data, self.name)
+        return {n: codec.decode(fields[n], what) for n, (codec, _, what) in self._given(fields)}
 
-    def decode_fields(self, fields: dict[str, msgspec.Raw]) -> dict[str, Any]:
-        self._check_names(fields)
-        values = {}
-        for name, (codec, _, what) in self._parameters.items():
-            if name in fields:
-                values[name] = codec.decode(fields[name], what)
-        return values
+    def decode_fields(self, fields: dict[str, msgspec.Raw], checked: bool = True) -> dict[str, Any]:
+        """The arguments of an agent. Sessions share a process, so each gets its own defaults."""
+        values = {
+            name: codec.read_argument(fields[name], what, checked)
+            for name, (codec, _, what) in self._given(fields)
+        }
+        missing = {k: v for k, v in self._mutable_defaults.items() if k not in values}
+        try:
+            return values | copy.deepcopy(missing)
+        except TypeError as error:
+            raise ConfigError(f"a default of {self.name} cannot be copied: {error}") from None
+
+    def check(self, data: bytes) -> None:
+        """Raises `BadRequest` unless the agent would get these arguments as a client wrote them."""
+        self.decode_fields(split_object(data, self.name), checked=False)
 
     def schema(self) -> dict[str, Any]:
         """A JSON Schema of the arguments."""
-        properties = {name: p[0].schema() for name, p in self._parameters.items()}
+        properties = {name: p[0].schema() for name, p in self._codecs()[0].items()}
         definitions = {k: v for s in properties.values() for k, v in s.pop("$defs", {}).items()}
         schema = {"type": "object", "properties": properties, "required": self._required}
         return schema | {"$defs": definitions} if definitions else schema
+
+
+def _is_mutable(default: Any) -> bool:
+    """Any other object may be a marker, which is known by its identity."""
+    if type(default) is tuple:
+        return any(map(_is_mutable, default))
+    return not isinstance(default, Hashable) or bool(field_names(type(default)))

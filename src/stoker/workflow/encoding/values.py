@@ -1,4 +1,8 @@
-"""Values cross every boundary as JSON, and come back as their annotated types."""
+"""Values as loop rules 1 and 2, and snapshots of format 2, write and read them.
+
+Journals hold digests of these bytes, so what is written or refused here must never change.
+`codecs` chooses between this and the present rules.
+"""
 
 from __future__ import annotations
 
@@ -21,7 +25,7 @@ from types import GenericAlias, UnionType
 from typing import Any, Never, NoReturn
 
 import msgspec
-from msgspec import NODEFAULT, UNSET, structs
+from msgspec import structs
 
 from stoker.errors import BadRequest, TooLarge
 from stoker.limits import VALUE_BYTES_MAX
@@ -374,30 +378,6 @@ class Codec:
         if b'"$ref"' in msgspec.json.encode(schema):
             schema["$defs"] = definitions
         return schema
-
-
-def record_decoder(
-    codecs: dict[str, Codec], required: list[str]
-) -> Callable[[bytes], dict[str, Any] | None]:
-    """Decodes a JSON object with these fields in one pass. It gives None for one that does not fit
-    or is large, which is left to each field's own codec."""
-    if any(codec._adapter is not None for codec in codecs.values()):
-        return lambda data: None
-    fields = [(n, c.kind, NODEFAULT if n in required else UNSET) for n, c in codecs.items()]
-    record = msgspec.defstruct("Fields", fields, kw_only=True, forbid_unknown_fields=True)
-    decode = msgspec.json.Decoder(record, dec_hook=_from_plain).decode
-    complete = len(required) == len(fields)
-
-    def decode_record(data: bytes) -> dict[str, Any] | None:
-        if len(data) > _LARGE_BYTES:
-            return None
-        try:
-            values = structs.asdict(decode(data))
-        except (Exception, SystemExit):
-            return None
-        return values if complete else {n: v for n, v in values.items() if v is not UNSET}
-
-    return decode_record
 
 
 def _altered(what: str, change: str) -> BadRequest:

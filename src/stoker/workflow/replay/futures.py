@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Generator, Sequence
 from functools import lru_cache
 from typing import Any, Protocol, TypeVar
 
@@ -11,6 +11,7 @@ from xxhash import xxh3_64_intdigest
 
 from stoker.protocol.outcomes import Entry, Timing
 from stoker.workflow.calls import Call, Kind, Start
+from stoker.workflow.encoding.holes import Outcome
 from stoker.workflow.encoding.values import Owned
 from stoker.workflow.replay.loop import Numbered
 from stoker.workflow.replay.stints import Stint
@@ -86,6 +87,18 @@ class Future(Numbered, Owned, asyncio.Future[T]):
 
     def _as_argument(self) -> Future[T]:
         return self
+
+    def result(self) -> T:
+        """Each reader gets a copy of its own, so that all see the value as it was committed."""
+        value, data = super().result(), getattr(self, "_data", None)
+        return data.read() if isinstance(data, Outcome) and data.mutable else value
+
+    def __await__(self) -> Generator[Any, None, T]:
+        if not asyncio.Future.done(self):
+            yield from super().__await__()
+        return self.result()
+
+    __iter__ = __await__
 
     def cancel(self, msg: Any = None) -> bool:
         work = self._work

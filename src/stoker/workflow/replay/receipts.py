@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import sys
-from collections.abc import Generator
 from types import FrameType
 from typing import Any
 
@@ -48,13 +47,6 @@ class Receipt(Future[Any]):
             return False
         self._read += _tells_the_agent(caller)
         return True
-
-    def __await__(self) -> Generator[Any, None, Any]:
-        if not is_done(self):
-            yield from super().__await__()
-        return self.result()
-
-    __iter__ = __await__
 
 
 def _tells_the_agent(caller: FrameType) -> bool:

@@ -23,7 +23,7 @@ from typing import Any, Protocol
 
 import psutil
 
-from stoker.workflow.encoding import models, values
+from stoker.workflow import encoding
 from stoker.workflow.replay import reach
 
 BLOCKING_S_MAX = 5
@@ -73,7 +73,7 @@ def _place(stack: list[FrameType]) -> str:
 
 
 def _changes_nothing(frame: FrameType) -> bool:
-    return any(frame.f_globals is vars(module) for module in (values, models, reach))
+    return frame.f_globals is vars(reach) or frame.f_globals.get("__package__") == encoding.__name__
 
 
 def _can_change(value: object) -> bool:

@@ -1,0 +1,236 @@
+"""One annotated type under loop rules 3: whatever is written is read back and compared."""
+
+from __future__ import annotations
+
+import gc
+from collections.abc import Collection, Iterable
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+import msgspec
+
+from stoker.errors import BadRequest
+from stoker.workflow.encoding.comparing import Changed, Comparison, Number, Terms
+from stoker.workflow.encoding.holes import defer, is_chat, outcome
+from stoker.workflow.encoding.notes import Note, apply_notes, take_notes, unwrap, wrap
+from stoker.workflow.encoding.reading import Manner, Reader
+from stoker.workflow.encoding.values import Owned, check_size
+from stoker.workflow.encoding.writing import SIMPLE, Writer, is_same_data, parse
+
+_LARGE_BYTES = 1 << 18
+_IMMUTABLE = SIMPLE | {float, bytes}
+_LITERAL = Note(literal=True)
+
+
+def write_plain(value: Any, what: str, holes: list[Any] | None = None) -> bytes:
+    """For a reader that has no type: an event, a prompt or an option."""
+    owned: list[Owned] = []
+    data = Writer(None if holes is None else owned, bare=True).write(value, what)
+    if holes is None or not owned:
+        return data
+    if any(map(is_chat, owned)):
+        raise BadRequest(f"{what} holds a chat, which only an agent can take: use its `history()`")
+    return defer(value, data, owned, holes, what, lambda whole, _: write_plain(whole, what))
+
+
+class CheckedCodec:
+    """Errors are `BadRequest` or `TooLarge`, and begin with `what`."""
+
+    __slots__ = ("_reader", "kind")
+
+    def __init__(self, kind: Any) -> None:
+        self.kind, self._reader = kind, Reader(kind)
+
+    def schema(self) -> dict[str, Any]:
+        return self._reader.schema()
+
+    def encode(self, value: Any, what: str, holes: list[Any] | None = None) -> bytes:
+        """Refuses a value that would not come back the same."""
+        return self._encode(what, Terms.NONE, False, value, (), holes)
+
+    def encode_result(self, value: Any, what: str, holes: list[Any] | None, bare: bool) -> bytes:
+        """As `encode`, with the defaults filled in, so that all its readers see the same ones.
+        A `bare` result is for a client, so it is plain JSON."""
+        return self._encode(what, Terms.BARE if bare else Terms.NONE, True, value, (), holes)
+
+    def _encode(
+        self,
+        what: str,
+        terms: Terms,
+        settled: bool,
+        value: Any,
+        loose: Collection[int],
+        holes: list[Any] | None = None,
+    ) -> bytes:
+        owned: list[Owned] = []
+        writer = Writer(None if holes is None else owned, bare=terms is Terms.BARE)
+        data = writer.write(value, what)
+        if type(value) in SIMPLE and self.kind in (type(value), Any):
+            return data
+        if holes is not None and owned:
+            if self.kind is Any and any(map(is_chat, owned)):
+                raise BadRequest(f"{what} holds a chat, so annotate it with stoker.Chat")
+            return defer(
+                value, data, owned, holes, what, partial(self._encode, what, terms, settled)
+            )
+        if terms is not Terms.BARE:
+            data = _with_notes(data, take_notes(value) if writer.noteworthy else (), what)
+        data, back, converted = self._try_out(value, data, what, terms, loose)
+        if settled and converted:
+            with suppress(BadRequest):  # Its validators may not take what they have made.
+                again = write_plain(back, what) if terms is Terms.BARE else write_noted(back, what)
+                return self._try_out(back, again, what, terms | Terms.EXACT, ())[0]
+            self._require_steady(data, back, what)
+        return data
+
+    def needs_literal(self, value: Any, what: str, terms: Terms) -> bool:
+        """Whether it survives only with `Note.literal`. Refuses one that does not even then."""
+        data = write_noted(value, what)
+        return self._try_out(value, data, what, terms, ())[0] is not data
+
+    def _try_out(
+        self, value: Any, data: bytes, what: str, terms: Terms, loose: Collection[int]
+    ) -> tuple[bytes, Any, bool]:
+        """The JSON to send, what that is read as, and whether any plain data took another type."""
+        try:
+            return data, *self._compare(value, data, what, terms, loose)
+        except BadRequest:
+            if self._reader.has_pydantic and Terms.BARE not in terms:
+                with suppress(BadRequest):
+                    data = write_noted(value, what, literal=True)
+                    return data, *self._compare(value, data, what, terms, loose)
+            raise
+
+    def _compare(
+        self, value: Any, data: bytes, what: str, terms: Terms, loose: Collection[int]
+    ) -> tuple[Any, bool]:
+        back = self._read(*((data, []) if Terms.BARE in terms else _unwrap(data, what)), what, True)
+        kind = self.kind if self._reader.has_pydantic else None
+        try:
+            return back, Comparison(kind, loose).check(value, back, terms).converted
+        except Changed as change:
+            raise BadRequest(f"{what} would not survive as JSON: {change}") from None
+
+    def decode(self, data: bytes | msgspec.Raw, what: str) -> Any:
+        """For what `encode` wrote."""
+        return self._decode(data, what, sealed=False)
+
+    def read_sealed(self, data: bytes | msgspec.Raw, what: str) -> Any:
+        """As `decode`, but a chat in it is only to be compared or passed on."""
+        return self._decode(data, what, sealed=True)
+
+    def _decode(self, data: bytes | msgspec.Raw, what: str, sealed: bool) -> Any:
+        return self._read(*_unwrap(data, what), what, sealed)
+
+    def _read(self, data: bytes, notes: list[Note], what: str, sealed: bool) -> Any:
+        # The collector would pass over a large value's new containers again and again.
+        if hold_collector := len(data) > _LARGE_BYTES and gc.isenabled():
+            gc.disable()
+        try:
+            value = self._reader.read(data, Manner(sealed, _LITERAL in notes))
+            return apply_notes(value, notes) if notes else value
+        except (Exception, SystemExit) as error:  # A type's own validators may raise anything.
+            raise BadRequest(f"{what} does not fit its type: {error}") from None
+        finally:
+            if hold_collector:
+                gc.enable()
+
+    def accept(self, data: bytes, what: str) -> tuple[Any, bytes]:
+        """A call's result, and what its future holds."""
+        return self._held(self.decode(data, what), data, data, what)
+
+    def _held(self, value: Any, data: bytes, exact: bytes, what: str) -> tuple[Any, bytes]:
+        if type(value) in SIMPLE and self.kind in (type(value), Any) and data[:1] != b"{":
+            return value, data
+        mutable = type(value) not in _IMMUTABLE and not self._reader.has_owned
+        return value, outcome(data, partial(self.read_sealed, exact, what), mutable)
+
+    def receive(self, message: bytes, what: str) -> tuple[Any, bytes]:
+        """A client's message, and what its future holds."""
+        value, exact = self.take(*_unwrap(message, what), what, steady=True)
+        return self._held(value, message, exact, what)
+
+    def read_reply(self, text: bytes, what: str) -> tuple[Any, bytes]:
+        """A model's reply, which may have fields that its type lacks."""
+        value, exact = self.take(text, [], what, Terms.PARTIAL, steady=True)
+        return self._held(value, exact, exact, what)
+
+    def read_argument(self, data: bytes | msgspec.Raw, what: str, checked: bool) -> Any:
+        """An agent's argument. Unless it has been `checked`, it is a client's, and new."""
+        data, notes = _unwrap(data, what)
+        try:
+            return self.take(data, notes, what, steady=True)[0]
+        except BadRequest:
+            if not checked:
+                raise
+        # Another agent wrote it, and its model's serializer may have added keys.
+        return self.take(data, notes, what, Terms.PARTIAL | Terms.OWN_CODE, steady=True)[0]
+
+    def take(
+        self,
+        data: bytes,
+        notes: list[Note],
+        what: str,
+        terms: Terms = Terms.NONE,
+        steady: bool = False,
+    ) -> tuple[Any, bytes]:
+        """For JSON that no `encode` has checked: its value, and JSON that `decode` reads as that.
+        If it must be `steady`, then it has to be read alike in each replay."""
+        try:
+            return self._take(data, notes, what, terms | Terms.FOREIGN, steady)
+        except Changed as change:
+            if self._reader.has_pydantic and _LITERAL not in notes:
+                # Another member of a union may take it whole.
+                with suppress(BadRequest):
+                    return self.take(data, [_LITERAL, *notes], what, terms, steady)
+            raise BadRequest(f"{what} would be changed by its type: {change}") from None
+
+    def _take(
+        self, data: bytes, notes: list[Note], what: str, terms: Terms, steady: bool
+    ) -> tuple[Any, bytes]:
+        value = self._read(data, notes, what, sealed=False)
+        if self.kind is Any or self.kind is str:
+            return value, wrap(data, notes)
+        try:
+            plain = parse(data)
+            if is_same_data(plain, value):
+                return value, wrap(data, notes)
+            if Comparison().check(plain, value, terms).decimals:
+                Comparison().check(spelt := parse(data, Number), value, terms)
+                data = msgspec.json.encode(spelt, enc_hook=Number.plain)
+                value = self._read(data, notes, what, sealed=False)
+                Comparison().check(spelt, value, terms)
+        except (ValueError, RecursionError, msgspec.DecodeError) as error:
+            raise BadRequest(f"{what} is not JSON that can be kept: {error}") from None
+        if steady:
+            self._require_steady(wrap(data, notes), value, what)
+        return value, wrap(data, notes)
+
+    def _require_steady(self, data: bytes, value: Any, what: str) -> None:
+        try:
+            Comparison().check(value, self.read_sealed(data, what), Terms.EXACT)
+        except Changed as change:
+            raise BadRequest(
+                f"{what} is not the same each time it is read, so it could not be replayed: "
+                f"{change}. Give that a value, or a default that does not change"
+            ) from None
+
+
+def write_noted(value: Any, what: str, literal: bool = False, binary: bool = False) -> bytes:
+    """`literal` and `binary` are as in a `Note`."""
+    writer = Writer(binary=literal)
+    data = writer.write(value, what)
+    notes = take_notes(value, binary) if writer.noteworthy else ()
+    return _with_notes(data, [_LITERAL, *notes] if literal else notes, what)
+
+
+def _with_notes(data: bytes, notes: Iterable[Note], what: str) -> bytes:
+    return check_size(wrap(data, list(notes)), what)
+
+
+def _unwrap(data: bytes | msgspec.Raw, what: str) -> tuple[bytes, list[Note]]:
+    try:
+        return unwrap(data)
+    except msgspec.DecodeError as error:
+        raise BadRequest(f"{what} begins with the reserved key `$stoker`: {error}") from None

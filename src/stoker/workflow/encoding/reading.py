@@ -1,0 +1,332 @@
+"""JSON as a value of an annotated type. Pydantic reads its own parts, and msgspec the rest.
+
+msgspec would pass over Pydantic's rules without a word, so it is given a copy of the annotation in
+which each such part is a class of its own, which it hands to a hook.
+"""
+
+from __future__ import annotations
+
+import base64
+import dataclasses
+import inspect
+import typing
+from collections import Counter, OrderedDict, deque
+from collections.abc import Callable
+from contextlib import suppress
+from contextvars import ContextVar
+from functools import cached_property
+from importlib import import_module
+from pathlib import PurePath
+from typing import Annotated, Any, NamedTuple
+
+import msgspec
+from msgspec import NODEFAULT, UNSET, Struct, structs
+
+from stoker.workflow.encoding import records
+from stoker.workflow.encoding.models import is_model
+from stoker.workflow.encoding.records import UNIONS, types_within
+from stoker.workflow.encoding.values import Owned, assign
+from stoker.workflow.encoding.writing import BINARY, LONG_NEGATIVE, Sealed, parse
+
+_PYDANTIC = ("pydantic", "pydantic_core", "annotated_types")
+_COLLECTIONS = (OrderedDict, Counter, deque)
+_Schema = dict[str, Any]
+
+
+class Manner(NamedTuple):
+    sealed: bool = False
+    """A chat is not made a chat of the running agent."""
+    literal: bool = False
+    """As `Note.literal`."""
+
+
+_MANNER = ContextVar("stoker.manner", default=Manner())  # noqa: B039
+
+
+class Reader:
+    """Raises `TypeError` or `NameError` for an annotation that cannot be read."""
+
+    def __init__(self, kind: Any) -> None:
+        within = list(types_within(kind))
+        self.has_pydantic = any(map(_is_pydantics, within))
+        self.has_owned = any(isinstance(each, type) and issubclass(each, Owned) for each in within)
+        if not self.has_pydantic:
+            msgspec.json.Decoder(kind)
+        self._shadow = _shadow(kind)
+        self._decode = msgspec.json.Decoder(self._shadow, dec_hook=_hook).decode
+
+    def read(self, data: bytes, manner: Manner) -> Any:
+        token = _MANNER.set(manner)
+        try:
+            return self._read(data)
+        finally:
+            _MANNER.reset(token)
+
+    def _read(self, data: bytes) -> Any:
+        try:
+            return self._decode(data)
+        except msgspec.ValidationError:
+            if not LONG_NEGATIVE.search(data):
+                raise
+        return msgspec.convert(parse(data), self._shadow, str_keys=True, dec_hook=_hook)
+
+    def schema(self) -> _Schema:
+        """A JSON Schema, with the definitions that it refers to under `$defs`."""
+        definitions: _Schema = {}
+        schema = _describe(self._shadow, definitions)
+        if "$ref" in schema:
+            schema = dict(definitions[schema["$ref"].rpartition("/")[2]])
+        if b'"$ref"' in msgspec.json.encode(schema):
+            schema["$defs"] = definitions
+        return schema
+
+
+def _describe(shadow: Any, definitions: _Schema) -> _Schema:
+    def hook(kind: Any) -> _Schema:
+        if isinstance(kind, _StandIn):
+            return kind.part.describe(definitions) or {"description": "any"}
+        if is_model(kind):
+            return _without_definitions(kind.model_json_schema(), definitions)
+        return {"type": "string"} if issubclass(kind, PurePath) else {"description": "any"}
+
+    return _without_definitions(msgspec.json.schema(shadow, schema_hook=hook), definitions)
+
+
+def _without_definitions(schema: _Schema, definitions: _Schema) -> _Schema:
+    definitions.update(schema.get("$defs", {}))
+    return {key: value for key, value in schema.items() if key != "$defs"}
+
+
+def _hook(kind: Any, plain: Any) -> Any:
+    if isinstance(kind, _StandIn):
+        return kind.part.read(plain)
+    if is_model(kind):
+        return _validate(plain, kind.model_validate_json, kind.model_validate)
+    if isinstance(kind, type) and issubclass(kind, Owned):
+        if not _MANNER.get().sealed:
+            return kind._from_plain(plain)
+        sealed: Sealed = object.__new__(_sealed_class(kind))
+        sealed.plain = plain
+        return sealed
+    if isinstance(kind, type) and issubclass(kind, PurePath):
+        return kind(plain)
+    if kind is object:
+        return plain
+    raise TypeError(f"JSON cannot be read as {kind!r}")
+
+
+@records.remembered
+def _sealed_class(kind: type) -> type:
+    return type(kind.__name__, (Sealed, kind), {})
+
+
+def _validate(plain: Any, from_json: Callable[..., Any], from_python: Callable[..., Any]) -> Any:
+    if not _MANNER.get().literal:
+        data = msgspec.json.encode(plain)
+        try:
+            return from_json(data)
+        except ValueError:
+            if b'"%b"' % BINARY.encode() not in data:
+                raise
+    else:
+        with suppress(ValueError):
+            return from_python(_unmarked(plain), strict=True)
+    return from_python(_unmarked(plain), strict=False)
+
+
+def _unmarked(plain: Any) -> Any:
+    if isinstance(plain, list | tuple):
+        return type(plain)(map(_unmarked, plain))
+    if not isinstance(plain, dict):
+        return plain
+    if plain.keys() == {BINARY}:
+        return base64.b64decode(plain[BINARY], validate=True)
+    return {key: _unmarked(item) for key, item in plain.items()}
+
+
+def _is_rule(metadata: Any) -> bool:
+    if isinstance(metadata, type):
+        return False
+    origins = (kind.__module__.partition(".")[0] for kind in type(metadata).__mro__)
+    own = hasattr(metadata, "__get_pydantic_core_schema__")
+    return own or any(each in _PYDANTIC for each in origins)
+
+
+def _is_pydantics(kind: Any) -> bool:
+    """Whether Pydantic has a say in this very type, whatever is inside it."""
+    origin = typing.get_origin(kind) or kind
+    if origin is Annotated:
+        return any(map(_is_rule, kind.__metadata__))
+    if records.is_pydantic(origin):
+        return True
+    is_dataclass = isinstance(origin, type) and dataclasses.is_dataclass(origin)
+    fields = dataclasses.fields(origin) if is_dataclass else ()
+    return any(type(field.default).__name__ == "FieldInfo" for field in fields)
+
+
+def _is_beyond_msgspec(kind: Any) -> bool:
+    origin = typing.get_origin(kind) or kind
+    if origin in UNIONS:
+        try:
+            msgspec.json.Decoder(kind)
+        except TypeError:
+            return True
+    return origin in _COLLECTIONS or (_is_pydantics(kind) and not is_model(kind))
+
+
+def _shadow(kind: Any) -> Any:
+    """The annotation that msgspec is given."""
+    if not any(map(_is_beyond_msgspec, types_within(kind))):
+        return kind
+    kind = records.unaliased(kind)
+    origin, args = typing.get_origin(kind) or kind, typing.get_args(kind)
+    if origin in UNIONS:
+        others = [each for each in args if each is not type(None)]
+        return _shadow(others[0]) | None if len(others) == 1 else _stand_in(_Mixed(kind))
+    if _is_pydantics(kind):
+        return _stand_in(_Mixed(kind))
+    if origin is Annotated:
+        return Annotated[_shadow(args[0]), *args[1:]]
+    if origin in _COLLECTIONS:
+        if origin is deque:
+            return _stand_in(_Built(list[args] if args else list, deque))  # type: ignore[valid-type]
+        pair = (*args, int) if origin is Counter else args
+        return _stand_in(_Built(dict[pair] if args else dict, origin))  # type: ignore[misc, valid-type]
+    if records.field_types(kind):
+        return _stand_in(_Record(kind))
+    return origin[tuple(each if each is Ellipsis else _shadow(each) for each in args)]
+
+
+class _Part(typing.Protocol):
+    def read(self, plain: Any) -> Any: ...
+    def describe(self, definitions: _Schema) -> _Schema: ...
+
+
+class _StandIn(type):
+    part: _Part
+
+    def __instancecheck__(cls, instance: Any) -> bool:
+        return True
+
+
+def _stand_in(part: _Part) -> Any:
+    return _StandIn("Part", (), {"part": part})
+
+
+class _Built:
+    """Is read as another type, and then made from that. The other may refer back to this one."""
+
+    def __init__(self, source: Any, build: Callable[[Any], Any]) -> None:
+        self._source, self._build = source, build
+
+    @cached_property
+    def _shadow(self) -> Any:
+        return _shadow(self._source)
+
+    @cached_property
+    def _decode(self) -> Callable[[bytes], Any]:
+        return msgspec.json.Decoder(self._shadow, dec_hook=_hook).decode
+
+    def read(self, plain: Any) -> Any:
+        return self._build(self._decode(msgspec.json.encode(plain)))
+
+    def describe(self, definitions: _Schema) -> _Schema:
+        return _describe(self._shadow, definitions)
+
+
+class _Record(_Built):
+    """A class with fields, of which some are beyond msgspec."""
+
+    def __init__(self, kind: Any) -> None:
+        super().__init__(kind, self._construct)
+        self._class, self._types = typing.get_origin(kind) or kind, records.field_types(kind)
+
+    @cached_property
+    def _parameters(self) -> dict[str, bool]:
+        """What its constructor takes, and whether each is required."""
+        if records.is_typed_dict(cls := self._class):
+            return {name: name in cls.__required_keys__ for name in self._types}
+        return {name: p.default is p.empty for name, p in inspect.signature(cls).parameters.items()}
+
+    @cached_property
+    def _shadow(self) -> Any:
+        cls, options = self._class, {"array_like": records.is_named_tuple(self._class)}
+        if issubclass(cls, Struct):
+            shared = "array_like", "tag", "tag_field", "forbid_unknown_fields"
+            options = {name: getattr(cls.__struct_config__, name) for name in shared}
+        keys = records.json_names(cls) or self._types
+        fields = [
+            (f"f{n}", _shadow(kind), msgspec.field(name=key, default=self._default(name)))
+            for n, (key, (name, kind)) in enumerate(zip(keys, self._types.items(), strict=True))
+        ]
+        return msgspec.defstruct(cls.__name__, fields, kw_only=True, **options)  # type: ignore[arg-type]
+
+    def _default(self, name: str) -> Any:
+        return NODEFAULT if self._parameters.get(name) else UNSET
+
+    def _construct(self, struct: Struct) -> Any:
+        pairs = zip(self._types, structs.astuple(struct), strict=True)
+        given = {name: value for name, value in pairs if value is not UNSET}
+        record = self._class(**{k: v for k, v in given.items() if k in self._parameters})
+        for name in given.keys() - self._parameters.keys():
+            assign(record, name, given[name])
+        return record
+
+    def describe(self, definitions: _Schema) -> _Schema:
+        if (name := self._class.__name__) not in definitions:
+            definitions[name] = {}
+            super().describe(definitions)
+        return {"$ref": f"#/$defs/{name}"}
+
+
+class _Mixed:
+    """Pydantic's class, a type with Pydantic's rules, or a union that msgspec cannot tell apart."""
+
+    def __init__(self, kind: Any) -> None:
+        pydantic = import_module("pydantic")
+        self._adapter: Any = None
+        self._members: list[_Built] = []
+        dicts = (e for e in records.members_of(kind) if (typing.get_origin(e) or e) is dict)
+        is_union = typing.get_origin(kind) in UNIONS
+        self._dicts = [_Built(each, dict) for each in dicts if is_union]
+        """Pydantic always prefers a model to these."""
+        metadata = (getattr(each, "__metadata__", ()) for each in types_within(kind))
+        try:
+            if any(isinstance(each, msgspec.Meta) for some in metadata for each in some):
+                raise TypeError("Pydantic would ignore msgspec's rules")
+            # A class cannot be given a config, but a tuple of one can. Models keep their own.
+            config = {"val_json_bytes": "base64", "ser_json_bytes": "base64"}
+            self._adapter = pydantic.TypeAdapter(tuple[kind], config=config)
+        except (TypeError, pydantic.PydanticUserError):
+            origin, args = typing.get_origin(kind), typing.get_args(kind)
+            if origin is Annotated:
+                rules = [each for each in args[1:] if _is_rule(each)]
+                others = [each for each in args[1:] if not _is_rule(each)]
+                inner = Annotated[args[0], *others] if others else args[0]
+                check = pydantic.TypeAdapter(Annotated[Any, *rules]).validate_python
+                self._members = [_Built(inner, check)]
+            elif origin in UNIONS:
+                self._members = [_Built(each, lambda value: value) for each in args]
+            else:
+                raise TypeError(f"Pydantic cannot read {kind!r}") from None
+
+    def read(self, plain: Any) -> Any:
+        for member in self._dicts if _MANNER.get().literal else ():
+            with suppress(ValueError):
+                return member.read(plain)
+        if (adapter := self._adapter) is not None:
+            return _validate((plain,), adapter.validate_json, adapter.validate_python)[0]
+        errors = []
+        for member in self._members:
+            try:
+                return member.read(plain)
+            except ValueError as error:
+                errors.append(str(error))
+        raise ValueError("; or ".join(errors))
+
+    def describe(self, definitions: _Schema) -> _Schema:
+        if self._adapter is not None:
+            schema = _without_definitions(self._adapter.json_schema(), definitions)
+            return dict(schema["prefixItems"][0])
+        schemas = [member.describe(definitions) for member in self._members]
+        return schemas[0] if len(schemas) == 1 else {"anyOf": schemas}

@@ -1,0 +1,258 @@
+"""One view of dataclasses, attrs classes, msgspec structs and Pydantic models."""
+
+from __future__ import annotations
+
+import copy
+import dataclasses
+import typing
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from functools import cached_property, lru_cache
+from types import MemberDescriptorType, UnionType
+from typing import Annotated, Any, TypeVar
+
+from msgspec import UNSET, Struct
+
+from stoker.workflow.encoding.models import is_model
+from stoker.workflow.encoding.values import assign
+
+SEQUENCES = (list, tuple, deque)
+SETS = (set, frozenset)
+UNIONS = (typing.Union, UnionType)
+_WRAPPERS = (typing.Required, typing.NotRequired, typing.Final)
+
+T = TypeVar("T")
+
+
+def remembered(function: Callable[[Any], T]) -> Callable[[Any], T]:
+    """For a function of a type."""
+    return lru_cache(maxsize=4096)(function)
+
+
+@remembered
+def field_names(kind: Any) -> tuple[str, ...] | None:
+    """None unless it is a record."""
+    if issubclass(kind, Struct):
+        return tuple(kind.__struct_fields__)
+    if dataclasses.is_dataclass(kind):
+        return tuple(field.name for field in dataclasses.fields(kind))
+    if hasattr(kind, "__attrs_attrs__"):
+        return tuple(field.name for field in kind.__attrs_attrs__)
+    return tuple(pydantic_fields(kind)) if is_model(kind) else None
+
+
+def is_pydantic(kind: Any) -> bool:
+    """A Pydantic model or a Pydantic dataclass."""
+    return isinstance(kind, type) and _is_pydantic_class(kind)
+
+
+@remembered
+def _is_pydantic_class(kind: type) -> bool:
+    return is_model(kind) or "__pydantic_validator__" in vars(kind)
+
+
+def pydantic_fields(kind: Any) -> dict[str, Any]:
+    return kind.model_fields if is_model(kind) else getattr(kind, "__pydantic_fields__", {})
+
+
+def pydantic_config(kind: Any) -> dict[str, Any]:
+    return kind.model_config if is_model(kind) else getattr(kind, "__pydantic_config__", {})
+
+
+@remembered
+def is_root_model(kind: type) -> bool:
+    return getattr(kind, "__pydantic_root_model__", False)
+
+
+def is_typed_dict(kind: Any) -> bool:
+    return isinstance(kind, type) and hasattr(kind, "__required_keys__")
+
+
+def is_named_tuple(kind: Any) -> bool:
+    return isinstance(kind, type) and issubclass(kind, tuple) and hasattr(kind, "_fields")
+
+
+@remembered
+def json_names(kind: type) -> dict[str, str]:
+    """The field that each key of a record's JSON stands for."""
+    names = field_names(kind) or ()
+    if issubclass(kind, Struct):
+        return dict(zip(kind.__struct_encode_fields__, names, strict=True))
+    found = {name: name for name in names}
+    for name, field in pydantic_fields(kind).items():
+        for alias in (field.serialization_alias, *_validation_aliases(field)):
+            found[alias or name] = name
+    return found
+
+
+@remembered
+def keys_read(kind: Any) -> frozenset[str] | None:
+    """The keys of its JSON that a record takes notice of. None if it has chosen for itself."""
+    if issubclass(kind, Struct):
+        return frozenset({*json_names(kind), kind.__struct_config__.tag_field or ""})
+    config = pydantic_config(kind)
+    if "extra" in config or getattr(kind, "__pydantic_custom_init__", False):
+        return None
+    if (decorators := getattr(kind, "__pydantic_decorators__", None)) is not None:
+        validators = *decorators.model_validators.values(), *decorators.root_validators.values()
+        if any(each.info.mode != "after" for each in validators):
+            return None
+    keys, fields = set(), pydantic_fields(kind)
+    for name in field_names(kind) or ():
+        aliases = _validation_aliases(fields[name]) if name in fields else []
+        keys.update(aliases)
+        if not aliases or config.get("populate_by_name") or config.get("validate_by_name"):
+            keys.add(name)
+    return frozenset(keys)
+
+
+def _validation_aliases(field: Any) -> list[str]:
+    alias = field.validation_alias
+    choices = getattr(alias, "choices", [alias] if alias else [])
+    return [each if isinstance(each, str) else each.path[0] for each in choices]
+
+
+@remembered
+def runs_own_code(kind: type) -> bool:
+    """Whether reading it may change what its fields were given."""
+    decorators = getattr(kind, "__pydantic_decorators__", None)
+    if decorators and (decorators.field_validators or decorators.model_validators):
+        return True
+    hooks = hasattr(kind, "__post_init__") or hasattr(kind, "__attrs_post_init__")
+    return hooks or bool(getattr(kind, "__pydantic_post_init__", None))
+
+
+def fields_of(record: Any) -> dict[str, Any]:
+    """What its JSON is written from."""
+    kind: Any = type(record)
+    fields = {name: getattr(record, name, UNSET) for name in field_names(kind) or ()}
+    return (
+        fields | record.__pydantic_extra__
+        if is_model(kind) and record.__pydantic_extra__
+        else fields
+    )
+
+
+@remembered
+def _other_slots(kind: type) -> tuple[str, ...]:
+    members = (each for base in kind.__mro__ for each in vars(base).items())
+    slots = {name for name, member in members if isinstance(member, MemberDescriptorType)}
+    return tuple(sorted(name for name in slots - {*(field_names(kind) or ())} if name[:2] != "__"))
+
+
+def attributes_of(value: Any) -> dict[str, Any]:
+    """All that an object holds, but for what a `cached_property` would work out again."""
+    kind: Any = type(value)
+    found = fields_of(value)
+    if is_model(kind) and value.__pydantic_private__:
+        found |= value.__pydantic_private__
+    for name in _other_slots(kind):
+        found[name] = getattr(value, name, UNSET)
+    for name, each in getattr(value, "__dict__", {}).items():
+        if name in found or name[:2] == "__":
+            continue
+        if not isinstance(getattr(kind, name, None), cached_property):
+            found[name] = each
+    return found
+
+
+def unset_fields(model: Any) -> list[str]:
+    given = model.model_fields_set
+    return [name for name in field_names(type(model)) or () if name not in given]
+
+
+def with_fields(record: Any, fields: dict[str, Any]) -> Any:
+    """A copy, made without running any of the class's checks."""
+    twin = copy.copy(record)
+    extra = getattr(twin, "__pydantic_extra__", None) or {}
+    for name, value in fields.items():
+        if name in extra:
+            extra[name] = value
+        elif value is not UNSET:
+            assign(twin, name, value)
+    return twin
+
+
+def with_items(container: Any, items: Iterable[Any]) -> Any:
+    """A container like it. A dict's items are its values."""
+    if isinstance(container, dict):
+        twin = copy.copy(container)
+        for key, item in zip(container, items, strict=True):
+            twin[key] = item
+        return twin
+    if isinstance(container, deque):
+        return deque(items, container.maxlen)
+    if is_named_tuple(type(container)):
+        return container._make(items)
+    return next(kind for kind in (list, tuple, *SETS) if isinstance(container, kind))(items)
+
+
+def copied(value: Any, leaf: Callable[[Any], Any]) -> Any:
+    """A copy that shares no container or record with it. `leaf` gives each other part."""
+    if isinstance(value, (dict, *SEQUENCES, *SETS)):
+        items = value.values() if isinstance(value, dict) else value
+        return with_items(value, [copied(item, leaf) for item in items])
+    if field_names(type(value)) is not None:
+        return with_fields(value, {k: copied(v, leaf) for k, v in fields_of(value).items()})
+    return leaf(bytearray(value) if isinstance(value, bytearray) else value)
+
+
+@remembered
+def field_types(kind: Any) -> dict[str, Any]:
+    """The annotations of a record, a `TypedDict` or a `NamedTuple`. Empty for any other type."""
+    origin = typing.get_origin(kind) or kind
+    if not isinstance(origin, type):
+        return {}
+    if is_pydantic(origin):
+        return {name: field.annotation for name, field in pydantic_fields(origin).items()}
+    names = origin._fields if is_named_tuple(origin) else field_names(origin)  # type: ignore[attr-defined]
+    if names is None and not is_typed_dict(origin):
+        return {}
+    hints = typing.get_type_hints(origin, include_extras=True)
+    given = dict(zip(getattr(origin, "__parameters__", ()), typing.get_args(kind), strict=False))
+    return {name: _bound(hints.get(name, Any), given) for name in names or hints}
+
+
+def _bound(hint: Any, given: dict[Any, Any]) -> Any:
+    while typing.get_origin(hint) in _WRAPPERS:
+        hint = typing.get_args(hint)[0]
+    if isinstance(hint, typing.TypeVar):
+        return given.get(hint, hint)
+    if given and typing.get_origin(hint) and (variables := getattr(hint, "__parameters__", ())):
+        return hint[tuple(given.get(each, each) for each in variables)]
+    return hint
+
+
+def unaliased(kind: Any) -> Any:
+    """What a `NewType` or a `type` statement stands for."""
+    if isinstance(kind, typing.NewType):
+        return unaliased(kind.__supertype__)
+    return unaliased(kind.__value__) if type(kind).__name__ == "TypeAliasType" else kind
+
+
+def members_of(kind: Any) -> Iterator[Any]:
+    """The types that a value of this annotation may have."""
+    kind = unaliased(kind)
+    origin, args = typing.get_origin(kind), typing.get_args(kind)
+    if origin is Annotated:
+        yield from members_of(args[0])
+    elif origin in UNIONS:
+        for each in args:
+            yield from members_of(each)
+    else:
+        yield kind
+
+
+def types_within(kind: Any) -> Iterator[Any]:
+    """It, and every annotation inside it. Those inside Pydantic's classes are left to Pydantic."""
+    waiting, seen = [kind], {}
+    while waiting:
+        if id(each := unaliased(waiting.pop())) in seen:
+            continue
+        seen[id(each)] = each
+        yield each
+        origin, args = typing.get_origin(each), typing.get_args(each)
+        if origin is not typing.Literal:
+            waiting += args[:1] if origin is Annotated else args
+        if isinstance(cls := origin or each, type) and not is_pydantic(cls):
+            waiting += field_types(cls).values()

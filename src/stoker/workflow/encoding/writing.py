@@ -1,0 +1,281 @@
+"""A value as JSON that is the same in every process. It needs no annotation."""
+
+from __future__ import annotations
+
+import base64
+import json
+import marshal
+import math
+import re
+import sys
+from collections import OrderedDict
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from datetime import date, datetime, time, timedelta
+from decimal import Decimal
+from enum import Enum
+from pathlib import PurePath
+from typing import Any
+from uuid import UUID
+
+import msgspec
+from msgspec import UNSET, Raw, Struct
+
+from stoker.errors import BadRequest, StokerError, TooLarge
+from stoker.workflow.encoding import records
+from stoker.workflow.encoding.nesting import nests_deeper
+from stoker.workflow.encoding.records import SEQUENCES, SETS
+from stoker.workflow.encoding.values import HOLE, Owned, check_size
+
+DEPTH_MAX = 128
+"""Python's own limit depends on its caller's stack, so a replay could meet it elsewhere."""
+BINARY = "$base64"
+"""Pydantic writes bytes as text. Those that are not text become an object with this one key."""
+MERGED_KEYS = "two keys of a dict would be the same text in JSON"
+LONG_NEGATIVE = re.compile(rb"-\d{4300}")
+"""msgspec counts the sign among an integer's 4,300 digits."""
+BYTES = (bytes, bytearray, memoryview)
+SIMPLE = frozenset({str, int, bool, type(None)})
+
+_TEXT = frozenset({str})
+_LEAVES = (date, time, timedelta, Decimal, UUID, msgspec.UnsetType)
+_MASK = "**********"
+_MINUTE = timedelta(minutes=1)
+_encode = msgspec.json.Encoder().encode
+
+
+class Sealed:
+    """A chat that is only passing through, so that no agent holds it."""
+
+    plain: Any
+
+
+class _Base64(bytes):
+    """Stands for bytes that Pydantic must not write as text."""
+
+
+def parse(data: bytes, number: Callable[[str], Any] | None = None) -> Any:
+    """Plain JSON. `number` reads each number that is not an integer."""
+    try:
+        return msgspec.json.Decoder(float_hook=number).decode(data)
+    except msgspec.ValidationError:
+        if not LONG_NEGATIVE.search(data):
+            raise
+    msgspec.json.decode(data, type=Raw)
+    return json.loads(data, parse_float=number or msgspec.json.decode)
+
+
+def is_same_data(one: Any, other: Any) -> bool:
+    """True only for built-in values of just the same types and contents. It runs at C speed."""
+    try:
+        return marshal.dumps(one, 2) == marshal.dumps(other, 2)
+    except ValueError:
+        return False
+
+
+def key_texts(mapping: dict[Any, Any]) -> list[str]:
+    if _TEXT.issuperset(map(type, mapping)):
+        return list(mapping)
+    texts = list(parse(msgspec.json.encode(dict.fromkeys(mapping), enc_hook=_path_text)))
+    if len(texts) < len(mapping):
+        raise ValueError(MERGED_KEYS)
+    return texts
+
+
+def _path_text(key: Any) -> str:
+    if not isinstance(key, PurePath):
+        raise TypeError(f"a {type(key).__name__} cannot be a key")
+    return str(key)
+
+
+def in_order(items: Iterable[Any]) -> list[Any]:
+    """A set's items, in the order of their JSON."""
+    return sorted(items, key=lambda item: _encode(Writer().plain(item)))
+
+
+class Writer:
+    """With `owned`, each future or chat is appended to it, and leaves a `HOLE`. With `binary`,
+    all bytes are marked as such. With `bare`, nothing will be sent beside the JSON."""
+
+    def __init__(
+        self, owned: list[Owned] | None = None, binary: bool = False, bare: bool = False
+    ) -> None:
+        self._owned, self._binary, self._bare = owned, binary, bare
+        self.noteworthy = False
+        """It has met something of which JSON may not say everything."""
+
+    def write(self, value: Any, what: str) -> bytes:
+        try:
+            data = _if_plain(value) or _encode(self.plain(value))
+        except RecursionError:
+            raise _too_deep(what) from None
+        except StokerError:
+            raise
+        except Exception as error:  # A model's own serializers may raise anything.
+            raise BadRequest(f"{what} cannot be encoded: {error}") from None
+        if type(value) is not str and nests_deeper(check_size(data, what), DEPTH_MAX):
+            raise _too_deep(what)
+        return check_size(data, what)
+
+    def plain(self, value: Any) -> Any:
+        """A value that msgspec writes faithfully."""
+        kind = type(value)
+        if kind in SIMPLE:
+            return value
+        if kind is float:
+            return _finite(value)
+        if isinstance(value, dict):
+            return dict(zip(key_texts(value), self._each(value.values()), strict=True))
+        if isinstance(value, SEQUENCES):
+            return self._each(value)
+        if isinstance(value, SETS):
+            return sorted(self._each(value), key=_encode)
+        if records.field_names(kind) is None or isinstance(value, Enum):
+            return self._leaf(value)
+        if records.is_pydantic(kind):
+            self.noteworthy = True
+            return self._dump(value)
+        fields = {}
+        for name in _written_fields(kind):
+            if (part := getattr(value, name, UNSET)) is not UNSET:
+                fields[name] = part if type(part) in SIMPLE else self.plain(part)
+        return records.with_fields(value, fields) if isinstance(value, Struct) else fields
+
+    def _each(self, items: Iterable[Any]) -> list[Any]:
+        return [item if type(item) in SIMPLE else self.plain(item) for item in items]
+
+    def _leaf(self, value: Any) -> Any:
+        name = type(value).__name__
+        if isinstance(value, Enum):
+            return self.plain(value.value)
+        if isinstance(value, BYTES):
+            self.noteworthy = True
+            return {BINARY: base64.b64encode(value).decode()} if self._binary else value
+        if isinstance(value, datetime | time):
+            self._check_offset(value)
+        if isinstance(value, _LEAVES):
+            return value
+        if isinstance(value, PurePath):
+            return str(value)
+        if isinstance(value, Raw):
+            bytes(value).decode()
+            return msgspec.json.decode(value, type=Raw)
+        if not isinstance(value, Owned):
+            raise TypeError(f"a {name} is not JSON, a dataclass or a Pydantic model")
+        if isinstance(value, Sealed) and not self._bare:
+            return value.plain
+        if self._owned is None:
+            raise TypeError(f"a {name} belongs to its agent; await it or leave it out")
+        self._owned.append(value)
+        return Raw(HOLE)
+
+    def _check_offset(self, value: datetime | time) -> None:
+        self.noteworthy = True
+        if (offset := value.utcoffset()) is None:
+            if value.tzinfo is not None and self._bare:
+                raise ValueError(f"a time in {value.tzinfo} has no offset to write: give it a date")
+        elif offset % _MINUTE:
+            raise ValueError(f"{value} is not a whole number of minutes from UTC: convert it")
+
+    def _dump(self, model: Any) -> Any:
+        if not self._binary:
+            try:
+                return self._tidy(model, _json_of(model))
+            except ValueError as error:
+                if "utf-8" not in str(error):
+                    raise
+        twin = records.copied(model, self._as_text)
+        return self._tidy(twin, _json_of(twin))
+
+    def _as_text(self, part: Any) -> Any:
+        if not isinstance(part, BYTES):
+            return part
+        with suppress(UnicodeDecodeError):
+            if not self._binary:
+                bytes(part).decode()
+                return part
+        return _Base64(base64.b64encode(part))
+
+    def _tidy(self, value: Any, plain: Any) -> Any:
+        """Checks what Pydantic made of a value, and puts its sets and ordered dicts in order."""
+        kind = type(value)
+        if kind in SIMPLE:
+            return plain
+        if (
+            type(plain) is dict
+            and records.field_names(kind) is not None
+            and not records.is_root_model(kind)
+        ):
+            fields, names = records.fields_of(value), records.json_names(kind)
+            for key, item in plain.items():
+                if type(part := fields.get(names.get(key) or key)) not in SIMPLE:
+                    plain[key] = self._tidy(part, item)
+            return plain
+        if kind is _Base64:
+            return {BINARY: value.decode()}
+        if isinstance(value, float) and (plain is None or isinstance(plain, float)):
+            _finite(value)
+        elif isinstance(value, datetime | time):
+            self._check_offset(value)
+        elif isinstance(value, Enum):
+            return self._tidy(value.value, plain)
+        elif plain == _MASK and hasattr(value, "get_secret_value"):
+            raise TypeError("it holds a secret, which would arrive as asterisks")
+        elif records.is_root_model(kind):
+            return self._tidy(value.root, plain)
+        elif isinstance(plain, list) and isinstance(value, SEQUENCES + SETS):
+            if len(plain) == len(value):
+                plain = list(map(self._tidy, value, plain))
+            return sorted(plain, key=_encode) if isinstance(value, SETS) else plain
+        elif isinstance(plain, dict) and isinstance(value, dict):
+            return self._tidy_dict(value, plain)
+        return plain
+
+    def _tidy_dict(self, value: dict[Any, Any], plain: dict[str, Any]) -> dict[str, Any]:
+        if _TEXT.issuperset(map(type, value)):
+            if isinstance(value, OrderedDict) and value.keys() == plain.keys():
+                plain = {key: plain[key] for key in value}
+            return {key: self._tidy(value.get(key), item) for key, item in plain.items()}
+        if len(plain) < len(value):
+            raise ValueError(MERGED_KEYS)
+        if isinstance(value, OrderedDict) and set(texts := key_texts(value)) == plain.keys():
+            plain = {text: plain[text] for text in texts}
+        return plain | dict(
+            zip(plain, map(self._tidy, value.values(), plain.values()), strict=False)
+        )
+
+
+@records.remembered
+def _written_fields(kind: type) -> list[str]:
+    """msgspec does not read the private fields of an attrs class."""
+    hidden = "_" if hasattr(kind, "__attrs_attrs__") else ()
+    return [name for name in records.field_names(kind) or () if not name.startswith(hidden)]
+
+
+def _if_plain(value: Any) -> bytes:
+    """The JSON of a value that is nothing but JSON. Empty for any other."""
+    if type(value) in SIMPLE:
+        return _encode(value)
+    if type(value) in (list, dict):
+        with suppress(TypeError, ValueError, msgspec.MsgspecError):
+            data = _encode(value)
+            if is_same_data(value, msgspec.json.decode(data)):
+                return data
+    return b""
+
+
+def _json_of(model: Any) -> Any:
+    data = model.__pydantic_serializer__.to_json(
+        model, by_alias=True, round_trip=True, warnings=False
+    )
+    return sys.modules["pydantic_core"].from_json(data)
+
+
+def _finite(value: float) -> float:
+    if not math.isfinite(value):
+        raise ValueError(f"{value} is not a JSON number: JSON has no NaN or infinity")
+    return value
+
+
+def _too_deep(what: str) -> TooLarge:
+    return TooLarge(f"{what} is nested deeper than the limit of {DEPTH_MAX} levels")
