@@ -31,8 +31,11 @@ then failed. `create_task` now returns a receive as it is. A message that a `shi
 and the agent holds no future that has the copy. The same test then failed on Python 3.13, whose `gather` leaves no callback on a future
 that is done, and on 3.14, which adds callbacks of its own. A callback that is not recognised counts as waiting, which is the old behaviour.
 
-**Limits.** A task of the agent's own that awaits a receive has read it, even if its result is then dropped. A message that comes back
-can be read after a later one.
+A task that runs on after `gather(ask_the_user(), failing())` is the same mistake one level up, but it may also be a listener that is meant
+to go on. So it keeps its turn until another receive waits, and then gets none until it is awaited again or nothing else can happen.
+
+**Limits.** A task of the agent's own that gets a message has read it, even if its result is then dropped: its code may have acted on it. A
+message that comes back can be read after a later one.
 
 **Tests.** `tests/workflow/test_random_mail.py` (1,200 seeds in the suite; 6,000 were run once), and `test_receives.py`.
 

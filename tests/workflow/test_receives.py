@@ -50,6 +50,55 @@ def test_a_receive_whose_reader_timed_out_takes_nothing_until_it_is_awaited(wrap
     assert d.result == ["first", "second"]
 
 
+async def ask_the_user():
+    return await stoker.receive(str)
+
+
+@pytest.mark.parametrize(
+    "give_up",
+    [
+        lambda task: asyncio.gather(task, asyncio.wait_for(asyncio.Event().wait(), 1)),
+        lambda task: asyncio.wait_for(asyncio.shield(task), 1),
+        lambda task: asyncio.wait([task], timeout=1),
+    ],
+    ids=["gather", "shield", "wait"],
+)
+@pytest.mark.parametrize("replaced", [False, True])
+def test_a_task_that_was_given_up_on_yields_to_a_later_receive(give_up, replaced):
+    async def main():
+        task, got = asyncio.create_task(ask_the_user()), []
+        with contextlib.suppress(TimeoutError):
+            await give_up(task)
+        if replaced:
+            got.append(await stoker.receive(str))
+        await echo("busy")
+        return [*got, task.done() and task.result(), await stoker.receive(str)]
+
+    d = Driver(main)
+    ring(d)
+    send(d, "first", *["second"] * replaced)
+    d.answer(waiting(d, Kind.TOOL)[0])
+    send(d, *["second"] * (not replaced))
+    d.confirm_cancels()
+    assert d.result == (["first", False, "second"] if replaced else ["first", "second"])
+
+
+def test_a_task_that_was_given_up_on_is_served_when_nothing_else_can_happen():
+    async def main():
+        heard = asyncio.Queue()
+
+        async def listen():
+            heard.put_nowait(await stoker.receive(str))
+
+        await asyncio.wait([asyncio.create_task(listen())], timeout=1)
+        return [await stoker.receive(str), await heard.get()]
+
+    d = Driver(main)
+    ring(d)
+    send(d, "first", "second")
+    assert d.result == ["first", "second"]
+
+
 def test_receives_that_are_made_together_keep_their_order():
     async def main():
         name, age = stoker.receive(str), stoker.receive(int)

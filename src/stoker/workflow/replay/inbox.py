@@ -80,8 +80,8 @@ class Claim(Work):
     """One receive. The host hears of it only through a `Fetch`."""
 
     __slots__ = (
-        "awaited", "codec", "fetched", "inbox", "listed", "made", "message", "relays", "takers",
-        "watchers",
+        "awaited", "codec", "fetched", "inbox", "listed", "made", "message", "passed", "relays",
+        "takers", "watchers",
     )  # fmt: skip
 
     future_type = _Receipt
@@ -93,6 +93,8 @@ class Claim(Work):
         self.made = made
         """The number of the entry in whose wake it was made."""
         self.awaited = self.fetched = self.listed = False
+        self.passed = False
+        """A later receive has had its turn, so an orphaned task no longer gets one."""
         self.message: tuple[int, bytes] | None = None
         """The one that it has been lent, and its place in the order of arrival."""
         self.takers: list[Work] = []
@@ -224,6 +226,12 @@ class Inbox(Boundary):
         self._next = self._first()
         return self._lend(self._next)
 
+    def recall_orphans(self) -> bool:
+        """The agent has nothing else to wait for, so it counts on them. False if none is served."""
+        for claim in self._line:
+            claim.passed = False
+        return self.match()
+
     def fetch(self) -> None:
         """Have the host look for a message just as long as a receive lacks one."""
         lacking = [claim for claim in self._line if claim.message is None][len(self._queue) :]
@@ -263,10 +271,12 @@ class Inbox(Boundary):
                     break
                 passed.append((claim, interest))
         else:
-            return None
+            orphans = (each for each, interest in passed if interest is Interest.ORPHANED)
+            return next((each for each in orphans if not each.passed), None)
         for earlier, interest in passed:
             if earlier.made == claim.made and self._keeps_its_place(earlier):
                 return earlier
+            earlier.passed = True
             if interest is Interest.NONE:
                 self._leave(earlier)
         return claim

@@ -159,7 +159,7 @@ class SweptRun(Run):
             return True
         if self.tasks:
             stuck = not self.book.open and self.next_timer() is None
-            if stuck:
+            if stuck and not (self._mailbox and self._mailbox.recall_orphans()):
                 self._break_deadlock()
             return stuck
         if self._stopping == 2:

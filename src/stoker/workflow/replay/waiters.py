@@ -9,7 +9,7 @@ from enum import IntEnum
 from functools import partial
 from typing import Any
 
-from stoker.workflow.replay.loop import _Future
+from stoker.workflow.replay.loop import AgentLoop, NumberedTask, _Future
 
 _BOOKKEEPING = {
     "_outer_done_callback", "_clear_awaited_by_callback", "_discard_awaited_by",
@@ -21,15 +21,19 @@ class Interest(IntEnum):
     NONE = 0
     DORMANT = 1
     """It is part of something, such as an `as_completed`, that may be awaited again."""
-    WAITING = 2
+    ORPHANED = 2
+    """A task waits for it, but whatever waited for that task has given up."""
+    WAITING = 3
 
 
 def callbacks_of(future: asyncio.Future[Any]) -> list[Any]:
-    """Without those by which asyncio only keeps its own books."""
+    """Without those by which asyncio and the loop only keep their books."""
     return [each for each, _ in future._callbacks or () if not _is_bookkeeping(each)]
 
 
 def _is_bookkeeping(callback: Any) -> bool:
+    if isinstance(getattr(callback, "__self__", None), AgentLoop):
+        return True
     function = callback.func if type(callback) is partial else callback
     return from_asyncio(function) and function.__name__ in _BOOKKEEPING
 
@@ -63,11 +67,14 @@ def relays_of(future: asyncio.Future[Any]) -> list[asyncio.Future[Any]]:
     return relays
 
 
-def interest_of(callbacks: Iterable[Any]) -> Interest:
-    return max(map(_interest, callbacks), default=Interest.NONE)
+def interest_of(callbacks: Iterable[Any], past_a_task: bool = False) -> Interest:
+    """It looks past only one task, since tasks can wait for each other in a ring."""
+    return max((_interest(each, past_a_task) for each in callbacks), default=Interest.NONE)
 
 
-def _interest(callback: Any) -> Interest:
+def _interest(callback: Any, past_a_task: bool) -> Interest:
+    if not past_a_task and isinstance(task := getattr(callback, "__self__", None), NumberedTask):
+        return max(_interest_in(task, past_a_task=True), Interest.ORPHANED)
     if (group := _group_of(callback)) is not None:
         return Interest.NONE if group._aborting else Interest.WAITING
     if not from_asyncio(callback):
@@ -80,11 +87,15 @@ def _interest(callback: Any) -> Interest:
     outer = names.get("outer", names.get("waiter"))
     if outer is None or outer.done():
         return Interest.NONE
-    watchers = callbacks_of(outer)
-    # One that nothing has ever waited for may be being polled.
-    if not watchers and not getattr(outer, "_forsaken", False):
+    return _interest_in(outer, past_a_task)
+
+
+def _interest_in(future: asyncio.Future[Any], past_a_task: bool) -> Interest:
+    watchers = callbacks_of(future)
+    # One that nothing has ever waited for may be being polled, or be meant to run by itself.
+    if not watchers and not getattr(future, "_forsaken", False):
         return Interest.WAITING
-    return max(interest_of(watchers), Interest.DORMANT)
+    return max(interest_of(watchers, past_a_task), Interest.DORMANT)
 
 
 def _closure_of(callback: Any) -> dict[str, Any]:
@@ -104,3 +115,4 @@ def _remove_done_callback(future: Any, callback: Any) -> int:
 
 asyncio.tasks._GatheringFuture.remove_done_callback = _remove_done_callback  # type: ignore[attr-defined]
 _Future.remove_done_callback = _remove_done_callback  # type: ignore[method-assign]
+NumberedTask.remove_done_callback = _remove_done_callback  # type: ignore[method-assign]
