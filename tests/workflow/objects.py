@@ -7,6 +7,7 @@ import sys
 import textwrap
 import types
 
+from stoker.workflow.objects.graph import stored
 from stoker.workflow.objects.lifecycle import Lifecycle
 
 HEAD = """\
@@ -31,6 +32,13 @@ def save(instance):
 
 def load(cls, state):
     return finish(Lifecycle(cls, alone=False).open(state, dict))
+
+
+def is_empty(state):
+    """Whether a snapshot holds an object with no attributes, and nothing else."""
+    snapshot = stored.decode(state)
+    graph = snapshot.state
+    return graph.nodes == [stored.Node("object")] and not (graph.edits or snapshot.settings)
 
 
 class Process:

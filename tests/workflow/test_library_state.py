@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.workflow.objects import Process
+from tests.workflow.objects import Process, is_empty
 from tests.workflow.test_objects import answers, plain_answers, source
 from tests.workflow.test_resources import in_a_global
 
@@ -49,7 +49,7 @@ def test_a_method_that_only_reads_saves_nothing(code):
     assert answers(code, restoring=True) == plain_answers(code)
     held = Process(code).open()
     held.use("a")
-    assert len(held.state) < 100
+    assert is_empty(held.state)
 
 
 @pytest.mark.parametrize("change", ["IT[7].name += x", "IT[7].needs.append(x)"])
@@ -63,7 +63,7 @@ def test_a_method_that_only_reads_saves_nothing(code):
     ],
 )
 def test_a_change_to_one_of_many_records_is_saved(head, change):
-    table = "IT: list[Node] = [Node(name='', needs=[]) for _ in range(12_000)]"
+    table = "IT: list[Node] = [Node(name='', needs=[]) for _ in range(2_000)]"
     top = f"{head}\n    name: str\n    needs: list\n{table}"
     code = source(top, "", f"{change}; return [IT[7].name, IT[7].needs]")
     assert answers(code, restoring=True) == plain_answers(code)

@@ -14,7 +14,7 @@ import stoker
 from stoker.protocol import stored
 from stoker.workflow.encoding.ordered import OrderedFrozenSet, OrderedSet
 from stoker.workflow.encoding.values import codec_for, to_json
-from tests.workflow.objects import Process
+from tests.workflow.objects import Process, is_empty
 
 
 def source(top="", body="", use="", bases=""):
@@ -39,6 +39,12 @@ THROUGH_SELF = {
     ),
     "deque": source(
         "", "last = collections.deque(maxlen=2)", "self.last.append(x); return repr(self.last)"
+    ),
+    "plain object": source(
+        "class Store:\n    text = ''", "it = Store()", "self.it.text += x; return self.it.text"
+    ),
+    "two names": source(
+        "", "lines = []\nby = {'main': lines}", "self.lines.append(x); return self.by"
     ),
     "in __init__": source(
         "",
@@ -81,6 +87,17 @@ THROUGH_THE_CLASS = {
         "    def __call__(self, x): self.lines += x; return self.lines",
         "log = Log()",
         "return self.log(x)",
+    ),
+    "generator": source("", "it = random.Random(1)", "return self.it.random()"),
+    "partial": source(
+        "def add(to, x): to.append(x); return to",
+        "it = functools.partial(add, [])",
+        "return It.it(x)",
+    ),
+    "another class's attribute": source(
+        "class Helper:\n    lines = []",
+        "it = Helper()",
+        "self.it.lines.append(x); return self.it.lines",
     ),
     "slots": source("", "__slots__ = ()\nlines = []", "self.lines.append(x); return self.lines"),
 }
@@ -174,7 +191,7 @@ def test_in_a_shared_process_a_change_to_the_class_is_refused_and_undone(name):
     assert [process.module.It().use("b")] == [Process(THROUGH_THE_CLASS[name]).open().use("b")]
 
 
-async def test_a_call_that_could_have_seen_another_s_change_is_refused_too():
+async def test_a_change_to_the_class_is_undone_before_a_neighbour_can_see_it():
     code = """
         class It:
             lines = []
@@ -187,7 +204,7 @@ async def test_a_call_that_could_have_seen_another_s_change_is_refused_too():
     tasks = [asyncio.create_task(process.open().run(line, go)) for line in ("", "secret")]
     asyncio.get_running_loop().call_soon(go.set)
     outcomes = await asyncio.gather(*tasks, return_exceptions=True)
-    assert list(map(type, outcomes)) == [stoker.BadRequest] * 2
+    assert outcomes[0] == [] and type(outcomes[1]) is stoker.BadRequest
     assert await process.open().run("", go) == []
 
 
@@ -203,17 +220,15 @@ def test_a_class_attribute_survives_a_move_into_a_shared_process():
         source("", "it = itertools.count()", "return next(self.it)"),
         source("", "it = itertools.cycle('ab')", "return next(self.it)"),
         source("", "it = (n for n in range(9))", "return next(self.it)"),
-        source("", "it = random.Random(1)", "return self.it.random()"),
         source("", "it = queue.Queue()", "self.it.put(x)"),
-        source(ITEM, "it = []", "self.it.append(Item(x))"),
-        source("class Store: ...", "it = Store()", "self.it.last = x"),
+        source("", "it = []", "self.it.append(iter(x))"),
+        source("class Store: ...", "it = Store()", "self.it.last = threading.Event()"),
         source("", "it = None", "It.it = lambda: x"),
-        source("", "it = functools.partial(list.append, [])", "It.it(x)"),
         source("class Other: ...", "", "self.__class__ = Other"),
     ],
 )
 def test_a_change_that_cannot_be_saved_is_refused(code, alone):
-    with pytest.raises(stoker.BadRequest, match=r"It\.it |changed its class"):
+    with pytest.raises(stoker.BadRequest, match=r"It\.it\b|changed its class"):
         Process(code, alone).open().use("a")
 
 
@@ -221,7 +236,7 @@ def test_a_change_that_cannot_be_saved_is_refused(code, alone):
     "code",
     [
         source("IT = itertools.count()", "", "return next(IT)"),
-        source(ITEM + "IT = []", "", "IT.append(Item(x))"),
+        source(ITEM + "IT = []", "", "IT.append(Item(iter(x)))"),
     ],
 )
 def test_a_global_record_that_cannot_be_saved_is_refused(code):
@@ -247,7 +262,7 @@ def test_a_global_record_that_cannot_be_saved_is_refused(code):
 def test_clients_caches_and_constants_work_and_are_not_saved(code):
     assert answers(code, restoring=True) == [[1]] * 3
     (it := Process(code).open()).use("a")
-    assert stored.decode(it.state, dict) == {}
+    assert is_empty(it.state)
 
 
 @pytest.mark.parametrize("alone", [True, False])
@@ -272,26 +287,26 @@ def version(init, top="", body=""):
 
 
 @pytest.mark.parametrize(
-    ("init", "body", "added", "effects"),
+    ("init", "body", "added"),
     [
-        ("self.n = 0", "", {"n": 0}, 0),
-        ("self.n: Unknown = size", "", {"n": 5}, 0),
-        ("self.n = len(self.lines)", "", {"n": 1}, 0),
-        ("self.m, self.n = {}, 2\nself.m['k'] = self.n", "", {"m": {"k": 2}, "n": 2}, 0),
-        ("row = []\nfor i in range(2): row.append(i)\nself.n = row", "", {"n": [0, 1]}, 0),
-        ("row = {}\nrow['k'] = 1\nself.n = row", "", {"n": {"k": 1}}, 0),
-        ("if size > 9: self.n = 1", "", {}, 0),
-        ("self.n = self.lines", "", {"n": ["a", "b"]}, 0),
-        ("self.reset()", "def reset(self): self.lines = []; self.n = 0", {"n": 0}, 0),
-        ("self.grow(size)", "def grow(self, by): self.n = by", {"n": 5}, 1),
-        ("self.__n = 1", "", {"_It__n": 1}, 1),
+        ("self.n = 0", "", {"n": 0}),
+        ("self.n: Unknown = size", "", {"n": 5}),
+        ("self.n = len(self.lines)", "", {"n": 0}),
+        ("self.m, self.n = {}, 2\nself.m['k'] = self.n", "", {"m": {"k": 2}, "n": 2}),
+        ("row = []\nfor i in range(2): row.append(i)\nself.n = row", "", {"n": [0, 1]}),
+        ("row = {}\nrow['k'] = 1\nself.n = row", "", {"n": {"k": 1}}),
+        ("if size > 9: self.n = 1", "", {}),
+        ("self.n = self.lines", "", {"n": ["a", "b"]}),
+        ("self.reset()", "def reset(self): self.lines = []; self.n = 0", {"n": 0}),
+        ("self.grow(size)", "def grow(self, by): self.n = by", {"n": 5}),
+        ("self.__n = 1", "", {"_It__n": 1}),
     ],
 )
-def test_a_deploy_can_add_an_attribute(init, body, added, effects):
+def test_a_deploy_can_add_an_attribute(init, body, added):
     (it := version("")[0].open(size=5)).use("a")
     newer, seen = version(init, body=body)
     it = newer.open(it.state, size=5)
-    assert it.use("b") == added and it.instance.lines == ["a", "b"] and len(seen) == effects
+    assert it.use("b") == added and it.instance.lines == ["a", "b"] and not seen
     again, seen = version(init, body=body)
     again.open(it.state, size=5)
     assert not seen

@@ -1,13 +1,23 @@
 """On real workers, what a method changes outside its object is that object's, and is restored."""
 
+import asyncio
+from os.path import exists
+
 import pytest
 
-from tests.sandbox.rig import on, sandboxes, value
+from tests.sandbox.rig import failure, on, sandboxes, value
 
 APP = """
+import asyncio, os, random, tempfile, threading
 import stoker
 app = stoker.App("variables")
-calls = 0
+calls, _lock, _ready, _units = 0, None, False, None
+
+def noter():
+    notes = []
+    return lambda *more: notes.extend(more) or list(notes)
+
+note = noter()
 
 class Base:
     lines = []
@@ -21,20 +31,82 @@ class Base:
 class Own(Base): ...
 
 @app.stateful(shared=True)
-class Shared(Base): ...
+class Shared:
+    lines = []
+    async def write(self, line: str) -> list:
+        self.lines.append(line)
+        return [self.lines, calls]
+
+    async def leak(self, how: str) -> None:
+        global calls
+        if how == "global": calls += 1
+        if how == "closure": note("secret")
+        if how == "environment": os.environ["PROJECT"] = "secret"
+        if how == "directory": os.chdir("/")
+        if how == "generator": random.seed(7)
+        await asyncio.sleep(0.01)
+
+    async def look(self) -> list:
+        global _lock, _ready, _units
+        if not _ready:
+            _lock = threading.Lock()
+            _ready = True
+        if _units is None:
+            _units = {"m": 1}
+        import colorsys
+        with _lock:
+            seeded = random.getstate() == random.Random(7).getstate()
+        return [calls, note(), os.getenv("PROJECT"), os.getcwd(), seeded, _units]
+
+@app.stateful
+class Plain:
+    def __init__(self):
+        self.folder = tempfile.TemporaryDirectory()
+        self.text = asyncio.run(asyncio.sleep(0, "made"))
+    def snapshot(self): return asyncio.run(asyncio.sleep(0, b"restored"))
+    def restore(self, saved): self.text = asyncio.run(asyncio.sleep(0, saved.decode()))
+    def look(self) -> list: return [self.text, self.folder.name]
+
 """
 
 
-@pytest.mark.parametrize("name", ["Own", "Shared"])
-async def test_class_attributes_and_globals_follow_their_object(name, tmp_path):
+@pytest.fixture
+def app(tmp_path):
     (path := tmp_path / "variables_app.py").write_text(APP)
+    return str(path)
+
+
+@pytest.mark.parametrize("name", ["Own", "Shared"])
+async def test_class_attributes_and_globals_follow_their_object(name, app):
     write = f"{name}.write"
-    async with sandboxes(app=str(path)) as rig:
+    async with sandboxes(app=app) as rig:
         rig.bind()
         first = await rig.call(write, {"line": "a"}, target=on(1))
         other = await rig.call(write, {"line": "b"}, target=on(1, object_id="other"))
         assert value(other)[0] == ["b"]
-    async with sandboxes(app=str(path)) as rig:
+    async with sandboxes(app=app) as rig:
         rig.bind()
         again = await rig.call(write, {"line": "c"}, target=on(2, first, send_state=True))
-        assert value(again) == [["a", "c"], 2 if name == "Own" else 1]
+        assert value(again) == [["a", "c"], 2 if name == "Own" else 0]
+
+
+async def test_a_shared_object_can_leave_nothing_for_its_neighbours(app):
+    async with sandboxes(app=app) as rig:
+        rig.bind()
+        before = value(await rig.call("Shared.look", {}, target=on(1)))
+        for how in ("global", "closure", "environment", "directory", "generator"):
+            leak = await rig.call("Shared.leak", {"how": how}, target=on(1, object_id=how))
+            assert "other objects of Shared share it" in failure(leak).message
+            look = await rig.call("Shared.look", {}, target=on(1, object_id=f"after {how}"))
+            assert value(look) == before
+
+
+async def test_a_class_of_plain_methods_never_meets_the_loop_and_is_finalized(app):
+    async with sandboxes(app=app) as rig:
+        rig.bind()
+        first = await rig.call("Plain.look", {}, target=on(1))
+        other = on(2, first, object_id="other", send_state=True)
+        assert value(await rig.call("Plain.look", {}, target=other))[0] == "restored"
+        # Restoring an object drops the one that was in memory.
+        await rig.call("Plain.look", {}, target=on(1))
+        assert value(first)[0] == "made" and not await asyncio.to_thread(exists, value(first)[1])

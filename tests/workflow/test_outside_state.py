@@ -5,9 +5,8 @@ import textwrap
 import pytest
 
 import stoker
-from stoker.protocol import stored
 from tests.sandbox.rig import failure, on, sandboxes, value
-from tests.workflow.objects import Process, finish
+from tests.workflow.objects import Process, is_empty
 from tests.workflow.test_objects import ITEM, answers, plain_answers, source
 from tests.workflow.test_resources import MODEL, in_a_global
 
@@ -42,6 +41,7 @@ SAVED = {
     "client's attribute": in_a_global(
         "requests.Session()", "IT.max_redirects += 1\nreturn IT.max_redirects", "import requests"
     ),
+    "bytes": in_a_global("bytearray(2_000_000)", "IT[7] += 1\nreturn IT[7]"),
     "same length": in_a_global("[''] * 200_000", "IT[7] += x\nreturn IT[7]"),
     "deep in a table": in_a_global(ROWS, "IT[7]['n'] += 1\nreturn IT[7]"),
     "another type": in_a_global(f"[[], {ROWS}]", "was, IT[0] = IT[0], ()\nreturn str(was)"),
@@ -69,14 +69,13 @@ def test_a_variable_is_saved_however_it_is_reached(name):
 @pytest.mark.parametrize(
     ("first", "use"),
     [
-        ("[Item('') for _ in range(30_000)]", "IT[7].name = x"),
+        ("[Item('') for _ in range(30_000)]", "IT[7].name = iter(x)"),
         ("numpy.zeros(1_000_000)", "IT[7] = 1"),
-        ("bytearray(2_000_000)", "IT[7] = 1"),
-        ("None", "if IT is None: IT = Model()\nit = IT\nit.name = x"),
+        ("None", "if IT is None: IT = numpy.zeros(9)\nit = IT\nit[0] = 1"),
     ],
 )
 def test_a_change_to_a_table_that_cannot_be_saved_is_refused_at_once(first, use):
-    with pytest.raises(stoker.BadRequest, match=r"^IT cannot be saved"):
+    with pytest.raises(stoker.BadRequest, match=r"^IT\b.* cannot be saved"):
         Process(in_a_global(first, use, f"import numpy\n{ITEM}{MODEL}")).open().use("a")
 
 
@@ -90,11 +89,9 @@ def test_a_key_that_is_made_by_chance_is_saved(made):
     assert len(set(answers(code, restoring=True))) == 1
 
 
-def test_only_a_method_that_may_load_something_is_traced():
-    body = "def other(self): return sys.gettrace()"
+def test_calls_are_traced_only_until_all_is_loaded():
     use = "was = sys.gettrace()\ntable()\nreturn [was is not None, sys.gettrace() is not None]"
-    it = Process(source(f"import sys\nIT = None\n{LOAD}", body, use)).open()
-    assert finish(it.lifecycle.run(it.instance.other)) is None
+    it = Process(source(f"import sys\nIT = None\n{LOAD}", "", use)).open()
     assert [it.use("a"), it.use("b")] == [[True, False], [False, False]]
 
 
@@ -118,7 +115,7 @@ CHANGES = {
     "random": "x == 'a' and random.seed(1); return random.random()",
     "numpy": "import numpy\nx == 'a' and numpy.random.seed(1); return numpy.random.rand()",
     "library's new attribute": "json.text = getattr(json, 'text', '') + x; return json.text",
-    "library's setting": "was, tempfile.tempdir = tempfile.tempdir, x; return was == 'a'",
+    "library's setting": "was, tempfile.template = tempfile.template, x; return was == 'a'",
     "by setattr": "setattr(json, x, 1); return [n for n in dir(json) if len(n) == 1]",
     "deleted attribute": "was = hasattr(json, 'load')\nif was: del json.load\nreturn was",
     "library's table": "t = mimetypes.suffix_map; t[x] = x; return len(t)",
@@ -146,12 +143,9 @@ SECRETS = {
     "once": "if x == 'a': json.api_key = os.environ['STOKER_TEST_KEY']\nreturn json.api_key",
     "copied": "if x == 'a': os.environ['B'] = os.environ['STOKER_TEST_KEY']\nreturn os.getenv('B')",
     "from a file": "global DB\nif DB is None: DB = json.load(open(HERE + '/key'))\nreturn DB['k']",
-    "from a service": "global TOKEN\nif TOKEN is None: TOKEN = vault.fetch(HERE)\nreturn TOKEN",
     "behind a flag": "global READY\nif not READY: json.api_key = vault.fetch(HERE); READY = True\n"
     "return json.api_key",
     "by a loader": "vault.load(HERE); return os.environ['LOADED']",
-    "by the app": "os.environ['MY_KEY'] = open(HERE + '/key').read()[7:-2]\n"
-    "return os.environ['MY_KEY']",
 }  # fmt: skip
 FILES = {
     "helper.py": "PLUGINS, count = [], 0",
@@ -169,7 +163,7 @@ HERE = os.path.dirname(__file__)
 sys.path += HERE, HERE + "/site-packages"
 import helper, stoker, vault
 app = stoker.App("outside")
-KEY, DB, TOKEN, HEADERS, READY = "", None, None, {}, False
+KEY, DB, HEADERS, READY = "", None, {}, False
 
 def bump(module):
     module.count += 1
@@ -223,7 +217,7 @@ async def test_a_restored_object_finds_its_process_as_it_left_it(name, start):
             restored = await use(rig, method(name), x, f"restored {x}", restored)
             assert value(restored) == value(warm)
         if name == "libraries":
-            assert stored.decode(warm.state, dict) == {}
+            assert is_empty(warm.state)
 
 
 async def test_a_secret_is_not_saved_and_a_restored_object_has_the_new_node_s(start):

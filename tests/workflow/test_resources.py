@@ -3,8 +3,7 @@
 import pytest
 
 import stoker
-from stoker.protocol import stored
-from tests.workflow.objects import Process
+from tests.workflow.objects import Process, is_empty
 from tests.workflow.test_objects import ITEM, answers, plain_answers, source
 
 STORE = "class Store:\n    def __init__(self): self.lines, self.log = [], open('/dev/null', 'a')\n"
@@ -47,6 +46,19 @@ SAVED = {
     "annotated dict": source(
         ITEM + "IT: dict[str, Item] = {}", "", "IT[x] = Item(x); return len(IT)"
     ),
+    "list's method": in_a_global("[].append", "IT(x)\nreturn IT.__self__"),
+    "records": in_a_global("{}", "IT[x] = Item(x), datetime.date.min\nreturn repr(IT)", ITEM),
+    "objects": in_a_global("{}", "IT[x] = Model(x)\nreturn [m.name for m in IT.values()]", MODEL),
+    "object made on first use": in_a_global(
+        "None", "if IT is None: IT = Model()\nit = IT\nit.name += x\nreturn IT.name", MODEL
+    ),
+    "pattern": in_a_global(
+        "None", "if IT is None: IT = re.compile(x)\nreturn IT.pattern", "import re"
+    ),
+    "module": in_a_global("None", "if IT is None: import json as IT\nreturn IT.dumps(x)"),
+    "entry beside a file": in_a_global(
+        "{'a': Store()}", "IT['a'].lines += x\nreturn IT['a'].lines", STORE
+    ),
     "seeded": in_a_global("random.Random(1)", "return IT.random()"),
     "numpy": in_a_global("numpy.random.default_rng(1)", "return IT.random()", LIBRARY),
     "beside a file": in_a_global("Store()", "IT.lines += x\nreturn IT.lines", STORE),
@@ -82,14 +94,12 @@ UNSAVABLE = [
     ("threading.Event()", "IT.set()"),
     ("asyncio.Event()", "IT.set()"),
     ("Thing()", "IT.last = x"),
-    ("[].append", "IT(x)"),
     ("itertools.count().__next__", "IT()"),
-    ("{}", "IT[x] = Item(x)"),
-    ("{}", "IT[x] = datetime.date.min"),
-    ("{}", "IT[x] = Model(x)"),
+    ("{}", "IT[x] = Model(iter(x))"),
+    ("None", "IT = IT or Store()\nIT.lines += x"),
+    ("{}", "IT.setdefault('a', Store()).lines += x"),
     ("{}", "IT['lock'], IT['last'] = threading.Lock(), x"),
     ("{'lock': None, 'n': 0}", "IT['lock'], IT['n'] = threading.Lock(), 1"),
-    ("{'a': Store()}", "IT['a'].lines += x"),
 ]
 TOP = "import email.message, hashlib, xml.etree.ElementTree as ET\n"
 TOP += ITEM + STORE + MODEL + of_a_library("pass")
@@ -100,26 +110,23 @@ def test_data_that_cannot_be_saved_is_refused_by_name(first, use):
     with pytest.raises(stoker.BadRequest, match=r"^IT cannot be saved"):
         Process(in_a_global(first, use, TOP)).open().use("a")
     for alone in (True, False):
-        with pytest.raises(stoker.BadRequest, match=r"^It\.IT "):
+        with pytest.raises(stoker.BadRequest, match=r"^It\.IT\b"):
             Process(source(TOP, f"IT = {first}", use.replace("IT", "self.IT")), alone).open().use(
                 "a"
             )
 
 
 @pytest.mark.parametrize(
-    "made", ["Item('a')", "Model(x)", "datetime.datetime.now()", "hashlib.md5()", "ET.Element('a')"]
+    ("made", "change"), [("hashlib.md5()", "it.update(b'a')"), ("ET.Element('a')", "it.text = x")]
 )
-def test_so_is_data_that_is_made_on_first_use(made):
+@pytest.mark.parametrize("when", "ab")
+def test_so_is_a_change_to_what_was_loaded_on_first_use(made, change, when):
+    use = f"if IT is None: IT = {made}\nit = IT\nif x == {when!r}: {change}"
+    it = Process(in_a_global("None", use, TOP)).open()
+    if when == "b":
+        it.use("a")
     with pytest.raises(stoker.BadRequest, match=r"^IT cannot be saved"):
-        Process(in_a_global("None", f"if IT is None: IT = {made}", TOP)).open().use("a")
-
-
-@pytest.mark.parametrize(("change", "calls"), [("IT.name = x", 1), ("it = IT; it.name = x", 2)])
-def test_an_object_that_was_made_on_first_use_may_not_change(change, calls):
-    it = Process(in_a_global("None", f"if IT is None: IT = Model()\n{change}", MODEL)).open()
-    with pytest.raises(stoker.BadRequest, match=r"^IT cannot be saved"):
-        for x in "ab"[:calls]:
-            it.use(x)
+        it.use(when)
 
 
 def test_a_snapshot_that_is_too_large_names_the_variable():
@@ -135,16 +142,14 @@ LEFT = {
     "client": lazily("requests.Session()", LIBRARY),
     "client of a library with options": lazily("openai.AsyncOpenAI(api_key=x)", "import openai"),
     "database": lazily("sqlite3.connect(':memory:')", "import sqlite3"),
-    "own client": in_a_global("None", "IT = IT or Store()\nIT.lines += x", STORE),
-    "own model": lazily("Model()", MODEL),
+    "own client": in_a_global("None", "IT = IT or Store()", STORE),
+    "own model": lazily("Model([0.5] * 9000)", MODEL),
     "weights": lazily("numpy.ones(9)", LIBRARY),
-    "pattern": lazily("re.compile('a')", "import re"),
-    "module": in_a_global("None", "if IT is None: import json as IT"),
     "table": lazily("{n: str(n) for n in range(50_000)}"),
     "filled table": in_a_global("{}", "if not IT: IT.update(dict.fromkeys(range(50_000)))"),
     "early return": source(
         MODEL + "IT = None\ndef model():\n    global IT\n    if IT is not None: return IT\n"
-        "    made = Model()\n    IT = made\n    return IT",
+        "    made = Model([0.5] * 9000)\n    IT = made\n    return IT",
         "",
         "model()",
     ),
@@ -166,7 +171,6 @@ LEFT = {
         "prepare()",
     ),
     "locks": in_a_global("collections.defaultdict(asyncio.Lock)", "IT[x]"),
-    "own clients": in_a_global("{}", "IT.setdefault('a', Store()).lines += x", STORE),
     "client among settings": in_a_global(
         "{'url': 'a', 'client': None}", "IT['client'] = IT['client'] or requests.Session()", LIBRARY
     ),
@@ -181,7 +185,6 @@ LEFT = {
         "Thing()", "IT.one", of_a_library("one = functools.cached_property(lambda self: 1)")
     ),
     "library's private cache": in_a_global("Thing()", "IT._rule_cache = x", of_a_library("pass")),
-    "library's record": lazily("agents.Agent(name='helper')", "import agents"),
     "random's own generator": in_a_global("random.choice", "IT('abc')"),
 }
 
@@ -191,7 +194,7 @@ def test_resources_models_and_tables_work_and_are_not_saved(name):
     it = Process(LEFT[name]).open()
     for x in "abc":
         it.use(x)
-        assert stored.decode(it.state, dict) == {}
+        assert is_empty(it.state)
     Process(LEFT[name]).open(it.state).use("d")
 
 

@@ -94,17 +94,19 @@ def test_an_annotated_attribute_comes_back_as_it_was_not_as_its_annotation(kind,
 
 
 @pytest.mark.parametrize(
-    ("kind", "value", "settled"),
+    ("kind", "value"),
     [
-        (Item, Item(Status.OPEN, 2), Item("open", 2)),
-        (dict[str, int], defaultdict(int, {Status.OPEN: 1}), defaultdict(int, open=1)),
-        (set[str], {Status.OPEN}, {"open"}),
-        (tuple[int, Item], Pair(3, Item("a")), (3, Item("a"))),
-        (PurePath, Path("a"), PurePath("a")),
+        (Item, Item(Status.OPEN, 2)),
+        (dict[str, int], defaultdict(int, {Status.OPEN: 1})),
+        (set[str], {Status.OPEN}),
+        (tuple[int, Item], Pair(3, Item("a"))),
+        (PurePath, Path("a")),
+        (Row, {"item": Item("a"), "more": 1}),
     ],
 )
-def test_an_equal_value_of_another_type_changes_at_once_not_at_a_fault(kind, value, settled):
-    assert repr(restored({"it": kind}, it=value).it) == repr(settled)
+def test_a_value_that_only_equals_its_annotation_keeps_its_own_type(kind, value):
+    before = repr(value)
+    assert repr(restored({"it": kind}, it=value).it) == before
 
 
 def test_two_names_for_one_value_stay_so():
@@ -143,9 +145,9 @@ def test_hidden_state_that_a_restore_would_reset_is_refused():
         restored({"it": Numbering, "status": str}, it=numbering, status=Status.OPEN)
 
 
-def test_a_cached_property_is_worked_out_again():
-    assert (item := Item("a")).today
-    assert "today" not in vars(restored({"it": Item}, it=item).it)
+def test_a_cached_property_is_kept():
+    (item := Item("a")).today = date(2001, 2, 3)
+    assert restored(it=item).it.today == date(2001, 2, 3)
 
 
 @dataclass
@@ -156,17 +158,13 @@ class Creeping:
         self.due += timedelta(1)
 
 
-@pytest.mark.parametrize(
-    ("kind", "value", "words"),
-    [
-        (dict[str, int], defaultdict(lambda: 5), "defaultdict.<lambda>"),
-        (Creeping, Creeping(date(2027, 1, 6)), "holds a date"),
-        (Row, {"item": Item("a"), "more": 1}, "holds a Item"),
-    ],
-)
-def test_what_cannot_come_back_the_same_is_refused(kind, value, words):
-    with pytest.raises(stoker.BadRequest, match=rf"Thing\.it cannot be saved: .*{words}"):
-        restored({"it": kind}, it=value)
+def test_a_record_is_not_constructed_again():
+    assert restored(it=Creeping(date(2027, 1, 6))).it.due == date(2027, 1, 7)
+
+
+def test_a_function_with_no_name_is_refused():
+    with pytest.raises(stoker.BadRequest, match=r"Thing\.it cannot be saved: it holds a function"):
+        restored(it=defaultdict(lambda: 5))
 
 
 def shape(value, seen):
@@ -197,14 +195,14 @@ def test_any_web_of_shared_values_comes_back_alike(data):
     assert shape(vars(restored({"items": list[Item]}, **live)), {}) == shape(live, {})
 
 
-def test_the_attributes_are_stored_as_in_the_first_format():
+def test_a_snapshot_of_the_first_format_goes_on_in_the_present_one():
     class Thing:
         item: Item
 
     first = {"rows": ["list", 1], "item": ["typed", b'{"name":"a","price":1.5,"extra":null}']}
     thing = load(Thing, stored.encode(first))
     assert vars(thing) == {"rows": [1], "item": Item("a")}
-    assert save(thing) == stored.encode(first)
+    assert vars(load(Thing, save(thing))) == vars(thing)
 
 
 def test_a_snapshot_that_release_0_3_0_wrote_is_restored():

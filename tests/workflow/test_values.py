@@ -155,7 +155,7 @@ class Shelter:
         return len(self.home.cats)
 
     async def spoil(self) -> None:
-        self.visits = Home([])
+        self.visits = iter([])
 
 
 async def test_a_tool_runs_on_its_own_version_and_knows_its_step():

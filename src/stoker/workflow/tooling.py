@@ -27,8 +27,8 @@ from stoker.errors import BadRequest, NotFound, StokerError, TooLarge
 from stoker.protocol.outcomes import Result, Retry, failed
 from stoker.workflow.encoding.signatures import Signature
 from stoker.workflow.failures import describe
-from stoker.workflow.objects.additions import initialised
 from stoker.workflow.objects.lifecycle import lifecycle_of
+from stoker.workflow.objects.source import source_of
 
 RESTORE_LEAST_S, RESTORE_UNTIMED_S = 120.0, 600.0
 
@@ -90,7 +90,7 @@ class Routine:
         self.signature.prepare()
         if self.cls is not None and self.constructor is not None:
             self.constructor.prepare()
-            initialised(self.cls)
+            source_of(self.cls)
 
     async def call(self, args: bytes, instance: object = None) -> bytes:
         """Decode the arguments, run the body, and encode its result."""

@@ -14,6 +14,7 @@ from functools import partial, update_wrapper
 from typing import Any
 
 from stoker.workflow.app import App
+from stoker.workflow.objects.lifecycle import run_plain_code_with
 
 
 class OffLoop:
@@ -22,6 +23,7 @@ class OffLoop:
         self._waiting: deque[tuple[Callable[[], Any], asyncio.Future[Any]]] = deque()
 
     def adopt(self, app: App) -> None:
+        run_plain_code_with(self._call)
         for code in app.versions().values():
             for name, routine in code.routines.items():
                 if not inspect.iscoroutinefunction(routine.function):
@@ -37,11 +39,7 @@ class OffLoop:
             with suppress(SystemExit, KeyboardInterrupt):
                 self._loop.run_forever()
             while self._waiting:
-                call, outcome = self._waiting.popleft()
-                try:
-                    outcome.set_result((call(), None))
-                except BaseException as error:
-                    outcome.set_result((None, error))
+                _settle(*self._waiting.popleft())
         task.result()
 
     async def _call(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
@@ -52,3 +50,11 @@ class OffLoop:
         if error is not None:
             raise error
         return await value if inspect.isawaitable(value) else value
+
+
+def _settle(call: Callable[[], Any], outcome: asyncio.Future[Any]) -> None:
+    """Its variables end with it. The call holds its object, whose finalizers have to run."""
+    try:
+        outcome.set_result((call(), None))
+    except BaseException as error:
+        outcome.set_result((None, error))

@@ -6,8 +6,6 @@ import gc
 import marshal
 import sys
 from array import array
-from collections import deque
-from collections.abc import Mapping
 from contextlib import suppress
 from datetime import date, datetime
 from decimal import Decimal
@@ -23,14 +21,13 @@ from uuid import UUID
 import msgspec
 from xxhash import xxh3_128, xxh3_128_digest
 
-from stoker.workflow.encoding.mends import is_a_record
-from stoker.workflow.encoding.plain import attributes
+from stoker.workflow.objects.graph.layouts import attributes
+from stoker.workflow.objects.graph.records import is_a_record
 from stoker.workflow.objects.kinds import (
     EVENTS,
     NAMESPACES,
     QUEUES,
     Kind,
-    is_standard,
     is_the_apps,
     kind_of,
 )
@@ -72,7 +69,7 @@ def _parts(value: Any, package: str) -> list[Any]:
         reduced = value.__reduce_ex__(4)  # As `copy` takes an object apart.
         _, arguments, state, *items = (*reduced, None) if len(reduced) == 2 else reduced
         if type(state) is dict:
-            state = {k: v for k, v in state.items() if not _is_derived(kind, k, package)} or None
+            state = {k: v for k, v in state.items() if not is_derived(kind, k, package)} or None
         return [arguments, state, *(list(each or ()) for each in items[:2])]
     except Exception:  # A type's own `__reduce__` may raise anything.
         return list(attributes(value).values())
@@ -136,7 +133,7 @@ def _digest_records(value: Any, package: str) -> bytes | None:
     return digest.digest()
 
 
-def _is_derived(cls: type, name: Any, package: str) -> bool:
+def is_derived(cls: type, name: Any, package: str) -> bool:
     """A library's object may fill a cache of its own on first use, as a parser does."""
     if is_the_apps(cls.__module__, package) or not isinstance(name, str):
         return False
@@ -152,7 +149,7 @@ class Fingerprint:
 
     __slots__ = (
         "_built_in", "_bytes_max", "_contents", "_dicts", "_digest", "_kinds", "_leaves",
-        "_package", "_plain", "empty", "entries", "foreign", "large", "things",
+        "_package", "_plain", "large", "things",
     )  # fmt: skip
 
     def __init__(self, value: Any, package: str, bytes_max: int, kinds: Kinds | None = None):
@@ -161,8 +158,6 @@ class Fingerprint:
         self._leaves: list[Any] = []
         self.things: list[Any] = []
         """The resources and constants that it holds."""
-        self.foreign = False
-        """It holds something other than the app's records, classes and Python's own data."""
         self._plain: list[Any] = []
         """All its containers, itself first, if they are all built-in ones."""
         self.large = not self._walk(value, bytes_max)
@@ -172,8 +167,6 @@ class Fingerprint:
             self._leaves, self.things = [], []
             if self._digest is None:
                 self._walk(value, inf)
-        self.empty = isinstance(value, Mapping | list | set | deque) and not value
-        self.entries = dict(value) if type(value) is dict and not self.large else {}
         self._dicts = [each for each in self._plain if type(each) is dict]
         self._contents = self._list_contents()
 
@@ -205,12 +198,7 @@ class Fingerprint:
     def _is_data(self, item: Any) -> bool:
         if (known := self._kinds.get(id(item))) is None:
             known = self._kinds[id(item)] = item, kind_of(item, self._package)
-        cls: Any = type(item)
-        is_data = known[1] is Kind.DATA
-        if not self.foreign and not isinstance(item, type):
-            is_the_apps_record = is_a_record(cls) and is_the_apps(cls.__module__, self._package)
-            self.foreign = not (is_data and (is_standard(cls) or is_the_apps_record))
-        return is_data
+        return known[1] is Kind.DATA
 
     def _list_contents(self) -> tuple[list[int], list[Any]]:
         """Comparing these is many times quicker than another walk."""

@@ -12,7 +12,7 @@ import queue
 import re
 import sys
 import threading
-from collections import deque
+from collections import ChainMap, UserDict, UserList, UserString, deque
 from enum import Enum
 from functools import cache, partial, partialmethod
 from random import Random
@@ -26,7 +26,8 @@ from types import (
 )
 from typing import Any
 
-from stoker.workflow.encoding.mends import is_a_record
+from stoker.workflow.objects.graph.layouts import OBJECT, layout_of, per_class
+from stoker.workflow.objects.graph.records import is_a_record
 
 QUEUES = (queue.Queue, queue.SimpleQueue, asyncio.Queue)
 EVENTS = (threading.Event, asyncio.Event)
@@ -41,6 +42,7 @@ _DATA = (
     AsyncGeneratorType, partial, partialmethod, *QUEUES, *EVENTS, *NAMESPACES,
 )  # fmt: skip
 """Whatever they hold, and although some have a lock or a `close` method."""
+_WRAPPERS = (SimpleNamespace, UserDict, UserList, UserString, ChainMap)
 _HANDLES = (
     threading.Thread, asyncio.Future, asyncio.Handle, logging.Logger, logging.LoggerAdapter,
     type(os.environ),
@@ -112,6 +114,45 @@ def kind_of(value: Any, package: str) -> Kind:
     found = _finds_a_handle(value)
     is_a_model = (found is None or callable(value)) and not is_a_value(cls)
     return Kind.RESOURCE if found or is_a_model else Kind.DATA
+
+
+def is_a_model(value: Any, package: str) -> bool:
+    """A library's object that is callable or very large, and holds no resource."""
+    if is_standard(type(value)) or kind_of(value, package) is not Kind.RESOURCE:
+        return False
+    return not _finds_a_handle(value)
+
+
+def is_a_resource(value: Any, package: str) -> bool:
+    return kind_of(value, package) is Kind.RESOURCE or _extends_a_handle(type(value), package)
+
+
+@per_class
+def _extends_a_handle(cls: Any, package: str) -> bool:
+    bases = (base for base in cls.__mro__ if not is_the_apps(base.__module__, package))
+    return not is_a_record(cls) and any(map(_is_a_class_of_handles, bases))
+
+
+@per_class
+def is_transparent(cls: Any, package: str) -> bool:
+    """Whether all that is in its objects is the app's, and not a library's own business."""
+    if is_the_apps(cls.__module__, package) or is_a_record(cls):
+        return True
+    layout = layout_of(cls)
+    if _library(cls) == "stoker" and layout is not OBJECT:
+        return True
+    return is_standard(cls) and (cls in _WRAPPERS or layout not in (None, OBJECT))
+
+
+@per_class
+def can_be_copied(cls: Any, package: str) -> bool:
+    """Whether its items and attributes are all that there is to one of its objects."""
+    layout = layout_of(cls)
+    if layout is None or _extends_a_handle(cls, package) or issubclass(cls, QUEUES + EVENTS):
+        return False
+    if is_transparent(cls, package) or cls is object or layout.build:
+        return True
+    return not is_standard(cls) and (is_a_value(cls) or issubclass(cls, BaseException))
 
 
 def _kind_of_code(value: Any, package: str) -> Kind:

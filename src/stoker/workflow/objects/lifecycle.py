@@ -1,47 +1,53 @@
 """Constructs, saves and restores the objects of one stateful class.
 
-An object in a process of its own also owns the class attributes and globals there, so its snapshot
-has those that it changed. In a shared process each object gets a copy of the class attributes, and
-a change to the originals is undone and refused. See journal/whole-snapshots.md.
+An object in a process of its own also owns the variables and settings there, so its snapshot has
+those that it changed. Objects in a shared process own only themselves. See journal/one-graph.md.
 """
 
 from __future__ import annotations
 
-import copy
 import inspect
-from collections.abc import Callable
+import os
+from collections.abc import Awaitable, Callable
 from functools import cache, partial
-from itertools import filterfalse
+from itertools import pairwise
 from types import CoroutineType
 from typing import Any
 
 from stoker.errors import BadRequest
 from stoker.limits import VALUE_BYTES_MAX
-from stoker.workflow.encoding import snapshots
-from stoker.workflow.encoding.plain import attributes
-from stoker.workflow.encoding.values import Codec, assign, check_size
-from stoker.workflow.objects import additions
-from stoker.workflow.objects.changes import Fingerprint
-from stoker.workflow.objects.kinds import (
-    Kind,
-    is_a_value,
-    is_the_apps,
-    kind_of,
-)
-from stoker.workflow.objects.outside import UNSET, Outside
-from stoker.workflow.objects.search import Search
-from stoker.workflow.objects.variables import ABSENT, Bindings, Scope
+from stoker.workflow.encoding.values import check_size
+from stoker.workflow.objects.construction import Arguments, Constructor, Plan
+from stoker.workflow.objects.format2 import reader as format2
+from stoker.workflow.objects.graph import layouts, sets, stored
+from stoker.workflow.objects.graph.paths import Finder
+from stoker.workflow.objects.graph.reader import Reader
+from stoker.workflow.objects.graph.stored import OWN_BYTES, SELF, Construction, Graph, Snapshot
+from stoker.workflow.objects.graph.writer import Unsavable, Writer
+from stoker.workflow.objects.image import Image
+from stoker.workflow.objects.kinds import is_a_resource
+from stoker.workflow.objects.outside import Outside
+from stoker.workflow.objects.secrets import is_a_secret
+from stoker.workflow.objects.sharing import Sharing
+from stoker.workflow.objects.source import source_of
+from stoker.workflow.rules import current_rules
 
-Arguments = Callable[[], dict[str, Any]]
-"""Decodes the constructor's arguments afresh."""
+OffLoop = Callable[..., Awaitable[Any]]
+"""Calls a plain function with the event loop stopped."""
 
 _alone = False
+_off_loop: OffLoop | None = None
 
 
 def claim_process() -> None:
     """This process will serve one object and nothing else."""
     global _alone
     _alone = True
+
+
+def run_plain_code_with(off_loop: OffLoop) -> None:
+    global _off_loop
+    _off_loop = off_loop
 
 
 class Lifecycle:
@@ -51,244 +57,225 @@ class Lifecycle:
         self._cls, self._alone = cls, alone
         self._what = f"the snapshot of {cls.__name__}"
         self._saves_itself = hasattr(cls, "restore")
-        self._has_slots = any("__slots__" in vars(base) for base in cls.__mro__)
-        self._search = Search(cls, everywhere=alone and not self._saves_itself)
-        self._scopes = self._search.scopes
-        self._outside = Outside(self._search) if alone and not self._saves_itself else None
-        self._initialised = additions.initialised(cls)
-        self._caches = [
-            member
-            for base in cls.__mro__
-            for member in vars(base).values()
-            if hasattr(type(member), "cache_clear") and not self._saves_itself
-        ]
-        self._refusals = 0
-        self._refused = ""
-        self._originals: dict[tuple[Scope, str], Any] = {}
-        """In a shared process: a copy of each of the class's variables that can change in place."""
-        self._copied: dict[str, Fingerprint] = {}
-        """The class attributes that each object there has its own copy of."""
-        if not alone:
-            self._keep_originals()
-            self._bindings = Bindings(self._scopes.values())
-
-    def _keep_originals(self) -> None:
-        for scope in self._scopes.values():
-            for name, fingerprint in scope.fingerprints.items():
-                value = scope.first[name]
-                if fingerprint.large:
-                    continue
-                try:
-                    self._originals[scope, name] = _copy(value, fingerprint)
-                except Exception:  # It is still watched, but a change cannot be undone.
-                    continue
-                visible = inspect.getattr_static(self._cls, name, None) is value
-                is_method = callable(value) or hasattr(type(value), "__get__")
-                can_be_copied = visible and not is_method and not self._may_connect(value)
-                if can_be_copied and additions.can_hold(self._cls, name):
-                    self._copied[name] = fingerprint
-
-    def _may_connect(self, value: Any) -> bool:
-        """A library's object that holds no resource yet may open one on first use."""
-        cls = type(value)
-        return not (is_a_value(cls) or is_the_apps(cls.__module__, self._search.package))
-
-    def _blank(self) -> Any:
-        instance: Any = object.__new__(self._cls)
-        for name in self._copied:
-            vars(instance)[name] = _copy(getattr(self._cls, name), self._copied[name])
-        return instance
-
-    def _construct(self, arguments: Arguments) -> Any:
-        instance = self._blank()
-        instance.__init__(**arguments())
-        return instance
+        self._image = image = Image(cls, everywhere=alone and not self._saves_itself)
+        self._outside = Outside(image) if image.everywhere else None
+        self._sharing = None if alone else Sharing(image, on_a_worker=_off_loop is not None)
+        prepare = self._sharing.give_copies if self._sharing else lambda _: None
+        self._constructor = Constructor(image, prepare)
+        self._records: dict[int, Construction] = {}
+        """By each object's id, which later objects use again. Most have equal ones."""
+        self._caches = [] if self._saves_itself else _caches_of(cls)
+        kinds = set(map(inspect.iscoroutinefunction, _public_methods(cls)))
+        self._has_plain_methods, self._has_async_methods = False in kinds, True in kinds
 
     async def open(self, state: bytes | None, arguments: Arguments) -> Any:
         """The object as of `state`, or a new one for None."""
-        if state is not None and not self._saves_itself:
-            return await self.run(self._restore, state, arguments)
-        instance = await self.run(self._construct, arguments)
-        if state is not None:
-            await self.run(instance.restore, state)
-        elif self._outside:
-            self._outside.constructed()
+        # Code that is written for async methods may need the loop in its `__init__`.
+        plain = partial(self._plain, not self._has_async_methods)
+        if state is None:
+            return await self.run(plain(self._construct), arguments)
+        if snapshot := stored.decode(state):
+            return await self.run(self._restoring, self._restore, snapshot, arguments)
+        if (old := format2.parse(state)) and (not self._saves_itself or self._is_ours(old)):
+            return await self.run(self._restoring, self._restore_old, old, arguments)
+        if not self._saves_itself:
+            raise BadRequest(
+                f"{self._what} was made by its own `snapshot`, so it still needs `restore`"
+            )
+        instance = await self.run(plain(self._construct), arguments)
+        await self.run(self._hook(instance.restore), state.removeprefix(OWN_BYTES))
         return instance
 
     async def snapshot(self, instance: Any) -> bytes:
         if not self._saves_itself:
-            return self._save(instance)
-        if not isinstance(state := await self.run(instance.snapshot), bytes):
+            try:
+                return self._save(instance)
+            except Unsavable as error:
+                raise self._refusal(error) from None
+        if not isinstance(state := await self.run(self._hook(instance.snapshot)), bytes):
             raise BadRequest(f"{self._what} must be bytes, not {type(state).__name__}")
-        return check_size(state, self._what)
+        return OWN_BYTES + check_size(state, self._what)
+
+    def _plain(self, wanted: bool, function: Callable[..., Any]) -> Callable[..., Any]:
+        return partial(_off_loop, function) if wanted and self._alone and _off_loop else function
+
+    def _hook(self, method: Callable[..., Any]) -> Callable[..., Any]:
+        is_plain = not inspect.iscoroutinefunction(method)
+        return self._plain(is_plain and self._has_plain_methods, method)
 
     async def run(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
-        """Run some of the class's code, plain or async.
-
-        If a shared class changes meanwhile this is refused, since it may have seen another's data.
-        """
-        refusals, outside = self._refusals, self._outside
+        """Run some of the class's code, plain or async."""
+        outside, sharing = self._outside, self._sharing
         if outside:
-            outside.begin_call(getattr(function, "__name__", ""))
+            outside.begin_call(kwargs)
         try:
-            value = function(*args, **kwargs)
-            kind = type(value)
-            if kind is CoroutineType or (kind is not self._cls and inspect.isawaitable(value)):
-                value = await value
-        except Exception:
-            self._finish(refusals)
-            raise
+            call = self._call(function, args, kwargs)
+            return await (sharing.watch(call) if sharing else call)
         finally:
             if outside:
                 outside.end_call()
-        self._finish(refusals)
+            for member in self._caches:
+                member.cache_clear()  # Its answers cannot be saved, so none outlives its call.
+
+    async def _call(self, function: Any, args: Any, kwargs: Any) -> Any:
+        value = function(*args, **kwargs)
+        kind = type(value)
+        if kind is CoroutineType or (kind is not self._cls and inspect.isawaitable(value)):
+            return await value
         return value
 
-    def _finish(self, refusals: int) -> None:
-        for member in self._caches:
-            member.cache_clear()  # Its answers cannot be saved, so none outlives its call.
-        if self._undo_changes() != refusals:
-            raise BadRequest(
-                f"{self._refused} was changed, but other objects of {self._cls.__name__} share it "
-                "in this process. Keep the value in an attribute of `self`"
-            ) from None
+    def _construct(self, arguments: Arguments) -> Any:
+        if self._saves_itself:
+            return self._constructor.make(arguments)
+        if (outside := self._outside) is None:
+            instance, record = self._constructor.construct(arguments)
+            return self._note(instance, record)
+        outside.secrets.arguments.append(given := arguments())
+        outside.settings.constructing = True
+        instance, record = self._constructor.construct(lambda: given)
+        outside.settings.constructing = False
+        outside.constructed()
+        if outside.settings.loaded_by_init:
+            self._check_loading(outside, arguments)
+        return self._note(instance, record)
 
-    def _undo_changes(self) -> int:
-        """Returns how many there have ever been. An object that is alone may make them."""
-        if self._alone or self._bindings.intact():
-            return self._refusals
-        package = self._search.package
-        for scope in self._scopes.values():
-            for name, value in scope.changed().items():
-                if kind_of(value, package) is Kind.RESOURCE:
-                    scope.first[name] = value
-                    scope.fingerprints.pop(name, None)
-                    continue
-                self._refusals += 1
-                self._refused = scope.title(name)
-                if (scope, name) in self._originals:
-                    first = _copy(self._originals[scope, name], scope.fingerprints[name])
-                    scope.first[name], scope.fingerprints[name] = (
-                        first,
-                        scope.fingerprint(first, package),
+    def _check_loading(self, outside: Outside, arguments: Arguments) -> None:
+        """A restore gets what `__init__` put in the environment from a trial. Find out now whether
+        it can, and not after a fault."""
+        names = list(outside.settings.loaded_by_init)
+        report = self._constructor.try_loading(arguments, without=names)
+        for name in names:
+            if os.fsencode(name) not in report.environment:
+                if is_a_secret(name, os.environ[name]) and current_rules() >= 3:
+                    raise BadRequest(
+                        f"{name} in the environment cannot be saved: it looks like a secret, and "
+                        "`__init__` cannot run again to load it. Load it when the app is imported"
                     )
-                scope.write(name, scope.first.get(name, ABSENT))
-        self._bindings = Bindings(self._scopes.values())
-        return self._refusals
+                outside.settings.keep(name)
+
+    def _note(self, instance: Any, record: Construction) -> Any:
+        same = (each for each in self._records.values() if each == record)
+        self._records[id(instance)] = next(same, record)
+        return instance
 
     # Saving
 
     def _save(self, instance: Any) -> bytes:
-        """Afterwards `instance` is as it would be restored. An enum in a `str` field is text."""
         if type(instance) is not self._cls:
             raise BadRequest(f"a {self._cls.__name__} cannot be saved: it has changed its class")
-        live = attributes(instance) if self._has_slots else vars(instance).copy()
-        unset = [*filterfalse(live.__contains__, self._initialised)]
-        idle: dict[str, Any] = {}
-        for name, fingerprint in self._copied.items():
-            if name in live and not fingerprint.differs(live[name]):
-                idle[name] = live.pop(name)
-        outside = self._outside
-        if outside:
-            outside.add_to(live, idle, unset)
-        if self._initialised or unset:
-            live[UNSET] = " ".join(unset)
-        while True:
-            try:
-                data, exact = snapshots.encode(live, self._codec, idle)
-                break
-            except snapshots.Unsavable as error:
-                if error.name in idle:
-                    del idle[error.name]
-                    continue
-                scope, name = self._variable(error.name)
-                value = live.get(error.name)
-                if not (scope and outside and outside.resources.take(scope, name, value)):
-                    raise self._refusal(error) from None
-                return self._save(instance)
-        if len(data) > VALUE_BYTES_MAX:
-            sizes = {k: len(snapshots.encode({k: v}, self._codec, {})[0]) for k, v in live.items()}
-            largest = self._title(max(sizes, key=sizes.__getitem__))
-            check_size(data, f"{self._what}, whose largest part is {largest},")
-        if not exact:
-            self._fill(instance, snapshots.decode(data, self._codec))
-        return outside.secrets.hide(data) if outside else data
+        writer, graph = self._write(instance)
+        if writer.unordered:
+            holders = filter(None, map(sets.holder_for, writer.met))
+            sets.keep_order(writer.unordered, [*holders, *self._changeable()])
+            writer, graph = self._write(instance)
+        snapshot = Snapshot(graph, self._records.get(id(instance)) or Construction())
+        if self._outside:
+            self._outside.complete(snapshot)
+        if len(data := stored.encode(snapshot)) > VALUE_BYTES_MAX:
+            check_size(data, f"{self._what}, whose largest part is {_largest(writer, graph)},")
+        return data
 
-    def _variable(self, key: str) -> tuple[Scope | None, str]:
-        """The scope is None for an attribute, and for a variable that is no longer used."""
-        scope, _, name = key.rpartition(".")
-        return (self._scopes.get(scope), name) if ":" in key else (None, key)
+    def _changeable(self) -> list[Any]:
+        return [place for place in self._image.watched if self._outside and not place.library]
 
-    def _codec(self, key: str) -> Codec | None:
-        scope, name = self._variable(key)
-        if scope is None:
-            return snapshots.annotated(self._cls, key)
-        return None if scope.owner is None else snapshots.annotated(scope.owner, name)
+    def _write(self, instance: Any) -> tuple[Writer, Graph]:
+        held, outside = layouts.attributes(instance), self._outside
+        if outside is None:
+            assert self._sharing
+            self._sharing.write(writer := Writer(self._image), instance, held)
+            return writer, writer.finish()
+        return outside.save(lambda writer: writer.add_object(instance, held), held)
 
-    def _title(self, key: str) -> str:
-        scope, name = self._variable(key)
-        return f"{self._cls.__name__}.{name}" if scope is None else scope.title(name)
-
-    def _refusal(self, error: snapshots.Unsavable) -> BadRequest:
-        return BadRequest(
-            f"{self._title(error.name)} cannot be saved: {error.cause}. Declare that exact type, "
-            "in the class body, beside the global or as a field of the record that holds it, or "
-            "give the class `snapshot` and `restore` methods. If it is only a cache, get it from "
-            "a module's function that has `functools.cache`"
-        )
+    def _refusal(self, error: Unsavable) -> BadRequest:
+        advice = ""
+        if error.value is not None:
+            advice = (
+                ". Get it from a module's function that has `functools.cache`, which each process "
+                "fills for itself, or give the class `snapshot` and `restore` methods"
+            )
+            if is_a_resource(error.value, self._image.package):
+                advice = (
+                    ", which belongs to its process. Keep that apart from data, in a "
+                    "`functools.cached_property` or a module's function that has `functools.cache`"
+                )
+        return BadRequest(f"{error.title} cannot be saved: {error.why}{advice}")
 
     # Restoring
 
-    def _restore(self, data: bytes, arguments: Arguments) -> Any:
-        if self._outside:
-            data = self._outside.prepare(data, partial(self._construct, arguments))
-        values = snapshots.decode(data, self._codec)
-        added = {name for name in self._initialised if name not in values}
-        if added:
-            # A snapshot from before 0.4 does not say what had been deleted.
-            added -= (
-                set(values[UNSET].split()) if UNSET in values else additions.deletable(self._cls)
-            )
-        if added:
-            values |= self._added_values(data, added, values, arguments)
-        instance = self._blank()
-        self._fill(instance, values)
-        return instance
+    def _is_ours(self, old: format2.Old) -> bool:
+        """A class's own bytes had no mark before format 3, and neither had most of format 1."""
+        names = set(old.attributes)
+        return old.is_marked or (bool(names) and not names.isdisjoint(source_of(self._cls).named))
 
-    def _added_values(
-        self, data: bytes, added: set[str], values: dict[str, Any], arguments: Arguments
-    ) -> dict[str, Any]:
-        """They are made on a spare copy, so that `__init__` cannot touch the saved state."""
-        spare = self._blank()
-        self._fill(spare, snapshots.decode(data, self._codec))
-        if not additions.run_new_statements(spare, added, arguments):
-            spare = self._construct(arguments)
-        made = attributes(spare)
-        real = {
-            id(value): values[name]
-            for name, value in made.items()
-            if name in values and type(value).__hash__ is None
-        }
-        return {name: real.get(id(value), value) for name, value in made.items() if name in added}
+    def _restoring(self, restore: Any, saved: Any, arguments: Arguments) -> Any:
+        """A class may have been given `snapshot` and `restore` since."""
+        outside = self._outside
+        if self._alone and outside is None:
+            self._image = Image(self._cls, everywhere=True)
+            self._constructor = Constructor(self._image, lambda _: None)
+            (outside := Outside(self._image)).begin_call({})
+        try:
+            instance, plan = restore(saved, arguments, outside)
+        finally:
+            if outside and outside is not self._outside:
+                outside.end_call()
+        self._constructor.apply(plan, instance)
+        return self._note(instance, plan.record)
 
-    def _fill(self, instance: Any, values: dict[str, Any]) -> None:
-        gone = dict.fromkeys((key for key in values.get(UNSET, "").split() if ":" in key), ABSENT)
-        for key, value in (values | gone).items():
-            scope, name = self._variable(key)
-            if scope is not None and self._outside:
-                self._outside.restore(scope, name, value)
-            elif key != UNSET and value is not ABSENT and self._is_attribute(key, scope):
-                assign(instance, name, value)
+    def _restore(
+        self, snapshot: Snapshot, arguments: Arguments, outside: Outside | None
+    ) -> tuple[Any, Plan]:
+        graph = snapshot.state
+        held = {name for name in graph.nodes[0].attributes[::2] if type(name) is str}
+        deployed = Finder(self._image, graph).deployed
+        plan = self._constructor.plan(snapshot.construction, held, deployed, arguments)
+        if outside:
+            outside.settings.load(plan.environment)
+            return outside.restore(snapshot)[SELF], plan
+        assert self._sharing
+        instance = (reader := Reader(self._image, graph, _from_the_environment)).read()[SELF]
+        self._sharing.adopt(instance, reader.unplaced)
+        return instance, plan
 
-    def _is_attribute(self, key: str, scope: Scope | None) -> bool:
-        """A class attribute that was saved in a process of its own becomes the object's."""
-        if scope is None:
-            return ":" not in key and additions.can_hold(self._cls, key)
-        return scope.owner is not None and additions.can_hold(self._cls, key.rpartition(".")[2])
+    def _restore_old(
+        self, old: format2.Old, arguments: Arguments, outside: Outside | None
+    ) -> tuple[Any, Plan]:
+        plan = self._constructor.plan_unrecorded(old.attributes, old.unset, arguments)
+        if outside and old.needs_init:
+            outside.settings.load(self._constructor.try_loading(arguments).environment)
+        attributes = format2.restore(old, self._cls, outside)
+        instance = layouts.allocate(self._cls)
+        for name, value in attributes.items():
+            layouts.set_attribute(instance, name, value)
+        if self._sharing:
+            self._sharing.give_copies(instance)
+        return instance, plan
 
 
-def _copy(value: Any, fingerprint: Fingerprint) -> Any:
-    return copy.deepcopy(value, {id(thing): thing for thing in fingerprint.things})
+def _from_the_environment(pieces: list[Any]) -> Any:
+    raise BadRequest(f"the object holds the secret {pieces[1]}, so it cannot have `shared=True`")
+
+
+def _public_methods(cls: type) -> list[Any]:
+    names = (name for name in dir(cls) if name[:1] != "_" and name not in ("snapshot", "restore"))
+    return [*filter(inspect.isfunction, (inspect.getattr_static(cls, name) for name in names))]
+
+
+def _caches_of(cls: type) -> list[Any]:
+    members = [member for base in cls.__mro__ for member in vars(base).values()]
+    members += [member.fget for member in members if isinstance(member, property)]
+    return [member for member in members if hasattr(type(member), "cache_clear")]
+
+
+def _largest(writer: Writer, graph: Graph) -> str:
+    def size(values: list[Any]) -> int:
+        return sum(len(value) if type(value) in (str, bytes) else 8 for value in values)
+
+    sizes = {
+        title: own + sum(size(node.items + node.attributes) for node in graph.nodes[start:end])
+        for (_, start, _), (title, end, own) in pairwise([("", 1, 0), *writer.ends])
+    }
+    return max(sizes, key=sizes.__getitem__)
 
 
 @cache

@@ -19,10 +19,16 @@ _YIELD = dis.opmap["YIELD_VALUE"]
 
 
 class Loads:
-    """`has_run` tells whether a block has, and `ended` is called for each just after it does."""
+    """`has_run` tells whether a block has. `began` is called for each just before it does, and
+    `ended` just after."""
 
-    def __init__(self, has_run: Callable[[Setup], bool], ended: Callable[[Setup], None]) -> None:
-        self._has_run, self._ended = has_run, ended
+    def __init__(
+        self,
+        has_run: Callable[[Setup], bool],
+        began: Callable[[Setup], None],
+        ended: Callable[[Setup], None],
+    ) -> None:
+        self._has_run, self._began, self._ended = has_run, began, ended
         self._waiting: dict[CodeType, list[Setup]] = {}
 
     def start(self, setups: list[Setup]) -> None:
@@ -55,6 +61,8 @@ class Loads:
             if (returns or at not in setup.offsets) and self._has_run(setup):
                 setups.remove(setup)
                 self._ended(setup)
+            elif at in setup.offsets:
+                self._began(setup)
         if not setups:
             self._waiting.pop(code, None)
         if not self._waiting:

@@ -1,157 +1,227 @@
-"""What an object with a process of its own has changed there, outside itself.
-
-See journal/state-outside-objects.md.
-"""
+"""What an object with a process of its own has changed there, outside itself."""
 
 from __future__ import annotations
 
 import logging
-from collections.abc import Callable, Iterator
+import signal
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
-from importlib import import_module
-from random import Random
 from typing import Any
 
-from stoker.workflow.encoding import snapshots
-from stoker.workflow.objects import imports
-from stoker.workflow.objects.kinds import is_the_apps
-from stoker.workflow.objects.resources import Resources, Variable
-from stoker.workflow.objects.search import Search
-from stoker.workflow.objects.secrets import Secrets, is_a_secrets_name
-from stoker.workflow.objects.settings import ChangedSettings
-from stoker.workflow.objects.variables import ABSENT, Scope
+import msgspec
 
-UNSET = "~unset-1"
-"""In a snapshot: what `__init__` or the import can set, but did not or was since deleted."""
-# More keys of a snapshot. Like those of variables, each has a colon.
-_SETTINGS = ":settings-1"
-_IMPORTS = ":imports-1"
-"""The app's modules that methods were the first to import."""
-_INIT = ":init-1"
-"""`__init__` set something up in its process that no snapshot holds."""
-_DICE = "~random-1"
-"""In a variable's value: the state of a random generator that the import made."""
+from stoker.errors import BadRequest
+from stoker.workflow.objects import imports
+from stoker.workflow.objects.graph.paths import Finder
+from stoker.workflow.objects.graph.reader import Reader
+from stoker.workflow.objects.graph.stored import Edit, Graph, Snapshot
+from stoker.workflow.objects.graph.writer import Hide, Unsavable, Writer
+from stoker.workflow.objects.image import Image
+from stoker.workflow.objects.places import Place
+from stoker.workflow.objects.resources import INSIDE, Resources, can_be_saved, changes_in
+from stoker.workflow.objects.secrets import Secrets, is_a_secret
+from stoker.workflow.objects.settings import ChangedSettings
+from stoker.workflow.rules import current_rules
+
+_HANDLERS, _SETTINGS = "signal handlers", "settings"
 
 log = logging.getLogger(__name__)
 
 
 class Outside:
-    def __init__(self, search: Search) -> None:
-        self._search = search
-        self.resources = Resources(search)
-        self.secrets = Secrets()
-        self._settings = ChangedSettings(search.package)
-        self._settings.watch_generators(search.names)
-        self._imported: dict[str, None] = {}
-        self._method = ""
-        self._needs_init = False
+    def __init__(self, image: Image) -> None:
+        self._image = image
+        self.secrets = Secrets(image)
+        self._resources = Resources(image, self.secrets)
+        self.settings = ChangedSettings(image.package, self.secrets)
+        self.settings.watch_generators(image.functions)
+        self._imports: dict[str, tuple[Graph | None, Graph | None]] = {}
+        self._unplaced: list[Edit] = []
+        self._kept: list[Any] = []
+        """What was restored only for an import to see. Its finalizers must not run."""
         self._warned: set[str] = set()
 
-    def begin_call(self, method: str) -> None:
-        self._method = method
+    def begin_call(self, arguments: Any) -> None:
         imports.watch(self._importing)
-        self._settings.listen()
-        self.resources.begin_call(self._method)
+        self.settings.listen()
+        self.secrets.listen()
+        self.secrets.arguments.append(arguments)
+        self._resources.begin_call()
 
     def end_call(self) -> None:
         imports.watch(None)
-        self.resources.end_call()
+        self._resources.end_call()
 
     @contextmanager
     def _importing(self, module: str) -> Iterator[None]:
-        """What an import does to the variables is not saved: a restore repeats the import."""
-        search = self._search
-        own = is_the_apps(module, search.package)
-        before = [(scope, scope.changed()) for scope in search.scopes.values()] if own else []
+        """What an import does to the variables is not saved. A restore repeats the import, and
+        shows it the settings and variables that it saw."""
+        image = self._image
+        own = image.is_the_apps(module)
+        before = {change[:2] for change in changes_in(image)} if own else set()
+        seen = self._as_it_stands() if own and module not in self._imports else (None, None)
         yield
-        for scope, changed in before:
-            for name, value in scope.changed().items():
-                if name not in changed:
-                    search.accept(scope, name, value)
+        grown: dict[Place, None] = {}
+        for change in changes_in(image) if own else ():
+            if change[:2] not in before and not change.is_saved:
+                change.accept()
+                grown[change.place] = None
         if own:
-            self._imported[module] = None
-        search.go_on()
-        self.resources.look_again()
-        self.resources.begin_call(self._method)
-        self._settings.watch_generators(search.names)
+            self._imports.setdefault(module, seen)
+            image.take_in(module)
+        known = len(image.functions)
+        image.extend(grown)
+        self._resources.look_again()
+        self._resources.begin_call()
+        self.settings.watch_generators(image.functions[known:])
+
+    def _as_it_stands(self) -> tuple[Graph | None, Graph | None]:
+        """In the middle of a call, so it holds only what can be saved, and decides nothing."""
+        image, settings = self._image, None
+        with suppress(Unsavable, BadRequest):
+            settings = self._save_settings()
+        marks = [(p, dict(p.changed), p.refill, p.rebuilt, p.touched) for p in image.watched]
+        try:
+            changes = self._resources.to_save(changes_in(image), (), lambda _: False)
+            for place, key, _ in changes:
+                _mark(place, key)
+            variables = self._written(self._add_variables)[1]
+            return settings, variables if variables.nodes or variables.edits else None
+        except Unsavable:
+            return settings, None
+        finally:
+            for mark in marks:
+                place = mark[0]
+                place.changed, place.refill, place.rebuilt, place.touched = mark[1:]
+
+    # Saving
+
+    def _written(self, write: Callable[[Writer], None]) -> tuple[Writer, Graph]:
+        """Text is searched for secrets only if the graph has one somewhere."""
+        hide: Hide | None = None
+        while True:
+            write(writer := Writer(self._image, hide))
+            graph = writer.finish()
+            if hide or not self.secrets.are_in(graph):
+                return writer, graph
+            hide = self.secrets.hide
+
+    def save(
+        self, add_object: Callable[[Writer], None], attributes: Collection[str]
+    ) -> tuple[Writer, Graph]:
+        changes = changes_in(self._image)
+        if changes:
+            # How a value is written depends on what is saved, and that on what the object holds.
+            add_object(writer := Writer(self._image))
+            for change in self._resources.to_save(changes, attributes, writer.holds):
+                _mark(change.place, change.key)
+                self._warn_of_a_secret(change.title, change.value)
+        handlers = {n: f for n, f in self._own_handlers().items() if self._can_name(f)}
+
+        def write(writer: Writer) -> None:
+            add_object(writer)
+            self._add_variables(writer)
+            for edit in self._unplaced:
+                writer.add_edit(edit)
+            if handlers:
+                writer.add(_HANDLERS, handlers, "a signal handler")
+
+        return self._written(write)
+
+    def _add_variables(self, writer: Writer) -> None:
+        writer.add_changes(p for p in self._image.watched if p.changed or p.refill)
+
+    def _own_handlers(self) -> dict[int, Any]:
+        """A library's are its own business."""
+        found = self.settings.handlers().items()
+        return {n: f for n, f in found if self._image.is_the_apps(getattr(f, "__module__", None))}
+
+    def _can_name(self, handler: Any) -> bool:
+        return can_be_saved(self._image, getattr(handler, "__func__", handler))
 
     def constructed(self) -> None:
-        self._needs_init = self._settings.any_unsaved()
-
-    def add_to(self, live: dict[str, Any], idle: dict[str, Any], unset: list[str]) -> None:
-        """`idle` gets the variables that are unchanged, and `unset` those that were deleted."""
-        values: dict[Variable, Any] = {}
-        for key, scope in list(self._search.scopes.items()):
-            changed = scope.changed()
-            for name, fingerprint in scope.fingerprints.items():
-                mutable = type(scope.first[name]).__hash__ is None
-                if mutable and name not in changed and not fingerprint.large:
-                    idle[f"{key}.{name}"] = scope.first[name]
-            for name, value in changed.items():
-                if _is_dice(scope, name) and value is scope.first[name]:
-                    live[f"{key}.{name}"] = {_DICE: _state_of(value)}
-                elif value is not ABSENT or scope.library:
-                    values[scope, name] = value
-                else:
-                    unset.append(f"{key}.{name}")
-        for scope, name in self.resources.to_save(values, live) if values else ():
-            if values[scope, name] is ABSENT:
-                unset.append(f"{scope.key}.{name}")
-            else:
-                live[f"{scope.key}.{name}"] = values[scope, name]
-                self._warn_of_a_secret(scope.title(name), values[scope, name])
-        if settings := self._settings.save():
-            live[_SETTINGS] = settings
-        if self._imported:
-            live[_IMPORTS] = " ".join(self._imported)
-        if self._needs_init:
-            live[_INIT] = True
+        """Later calls would count on a handler that `__init__` has set."""
+        for number, handler in self._own_handlers().items():
+            if not self._can_name(handler) and current_rules() >= 3:
+                raise BadRequest(
+                    f"the handler that `__init__` set for {signal.Signals(number).name} cannot be "
+                    "saved. Use a method, or a function of a module"
+                )
 
     def _warn_of_a_secret(self, title: str, value: Any) -> None:
-        if type(value) is str and title not in self._warned and is_a_secrets_name(title):
+        if type(value) is str and title not in self._warned and is_a_secret(title, value):
             self._warned.add(title)
-            if value and not self.secrets.is_hidden(value):
+            if not self.secrets.is_known(value):
                 log.warning(
                     "%s is saved in the ledger, unencrypted. If it is a secret, get it from a "
                     "module's function that has `functools.cache`",
                     title,
                 )
 
-    def prepare(self, data: bytes, construct: Callable[[], object]) -> bytes:
-        """Bring back the settings and the modules of a snapshot, so that each of its variables has
-        a place. Returns it with its secrets."""
-        data = self.secrets.reveal(data)
-        saved = snapshots.untyped(data, (UNSET, _SETTINGS, _IMPORTS))
-        self._needs_init = _INIT in saved
-        if self._needs_init:
-            construct()
-        self._settings.restore(saved.get(_SETTINGS, {}))
-        names = [*saved, *saved.get(UNSET, "").split()]
-        modules = [key.partition(":")[0] for key in names if ":" in key]
-        for module in filter(None, [*saved.get(_IMPORTS, "").split(), *modules]):
-            with suppress(ModuleNotFoundError):  # A deploy has removed it.
-                import_module(module)
-        return data
+    def _save_settings(self) -> Graph | None:
+        if not (changes := self.settings.save()):
+            return None
+        return self._written(lambda w: w.add(_SETTINGS, changes, "the environment", True))[1]
 
-    def restore(self, scope: Scope, name: str, value: Any) -> None:
-        self.resources.restored(scope, name)
-        if _is_dice(scope, name) and type(value) is dict and _DICE in value:
-            _set_state(scope.first[name], value[_DICE])
-        else:
-            scope.write(name, value)
+    def complete(self, snapshot: Snapshot) -> None:
+        snapshot.settings = self._save_settings()
+        snapshot.imports = [(module, *seen) for module, seen in self._imports.items()]
+        snapshot.tables = self._resources.tables
+        snapshot.construction = msgspec.structs.replace(
+            snapshot.construction, environment=list(self.settings.loaded_by_init)
+        )
+        self.secrets.arguments.clear()
+
+    # Restoring
+
+    def restore(self, snapshot: Snapshot) -> dict[str, Any]:
+        """Returns the values of its state."""
+        image, finder = self._image, Finder(self._image, snapshot.state)
+        for module, settings, variables in snapshot.imports:
+            self._imports[module] = settings, variables
+            self._restore_settings(settings)
+            if variables:
+                self._read(variables)
+            finder.module(module)
+        self._restore_settings(snapshot.settings)
+        reader, values = self._read(snapshot.state)
+        self._unplaced = reader.unplaced
+        for place in image.watched:
+            for key in [*place.changed, *[INSIDE] * place.refill]:
+                _mark(place, key)
+        for number, handler in values.get(_HANDLERS, {}).items():
+            signal.signal(number, handler)
+        if not finder.deployed:
+            self._resources.tables = snapshot.tables
+        return values
+
+    def _read(self, graph: Graph) -> tuple[Reader, dict[str, Any]]:
+        if self.secrets.are_in(graph):
+            self.secrets.note_restored(graph)
+        reader = Reader(self._image, graph, self.secrets.reveal)
+        values = reader.read()
+        if not values:
+            self._kept.append(reader.made)
+        return reader, values
+
+    def _restore_settings(self, graph: Graph | None) -> None:
+        self.settings.restore(self._read(graph)[1][_SETTINGS] if graph else {})
 
 
-def _is_dice(scope: Scope, name: str) -> bool:
-    first = scope.first.get(name)
-    return not scope.of_class and (type(first) is Random or hasattr(type(first), "bit_generator"))
-
-
-def _state_of(dice: Any) -> Any:
-    return dice.getstate() if type(dice) is Random else dice.bit_generator.state
-
-
-def _set_state(dice: Any, state: Any) -> None:
-    if type(dice) is Random:
-        dice.setstate(state)
+def _mark(place: Place, key: Any) -> None:
+    """A position means nothing after a deploy, so a container is saved with what changed in it."""
+    if key is INSIDE:
+        place.refill = True
     else:
-        dice.bit_generator.state = state
+        place.changed[key] = None
+    place.touched = True
+    while parent := place.parent:
+        if type(place.step) is int or place.rebuilt:
+            if type(place.step) is str:
+                if place.step in parent.variables:
+                    parent.changed[place.step] = None
+            elif parent.layout and parent.layout.fill:
+                parent.refill = True
+            else:
+                parent.rebuilt = True
+        parent.touched, place = True, parent

@@ -1,206 +1,357 @@
-"""Decides which changed variables a snapshot leaves out.
+"""Decides which changes outside an object its snapshot leaves out, since they are the process's.
 
-See journal/whole-snapshots.md and journal/state-outside-objects.md.
+Those are resources, what a block loads on first use, and the flags of such blocks. All else is
+saved or refused. See journal/one-graph.md.
 """
 
 from __future__ import annotations
 
+import re
 from collections import deque
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection
 from functools import cached_property
-from typing import Any
+from math import inf
+from typing import Any, NamedTuple
 
-from stoker.workflow.objects import setups
+from stoker.limits import MIB
+from stoker.workflow.objects import effects, setups, stamps
 from stoker.workflow.objects.changes import Fingerprint
-from stoker.workflow.objects.kinds import Kind, kind_of
+from stoker.workflow.objects.format2.search import Search
+from stoker.workflow.objects.graph import paths
+from stoker.workflow.objects.graph.layouts import ABSENT, SCALARS
+from stoker.workflow.objects.graph.writer import Unsavable, Writer
+from stoker.workflow.objects.image import Image
+from stoker.workflow.objects.kinds import QUEUES, is_a_model, is_a_resource
 from stoker.workflow.objects.loads import Loads
-from stoker.workflow.objects.search import Search
-from stoker.workflow.objects.secrets import is_a_secrets_name
-from stoker.workflow.objects.variables import ABSENT, GLOBAL_BYTES_MAX, Scope
-
-Variable = tuple[Scope, str]
+from stoker.workflow.objects.places import Place, Sealed, plain_name
+from stoker.workflow.objects.secrets import Secrets, is_a_secret, texts_in
+from stoker.workflow.objects.setups import Setup
+from stoker.workflow.rules import current_rules
 
 TABLE_BYTES_LEAST = 64 << 10
 """Data of this size that is loaded on first use is loaded again, and not put in each snapshot."""
+INSIDE: Any = object()
+"""As a change's key: it is to the contents of the place."""
+
+
+class Change(NamedTuple):
+    place: Place
+    key: Any
+    value: Any
+
+    @property
+    def name(self) -> str:
+        return plain_name(self.place.step if self.key is INSIDE else self.key)
+
+    @property
+    def title(self) -> str:
+        return self.place.title(None if self.key is INSIDE else self.key)
+
+    @property
+    def is_saved(self) -> bool:
+        return self.place.refill if self.key is INSIDE else self.key in self.place.changed
+
+    def accept(self) -> None:
+        """Take it for the import's doing."""
+        self.place.accept_one(None if self.key is INSIDE else self.key, self.value)
+
+    def undo(self) -> None:
+        """What is sealed stays as it is."""
+        place = self.place
+        if self.key is not INSIDE:
+            place.write(self.key, place.variables.get(self.key, ABSENT))
+        elif type(place) is not Sealed and place.layout and place.layout.fill:
+            place.layout.fill(place.value, place.items)
+
+
+def changes_in(image: Image) -> list[Change]:
+    found: list[Change] = []
+    for place, variables, inside in image.differences():
+        found += (Change(place, key, value) for key, value in variables.items())
+        if inside:
+            found.append(Change(place, INSIDE, place.value))
+    return found
+
+
+def can_be_saved(image: Image, value: Any) -> bool:
+    try:
+        Writer(image).add("", value, "")
+    except Unsavable:
+        return False
+    return True
+
+
+def gains_only_resources(image: Image, change: Change) -> bool:
+    """Whether it is a resource, or a container that has gained or lost nothing else."""
+
+    def is_one(value: Any) -> bool:
+        if type(value) in SCALARS or value is ABSENT:
+            return False
+        if type(value) in (list, tuple, set) or isinstance(value, dict | deque):
+            items = list(value.values() if isinstance(value, dict) else value)
+            return bool(items) and all(is_a_resource(item, image.package) for item in items)
+        return is_a_resource(value, image.package)
+
+    place = change.place
+    if change.key is not INSIDE:
+        return is_one(change.value) and not can_be_saved(image, change.value)
+    if type(place) is Sealed:
+        return is_one(place.value) and not is_a_model(place.value, image.package)
+    first, now = place.items, place.read_items()
+    if place.layout and (start := place.layout.keys_from) is not None:
+        old, new = (dict(zip(i[start::2], i[start + 1 :: 2], strict=True)) for i in (first, now))
+        gained = [value for key, value in new.items() if value is not old.get(key, ABSENT)]
+        lost = [value for key, value in old.items() if key not in new]
+    else:
+        old_ids, new_ids = set(map(id, first)), set(map(id, now))
+        gained = [value for value in now if id(value) not in old_ids]
+        lost = [value for value in first if id(value) not in new_ids]
+    return bool(gained) and all(map(is_one, gained + lost)) and not can_be_saved(image, gained)
+
+
+class _Load(NamedTuple):
+    """What a block has made, as it was when the block ended."""
+
+    value: Any
+    fingerprint: Fingerprint
+    setup: Setup
 
 
 class Resources:
-    """The variables that a new process fills again, since they hold no data of the object's."""
-
-    def __init__(self, search: Search) -> None:
-        self._search = search
-        self._loads = Loads(self._has_run, self._note_loaded)
-        self._loaded: dict[Variable, tuple[Any, Fingerprint]] = {}
-        """What a block has made, as it was when the block ended."""
-        self._state: Collection[str] = ()
-        """The names of the object's attributes, and of the variables that it has changed."""
-        self._saved: set[Variable] = set()
-        """Those that a snapshot has held, here or in an earlier process."""
-        self._left: dict[Variable, tuple[Any, Fingerprint | None]] = {}
-        """Each is left out only while it has this value, with these contents."""
-        self._guards: set[str] = set()
-        """The flags of blocks that must run again in a new process, to fill what is left out."""
-        self._made: set[str] = set()
-        """What else those blocks make."""
-
+    def __init__(self, image: Image, secrets: Secrets) -> None:
+        self._image, self._secrets = image, secrets
+        self._loads = Loads(self._has_run, self._began, self._ended)
+        self._loaded: dict[tuple[Place, Any], _Load] = {}
+        self._left: dict[tuple[Place, Any], tuple[Any, Callable[[], bool]]] = {}
+        """Each is left out while it has this value, and that has not changed inside."""
+        self._effects: dict[Setup, int] = {}
+        self._acted: set[str] = set()
+        """The flags of blocks that have acted outside the process."""
+        self.tables: dict[str, int] = {}
+        """The digest of each table that is left out, here or in an earlier process."""
         self.look_again()
 
     def look_again(self) -> None:
-        """Call it when the search has found more."""
-        self._loaders_of: dict[str, list[setups.Setup]] = {}
-        self._unset: dict[str, list[Scope]] = {}
-        for scope in self._search.scopes.values():
-            for name, value in scope.first.items():
-                if _is_unset(value) and not scope.library and name in self._search.names:
-                    self._unset.setdefault(name, []).append(scope)
-        for name in ("_setups", "_loaders", "_changes"):
-            vars(self).pop(name, None)
+        """Call it when the image has grown."""
+        self._unset: dict[str, list[tuple[Place, Any]]] = {}
+        for place in self._image.watched:
+            for key, value in () if place.library else place.variables.items():
+                if _is_unset(value) and (name := plain_name(key)) in self._image.names:
+                    self._unset.setdefault(name, []).append((place, key))
+        vars(self).pop("_setups", None)
 
     @cached_property
-    def _setups(self) -> list[setups.Setup]:
-        return setups.find(self._search.functions, self._unset)
+    def _setups(self) -> list[Setup]:
+        return setups.find(self._image.functions, self._unset)
 
-    @cached_property
-    def _loaders(self) -> list[setups.Setup]:
-        return [setup for setup in self._setups if not setup.makes.isdisjoint(self._unset)]
-
-    @cached_property
-    def _changes(self) -> setups.Changes:
-        return setups.changes(self._search.functions)
-
-    def begin_call(self, method: str) -> None:
-        if not self._loaders:
-            return
-        if method not in self._loaders_of:
-            reached = setups.reached_from(method, self._search.functions)
-            self._loaders_of[method] = [each for each in self._loaders if each.code in reached]
-        self._loads.start(self._loaders_of[method])
+    def begin_call(self) -> None:
+        self._loads.start(self._setups)
 
     def end_call(self) -> None:
         self._loads.stop()
 
-    def _has_run(self, setup: setups.Setup) -> bool:
-        scopes = self._unset.get(setup.guard, ())
-        return not all(_is_unset(scope.read().get(setup.guard)) for scope in scopes)
+    def _variables(self, setup: Setup, name: str) -> list[tuple[Place, Any]]:
+        """Where several modules have one of that name, the block's own is meant."""
+        found = self._unset.get(name, [])
+        file = setup.code.co_filename
+        return [each for each in found if each[0].variables.get("__file__") == file] or found
 
-    def _note_loaded(self, setup: setups.Setup) -> None:
-        package = self._search.package
-        for name in setup.makes.intersection(self._unset):
-            for scope in self._unset[name]:
-                value = scope.read().get(name)
-                if not _is_unset(value) and kind_of(value, package) is not Kind.RESOURCE:
-                    self._loaded[scope, name] = value, Fingerprint(value, package, GLOBAL_BYTES_MAX)
+    def _has_run(self, setup: Setup) -> bool:
+        variables = self._variables(setup, setup.guard)
+        return not all(_is_unset(place.read().get(key)) for place, key in variables)
 
-    def restored(self, scope: Scope, name: str) -> None:
-        self._saved.add((scope, name))
+    def _began(self, setup: Setup) -> None:
+        if setup.acts_outside and setup not in self._effects:
+            guards = self._variables(setup, setup.guard)
+            if any(place.variables[key] is False for place, key in guards):
+                self._effects[setup] = effects.counted()[0]
 
-    def to_save(self, changed: dict[Variable, Any], attributes: Collection[str]) -> list[Variable]:
-        others = (name for scope, name in changed if not scope.library and name not in self._unset)
-        self._state = {*attributes, *others}
-        data = [each for each, value in changed.items() if not self._is_left(*each, value)]
-        for scope, name in data:
-            if changed[scope, name] is True and self._is_setup_flag(scope, name, changed):
-                self._guards.add(name)
-        if self._guards or self._made:
-            data = [each for each in data if not self._is_repeated(*each, changed[each])]
-        self._saved.update(data)
-        return data
+    def _ended(self, setup: Setup) -> None:
+        if setup in self._effects and self._effects[setup] != effects.counted()[0]:
+            self._acted.add(setup.guard)
+        image = self._image
+        for name in setup.makes:
+            for place, key in self._variables(setup, name):
+                value = place.read().get(key)
+                if _is_unset(value) or is_a_resource(value, image.package):
+                    continue
+                same = value is place.variables[key] and image.places.get(id(value))
+                load = _Load(value, Fingerprint(value, image.package, MIB), setup)
+                self._loaded[(same, INSIDE) if same else (place, key)] = load
 
-    def _is_left(self, scope: Scope, name: str, value: Any) -> bool:
-        if left := self._left.get((scope, name)):
-            was, fingerprint = left
-            if value is was and not (fingerprint and fingerprint.differs(value)):
-                return True
-            del self._left[scope, name]
-            self._saved.add((scope, name))
-        if (scope, name) in self._saved:
-            return False
-        if scope.library:
-            if not self._is_the_apps_doing(scope, name, value):
-                return True
-            blocks = [setup for setup in self._setups if name in setup.makes]
-            loaded = any(self._loads_configuration(setup, name) for setup in blocks)
-            return loaded and self._leave(scope, name, value, None)
-        return self.take(scope, name, value) or self._take_loaded(scope, name, value)
+    def to_save(
+        self, changes: list[Change], attributes: Collection[str], holds: Callable[[Any], bool]
+    ) -> list[Change]:
+        """`holds` tells whether the object itself holds a value. Raises `Unsavable`."""
+        others = (each.name for each in changes if not each.place.library)
+        state = {*attributes, *(name for name in others if name not in self._unset)}
+        data, left = [], set[str]()
+        for change in changes:
+            is_held = type(change.value) not in SCALARS and holds(change.value)
+            if self._is_left(change, state, is_held):
+                left.add(change.name)
+                change.place.changed.pop(change.key, None)
+                change.place.refill &= change.key is not INSIDE
+            else:
+                data.append(change)
+        blocks = self._repeated(left, data, changes) if self._setups else []
+        return [change for change in data if not self._is_made_again(change, blocks, state)]
 
-    def _is_the_apps_doing(self, scope: Scope, name: str, value: Any) -> bool:
-        """A library may change its own variable to note that it is set up. That is not saved."""
-        if scope.whole and not name.startswith("_"):
+    def _is_left(self, change: Change, state: set[str], is_held: bool) -> bool:
+        image, value = self._image, change.value
+        if known := self._left.get(change[:2]):
+            if value is known[0]:
+                if not (is_held and can_be_saved(image, value)) and not known[1]():
+                    return True
+                self._loaded.pop(change[:2], None)
+                self.tables.pop(change.title, None)
+                del self._left[change[:2]]
+                return current_rules() < 3 and self._was_left(change)
+            del self._left[change[:2]]
+        if change.place.library:
+            return self._is_the_librarys(change, state)
+        if gains_only_resources(image, change):
+            if change.key is not INSIDE and is_a_model(value, image.package):
+                self._left[change[:2]] = value, stamps.of_a_model(image.package, value)
             return True
-        in_place = value is scope.first.get(name, ABSENT)
-        return name in (self._changes.edited if in_place else self._changes.assigned)
+        if not (change.is_saved or is_held) and self._take_loaded(change, state):
+            return True
+        if isinstance(value, QUEUES) and change.name not in image.names:
+            return True  # Only a library has it, as for a log that a thread writes.
+        return current_rules() < 3 and self._was_left(change)
 
-    def _is_setup_flag(self, scope: Scope, name: str, changed: Collection[Variable]) -> bool:
-        """As in `if not ready: library.configure(); ready = True`. What the block did is in no
-        snapshot, so a new process must do it again."""
-        if name not in self._unset or (scope, name) in self._saved:
+    def _was_left(self, change: Change) -> bool:
+        """Earlier rules refused less. Their sessions go on without what cannot be saved."""
+        image, value = self._image, change.value
+        if change.is_saved and change[:2] not in self._loaded:
             return False
-        others = {other for _, other in changed} - {name}
-        blocks = [setup for setup in self._setups if setup.guard == name]
-        return bool(blocks) and all(s.acts_outside and others.isdisjoint(s.names) for s in blocks)
-
-    def _is_repeated(self, scope: Scope, name: str, value: Any) -> bool:
-        """Whether it is the flag of a block that must run again, or was made there."""
-        if name not in self._guards and (name not in self._made or (scope, name) in self._saved):
+        if self._holds_a_resource(value) or is_a_model(value, image.package):
+            return True
+        fits: object
+        if change.key is INSIDE:
+            fits = change.place.layout and can_be_saved(image, change.place.read_items())
+        else:
+            fits = value is ABSENT or can_be_saved(image, value)
+        if fits:
             return False
-        self._left[scope, name] = value, scope.fingerprint(value, self._search.package)
-        return True
+        return self._watched_before.isdisjoint(re.findall(r"\w+", change.title)[:1])
 
-    def take(self, scope: Scope, name: str, value: Any) -> bool:
-        """Leave it out if resources are all that it has gained."""
-        package = self._search.package
-        if scope.library or kind_of(value, package) is Kind.RESOURCE:
-            return self._leave(scope, name, value, None)
-        if value is not scope.first.get(name, ABSENT):
-            return self._holds_one(value) and self._leave(scope, name, value, None)
-        gained = self._gained(value, scope.fingerprints[name])
-        if not gained:
+    @cached_property
+    def _watched_before(self) -> set[str]:
+        search = Search(self._image.cls, everywhere=True)
+        return {*search.names, *(scope.label.partition(".")[0] for scope in search.scopes.values())}
+
+    def _holds_a_resource(self, value: Any) -> bool:
+        if type(value) in SCALARS or value is ABSENT:
             return False
-        return self._leave(scope, name, value, scope.fingerprint(value, package, gained))
+        holds = Fingerprint(value, self._image.package, MIB).holds_a_resource()
+        return holds and (id(value) in self._image.places or not can_be_saved(self._image, value))
 
-    def _holds_one(self, value: Any) -> bool:
-        return Fingerprint(value, self._search.package, GLOBAL_BYTES_MAX).holds_a_resource()
+    def _is_the_librarys(self, change: Change, state: set[str]) -> bool:
+        place, value = change.place, change.value
+        if change.key is INSIDE:
+            return not can_be_saved(self._image, paths.present_parts(value) or value)
+        if value is not ABSENT and not can_be_saved(self._image, value):
+            return True
+        blocks = [s for s in self._setups if change.name in s.makes and self._has_run(s)]
+        return change.key not in place.changed and any(
+            self._repeats(setup, state) and self._is_a_secret(change, setup) for setup in blocks
+        )
 
-    def _gained(self, value: Any, first: Fingerprint) -> Collection[Any]:
-        """What a container has been given since the import, if each of those holds a resource."""
-        if type(value) is dict and (old := first.entries):
-            new = {k: v for k, v in value.items() if v is not old.get(k) and self._holds_one(v)}
-            rest = {k: old[k] if k in new else value[k] for k in value if k in old or k not in new}
-            return () if first.differs(rest) else list(new.values())
-        if not (first.empty and isinstance(value, Mapping | list | set | deque)):
-            return ()
-        items = list(value.values() if isinstance(value, Mapping) else value)
-        return items if all(map(self._holds_one, items)) else ()
-
-    def _take_loaded(self, scope: Scope, name: str, value: Any) -> bool:
-        """A model, a large table or a secret that is loaded on first use counts as made by the
-        import."""
-        blocks = [setup for setup in self._loaders if name in setup.makes]
-        if name not in self._unset or not blocks:
-            return False
-        was, fingerprint = self._loaded.pop((scope, name), (ABSENT, None))
-        if fingerprint is None or was is not value:
-            fingerprint = Fingerprint(value, self._search.package, GLOBAL_BYTES_MAX)
-        elif fingerprint.differs(value):
-            return False
-        is_loaded = fingerprint.foreign or fingerprint.exceeds(TABLE_BYTES_LEAST)
-        is_loaded = is_loaded or all(self._loads_configuration(setup, name) for setup in blocks)
-        return is_loaded and self._leave(scope, name, value, fingerprint)
-
-    def _loads_configuration(self, setup: setups.Setup, name: str) -> bool:
-        """What it makes comes from outside alone, so a new process can get it in the same way."""
+    def _repeats(self, setup: Setup, state: set[str]) -> bool:
+        """Whether the block uses nothing that the object has changed."""
         others = setup.names.difference(setup.makes).intersection(self._unset)
-        if setup.has_chance or others or not setup.names.isdisjoint(self._state):
-            return False
-        return setup.reads_configuration or is_a_secrets_name(name)
+        data = (each for name in others for each in self._variables(setup, name))
+        is_data = any(key in place.changed for place, key in data)
+        return not is_data and setup.names.difference(setup.stores).isdisjoint(state)
 
-    def _leave(self, scope: Scope, name: str, value: Any, contents: Fingerprint | None) -> bool:
-        self._left[scope, name] = value, contents
-        blocks = [setup for setup in self._setups if name == setup.guard or name in setup.names]
-        for setup in [setup for setup in blocks if setup.guard == name] or blocks:
-            self._guards |= {setup.guard} - {name}
-            self._made |= setup.makes
+    def _load_of(self, change: Change, state: set[str]) -> _Load | None:
+        """None unless it is as a block made it, from nothing of the object's."""
+        load = self._loaded.get(change[:2])
+        if load and load.value is change.value and self._repeats(load.setup, state):
+            return None if load.fingerprint.differs(load.value) else load
+        return None
+
+    def is_loaded(self, change: Change) -> bool:
+        """Whether it would be the same whichever object had run its block."""
+        load = self._load_of(change, set())
+        return load is not None and not (load.setup.has_chance or load.setup.reads_self)
+
+    def _take_loaded(self, change: Change, state: set[str]) -> bool:
+        if (load := self._load_of(change, state)) is None:
+            return False
+        if can_be_saved(self._image, load.value):
+            if load.setup.has_chance:
+                return False
+            if load.fingerprint.exceeds(TABLE_BYTES_LEAST):
+                self._check(change)
+            elif not self._is_a_secret(change, load.setup):
+                return False
+        self._left[change[:2]] = load.value, lambda: load.fingerprint.differs(load.value)
         return True
+
+    def _is_a_secret(self, change: Change, setup: Setup) -> bool:
+        """Text from the environment or a file may be one, so a new process reads it again."""
+        texts = [text for text in texts_in(change.value) if len(text) >= 8]
+        if setup.has_chance or not texts:
+            return False
+        if setup.reads_configuration:
+            return True
+        value = change.value
+        if type(value) is not str or not is_a_secret(change.name, value):
+            return False
+        if current_rules() < 3 or change.place.library:
+            return True
+        if not self._secrets.is_known(value):
+            raise Unsavable(change.title, None, f"it looks like a secret. {_CACHE}")
+        return False
+
+    def _check(self, change: Change) -> None:
+        found = paths.digest(change.value, paths.present_parts, inf)[0]
+        if self.tables.setdefault(change.title, found) != found and current_rules() >= 3:
+            why = f"it was loaded again after a restore, and is not what it was. {_CACHE}"
+            raise Unsavable(change.title, None, why)
+
+    def _repeated(self, left: set[str], data: list[Change], changes: list[Change]) -> list[Setup]:
+        """The blocks that a new process must run again."""
+        ran = [setup for setup in self._setups if self._has_run(setup)]
+        found = []
+        for name in left:
+            own = [setup for setup in ran if setup.guard == name]
+            found += own or [setup for setup in ran if name in setup.stores]
+        changed = {each.name for each in changes if not each.place.library}
+        for flag in data:
+            blocks = [setup for setup in ran if setup.guard == flag.name and setup not in found]
+            if flag.value is not True or flag.is_saved or not blocks:
+                continue
+            if all(s.acts_outside and changed & s.names == {flag.name} for s in blocks):
+                if flag.name in self._acted and current_rules() >= 3:
+                    raise Unsavable(flag.title, None, _ONCE)
+                found += blocks
+        return found
+
+    def _is_made_again(self, change: Change, blocks: list[Setup], state: set[str]) -> bool:
+        blocks = [each for each in blocks if change.name in (each.guard, *each.stores)]
+        if not blocks or change.is_saved:
+            return False
+        if change.value is True or change.place.library:
+            return True
+        if (load := self._load_of(change, state)) and not load.setup.has_chance:
+            self._check(change)
+            return True
+        if current_rules() >= 3:
+            why = f"a block that opens a resource sets it, or depends on it. {_OPEN}"
+            raise Unsavable(change.title, None, why)
+        return False
+
+
+_CACHE = "Get it from a module's function that has `functools.cache`"
+_OPEN = "Open the resource in a module's function that has `functools.cache`"
+_ONCE = (
+    "it guards a block that acts outside the process. To run that once for the object, keep the "
+    "flag on `self`. To run it once in each process, move it to a module's function that has "
+    "`functools.cache`"
+)
 
 
 def _is_unset(value: Any) -> bool:

@@ -1,83 +1,182 @@
 """Keeps the secrets of a node's environment out of snapshots, which go to the ledger.
 
-Where a variable outside the object holds one, the snapshot has its name in its place.
+Where the app has copied one into a variable outside the object, the snapshot has its name.
 """
 
 from __future__ import annotations
 
 import os
 import re
-from collections.abc import Mapping
+import sys
+from collections.abc import Callable, Iterator
+from functools import cache
 from typing import Any
 
+import msgspec
+
 from stoker.errors import BadRequest
-from stoker.protocol import stored
+from stoker.workflow.objects.graph.layouts import SCALARS
+from stoker.workflow.objects.graph.paths import present_parts
+from stoker.workflow.objects.graph.stored import Graph
+from stoker.workflow.objects.graph.writer import Unsavable
+from stoker.workflow.objects.image import Image
+from stoker.workflow.rules import current_rules
 
 _NAME = re.compile(r"key|token|secret|passw|pass\b|credential|auth(?!or)|dsn\b", re.IGNORECASE)
 _URL_WITH_A_PASSWORD = re.compile(r"://[^/@]*:[^/@]+@")
 _ORDINARY = re.compile(r".{,7}|[A-Za-z]{,15}|[0-9.]{,15}|/.*", re.DOTALL)
 """Words, numbers and paths turn up in other text by chance, which a new secret would then alter."""
-_HIDDEN = "~secrets-1"
-"""In a snapshot: the names that stand in it."""
 
 
 def is_a_secrets_name(name: str) -> bool:
     return bool(_NAME.search(name))
 
 
+def is_ordinary(value: str) -> bool:
+    return bool(_ORDINARY.fullmatch(value))
+
+
 def is_a_secret(name: str, value: str) -> bool:
+    if is_ordinary(value):
+        return False
     return is_a_secrets_name(name) or bool(_URL_WITH_A_PASSWORD.search(value))
 
 
+def texts_in(value: Any) -> Iterator[str | bytes]:
+    met, waiting = set(), [value]
+    for item in waiting:
+        if type(item) is str or type(item) is bytes:
+            yield item
+        elif type(item) not in SCALARS and id(item) not in met:
+            met.add(id(item))
+            waiting += present_parts(item)
+
+
+def _holds(text: Any, secret: str) -> bool:
+    return secret in text if type(text) is str else os.fsencode(secret) in text
+
+
 class Secrets:
-    """Those that the environment has when this is made, as a new process will too."""
+    def __init__(self, image: Image) -> None:
+        self._image = image
+        self._values = {k: v for k, v in os.environ.items() if is_a_secret(k, v)}
+        """Those that a new process will have too."""
+        self._passing: dict[str, str] = {}
+        """Those that it will not."""
+        self._read: dict[str, bool] = {}
+        self._hidden: dict[str | bytes, list[Any]] = {}
+        self._plain: set[str | bytes] = set()
+        """Text that has a secret in it, but did not get that from the environment."""
+        self._public: set[str] = set()
+        self.arguments: list[Any] = []
+        """Those of the calls since the last snapshot."""
 
-    def __init__(self) -> None:
-        self._environment = dict(os.environ)
-        found = [
-            (name, value)
-            for name, value in self._environment.items()
-            if is_a_secret(name, value) and value.isascii() and not _ORDINARY.fullmatch(value)
-        ]
-        self._values = dict(sorted(found, key=lambda pair: (-len(pair[1]), pair[0])))
+    def listen(self) -> None:
+        """It takes the place of the last one that listened."""
+        _listeners()[:] = [self.note_read]
 
-    def is_hidden(self, text: str) -> bool:
-        return any(value in text for value in self._values.values())
+    def note_read(self, name: str) -> None:
+        self._read[name] = True
 
-    def hide(self, snapshot: bytes) -> bytes:
-        held = {name: value for name, value in self._values.items() if value.encode() in snapshot}
+    def note_loaded(self, name: str, value: str, lasting: bool) -> None:
+        """With `lasting`, a restore loads it again."""
+        if is_a_secret(name, value):
+            (self._values if lasting else self._passing).setdefault(name, value)
+
+    def are_in(self, graph: Graph) -> bool:
+        secrets = (self._passing | self._values).values()
+        data = msgspec.msgpack.encode(graph) if secrets else b""
+        return any(_holds(data, secret) for secret in secrets)
+
+    def note_restored(self, graph: Graph) -> None:
+        parts = [(node.items, node.attributes) for node in graph.nodes]
+        for text in texts_in([parts, [edit.assigned for edit in graph.edits]]):
+            if any(_holds(text, secret) for secret in self._values.values()):
+                self._plain.add(text)
+
+    def is_known(self, text: str) -> bool:
+        """Whether the ledger has it already, or would have only a name for it."""
+        if any(
+            each in text and self._was_copied(name, each) for name, each in self._values.items()
+        ):
+            return True
+        return any(_holds(each, text) for each in texts_in(self.arguments))
+
+    def hide(self, text: Any, title: str, outside: bool) -> list[Any] | None:
+        held = {n: v for n, v in (self._passing | self._values).items() if _holds(text, v)}
         if not held:
-            return snapshot
-        saved, names = stored.decode(snapshot, dict[str, Any]), []
-        for name, value in held.items():
-            if (hidden := _replace_outside(saved, value, _mark(name))) != saved:
-                saved = hidden
-                names.append(name)
-        return stored.encode(saved | {_HIDDEN: " ".join(names)}) if names else snapshot
+            return None
+        if not outside:
+            self._public.update(held)
+            return None
+        if text not in self._hidden and text not in self._plain:
+            held = {name: secret for name, secret in held.items() if self._was_copied(name, secret)}
+            if (passing := held.keys() - self._values.keys()) and current_rules() >= 3:
+                raise Unsavable(
+                    title,
+                    None,
+                    f"it holds the secret {min(passing)}, which a new process would not have. "
+                    "Load that when the app is imported",
+                )
+            if held := {name: secret for name, secret in held.items() if name in self._values}:
+                self._hidden[text] = _split(text, held)
+            else:
+                self._plain.add(text)
+        return self._hidden.get(text)
 
-    def reveal(self, snapshot: bytes) -> bytes:
-        if _HIDDEN.encode() not in snapshot:
-            return snapshot
-        saved = stored.decode(snapshot, dict[str, Any])
-        for name in saved.pop(_HIDDEN, "").split():
-            if name not in self._environment:
+    def _was_copied(self, name: str, secret: str) -> bool:
+        """Not if a client could have given it, since the text would then change with the secret."""
+        if name in self._public or any(_holds(each, secret) for each in texts_in(self.arguments)):
+            return False
+        if any(_holds(each, secret) for each in self._plain):
+            return False
+        if name not in self._read:  # The import may have read it.
+            self._read[name] = self._image.holds(
+                lambda value: type(value) in (str, bytes) and _holds(value, secret)
+            )
+        return self._read[name]
+
+    def reveal(self, pieces: list[Any]) -> Any:
+        whole = pieces[0]
+        for name, rest in zip(pieces[1::2], pieces[2::2], strict=True):
+            if (secret := self._values.get(name, os.environ.get(name))) is None:
                 raise BadRequest(f"the object holds the secret {name}, which this node lacks")
-            saved = _replace_outside(saved, _mark(name), self._environment[name])
-        return stored.encode(saved)
+            self._values[name], self._read[name] = secret, True
+            whole += (secret if type(whole) is str else os.fsencode(secret)) + rest
+        self._hidden[whole] = pieces
+        return whole
 
 
-def _mark(name: str) -> str:
-    return f"\0${name}\0"
+def _split(text: Any, held: dict[str, str]) -> list[Any]:
+    names = {secret: name for name, secret in sorted(held.items(), reverse=True)}
+    pattern = "|".join(map(re.escape, sorted(names, key=len, reverse=True)))
+    pieces: list[Any] = re.split(f"({pattern})", os.fsdecode(text))
+    if type(text) is bytes:
+        pieces[::2] = map(os.fsencode, pieces[::2])
+    pieces[1::2] = map(names.__getitem__, pieces[1::2])
+    return pieces
 
 
-def _replace_outside(saved: Mapping[str, Any], old: str, new: str) -> dict[str, Any]:
-    """What the object itself holds stays as it is."""
-    return {key: _replace(each, old, new) if ":" in key else each for key, each in saved.items()}
+@cache
+def _listeners() -> list[Callable[[str], None]]:
+    """Each is told of the variables of the environment that code reads, other than Stoker's."""
+    listeners: list[Callable[[str], None]] = []
+    environment: Any = type(os.environ)
+    plain = environment.__getitem__
+
+    def noted(self: Any, name: Any) -> Any:
+        value, frame = plain(self, name), sys._getframe().f_back
+        while frame and frame.f_globals.get("__name__") in PLUMBING:
+            frame = frame.f_back
+        reader = frame.f_globals.get("__name__", "") if frame else ""
+        if reader.partition(".")[0] not in ("stoker", "subprocess"):
+            for listener in listeners:
+                listener(os.fsdecode(name))
+        return value
+
+    environment.__getitem__ = noted
+    return listeners
 
 
-def _replace(packed: Any, old: str, new: str) -> Any:
-    if type(packed) is list:  # It starts with the name of a type.
-        return [packed[0], *(_replace(part, old, new) for part in packed[1:])]
-    if type(packed) is bytes:
-        return packed.replace(old.encode(), os.fsencode(new))
-    return packed.replace(old, new) if type(packed) is str else packed
+PLUMBING = ("os", "collections.abc", "_collections_abc")
+"""The modules through which code reaches the environment."""

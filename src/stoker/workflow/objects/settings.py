@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import _signal  # type: ignore[import-not-found]  # `signal` makes an enum of each answer, slowly.
+import csv
+import decimal
 import gc
 import locale
 import os
@@ -10,26 +12,35 @@ import random
 import resource
 import socket
 import sys
+import tempfile
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Iterable
 from contextlib import suppress
+from contextvars import copy_context
 from functools import cache
 from importlib import import_module
-from types import FrameType
+from types import FrameType, FunctionType
 from typing import Any, NamedTuple
 
+from stoker.errors import BadRequest
 from stoker.workflow.objects.kinds import is_the_apps
-from stoker.workflow.objects.secrets import is_a_secret
-from stoker.workflow.objects.setups import READS_A_FILE
+from stoker.workflow.objects.secrets import (
+    PLUMBING,
+    Secrets,
+    is_a_secret,
+    is_a_secrets_name,
+    is_ordinary,
+)
+from stoker.workflow.objects.setups import READS_A_FILE, all_names
+from stoker.workflow.rules import current_rules
 
-_LIMITS = [
-    getattr(resource, f"RLIMIT_{name}")
-    for name in ("AS", "CPU", "DATA", "FSIZE", "NOFILE", "NPROC", "STACK")
-]
+_LIMITS = {name: each for name, each in vars(resource).items() if name.startswith("RLIMIT_")}
 _SIGNALS = range(1, 32)
 _ENVIRONMENT = "environment"
-_PLUMBING = ("os", "collections.abc", "_collections_abc", __name__)
 _last_mask = 0o022
+
+
+_Listener = Callable[[bytes, str | None, FrameType | None], None]
 
 
 class Setting(NamedTuple):
@@ -54,21 +65,35 @@ def _folder() -> str:
         return ""
 
 
-def _enter(folder: str) -> None:
-    """Files are not saved, so on another machine it may not exist."""
-    if folder:
-        os.makedirs(folder, exist_ok=True)
-        os.chdir(folder)
+def _described(_: str, folder: str) -> tuple[str, bool]:
+    """With whether it is empty."""
+    with suppress(OSError), os.scandir(folder) as entries:
+        return folder, not any(entries)
+    return folder, False
+
+
+def _enter(described: tuple[str, bool]) -> None:
+    folder, empty = described
+    if not folder:  # It had been deleted.
+        os.chdir(folder := tempfile.mkdtemp())
+        return os.rmdir(folder)
+    if not (empty or os.path.isdir(folder)) and current_rules() >= 3:
+        raise BadRequest(
+            f"the object's working directory, {folder}, is not on this machine. Files are not "
+            "saved: give the class `snapshot` and `restore` methods"
+        )
+    os.makedirs(folder, exist_ok=True)
+    os.chdir(folder)
 
 
 def _differing(first: list[Any], now: list[Any]) -> dict[int, Any]:
     return {place: each for place, each in enumerate(now) if each != first[place]}
 
 
-def _set_limits(limits: dict[int, tuple[int, int]]) -> None:
-    for place, limit in limits.items():
-        with suppress(ValueError):  # This node's ceiling is lower.
-            resource.setrlimit(_LIMITS[place], limit)
+def _set_limits(limits: dict[str, tuple[int, int]]) -> None:
+    for name, limit in limits.items():
+        with suppress(ValueError, KeyError):  # This node's ceiling is lower, or it has none.
+            resource.setrlimit(_LIMITS[name], limit)
 
 
 def _dispositions(first: list[Any], now: list[Any]) -> dict[int, int]:
@@ -82,21 +107,33 @@ def _set_environment(changes: dict[bytes, bytes | None]) -> None:
             os.environb.pop(name, None)
         else:
             os.environb[name] = value
+
+
+def _set_zone(zone: bytes | None) -> None:
+    """The variable may have changed since Python last read it."""
+    now = os.environb.get(b"TZ")
+    _set_environment({b"TZ": zone})
     time.tzset()
+    _set_environment({b"TZ": now})
 
 
-def _changed_variables(first: dict[bytes, bytes], now: dict[bytes, bytes]) -> dict[bytes, Any]:
+def _changed_entries(first: dict[Any, Any], now: dict[Any, Any]) -> dict[Any, Any]:
     return {name: now.get(name) for name in first | now if now.get(name) != first.get(name)}
 
 
-def _added_folders(first: list[str], now: list[str]) -> list[tuple[int, str]]:
-    return [(place, str(each)) for place, each in enumerate(now) if each not in first]
+def _changed_folders(first: list[str], now: list[str]) -> tuple[list[Any], list[str]]:
+    """Those that were added or moved, each with its place, and those that were removed or moved."""
+    kept = [each for each in now if each in first]
+    moved = kept if kept != [each for each in first if each in now] else []
+    added = [(at, str(each)) for at, each in enumerate(now) if each not in first or each in moved]
+    return added, [str(each) for each in first if each not in now or each in moved]
 
 
-def _add_folders(added: list[tuple[int, str]]) -> None:
-    for place, folder in added:
-        if folder not in sys.path:
-            sys.path.insert(place, folder)
+def _change_folders(changes: tuple[list[Any], list[str]]) -> None:
+    added, removed = changes
+    sys.path[:] = [each for each in sys.path if each not in removed]
+    for place, folder in [each for each in added if each[1] not in sys.path]:
+        sys.path.insert(place, folder)
 
 
 def _set_priority(niceness: int) -> None:
@@ -112,12 +149,14 @@ def _numpys_state() -> Any:
 
 
 SETTINGS = {
-    "working directory": Setting(_folder, _enter),
+    "working directory": Setting(_folder, _enter, _described),
     _ENVIRONMENT: Setting(
-        lambda: vars(os.environ)["_data"].copy(), _set_environment, _changed_variables
+        lambda: vars(os.environ)["_data"].copy(), _set_environment, _changed_entries
     ),
     "resource limit": Setting(
-        lambda: list(map(resource.getrlimit, _LIMITS)), _set_limits, _differing
+        lambda: {name: resource.getrlimit(each) for name, each in _LIMITS.items()},
+        _set_limits,
+        _changed_entries,
     ),
     "signal handler": Setting(
         lambda: list(map(_signal.getsignal, _SIGNALS)),
@@ -136,7 +175,11 @@ SETTINGS = {
     "locale": Setting(
         lambda: locale.setlocale(locale.LC_ALL), lambda name: locale.setlocale(locale.LC_ALL, name)
     ),
-    "module path": Setting(lambda: sys.path.copy(), _add_folders, _added_folders),
+    "module path": Setting(lambda: sys.path.copy(), _change_folders, _changed_folders),
+    "time zone": Setting(
+        lambda: (time.tzname, time.timezone), _set_zone, lambda *_: os.environb.get(b"TZ")
+    ),
+    "limit on CSV fields": Setting(csv.field_size_limit, csv.field_size_limit),
 }
 _GENERATORS = {
     "random": Setting(random.getstate, random.setstate),
@@ -147,72 +190,165 @@ _GENERATORS = {
 """They count only if code gives them a seed. Otherwise nothing can tell one state from another."""
 
 
+def _arithmetic(context: decimal.Context) -> Setting:
+    names = "prec", "rounding", "Emin", "Emax", "capitals", "clamp"
+
+    def write(saved: list[Any]) -> None:
+        for name, value in zip(names, saved, strict=False):
+            setattr(context, name, value)
+        context.traps.update({each: each.__name__ in saved[-1] for each in context.traps})
+
+    def read() -> list[Any]:
+        traps = sorted(each.__name__ for each, on in context.traps.items() if on)
+        return [*(getattr(context, name) for name in names), traps]
+
+    return Setting(read, write)
+
+
+def _gives_a_seed(function: FunctionType) -> bool:
+    names = all_names(function.__code__)
+    if "seed" in names and ("random" in names or callable(function.__globals__.get("seed"))):
+        return True
+    return any("_seed" in n or "seed_" in n or n in ("setstate", "set_state") for n in names)
+
+
 class ChangedSettings:
     """What one object has made of the settings of its own process, since this was made."""
 
-    def __init__(self, package: str) -> None:
-        self._package = package
-        self._watched = {name: (each, each.read()) for name, each in SETTINGS.items()}
-        self._loaded: dict[bytes, bool] = {}
-        """Variables of the environment that are not saved, and whether an import set each."""
+    def __init__(self, package: str, secrets: Secrets, only_data: bool = False) -> None:
+        """With `only_data` it watches those through which objects could pass data on."""
+        self._package, self._secrets = package, secrets
+        names = (_ENVIRONMENT, "working directory") if only_data else SETTINGS
+        self._watched = {name: (SETTINGS[name], SETTINGS[name].read()) for name in names}
+        for context in copy_context().values():  # One that a call makes ends with that call.
+            if type(context) is decimal.Context:
+                self._watched["decimal context"] = (each := _arithmetic(context)), each.read()
+        self._zone: tuple[Any, Any] = None, None
+        self.constructing = False
+        self._loaded: set[bytes] = set()
+        """Variables of the environment that are not saved."""
+        self.loaded_by_init: dict[str, None] = {}
+        self._unknown: set[bytes] = set()
+        """Secrets that a method has set, and that a new process would lack."""
 
-    def watch_generators(self, names: Collection[str]) -> None:
-        """`names` are those in the object's code."""
-        if any("seed" in name or name in ("setstate", "set_state") for name in names):
-            for name, each in _GENERATORS.items():
-                self._watched.setdefault(name, (each, each.read()))
+    def watch_generators(self, functions: Iterable[FunctionType]) -> None:
+        if "random" not in self._watched and any(map(_gives_a_seed, functions)):
+            self._watched |= {name: (each, each.read()) for name, each in _GENERATORS.items()}
 
     def listen(self) -> None:
         """It takes the place of the last one that listened."""
         _listeners()[:] = [self._note]
 
-    def _note(self, name: bytes, frame: FrameType | None) -> None:
-        """What a library sets, as `load_dotenv` does, is the node's configuration and may be
-        secret. So is a secret that the app has just read from a file."""
-        while frame and frame.f_globals.get("__name__") in _PLUMBING:
+    def _note(self, key: bytes, value: str | None, frame: FrameType | None) -> None:
+        """What a library sets, as `load_dotenv` does, is the node's and may be secret."""
+        name = os.fsdecode(key)
+        frame = frame and frame.f_back
+        while frame and frame.f_globals.get("__name__") in PLUMBING:
             frame = frame.f_back
-        own = frame is None or is_the_apps(frame.f_globals.get("__name__"), self._package)
-        if frame and own and not READS_A_FILE.isdisjoint(frame.f_code.co_names):
-            own = not is_a_secret(os.fsdecode(name), "")
+        setter = frame.f_globals.get("__name__", "") if frame else ""
+        reads_a_file = frame is not None and not READS_A_FILE.isdisjoint(frame.f_code.co_names)
         while frame and frame.f_code.co_name != "_find_and_load":
             frame = frame.f_back
-        if own and frame is None:
-            self._loaded.pop(name, None)
-        else:
-            self._loaded[name] = frame is not None
+        self._loaded.discard(key)
+        self._unknown.discard(key)
+        self.loaded_by_init.pop(name, None)
+        if value is None or setter.startswith("stoker."):
+            return
+        if not is_the_apps(setter, self._package):
+            if is_ordinary(value) and not is_a_secrets_name(name):
+                return
+        elif not is_a_secret(name, value) or self._secrets.is_known(value):
+            return
+        elif not (frame or (self.constructing and reads_a_file)):
+            if current_rules() >= 3:
+                return self._unknown.add(key)
+            if not reads_a_file:
+                return
+        self._loaded.add(key)
+        if self.constructing and not frame:
+            self.loaded_by_init[name] = None
+        self._secrets.note_loaded(name, value, lasting=self.constructing or frame is not None)
+
+    def load(self, variables: dict[bytes, bytes]) -> None:
+        """Set again what `__init__` had loaded."""
+        for key, value in variables.items():
+            os.environb[key] = value
+            self._loaded.add(key)
+            self.loaded_by_init[name := os.fsdecode(key)] = None
+            self._secrets.note_loaded(name, os.fsdecode(value), lasting=True)
+
+    def keep(self, name: str) -> None:
+        """Save a variable after all."""
+        self._loaded.discard(os.fsencode(name))
+        del self.loaded_by_init[name]
 
     def save(self) -> dict[str, Any]:
+        if self._unknown:
+            raise BadRequest(
+                f"{os.fsdecode(min(self._unknown))} in the environment cannot be saved: it looks "
+                "like a secret. Set it when the app is imported, or pass it to whatever needs it"
+            )
         changes = {}
         for name, (setting, first) in self._watched.items():
             if (now := setting.read()) != first:
                 changes[name] = setting.change(first, now)
+                if name == "time zone":
+                    self._zone = self._zone if self._zone[0] == now else (now, changes[name])
+                    changes[name] = self._zone[1]
         for variable in self._loaded if _ENVIRONMENT in changes else ():
             changes[_ENVIRONMENT].pop(variable, None)
-        return {name: change for name, change in changes.items() if change not in ({}, [])}
+        return {name: change for name, change in changes.items() if change != {}}
 
     def restore(self, changes: dict[str, Any]) -> None:
+        """It also undoes what an import that was repeated has set, and a method then set back."""
+        for name, change in self.save().items():
+            setting, first = self._watched[name]
+            if name == _ENVIRONMENT:
+                setting.write({key: first.get(key) for key in change})
+            elif name not in ("signal handler", "time zone", *_GENERATORS):
+                setting.write(setting.change(setting.read(), first))
         for name, change in changes.items():
-            (SETTINGS | _GENERATORS)[name].write(change)
-        for name in changes.get(_ENVIRONMENT, ()):
-            self._loaded.pop(name, None)
+            if name in _GENERATORS:
+                self._watched.setdefault(name, (_GENERATORS[name], None))
+            if name in self._watched:
+                self._watched[name][0].write(change)
+        if "time zone" in changes:
+            self._zone = SETTINGS["time zone"].read(), changes["time zone"]
 
-    def any_unsaved(self) -> bool:
-        """Whether it has loaded a variable into the environment, or set a function for a signal."""
+    def accept(self) -> None:
+        self._watched = {name: (each, each.read()) for name, (each, _) in self._watched.items()}
+
+    def undo(self) -> str:
+        """Returns the name of one that had changed."""
+        found = ""
+        self._unknown.clear()
+        for name, change in self.save().items():
+            setting, first = self._watched[name]
+            if name == _ENVIRONMENT:
+                setting.write({key: first.get(key) for key in change})
+                found = f"{os.fsdecode(min(change))} in the environment"
+            else:
+                setting.write(setting.change(setting.read(), first))
+                found = f"the state of `{name}`" if name in _GENERATORS else f"the {name}"
+        return found
+
+    def handlers(self) -> dict[int, Any]:
+        """The functions that it has set for signals."""
         signals, first = self._watched["signal handler"]
-        handlers = _differing(first, signals.read()).values()
-        return not all(self._loaded.values()) or any(map(callable, handlers))
+        found = _differing(first, signals.read()).items()
+        return {_SIGNALS[n]: handler for n, handler in found if callable(handler)}
 
 
 @cache
-def _listeners() -> list[Callable[[bytes, FrameType | None], None]]:
+def _listeners() -> list[_Listener]:
     """Each is told who sets or deletes a variable of the environment."""
-    listeners: list[Callable[[bytes, FrameType | None], None]] = []
+    listeners: list[_Listener] = []
 
     def noted(plain: Callable[..., None]) -> Callable[..., None]:
         def change(name: Any, *value: Any) -> None:
             plain(name, *value)
             for listener in listeners:
-                listener(os.fsencode(name), sys._getframe())
+                listener(os.fsencode(name), os.fsdecode(*value) if value else None, sys._getframe())
 
         return change
 

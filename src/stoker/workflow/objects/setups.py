@@ -5,11 +5,10 @@ from __future__ import annotations
 import dis
 import re
 from collections.abc import Collection, Iterable, Iterator
+from functools import cache
 from itertools import dropwhile, pairwise
 from types import CodeType, FunctionType
 from typing import NamedTuple
-
-from stoker.workflow.objects.variables import all_names, codes
 
 _LOADS = ("LOAD_GLOBAL", "LOAD_DEREF", "LOAD_ATTR")
 _SKIPS_IF_SET = ("IF_TRUE", "IF_NOT_NONE", "IF_TRUE_OR_POP")
@@ -28,7 +27,7 @@ _CHANGING_METHODS = frozenset(
         "update",
     }
 )
-_PUBLIC_METHOD = re.compile(r"\w\.[^_<.][^.]*$")
+SETS_ANY_NAME = frozenset({"setattr", "delattr", "vars", "__dict__"})
 READS_A_FILE = frozenset({"open", "read_text", "read_bytes", "dotenv_values"})
 _READS = READS_A_FILE | {"environ", "environb", "getenv"}
 _CHANCE = re.compile(
@@ -45,8 +44,11 @@ class Setup(NamedTuple):
     makes: frozenset[str]
     """Those that no other code visibly changes. None, if the block reads an argument or an earlier
     local variable, since it may then do something else the next time."""
+    stores: frozenset[str]
+    """Those that it visibly changes."""
     acts_outside: bool
     """It calls or sets something, takes no argument, returns nothing and leaves `self` alone."""
+    reads_self: bool
     code: CodeType
     offsets: range
     """Of the block's instructions in `code`."""
@@ -58,6 +60,18 @@ class Setup(NamedTuple):
     @property
     def has_chance(self) -> bool:
         return any(map(_CHANCE.match, self.names - {"timeout"}))
+
+
+def codes(code: CodeType) -> Iterator[CodeType]:
+    """A function's code, and that of the functions and comprehensions inside it."""
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from codes(constant)
+
+
+def all_names(code: CodeType) -> list[str]:
+    return [name for inner in codes(code) for name in inner.co_names + inner.co_freevars]
 
 
 def find(functions: list[FunctionType], guards: Collection[str]) -> list[Setup]:
@@ -80,26 +94,13 @@ def find(functions: list[FunctionType], guards: Collection[str]) -> list[Setup]:
             bodies = [block, *(list(dis.get_instructions(each)) for each in called)]
             outside = not takes_input and _only_acts(block, guard)
             outside = outside and not any(_changes_self(body, guard) for body in bodies)
+            outside = outside and not any(guard in _names(each) for each in others[:-1])
             offsets = range(block[0].offset, block[-1].offset + 1)
-            setups.append(Setup(guard, frozenset(names), frozenset(makes), outside, code, offsets))
+            stores = frozenset().union(*map(_changed, bodies))
+            found = frozenset(names), frozenset(makes), stores
+            reads_self = any(map(_loads_self, block))
+            setups.append(Setup(guard, *found, outside, reads_self, code, offsets))
     return setups
-
-
-def reached_from(method: str, functions: list[FunctionType]) -> set[CodeType]:
-    """The code that a method may run: all but the other methods, and what only they name."""
-    uses = {function: set(all_names(function.__code__)) for function in functions}
-    if all(function.__name__ != method for function in functions):
-        return {code for function in functions for code in codes(function.__code__)}
-    named = set[str]().union(*uses.values())
-    reached = [
-        function
-        for function in functions
-        if function.__name__ == method
-        or (function.__name__ not in named and not _PUBLIC_METHOD.search(function.__qualname__))
-    ]
-    for function in reached:
-        reached += [f for f in functions if f.__name__ in uses[function] and f not in reached]
-    return {code for function in reached for code in codes(function.__code__)}
 
 
 class Changes(NamedTuple):
@@ -113,13 +114,19 @@ class Changes(NamedTuple):
 def changes(functions: list[FunctionType]) -> Changes:
     found = Changes(set(), set())
     for code in (code for function in functions for code in codes(function.__code__)):
-        steps = list(dis.get_instructions(code))
-        on_self = {_start(b) for a, b in pairwise(steps) if _loads_self(a)}
-        steps = [step for step in steps if _start(step) not in on_self]
-        found.assigned.update(s.argval for s in steps if s.opname in ("STORE_ATTR", "DELETE_ATTR"))
-        kept = (a for a, b in pairwise(steps) if b.opname.startswith("STORE_FAST"))
-        found.edited.update(_changed(steps), _names(kept))
+        for known, more in zip(found, _changes_of(code), strict=True):
+            known |= more
     return found
+
+
+@cache
+def _changes_of(code: CodeType) -> Changes:
+    steps = list(dis.get_instructions(code))
+    on_self = {_start(b) for a, b in pairwise(steps) if _loads_self(a)}
+    steps = [step for step in steps if _start(step) not in on_self]
+    assigned = {s.argval for s in steps if s.opname in ("STORE_ATTR", "DELETE_ATTR")}
+    kept = (a for a, b in pairwise(steps) if b.opname.startswith("STORE_FAST"))
+    return Changes(assigned, _changed(steps) | _names(kept))
 
 
 def _loads_self(step: dis.Instruction) -> bool:
@@ -181,7 +188,10 @@ def _blocks(
             continue
         jump = next(dropwhile(_is_part_of_a_test, steps[at + 1 :]))
         if jump.opname.endswith(_SKIPS_IF_SET):
-            yield step.argval, [each for each in steps[at:] if each.offset < jump.argval] or [step]
+            block = [each for each in steps[at:] if each.offset < jump.argval] or [step]
+            after = steps[at + len(block) :][:1]  # As in `a = a or make()`.
+            is_the_guard = [s for s in after if s.opname[:5] == "STORE" and s.argval == step.argval]
+            yield step.argval, block + is_the_guard
         elif jump.opname.endswith(_SKIPS_IF_UNSET):
             skipped = [each for each in steps if each.offset < jump.argval]
             if skipped[-1].opname.startswith("RETURN"):

@@ -18,21 +18,17 @@ from types import FunctionType, GetSetDescriptorType, MethodType, ModuleType
 from typing import Any
 
 from stoker.workflow.objects.changes import can_change, members
-from stoker.workflow.objects.kinds import NAMESPACES, Kind, is_bookkeeping, is_the_apps, kind_of
-from stoker.workflow.objects.setups import set_by_any_name
-from stoker.workflow.objects.variables import (
-    ABSENT,
+from stoker.workflow.objects.format2.variables import (
     Scope,
-    all_names,
     closure,
-    codes,
-    defaults,
     is_pythons,
     set_attribute,
     set_cell,
-    set_default,
     set_global,
 )
+from stoker.workflow.objects.kinds import NAMESPACES, Kind, is_bookkeeping, is_the_apps, kind_of
+from stoker.workflow.objects.places import defaults, set_default
+from stoker.workflow.objects.setups import all_names, codes, set_by_any_name
 
 _WRAPPED = {
     property: ("fget", "fset", "fdel"),
@@ -95,13 +91,6 @@ class Search:
                 self._watch_namespaces()
             if not (self._waiting or self._later) and size == len(self.scopes):
                 return
-
-    def accept(self, scope: Scope, name: str, value: Any) -> None:
-        """Take a variable's present value for its first, because a new process will have it too."""
-        scope.first.pop(name, None)
-        scope.fingerprints.pop(name, None)
-        if value is not ABSENT:
-            self._remember(scope, {name: value})
 
     def _is_the_apps(self, module: str | None) -> bool:
         return is_the_apps(module, self.package)

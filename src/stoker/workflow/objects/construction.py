@@ -1,0 +1,243 @@
+"""Watches an object's construction, and gives a restored one the attributes that a deploy adds.
+
+No part of `__init__` runs again on the object. If the code that constructed it has changed, all of
+it runs in a trial, and the new attributes are taken from there. See journal/one-graph.md.
+"""
+
+from __future__ import annotations
+
+import inspect
+import os
+import sys
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import contextmanager
+from functools import partial
+from types import CodeType, FrameType, FunctionType
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
+from xxhash import xxh3_64
+
+from stoker.errors import BadRequest
+from stoker.workflow.objects.graph import layouts, paths
+from stoker.workflow.objects.graph.layouts import ABSENT, SCALARS
+from stoker.workflow.objects.graph.reader import Reader
+from stoker.workflow.objects.graph.stored import SELF, Construction, Graph, Path
+from stoker.workflow.objects.graph.writer import Unsavable, Writer
+from stoker.workflow.objects.image import Image
+from stoker.workflow.objects.places import Data, defaults
+from stoker.workflow.objects.setups import all_names, codes
+from stoker.workflow.objects.source import definitions, may_be_deleted, source_of
+from stoker.workflow.objects.trial import Report, trial
+
+Arguments = Callable[[], dict[str, Any]]
+"""Decodes the constructor's arguments afresh."""
+
+
+class Plan(NamedTuple):
+    """What a restore gives an object beside its snapshot."""
+
+    record: Construction
+    environment: dict[bytes, bytes]
+    constants: dict[str, Any]
+    added: Graph | None = None
+
+
+class Constructor:
+    def __init__(self, image: Image, prepare: Callable[[Any], None]) -> None:
+        """`prepare` is given each new object before its `__init__` runs."""
+        self._image, self._cls, self._prepare = image, image.cls, prepare
+        self._digests: dict[tuple[str, ...], int] = {}
+
+    def make(self, arguments: Arguments) -> Any:
+        cls: Any = self._cls
+        given = arguments()
+        instance = cls.__new__(cls, **given)
+        self._prepare(instance)
+        instance.__init__(**given)
+        return instance
+
+    def construct(self, arguments: Arguments) -> tuple[Any, Construction]:
+        with self._watching() as ran:
+            instance = self.make(arguments)
+        return instance, self._record(map(str, layouts.attributes(instance)), ran)
+
+    @contextmanager
+    def _watching(self) -> Iterator[set[str]]:
+        """It gives way to a profiler, and the source then has to do."""
+        ran: set[str] = set()
+
+        def note(frame: FrameType, event: str, _: Any) -> None:
+            if event == "call" and self._image.is_the_apps(name := frame.f_globals.get("__name__")):
+                ran.add(f"{paths.module_key(self._image, str(name))}:{frame.f_code.co_qualname}")
+
+        if (other := sys.getprofile()) is None:
+            sys.setprofile(note)
+        try:
+            yield ran
+        finally:
+            if other is None:
+                sys.setprofile(None)
+
+    def _record(self, made: Iterable[str], ran: Iterable[str]) -> Construction:
+        source, made = source_of(self._cls), dict.fromkeys(made)
+        functions = {":__init__", ":__new__", ":__post_init__", *ran}
+        for each in source.functions:
+            functions.add(f"{paths.module_key(self._image, each.__module__)}:{each.__qualname__}")
+        names = sorted(name for name in functions if "<" not in name)
+        named = [name for name in source.named if name not in made]
+        return Construction(list(made), named, names, self._digest(names))
+
+    # Whether the code is the same
+
+    def _digest(self, names: list[str]) -> int:
+        if (known := self._digests.get(key := tuple(names))) is None:
+            found = [list(map(self._describe, self._functions(name))) for name in names]
+            known = self._digests[key] = xxh3_64(ascii(found).encode()).intdigest()
+        return known
+
+    def _functions(self, name: str) -> list[FunctionType]:
+        """Also those of the class with that name, since a deploy may override one."""
+        module, _, qualified_name = name.partition(":")
+        found = paths.look_up(sys.modules.get(module or self._image.home), qualified_name)
+        found = getattr(found, "__func__", found)
+        own = [inspect.unwrap(found)] if inspect.isfunction(found) else []
+        every = [*own, *definitions(self._cls, qualified_name.rpartition(".")[2])]
+        return [f for f in every if inspect.isfunction(f) and f.__module__[:7] != "stoker."]
+
+    def _describe(self, function: FunctionType) -> list[Any]:
+        """Its code, and the constants that it names."""
+        found: list[Any] = []
+        for code in codes(function.__code__):
+            constants = [c for c in code.co_consts if type(c) is not CodeType]
+            constants = [c for c in constants if c is None or c != function.__doc__]
+            found += code.co_code, code.co_names, self._first(constants)
+        found += map(self._first, defaults(function).values())
+        holders = sys.modules.get(function.__module__), *self._cls.__mro__[:-1]
+        for holder in filter(None, holders):
+            place = self._image.places.get(id(holder))
+            space = place.variables if place else vars(holder)
+            found += (self._first(space[n]) for n in all_names(function.__code__) if n in space)
+        return found
+
+    def _first(self, value: Any) -> int:
+        if type(place := self._image.places.get(id(value))) is Data:
+            return paths.first_digest(self._image, place)[0]
+        is_plain = type(value) in SCALARS or type(value) in (list, tuple, dict, set, frozenset)
+        return paths.digest([value], paths.present_parts, paths.PARTS_MAX)[0] if is_plain else 0
+
+    # Restoring
+
+    def plan(
+        self, record: Construction, held: Collection[str], deployed: bool, arguments: Arguments
+    ) -> Plan:
+        """`held` are the attributes of the snapshot. Call it before anything is restored."""
+        if deployed and self._digest(record.functions) != record.digest:
+            return self._plan(record, held, arguments, lambda name: True)
+        return Plan(record, self.environment(record.environment, arguments), {})
+
+    def plan_unrecorded(
+        self, held: Collection[str], unset: list[str] | None, arguments: Arguments
+    ) -> Plan:
+        """For a snapshot of format 1 or 2. Only an attribute that the source names can be new."""
+        source = source_of(self._cls)
+        missing = {name for name in source.named if name not in held} - set(unset or ())
+        if unset is None:
+            missing = {name for name in missing if not may_be_deleted(self._cls, name)}
+        record = self._record([*held, *(name for name in source.named if name not in missing)], ())
+        if not missing:
+            return Plan(record, {}, {})
+        # Format 1 does not say that an attribute was never set, so a condition may have been false.
+        record.named = [name for name in missing if name not in source.certain and unset is None]
+        return self._plan(record, held, arguments, missing.__contains__)
+
+    def _plan(
+        self,
+        record: Construction,
+        held: Collection[str],
+        arguments: Arguments,
+        may_be_new: Callable[[str], bool],
+    ) -> Plan:
+        def is_new(name: str) -> bool:
+            return name not in held and name not in record.made and may_be_new(name)
+
+        report = trial(partial(self._try, arguments, held, is_new))
+        environment = self._loaded(record.environment, report)
+        constants = self._constants(record, is_new, arguments, report) if report.stopped else {}
+        made = [*record.made, *report.made, *constants]
+        newer = self._record(made, report.functions or record.functions)
+        return Plan(
+            replace(newer, environment=record.environment), environment, constants, report.added
+        )
+
+    def _try(self, arguments: Arguments, held: Collection[str], is_new: Any) -> Report:
+        instance, record = self.construct(arguments)
+        _KEPT.append(instance)
+        attributes = layouts.attributes(instance)
+        anchors = _anchors({k: v for k, v in attributes.items() if k in held})
+        writer = Writer(self._image, None, {**anchors, id(instance): [SELF]})
+        try:
+            for name in filter(is_new, attributes):
+                writer.add(name, attributes[name], name)
+        except Unsavable as error:
+            return Report(f"gives `{error.title}` a value that cannot be saved: {error.why}")
+        return Report(made=record.made, functions=record.functions, added=writer.finish())
+
+    def _constants(
+        self, record: Construction, is_new: Any, arguments: Arguments, report: Report
+    ) -> dict[str, Any]:
+        source, found = source_of(self._cls), {}
+        for name in filter(is_new, source.named):
+            if name in record.named and name not in source.certain:
+                continue
+            found[name] = source.constant(name, arguments())
+            if found[name] is ABSENT:
+                raise BadRequest(
+                    f"{self._cls.__name__}.{name} is new, and a live object cannot be given it: "
+                    f"`__init__` {report.stopped}, so it is not run again. Assign a constant "
+                    "there, in one statement, or give the class a default and set it in a method"
+                )
+        return found
+
+    def environment(self, names: Collection[str], arguments: Arguments) -> dict[bytes, bytes]:
+        return self._loaded(names, self.try_loading(arguments)) if names else {}
+
+    def try_loading(self, arguments: Arguments, without: Collection[str] = ()) -> Report:
+        def work() -> Report:
+            _KEPT.append(self.make(arguments))
+            return Report()
+
+        return trial(work, without)
+
+    def _loaded(self, names: Collection[str], report: Report) -> dict[bytes, bytes]:
+        found = {key: v for key, v in report.environment.items() if os.fsdecode(key) in names}
+        lacking = [n for n in names if os.fsencode(n) not in found and n not in os.environ]
+        if lacking and report.stopped:
+            raise BadRequest(
+                f"the object needs {lacking[0]} in its environment, and `__init__` "
+                f"{report.stopped} before it loads that. Load it when the app is imported"
+            )
+        return found
+
+    def apply(self, plan: Plan, instance: Any) -> None:
+        added = Reader(self._image, plan.added, str, instance).read() if plan.added else {}
+        for name, value in (plan.constants | added).items():
+            layouts.set_attribute(instance, name, value)
+
+
+_KEPT: list[Any] = []
+"""The object of a trial, whose finalizer must not run."""
+
+
+def _anchors(attributes: dict[str, Any]) -> dict[int, Path]:
+    """For what a new attribute may share with the old ones."""
+    found: dict[int, Path] = {}
+    waiting: list[tuple[Path, Any]] = [([SELF, name], part) for name, part in attributes.items()]
+    for path, value in waiting:
+        layout = layouts.layout_of(type(value))
+        if layout and layout.fill and id(value) not in found and len(path) < 8:
+            found[id(value)] = path
+            waiting += (([*path, str(k)], part) for k, part in layouts.attributes(value).items())
+            entries = dict.items(value) if isinstance(value, dict) else ()
+            waiting += (([*path, [k]], part) for k, part in entries if type(k) in (str, int))
+    return found

@@ -1,0 +1,58 @@
+"""Notices what code does outside its process, through Python's audit events.
+
+What a library does in C raises no event.
+"""
+
+from __future__ import annotations
+
+import os
+import sys
+from collections.abc import Callable
+from functools import cache
+from typing import Any
+
+_WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_APPEND
+_EFFECTS = {
+    event: what
+    for what, events in {
+        "changes a file": "open os.mkdir os.remove os.rename os.rmdir os.link os.symlink "
+        "os.truncate os.chmod os.chown os.utime os.setxattr os.removexattr fcntl.flock fcntl.lockf",
+        "opens a database": "sqlite3.connect",
+        "uses the network": "socket.connect socket.bind socket.sendto socket.sendmsg "
+        "http.client.send smtplib.send",
+        "starts a process": "subprocess.Popen os.system os.exec os.fork os.forkpty os.posix_spawn",
+        "signals a process": "os.kill os.killpg",
+    }.items()
+    for event in events.split()
+}
+
+
+def _is_harmless(event: str, arguments: tuple[Any, ...]) -> bool:
+    target = arguments[0] if arguments else None
+    if event == "open":
+        if not arguments[2] & _WRITING or isinstance(target, int):
+            return True
+        return target == os.devnull
+    if event == "os.mkdir":
+        return bool(target and os.path.isdir(target))
+    return event == "sqlite3.connect" and target == ":memory:"
+
+
+def listen(listener: Callable[[str], None]) -> None:
+    """It is told of each effect just before that happens, for the rest of the process's life."""
+
+    def hook(event: str, arguments: tuple[Any, ...]) -> None:
+        if event in _EFFECTS and not _is_harmless(event, arguments):
+            frame = sys._getframe().f_back
+            if not (frame and frame.f_code.co_filename.startswith("<frozen importlib")):
+                listener(_EFFECTS[event])
+
+    sys.addaudithook(hook)
+
+
+@cache
+def counted() -> list[int]:
+    """Holds the number of effects since this was first called."""
+    count = [0]
+    listen(lambda _: count.__setitem__(0, count[0] + 1))
+    return count

@@ -1,0 +1,298 @@
+"""Takes a value apart and puts it together again, below whatever its class has overridden.
+
+A value is its class, its raw attributes, and the items of the built-in type that it is laid out as.
+The names of the layouts, and the order of their items, are stored.
+"""
+
+from __future__ import annotations
+
+import _random
+import ctypes
+import gc
+import ipaddress
+import logging
+import re
+import struct
+from collections import OrderedDict, defaultdict, deque
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from datetime import date, datetime, time, timedelta, timezone, tzinfo
+from decimal import Decimal
+from fractions import Fraction
+from functools import cache, partial
+from itertools import chain
+from pathlib import PurePath
+from types import BuiltinFunctionType, MappingProxyType, MemberDescriptorType, MethodType
+from typing import Any, NamedTuple, TypeVar, cast
+from uuid import UUID
+from zoneinfo import ZoneInfo
+
+import msgspec
+
+from stoker.workflow.encoding.ordered import OrderedFrozenSet, OrderedSet
+
+SCALARS = frozenset({str, bytes, int, float, bool, type(None)})
+ABSENT: Any = object()
+"""As a variable's value: it does not exist."""
+_ALLOCATE = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.py_object, ctypes.c_ssize_t)(
+    ("PyType_GenericAlloc", ctypes.pythonapi)
+)
+_WORD = struct.calcsize("P")
+
+
+F = TypeVar("F", bound=Callable[..., Any])
+
+
+def per_class(function: F) -> F:
+    """`functools.cache`, whose annotations do not take a class for hashable."""
+    return cast(F, cache(function))
+
+
+class Layout(NamedTuple):
+    name: str
+    base: Any
+    """A class, or the full name of a library's."""
+    items: Callable[[Any], Iterable[Any]]
+    fill: Callable[[Any, list[Any]], object] | None = None
+    """Replaces the items of a mutable value."""
+    build: Callable[[Any, list[Any]], Any] | None = None
+    """Makes an immutable one, given its class."""
+    flat: bool = False
+    """Its items are worked out from it, and are not objects that it holds."""
+    whole: bool = False
+    """Its items say all, so its attributes are its own business."""
+    keys_from: int | None = None
+    """For a mapping: the position from which its items are keys and values by turns."""
+
+
+def allocate(cls: Any, *arguments: Any, **options: Any) -> Any:
+    """Only the built-in `__new__` runs."""
+    if issubclass(cls, msgspec.Struct):  # It has no `__new__` apart from its constructor.
+        return _ALLOCATE(cls, 0)
+    return _built_in_new(cls)(cls, *arguments, **options)
+
+
+@per_class
+def _built_in_new(cls: type) -> Any:
+    found = (vars(base).get("__new__") for base in cls.__mro__)
+    return next(new for new in found if type(new) is BuiltinFunctionType)
+
+
+def _mapping(base: Any) -> Layout:
+    def fill(value: Any, items: list[Any]) -> None:
+        base.clear(value)
+        for key, item in zip(items[::2], items[1::2], strict=True):
+            base.__setitem__(value, key, item)
+
+    def items(value: Any) -> Iterable[Any]:
+        return chain.from_iterable(list(base.items(value)))
+
+    return Layout(base.__name__, base, items, fill, keys_from=0)
+
+
+_DICT = _mapping(dict)
+
+
+def _fill_defaults(value: Any, items: list[Any]) -> None:
+    assert _DICT.fill
+    vars(defaultdict)["default_factory"].__set__(value, items[0])
+    _DICT.fill(value, items[1:])
+
+
+def _text(name: str, base: Any, text: Callable[[Any], str] = str) -> Layout:
+    return Layout(name, base, lambda v: [text(v)], None, lambda c, i: c(*i), flat=True, whole=True)
+
+
+def _fields(base: Any, names: str, build: Any = None, whole: bool = False) -> Layout:
+    def items(value: Any) -> list[Any]:
+        return [getattr(base, name).__get__(value) for name in names.split()]
+
+    build = build or (lambda cls, items: allocate(cls, *items))
+    return Layout(base.__name__, base, items, None, build, flat=True, whole=whole)
+
+
+def _scalar(base: Any, plain: Callable[[Any], Any]) -> Layout:
+    return _fields(base, "")._replace(items=lambda value: [plain(value)])
+
+
+def _with_fold(cls: Any, items: list[Any]) -> Any:
+    return allocate(cls, *items[:-1], fold=items[-1])
+
+
+def _zone(zone: Any) -> list[str]:
+    if zone.key is None:
+        raise TypeError("a time zone that was read from a file")
+    return [zone.key]
+
+
+def _reduced(zone: Any) -> list[Any]:
+    function, arguments, *state = zone.__reduce__()
+    if any(state):
+        raise TypeError(f"a {type(zone).__name__}")
+    return [function, *arguments]
+
+
+_CLOCK = "hour minute second microsecond tzinfo fold"
+_ADDRESSES = (getattr(ipaddress, f"IPv{n}{kind}") for n in "46" for kind in ("Address", "Network"))
+OBJECT = Layout("object", object, lambda _: (), lambda *_: None)
+_LAYOUTS = [
+    OBJECT,
+    Layout("list", list, list.copy, list.__init__),
+    _DICT,
+    _mapping(OrderedDict),
+    Layout(
+        "defaultdict",
+        defaultdict,
+        lambda v: [v.default_factory, *_DICT.items(v)],
+        _fill_defaults,
+        keys_from=1,
+    ),
+    Layout(
+        "deque",
+        deque,
+        lambda v: [v.maxlen, *deque.__iter__(v)],
+        lambda v, items: deque.__init__(v, items[1:], items[0]),
+    ),
+    Layout("set", set, set.__iter__, set.__init__),
+    Layout("ordered set", OrderedSet, list, OrderedSet.__init__, whole=True),
+    Layout(
+        "exception",
+        BaseException,
+        lambda v: v.args,
+        lambda v, items: BaseException.__init__(v, *items),
+    ),
+    Layout("tuple", tuple, tuple.__iter__, None, allocate),
+    Layout("frozenset", frozenset, frozenset.__iter__, None, allocate),
+    Layout("ordered frozenset", OrderedFrozenSet, list, None, lambda c, i: c(i), whole=True),
+    Layout("view", MappingProxyType, gc.get_referents, None, lambda c, i: c(*i)),
+    Layout(
+        "method", MethodType, lambda v: [v.__func__, v.__self__], None, lambda c, i: c(*i),
+        whole=True,
+    ),
+    Layout(
+        "partial", partial, lambda v: [v.func, v.args, v.keywords], None,
+        lambda cls, items: allocate(cls, items[0], *items[1], **items[2]),
+    ),
+    Layout(
+        "bytearray", bytearray, lambda v: [bytes(v)], lambda v, i: bytearray.__init__(v, *i),
+        flat=True,
+    ),
+    Layout(
+        "random",
+        _random.Random,
+        _random.Random.getstate,
+        lambda v, items: _random.Random.setstate(v, tuple(items)),
+        flat=True,
+    ),
+    Layout(
+        "numpy random",
+        "numpy.random._generator.Generator",
+        lambda v: [v.bit_generator.state],
+        lambda v, items: setattr(v.bit_generator, "state", *items),
+        flat=True,
+    ),
+    _scalar(str, str.__str__),
+    _scalar(int, int.__index__),
+    _scalar(float, float.conjugate),
+    _scalar(bytes, bytes.__bytes__),
+    _scalar(Decimal, Decimal.__str__),
+    _fields(complex, "real imag"),
+    _fields(range, "start stop step"),
+    _fields(slice, "start stop step"),
+    _fields(date, "year month day"),
+    _fields(time, _CLOCK, _with_fold),
+    _fields(datetime, f"year month day {_CLOCK}", _with_fold),
+    _fields(timedelta, "days seconds microseconds"),
+    _fields(timezone, "")._replace(items=lambda zone: zone.__getinitargs__()),
+    _fields(re.Pattern, "pattern flags", lambda _, items: re.compile(*items)),
+    _text("ZoneInfo", ZoneInfo)._replace(items=_zone),
+    _text("path", PurePath),
+    _text("UUID", UUID),
+    _text("Fraction", Fraction),
+    *(_text(each.__name__, each) for each in _ADDRESSES),
+    _text("url", "pydantic_core._pydantic_core.Url"),
+    _text("urls", "pydantic_core._pydantic_core.MultiHostUrl"),
+    _text("offset", "pydantic_core._pydantic_core.TzInfo")._replace(
+        items=lambda zone: zone.__reduce__()[1]
+    ),
+]  # fmt: skip
+LOGGER = _fields(logging.Logger, "", lambda _, items: logging.getLogger(*items), True)._replace(
+    items=lambda logger: [logger.name]
+)
+ZONE = Layout("library's zone", tzinfo, _reduced, None, lambda _, items: items[0](*items[1:]))
+"""This and `LOGGER` are got from their library again, and not copied."""
+BY_NAME = {layout.name: layout for layout in (*_LAYOUTS, LOGGER, ZONE)}
+_BY_BASE = {layout.base: layout for layout in _LAYOUTS}
+
+
+@per_class
+def layout_of(cls: Any) -> Layout | None:
+    """None if part of its state is kept where only C can see it."""
+    for base in cls.__mro__[:-1]:
+        layout = _BY_BASE.get(base) or _BY_BASE.get(f"{base.__module__}.{base.__qualname__}")
+        if layout:
+            return layout
+        if _adds_hidden_state(base):
+            return None
+    return OBJECT
+
+
+def _adds_hidden_state(cls: Any) -> bool:
+    parent = cls.__base__
+    words = len(_own_slots(cls))
+    words += bool(cls.__dictoffset__) > bool(parent.__dictoffset__) and cls.__dictoffset__ != -1
+    words += cls.__weakrefoffset__ > max(parent.__weakrefoffset__, 0)
+    return bool(cls.__basicsize__ > parent.__basicsize__ + words * _WORD)
+
+
+def _own_slots(cls: type) -> dict[str, Any]:
+    members = vars(cls).items() if "__slots__" in vars(cls) else ()
+    return {
+        name: slot
+        for name, slot in members
+        if type(slot) is MemberDescriptorType and slot.__objclass__ is cls
+    }
+
+
+@per_class
+def slots_of(cls: type) -> dict[str, Any]:
+    return {name: slot for base in cls.__mro__[::-1] for name, slot in _own_slots(base).items()}
+
+
+def space_of(value: Any) -> dict[Any, Any] | None:
+    """Its own `__dict__`, which a proxy only seems to have."""
+    getter = _dict_getter(type(value))
+    return getter and getter.__get__(value)  # type: ignore[no-any-return]
+
+
+@per_class
+def _dict_getter(cls: type) -> Any:
+    found = (vars(base).get("__dict__") for base in cls.__mro__)
+    return next((each for each in found if each and not isinstance(each, property)), None)
+
+
+def set_space(value: Any, space: dict[Any, Any]) -> None:
+    _dict_getter(type(value)).__set__(value, space)
+
+
+def attributes(value: Any) -> dict[Any, Any]:
+    space = space_of(value)
+    found = {} if space is None else dict(dict.items(space))
+    for name, slot in slots_of(type(value)).items():
+        with suppress(AttributeError):
+            found[name] = slot.__get__(value)
+    return found
+
+
+def set_attribute(value: Any, name: Any, part: Any) -> None:
+    """One whose slot a deploy has removed is dropped."""
+    if slot := slots_of(type(value)).get(name):
+        if part is not ABSENT:
+            slot.__set__(value, part)
+        elif name in attributes(value):
+            slot.__delete__(value)
+    elif (space := space_of(value)) is not None:
+        if part is ABSENT:
+            dict.pop(space, name, None)
+        else:
+            dict.__setitem__(space, name, part)

@@ -1,0 +1,278 @@
+"""Makes the values of a graph. What the import made is changed in place, so that every name for it
+stays one. The app's code runs only to hash keys, and to give a new field its default."""
+
+from __future__ import annotations
+
+import heapq
+from collections.abc import Callable
+from enum import Flag
+from typing import Any
+
+from msgspec.structs import replace
+
+from stoker.errors import BadRequest
+from stoker.workflow.objects.graph import layouts, records, stored
+from stoker.workflow.objects.graph.layouts import ABSENT, BY_NAME, SCALARS
+from stoker.workflow.objects.graph.lost import Lost
+from stoker.workflow.objects.graph.paths import Finder, first_digest, has_positions
+from stoker.workflow.objects.graph.stored import Edit, Graph, Node, Path, pairs
+from stoker.workflow.objects.image import Image
+from stoker.workflow.objects.places import Data, Foreign, Place
+
+_HASHED = {"frozenset": 1, "ordered frozenset": 1, "set": 2, "ordered set": 2}
+"""These come after all that their items' hashes could depend on."""
+_UNFINISHED: list[Any] = []
+"""What a failed restore had made. A finalizer there could delete the object's files."""
+
+
+class Reader:
+    def __init__(
+        self,
+        image: Image,
+        graph: Graph,
+        reveal: Callable[[list[Any]], Any],
+        instance: Any = None,
+    ) -> None:
+        """`instance` is where the graph's paths from the object start."""
+        self._image, self._graph, self._reveal, self._instance = image, graph, reveal, instance
+        self._finder = Finder(image, graph)
+        self.made: list[Any] = [ABSENT] * len(graph.nodes)
+        self._found: dict[int, Place] = {}
+        self._claimed: set[int] = set()
+        self._homeless: list[int] = []
+        self.unplaced: list[Edit] = []
+        """The edits that have no place in this version. Their values stand for themselves."""
+
+    def read(self) -> dict[str, Any]:
+        try:
+            self._complete([n for n in range(len(self.made)) if self._begin(n)])
+            self._edit()
+            self._adapt()
+        except BaseException:
+            _UNFINISHED.append(self.made)
+            raise
+        return {name: self._value(value) for name, value in self._graph.values.items()}
+
+    def _value(self, value: Any) -> Any:
+        return self.made[value[0]] if type(value) is list else value
+
+    def _values(self, values: list[Any]) -> list[Any]:
+        made = self.made
+        return [made[value[0]] if type(value) is list else value for value in values]
+
+    # First, whatever can exist before its parts do
+
+    def _begin(self, number: int) -> bool:
+        """Whether there is more to do for it."""
+        node = self._graph.nodes[number]
+        if (layout := BY_NAME.get(node.kind)) is None:
+            if node.kind in (stored.ADDRESS, stored.SECRET):
+                return True
+            return type(self._constant([number])) is Lost
+        is_the_object = self._graph.values.get(stored.SELF) == [number]
+        cls = self._image.cls if is_the_object else self._constant(node.cls)
+        if type(cls) is Lost:
+            self.made[number] = Lost(cls._lost_name, node)
+            return True
+        cls = layout.base if cls is None else cls
+        if not is_the_object and node.origin and self._find(number, node, cls):
+            return number in self._found
+        if cls is not layout.base and layouts.layout_of(cls) is not layout:
+            raise BadRequest(f"a saved {cls.__qualname__} no longer fits the bases of its class")
+        if layout.fill:
+            self.made[number] = layouts.allocate(cls)
+        return True
+
+    def _constant(self, value: Any) -> Any:
+        """Classes and the like are nested only as deep as their source is."""
+        if type(value) is not list:
+            return value
+        if self.made[number := value[0]] is ABSENT:
+            node = self._graph.nodes[number]
+            items = list(map(self._constant, node.items))
+            found = ABSENT if Lost in map(type, items) else self._look_for(node, items)
+            self.made[number] = Lost(self._name(node), node) if found is ABSENT else found
+        return self.made[number]
+
+    def _look_for(self, node: Node, items: list[Any]) -> Any:
+        match node.kind:
+            case stored.NAMED:
+                return self._finder.named(*items[:2])
+            case stored.IMPORTED:
+                place = self._finder.place(node.origin.paths if node.origin else [])
+                return place.value if place else ABSENT
+            case stored.MEMBER if issubclass(items[0], Flag):
+                return items[0](items[1])
+            case stored.MEMBER:
+                return items[0].__members__.get(items[1], ABSENT)
+            case stored.GENERIC:
+                return items[0][tuple(items[1:]) if len(items) != 2 else items[1]]
+            case stored.LONG:
+                return int(items[0], 16)
+            case stored.ODD_TEXT:
+                return items[0].decode(errors="surrogatepass")
+        raise BadRequest(f"this release cannot read a snapshot's {node.kind}: upgrade Stoker")
+
+    def _name(self, node: Node) -> str:
+        if node.origin:
+            return ".".join(map(str, node.origin.paths[0])).lstrip(".")
+        parts = (self._graph.nodes[v[0]] if type(v) is list else v for v in node.items[:2])
+        return ".".join(self._name(p) if type(p) is Node else str(p) for p in parts).lstrip(".")
+
+    def _find(self, number: int, node: Node, cls: Any) -> bool:
+        """Take the import's value for it, unless a deploy has made that another."""
+        origin = node.origin
+        assert origin
+        if origin.paths[0][0] == stored.SELF:
+            found = _follow(self._instance, origin.paths[0][1:])
+            self.made[number] = found if type(found) is cls else ABSENT
+            return type(found) is cls
+        place = (self._changeable if origin.changed else self._finder.place)(origin.paths)
+        fits = place and (type(place.value) is cls or origin.changed > origin.refill)
+        if place is None or not fits or id(place) in self._claimed:
+            if origin.refill and not has_positions(origin.paths[0]):
+                self._homeless.append(number)
+            return False
+        same = type(place) is Data and first_digest(self._image, place)[0] == origin.digest
+        if not (same or origin.changed or origin.refill):
+            if self._finder.deployed or not (self._image.everywhere and BY_NAME[node.kind].fill):
+                return False
+            self._found[number] = place  # The import makes it differently in each process.
+        elif origin.refill:
+            self._found[number] = place
+            place.refill = True
+        self._claimed.add(id(place))
+        self.made[number] = place.value
+        return True
+
+    def _changeable(self, paths: list[Path]) -> Place | None:
+        """An object that shares its process may change nothing there."""
+        return self._finder.place(paths) if self._image.everywhere else None
+
+    # Then the parts
+
+    def _complete(self, numbers: list[int]) -> None:
+        nodes, made = self._graph.nodes, self.made
+        needed_by: dict[int, list[int]] = {}
+        needs: dict[int, int] = {}
+        ready: list[tuple[int, int]] = []
+        for number in numbers:
+            node = nodes[number]
+            parts = node.items if made[number] is ABSENT else [*node.items, *node.attributes]
+            missing = {v[0] for v in parts if type(v) is list and made[v[0]] is ABSENT}
+            for part in missing:
+                needed_by.setdefault(part, []).append(number)
+            needs[number] = len(missing)
+            if not missing:
+                ready.append((_rank(node), -number))
+            if made[number] is not ABSENT and (missing or _rank(node)):
+                self._set_attributes(number)  # Its hash may be needed before it is whole.
+        heapq.heapify(ready)
+        late = []
+        while ready:
+            number = -heapq.heappop(ready)[1]
+            if made[number] is not ABSENT:
+                self._fill(number)
+                continue
+            made[number] = self._build(nodes[number])
+            if nodes[number].attributes:
+                self._set_attributes(number)
+                late.append(number)
+            for other in needed_by.get(number, ()):
+                needs[other] -= 1
+                if not needs[other]:
+                    heapq.heappush(ready, (_rank(nodes[other]), -other))
+        for number in late:
+            self._set_attributes(number)
+
+    def _build(self, node: Node) -> Any:
+        items = self._values(node.items)
+        if node.kind == stored.ADDRESS:
+            return id(items[0])
+        if node.kind == stored.SECRET:
+            return self._reveal(items)
+        layout = BY_NAME[node.kind]
+        assert layout.build
+        cls = layout.base if node.cls is None else self._value(node.cls)
+        if issubclass(cls, tuple) and len(names := getattr(cls, "_fields", items)) != len(items):
+            items += (cls._field_defaults.get(name, ABSENT) for name in names[len(items) :])
+            if len(items) != len(names) or any(item is ABSENT for item in items):
+                raise BadRequest(f"a saved {cls.__qualname__} no longer fits its class's fields")
+        return layout.build(cls, items)
+
+    def _fill(self, number: int) -> None:
+        node, value = self._graph.nodes[number], self.made[number]
+        if type(value) is Lost:
+            value._lost_node = replace(
+                node,
+                items=self._values(node.items),
+                cls=self._value(node.cls),
+                attributes=self._values(node.attributes),
+            )
+            return
+        self._set_attributes(number)
+        fill = BY_NAME[node.kind].fill
+        assert fill
+        fill(value, self._values(node.items))
+
+    def _set_attributes(self, number: int) -> None:
+        """Those that exist so far, in their order."""
+        node, value = self._graph.nodes[number], self.made[number]
+        if type(value) is Lost:
+            return
+        if node.space is not None:
+            layouts.set_space(value, self._value(node.space))
+        afresh = number not in self._found and node.space is None
+        if afresh and node.attributes and (space := layouts.space_of(value)):
+            space.clear()
+        for name, part in pairs(self._values(node.attributes)):
+            if part is not ABSENT:
+                layouts.set_attribute(value, name, part)
+
+    def _edit(self) -> None:
+        edits = [replace(e, assigned=self._values(e.assigned)) for e in self._graph.edits]
+        for number in self._homeless:
+            origin = self._graph.nodes[number].origin
+            assert origin
+            *holder, step = origin.paths[0]
+            if type(step) is str:
+                edits.insert(0, Edit([holder], [step, self.made[number]]))
+            elif (place := self._changeable([holder])) and isinstance(place.value, dict):
+                dict.__setitem__(place.value, step[0], self.made[number])
+        for edit in edits:
+            place = self._changeable(edit.paths)
+            if place is None or type(place) is Place:
+                self._finder.insist(edit.paths[0])
+                if not has_positions(edit.paths[0]):  # Else the container has a copy.
+                    self.unplaced.append(edit)
+                continue
+            for key, value in [*pairs(edit.assigned), *((key, ABSENT) for key in edit.deleted)]:
+                if type(place) is Foreign and place.names is not None:
+                    place.names = {*place.names, key}
+                place.write(key, value)
+                place.changed[key] = None
+
+    def _adapt(self) -> None:
+        nodes = self._graph.nodes
+        for node, value in zip(nodes, self.made, strict=True):
+            if node.cls is not None and type(value) is not Lost:
+                saved = nodes[node.cls[0]]
+                fields = saved.items[2:]
+                if saved.kind == stored.NAMED and fields != [*records.fields_of(type(value))]:
+                    records.adapt(value, fields)
+
+
+def _rank(node: Node) -> int:
+    layout = BY_NAME.get(node.kind)
+    if layout and layout.keys_from is not None:
+        return 0 if SCALARS.issuperset(map(type, node.items[layout.keys_from :: 2])) else 2
+    return _HASHED.get(node.kind, 0)
+
+
+def _follow(value: Any, steps: Path) -> Any:
+    for step in steps:
+        if type(step) is str:
+            value = layouts.attributes(value).get(step, ABSENT)
+        else:
+            value = dict.get(value, step[0], ABSENT) if isinstance(value, dict) else ABSENT
+    return value

@@ -1,0 +1,127 @@
+"""What a snapshot holds. Every later release must read it, so fields are only added, at the end.
+
+A value is a scalar, which stands for itself, or a list that holds the number of a node.
+"""
+
+from __future__ import annotations
+
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from stoker.errors import BadRequest
+
+_GRAPH = b"\x03stoker:graph:1\x00"
+OWN_BYTES = b"\x03stoker:bytes:1\x00"
+"""Goes before what a class's own `snapshot` gives."""
+
+Path = list[Any]
+"""A root, then steps. The root is a module's name, `HOME`, `CLASS` or `SELF`. A step is a name,
+`[key]` in a dict, or `[position, digest]` in any other container."""
+HOME, CLASS, SELF = "", "<class>", "<self>"
+"""The stateful class's module, which gets another name as an earlier version; the class itself;
+and the object."""
+
+
+class Origin(Struct, array_like=True, omit_defaults=True):
+    """Where the import had put a value, so that a restore can find it and need not copy it."""
+
+    paths: list[Path]
+    digest: int = 0
+    """Of what the import had made."""
+    changed: bool = False
+    """The object has changed something in it, so it is the object's even after a deploy."""
+    refill: bool = False
+    """The node's items replace those that the import gave it."""
+
+
+class Node(Struct, array_like=True, omit_defaults=True):
+    kind: str
+    """The name of a layout, or one of the kinds below."""
+    items: list[Any] = []
+    cls: Any = None
+    """None for the layout's own class."""
+    attributes: list[Any] = []
+    """Names and values by turns."""
+    origin: Origin | None = None
+    space: Any = None
+    """Its `__dict__`, if something else holds that too."""
+
+
+NAMED = "named"
+"""Items: a module's name and a qualified name. For a record's class, its fields follow."""
+IMPORTED = "imported"
+"""It has only an origin."""
+MEMBER = "member"
+"""Items: an enum, and the member's name or a flag's value."""
+GENERIC = "generic"
+"""Items: a generic class and its arguments."""
+ADDRESS = "address"
+"""Item: the value whose `id` this is."""
+SECRET = "secret"
+"""Items: pieces of text or bytes, with the name of a variable of the environment between two."""
+LONG, ODD_TEXT = "long", "odd text"
+"""Item: an integer in hexadecimal, and text with surrogates as bytes."""
+
+
+class Edit(Struct, array_like=True, omit_defaults=True):
+    """The changed variables of one module, class, function or object that the import made."""
+
+    paths: list[Path]
+    assigned: list[Any] = []
+    """Names and values by turns."""
+    deleted: list[Any] = []
+
+
+class Graph(Struct, omit_defaults=True):
+    values: dict[str, Any] = {}
+    nodes: list[Node] = []
+    edits: list[Edit] = []
+    home: str = ""
+    """The name that `HOME` had."""
+    routes: dict[str, Path] = {}
+    """How `HOME` reached each other module of the app, which may be renamed along with it."""
+    source: int = 0
+    """A digest of the app's files. If it differs, there has been a deploy."""
+
+
+class Construction(Struct, omit_defaults=True):
+    """What was seen of the object's `__init__`."""
+
+    made: list[str] = []
+    """The attributes that it has set, in any version."""
+    named: list[str] = []
+    """Those that its source could have set besides."""
+    functions: list[str] = []
+    digest: int = 0
+    """Of the code of `functions`."""
+    environment: list[str] = []
+    """The secret variables that it loaded."""
+
+
+class Snapshot(Struct, omit_defaults=True):
+    state: Graph
+    construction: Construction
+    settings: Graph | None = None
+    imports: list[tuple[str, Graph | None, Graph | None]] = []
+    """Each module that a method was the first to import, with the settings and variables then."""
+    tables: dict[str, int] = {}
+    """The digest of each table that is left out because it is loaded on first use."""
+
+
+def encode(snapshot: Snapshot) -> bytes:
+    return _GRAPH + msgspec.msgpack.encode(snapshot)
+
+
+def decode(data: bytes) -> Snapshot | None:
+    """None for an earlier format, and for a class's own bytes."""
+    if data.startswith(_GRAPH):
+        return msgspec.msgpack.decode(memoryview(data)[len(_GRAPH) :], type=Snapshot)
+    if data.startswith(b"\x03stoker:") and not data.startswith(OWN_BYTES):
+        raise BadRequest("a later release wrote this object's snapshot: upgrade Stoker")
+    return None
+
+
+def pairs(by_turns: list[Any]) -> list[tuple[Any, Any]]:
+    return list(zip(by_turns[::2], by_turns[1::2], strict=True))

@@ -1,0 +1,371 @@
+"""All that the app's import has made, each thing under a path of names from a module.
+
+The walk covers every variable of the app, whichever code may use it. It stops at libraries, and
+follows only the attributes of theirs that the app's code names. See journal/one-graph.md.
+"""
+
+from __future__ import annotations
+
+import gc
+import inspect
+import os
+import random
+import sys
+import threading
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from contextvars import Context, ContextVar
+from enum import Enum
+from functools import cache, cached_property, partial
+from pathlib import Path
+from types import BuiltinMethodType, FrameType, FunctionType, MethodWrapperType, ModuleType
+from typing import Any
+
+from xxhash import xxh3_64
+
+from stoker.workflow.objects import setups, stamps
+from stoker.workflow.objects.graph.layouts import SCALARS, layout_of, space_of
+from stoker.workflow.objects.graph.stored import CLASS, HOME
+from stoker.workflow.objects.kinds import (
+    Kind,
+    is_a_model,
+    is_bookkeeping,
+    is_the_apps,
+    is_transparent,
+    kind_of,
+)
+from stoker.workflow.objects.places import Class, Data, Foreign, Function, Module, Place, Sealed
+
+MODULE_LINK = "<module>"
+_HELD_MAX = 400
+"""How far to look in a library's object for the app's functions and classes."""
+_DECLARATIONS = (
+    "__annotations__", "__dataclass_fields__", "__pydantic_fields__", "__private_attributes__",
+    "__struct_defaults__", "__attrs_attrs__",
+)  # fmt: skip
+_IMMUTABLE = 1 << 8
+"""The flag of a class whose attributes cannot be set."""
+_NAMED, _BY_POSITION, _LINKED = range(3)
+
+
+class Image:
+    """With `everywhere` it covers the whole app. Without, only what the class holds."""
+
+    def __init__(self, cls: type, everywhere: bool) -> None:
+        self.cls, self.everywhere = cls, everywhere
+        self.home = cls.__module__
+        self.package = self.home.partition(".")[0]
+        self.places: dict[int, Place] = {}
+        self.watched: list[Place] = []
+        """Those that can change."""
+        self.functions: list[FunctionType] = []
+        self.names: set[str] = set()
+        """All that the code of `functions` names."""
+        self.changes = setups.Changes(set(), set())
+        self.routes: dict[str, tuple[Place, Any]] = {}
+        """For each module of the app that the class's module reaches: the last step there."""
+        self._foreign: list[Foreign] = []
+        self._set_freely: set[str] = set()
+        self._assigned_in: dict[str, set[str]] = {}
+        """By what may be a module's name: the attributes that the functions which name it set."""
+        self._read = 0
+        # The steadiest path to a thing is found first.
+        self._waiting: list[deque[tuple[Any, Place | None, Any]]] = [deque(), deque(), deque()]
+        self._routing = True
+        if everywhere and self.home in sys.modules:
+            self._add(sys.modules[self.home], None, HOME)
+            self._walk()
+        self._add(cls, None, CLASS)
+        self._walk()
+        self._routing = False
+        self.extend()
+        self.source = self._digest_files()
+        """Of the app's files, or 0 if it has none."""
+
+    def is_the_apps(self, module: str | None) -> bool:
+        return is_the_apps(module, self.package)
+
+    def extend(self, accepted: Iterable[Place] = ()) -> None:
+        """After an import, find what it has added, also to the places in `accepted`."""
+        for place in accepted:
+            self._enqueue(place)
+        self._walk()
+        self._read_code()
+        while self.everywhere:
+            size = len(self.places)
+            self._read_code()
+            for name, module in self._modules():
+                if id(module) not in self.places:
+                    self._add(module, None, name)
+            self._walk()
+            for place in self._foreign:
+                self._follow_names(place)
+            self._walk()
+            if size == len(self.places):
+                break
+
+    def _read_code(self) -> None:
+        fresh, self._read = self.functions[self._read :], len(self.functions)
+        for function in fresh:
+            self.names.update(names := setups.all_names(function.__code__))
+            if not setups.SETS_ANY_NAME.isdisjoint(names):
+                self._set_freely |= setups.set_by_any_name(function)
+            if assigned := setups.changes([function]).assigned:
+                modules = [m for m in map(function.__globals__.get, names) if type(m) is ModuleType]
+                for name in (*names, *(module.__name__ for module in modules)):
+                    self._assigned_in.setdefault(name.rpartition(".")[2], set()).update(assigned)
+        for known, found in zip(self.changes, setups.changes(fresh), strict=True):
+            known |= found
+
+    @cached_property
+    def _folder(self) -> str | None:
+        """The one from which the class's module was imported."""
+        space = vars(sys.modules[self.home]) if self.home in sys.modules else {}
+        if not (path := space.get("__file__")):
+            return None
+        for _ in range(self.home.count(".") + 1 + ("__path__" in space)):
+            path = os.path.dirname(path)
+        return str(path) + os.sep
+
+    def _is_beside(self, name: str, module: ModuleType) -> bool:
+        if self._folder is None or name == "__main__" or not self.is_the_apps(name):
+            return False
+        return str(vars(module).get("__file__")).startswith(self._folder)
+
+    def _modules(self) -> list[tuple[str, ModuleType]]:
+        """Those of the app, and those that its functions may import."""
+        return [
+            (name, module)
+            for name, module in list(sys.modules.items())
+            if type(module) is ModuleType
+            if name in self.names or self._is_beside(name, module)
+        ]
+
+    def take_in(self, name: str) -> None:
+        if type(module := sys.modules.get(name)) is ModuleType and id(module) not in self.places:
+            self._add(module, None, name)
+
+    def _digest_files(self) -> int:
+        modules = {name: each for name, each in self._modules() if self._is_beside(name, each)}
+        modules |= {p.value.__name__: p.value for p in self.watched if type(p) is Module}
+        found = [_digest_file(vars(module).get("__file__")) for module in modules.values()]
+        return xxh3_64(str(sorted(found)).encode()).intdigest() if any(found) else 0
+
+    # The walk
+
+    def _walk(self) -> None:
+        while waiting := next(filter(None, self._waiting), None):
+            self._add(*waiting.popleft())
+
+    def _add(self, value: Any, parent: Place | None, step: Any) -> None:
+        if known := self.places.get(id(value)):
+            is_a_name = type(parent) in (Module, Class) and len(known.aliases) < 3
+            if parent and is_a_name and (known.parent, known.step) != (parent, step):
+                known.aliases += ((parent, step),)
+            return
+        if (place := self._place_for(value, parent)) is None:
+            return
+        place.parent, place.step = parent, step
+        if issubclass(type(value), ModuleType) and step != HOME:
+            name = vars(value).get("__name__")
+            if parent and self._routing and type(place) is Module:
+                self.routes[name] = parent, step
+            if sys.modules.get(name) is value:
+                place.parent, place.step = None, name
+        place.library |= bool(place.parent and place.parent.library and type(place) is not Function)
+        self.places[id(value)] = place
+        place.accept()
+        if type(place) is Foreign:
+            self._foreign.append(place)
+        if type(place) is not Place:
+            self.watched.append(place)
+        self._enqueue(place)
+
+    def _enqueue(self, place: Place) -> None:
+        for step, value in place.children() if type(place) is not Foreign else ():
+            if type(value) not in SCALARS:
+                queue = _BY_POSITION if type(step) is int else _NAMED
+                self._waiting[queue].append((value, place, step))
+        links = place.links.items()
+        self._waiting[_LINKED] += ((v, place, k) for k, v in links if type(v) not in SCALARS)
+
+    def _place_for(self, value: Any, parent: Place | None) -> Place | None:
+        """None for a value that is the same wherever it is made, such as a date."""
+        cls = type(value)  # `isinstance` would wake a lazy proxy.
+        if issubclass(cls, ModuleType):
+            if not self.everywhere:
+                return None
+            own = self.is_the_apps(vars(value).get("__name__"))
+            return Module(value) if own else Foreign(value)
+        if issubclass(cls, type):
+            return self._of_a_class(value)
+        if cls is FunctionType and self.is_the_apps(value.__globals__.get("__name__")):
+            return self._of_a_function(value)
+        own, layout = self.is_the_apps(cls.__module__), layout_of(cls)
+        if issubclass(cls, Enum):
+            return Data(value, None) if own and self.everywhere else None
+        if layout and layout.flat and layout.build and not own:
+            return None
+        if is_transparent(cls, self.package) and layout and not (layout.flat and layout.fill):
+            return Data(value, layout)
+        if issubclass(cls, threading.local):
+            return Data(value, None)
+        return self._of_an_object(value, own, parent)
+
+    def _of_a_class(self, cls: Any) -> Place | None:
+        if not self.is_the_apps(cls.__module__):
+            return Foreign(cls) if self.everywhere and not cls.__flags__ & _IMMUTABLE else None
+        place = Class(cls, lambda value: is_bookkeeping(value, cls, self.package))
+        place.links = {f"<base {base.__qualname__}>": base for base in cls.__bases__}
+        if issubclass(cls, Enum):
+            place.links |= {f"<member {name}>": each for name, each in cls.__members__.items()}
+        for name in _DECLARATIONS:
+            declared = vars(cls).get(name, {})
+            for field, each in declared.items() if type(declared) is dict else [("", declared)]:
+                place.links |= self._held_by(each, f"{name} {field} ")
+        if self.everywhere and cls.__module__ in sys.modules:
+            place.links[MODULE_LINK] = sys.modules[cls.__module__]
+        return place
+
+    def _of_a_function(self, function: FunctionType) -> Place:
+        self.functions.append(function)
+        place = Function(function)
+        if self.everywhere and (module := sys.modules.get(function.__globals__["__name__"])):
+            place.links[MODULE_LINK] = module
+        return place
+
+    def _of_an_object(self, value: Any, own: bool, parent: Place | None) -> Place:
+        cls = type(value)
+        if cls in (BuiltinMethodType, MethodWrapperType):
+            place, owner = Place(value), value.__self__
+            if not (isinstance(owner, ModuleType | None) or owner is vars(random)["_inst"]):
+                place.links["<self>"] = owner
+            return place
+        if cls is ContextVar:
+            place = Place(value)
+            with suppress(LookupError):
+                place.links["<default>"] = Context().run(value.get)
+            return place
+        kind = kind_of(value, self.package)
+        if value is vars(random)["_inst"] or cls.__module__ in ("typing", "types"):
+            kind = kind if hasattr(cls, "__next__") else Kind.CONSTANT
+        if kind is Kind.DATA:
+            place = Sealed(value, partial(stamps.of_data, self.package), own)
+        elif is_a_model(value, self.package) and not (parent and parent.library):
+            place = Sealed(value, partial(stamps.of_a_model, self.package), own=False)
+        elif kind is Kind.RESOURCE:
+            return Foreign(value) if self.everywhere and space_of(value) else Place(value)
+        else:
+            place = Place(value)
+        if cls.__module__ != "stoker.workflow.app":
+            place.links = self._held_by(value, "")
+        return place
+
+    def _held_by(self, holder: Any, prefix: str) -> dict[str, Any]:
+        """The app's functions and classes that only a library may hold, as a decorator does."""
+        found: dict[str, Any] = {}
+        met, waiting = {id(holder)}, [holder]
+        for item in waiting:
+            cls = type(item)
+            if cls is FunctionType or issubclass(cls, type):
+                module = (
+                    item.__globals__.get("__name__") if cls is FunctionType else item.__module__
+                )
+                is_found = self.is_the_apps(module)
+            else:
+                is_found = cls is MethodWrapperType and item is not holder
+            if is_found:
+                name = f"<{prefix}{item.__qualname__}>"
+                while name in found:
+                    name += "'"
+                found[name] = item
+            elif len(waiting) < _HELD_MAX:
+                parts = [p for p in _inside(item)[:_HELD_MAX] if id(p) not in met]
+                met.update(map(id, parts))
+                waiting += (part for part in parts if type(part) not in SCALARS)
+        return found
+
+    def _follow_names(self, place: Foreign) -> None:
+        """Watch the variables of a library's that the app assigns or edits."""
+        value, space = place.value, place.space()
+        behind = {  # As a property `url` keeps its value in `_url`.
+            name
+            for name in space
+            if type(name) is str and name[:1] == "_" and name[1:] in self.names
+            if isinstance(inspect.getattr_static(type(value), name[1:], None), property)
+        }
+        known = place.names
+        if type(value) is ModuleType and value.__name__ in self._set_freely:
+            place.names = None
+        elif type(value) is ModuleType:
+            place.names = {*self._assigned_in.get(value.__name__.rpartition(".")[2], ())}
+        else:
+            place.names = self.changes.assigned | {
+                name for name in behind if name[1:] in self.changes.assigned
+            }
+        if place.names is not None:
+            place.names = {*place.names, *place.changed}
+        if known is not None and known != place.names:
+            place.variables |= {k: v for k, v in place.read().items() if k not in known}
+        for name in sorted((space.keys() & self.names) | behind):
+            part = space[name]
+            if name in place.links or type(part) in SCALARS or name in place.changed:
+                continue
+            if self._leads_on(part, (name[1:] if name in behind else name) in self.changes.edited):
+                place.links[name] = part
+                self._waiting[_LINKED].append((part, place, name))
+
+    def _leads_on(self, part: Any, edited: bool) -> bool:
+        cls = type(part)
+        if part is sys.modules or part is sys.path or cls.__module__.startswith("stoker."):
+            return False
+        if issubclass(cls, ModuleType | type):
+            return True
+        if callable(part) or hasattr(cls, "__get__"):
+            return False
+        return edited or (bool(space_of(part)) and kind_of(part, self.package) is Kind.RESOURCE)
+
+    # Changes
+
+    def differences(self) -> Iterator[tuple[Place, dict[Any, Any], bool]]:
+        """Each place that is not as the import left it: its variables, and whether its contents."""
+        for place in self.watched:
+            variables, inside = place.differences(), place.differs_inside()
+            if variables and type(place) is Class:
+                variables = {k: v for k, v in variables.items() if self._is_data(place, k, v)}
+            if variables or inside:
+                yield place, variables, inside
+
+    def _is_data(self, place: Place, name: str, value: Any) -> bool:
+        """Python and libraries make notes of their own in classes."""
+        if name[:2] == name[-2:] == "__" and name not in self.changes.assigned:
+            return False
+        return not is_bookkeeping(value, place.value, self.package)
+
+    def holds(self, test: Callable[[Any], bool]) -> bool:
+        """Whether the import left any such value in the app."""
+        return any(any(map(test, (*p.variables.values(), *p.items))) for p in self.watched)
+
+
+@cache
+def _digest_file(path: str | None) -> int:
+    try:
+        return xxh3_64(Path(path).read_bytes()).intdigest() if path else 0
+    except OSError:
+        return 0
+
+
+def _inside(item: Any) -> list[Any]:
+    cls = type(item)
+    if issubclass(cls, type | ModuleType | FrameType):
+        return []
+    if hasattr(cls, "cache_clear"):
+        return [inspect.getattr_static(item, "__wrapped__", None)]
+    if cls is not FunctionType:
+        return gc.get_referents(item)
+    parts = list(vars(item).values())
+    for cell in item.__closure__ or ():
+        with suppress(ValueError):
+            parts.append(cell.cell_contents)
+    return parts

@@ -1,0 +1,180 @@
+"""Keeps apart the objects that share one process.
+
+Each gets a copy of the class attributes. A change to anything else that they share is undone
+before another object can run, and the call that made it is refused.
+"""
+
+from __future__ import annotations
+
+import copy
+import inspect
+from collections.abc import Awaitable, Generator
+from contextlib import suppress
+from functools import cached_property
+from math import inf
+from types import coroutine
+from typing import Any
+
+from stoker.errors import BadRequest
+from stoker.workflow.objects.commons import Commons, commons_of
+from stoker.workflow.objects.graph import layouts, paths
+from stoker.workflow.objects.graph.layouts import SCALARS
+from stoker.workflow.objects.graph.stored import Edit, pairs
+from stoker.workflow.objects.graph.writer import Writer
+from stoker.workflow.objects.image import Image
+from stoker.workflow.objects.places import Data, Place, Sealed, is_dunder
+from stoker.workflow.objects.resources import INSIDE, Change, changes_in, gains_only_resources
+from stoker.workflow.objects.source import can_hold
+from stoker.workflow.rules import current_rules
+
+
+class Sharing:
+    def __init__(self, image: Image, on_a_worker: bool) -> None:
+        """A process that is no worker, such as a test's, has globals of its own to change."""
+        self._image, self._on_a_worker = image, on_a_worker
+        self._strays = 0
+        """How many changes were made outside the steps of any call, as by a task or a thread."""
+        self._stray = ""
+        self._uncopied = {k: p.value for k, p in image.places.items() if type(p) is not Data}
+        self._copied: dict[str, tuple[Any, int]] = {}
+        """The class attributes that each object has a copy of, each with its digest."""
+        self._spares: dict[Place, Any] = {}
+        for name in dir(image.cls):
+            value = inspect.getattr_static(image.cls, name, None)
+            is_a_method = callable(value) or hasattr(type(value), "__get__") or is_dunder(name)
+            if type(image.places.get(id(value))) is Data and can_hold(image.cls, name):
+                with suppress(Exception):  # It is still watched.
+                    if not is_a_method and not isinstance(value, frozenset):
+                        made = copy.deepcopy(value, dict(self._uncopied))
+                        if made is not value:
+                            self._copied[name] = value, _digest(made)
+        for place in image.watched:
+            if type(place) is Sealed:
+                self._keep_a_spare(place)
+
+    def _keep_a_spare(self, place: Place) -> None:
+        with suppress(Exception):  # It is still watched, but a change cannot be undone.
+            self._spares[place] = copy.deepcopy(place.value)
+
+    def give_copies(self, instance: Any) -> None:
+        if self._copied:
+            held, memo = layouts.attributes(instance), dict(self._uncopied)
+            for name, (value, _) in self._copied.items():
+                if name not in held:
+                    layouts.set_attribute(instance, name, copy.deepcopy(value, memo))
+
+    def adopt(self, instance: Any, edits: list[Edit]) -> None:
+        """A class attribute that was saved in a process of its own becomes the object's."""
+        classes = {base.__name__ for base in self._image.cls.__mro__}
+        for edit in edits:
+            if len(edit.paths[0]) == 2 and edit.paths[0][1] in classes:
+                for name, value in pairs(edit.assigned):
+                    if name not in layouts.attributes(instance):
+                        layouts.set_attribute(instance, name, value)
+        self.give_copies(instance)
+
+    def write(self, writer: Writer, instance: Any, held: dict[Any, Any]) -> None:
+        """An unchanged copy is saved only if something else holds a part of it."""
+        copies = self._copied.items()
+        idle = {n: held[n] for n, (_, first) in copies if n in held and _digest(held[n]) == first}
+        writer.add_object(instance, {k: v for k, v in held.items() if k not in idle})
+        while named := [n for n, value in idle.items() if any(map(writer.holds, _parts(value)))]:
+            writer.add_attributes(instance, {name: idle.pop(name) for name in named})
+
+    @cached_property
+    def _commons(self) -> Commons:
+        (commons := commons_of(self._image.cls)).add_class(self._image.functions)
+        return commons
+
+    def _begin_step(self, commons: Commons | None) -> None:
+        if title := self._undo():
+            self._strays, self._stray = self._strays + 1, title
+        if commons:
+            commons.begin_step()
+
+    def _end_step(self, commons: Commons | None, strays: int) -> BadRequest | None:
+        """A call that was under way may have seen a stray change, or be the one that made it."""
+        common, own = commons.end_step() if commons else "", self._undo()
+        if title := own or common or (self._stray if strays != self._strays else ""):
+            return BadRequest(
+                f"{title} was changed, but other objects of {self._image.cls.__name__} share it "
+                "in this process. Keep the value in an attribute of `self`, get it from a "
+                "module's function that has `functools.cache`, or remove `shared=True`"
+            )
+        return None
+
+    @coroutine
+    def watch(self, awaitable: Awaitable[Any]) -> Generator[Any, Any, Any]:
+        """Other objects run whenever it waits, so it is checked each time."""
+        commons = self._commons if self._on_a_worker and current_rules() >= 3 else None
+        self._begin_step(commons)
+        steps, strays = awaitable.__await__(), self._strays
+        error: BaseException | None = None
+        refusal: BadRequest | None = None
+        while True:
+            try:
+                waited_for = steps.throw(error) if error else steps.send(None)
+            except BaseException as end:
+                refusal = self._end_step(commons, strays) or refusal
+                if refusal and isinstance(end, Exception):
+                    raise refusal from None
+                if isinstance(end, StopIteration):
+                    return end.value
+                raise
+            found = self._end_step(commons, strays)
+            error, refusal = None if refusal else found, refusal or found
+            try:
+                yield waited_for
+            except BaseException as thrown:
+                error = thrown
+            self._begin_step(commons)
+
+    def _undo(self) -> str:
+        """Returns the name of a variable that had changed."""
+        title = ""
+        for change in changes_in(self._image):
+            if gains_only_resources(self._image, change) or self._is_excused(change):
+                change.accept()
+                continue
+            title = change.title
+            change.undo()
+            if change.key is INSIDE and type(change.place) is Sealed:
+                self._replace(change.place)
+        return title
+
+    def _is_excused(self, change: Change) -> bool:
+        """Earlier rules let objects share a closure, and the attributes of other classes."""
+        if current_rules() >= 3:
+            return False
+        steps, place = [change.key], change.place
+        while place.parent:
+            steps.append(place.step)
+            place = place.parent
+        return any(type(s) is str and s.startswith(("<closure>", "<class>")) for s in steps)
+
+    def _replace(self, place: Place) -> None:
+        """It cannot be written, so its variable gets a copy of what it was."""
+        parent = place.parent
+        if place in self._spares and parent and place.step in parent.variables:
+            del self._image.places[id(place.value)]
+            place.value = self._spares.pop(place)
+            self._image.places[id(place.value)] = place
+            parent.write(place.step, place.value)
+            parent.accept_one(place.step, place.value)
+            self._keep_a_spare(place)
+        place.accept()
+
+
+def _digest(value: Any) -> int:
+    return paths.digest(value, paths.present_parts, inf)[0]
+
+
+def _parts(value: Any) -> list[Any]:
+    """Those that can change."""
+    met, waiting = {id(value)}, [value]
+    for item in waiting:
+        for part in paths.present_parts(item):
+            if type(part) not in SCALARS and id(part) not in met:
+                met.add(id(part))
+                waiting.append(part)
+    return [each for each in waiting if (found := layouts.layout_of(type(each))) and found.fill]

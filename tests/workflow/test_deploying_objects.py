@@ -1,0 +1,286 @@
+"""A deploy or an upgrade changes nothing that an object holds, and runs no part of `__init__`."""
+
+import pytest
+
+from stoker.protocol import stored
+from tests.workflow.processes import nodes, write
+
+
+@pytest.fixture(scope="module")
+def node():
+    with nodes(1) as [started]:
+        yield started
+
+
+@pytest.fixture
+def deploy(node, tmp_path):
+    """Lines that end in `# old` go with the deploy, and those that end in `# new` come with it."""
+
+    def version(modules, without):
+        def text(source):
+            return "\n".join(line for line in source.split("\n") if not line.endswith(without))
+
+        write(tmp_path, **{name: text(source) for name, source in modules.items()})
+
+    def run(main, versions="on", modules=None, **arguments):
+        """One call in a new process for each letter. Returns the answers."""
+        answers, state = [], None
+        for letter in versions:
+            version({"main": main, **(modules or {})}, "# new" if letter == "o" else "# old")
+            [answer], state = node.run(tmp_path, [len(answers)], state, **arguments)
+            answers.append(answer)
+        return answers
+
+    return run
+
+
+def with_init(init, more=""):
+    lines = "".join(f"\n        {line}" for line in init.split("\n"))
+    return f"""
+def limit(it): it.added = 3  # new
+class It:
+    def __init__(self, names=()):
+        self.lines, self.by = [], {{"a": []}}{lines}
+    {more}
+    def use(self, x):
+        self.lines.append(x); self.by["a"].append(x)
+        return getattr(self, "added", "none")
+"""
+
+
+@pytest.mark.parametrize(
+    ("init", "more", "added"),
+    [
+        ("self.added = []; self.fill()  # new", "def fill(self): self.added += 'ab'", ["a", "b"]),
+        ("if not names: self.rise()  # new", "def rise(self): self.added = 'admin'", "none"),
+        ("self.usual(); self.added = 5  # new", "def usual(self): self.added = 9", 5),
+        ("names.sort()\nself.added = names[0]  # new", "", "al"),
+        ("self.added = [self.lines, self.by['a']]  # new", "", [[0, 1], [0, 1]]),
+        ("if not names: self.added = 2  # old\nself.added = 1  # new", "", 1),
+        ("setattr(self, 'add' + 'ed', 3)  # new", "", 3),
+        ("limit(self)  # new", "", 3),
+        ("open('main.py').close()", "def close(self): self.added = 'closed'  # new", "none"),
+    ],
+)
+def test_an_added_attribute_is_what_a_new_object_has(deploy, init, more, added):
+    assert deploy(with_init(init, more), names=["zoe", "al"])[1] == added
+
+
+ACTS = "with open('log', 'a') as log: log.write('made ')\n"
+
+
+@pytest.mark.parametrize(
+    ("init", "more", "added"),
+    [
+        ("pass", "def write(self): self.added = 1  # new", "none"),
+        ("print('changed')  # new", "", "none"),
+        ("if not names: self.added = 1\nprint('changed')  # new", "", "none"),
+        ("self.added = {'a': [1]}  # new", "", {"a": [1]}),
+        ("self.added = collections.defaultdict(list)  # new", "", {}),
+        ("self.added = names  # new", "", ["al"]),
+        ("limit(self)  # new", "", 3),
+    ],
+)
+def test_what_init_does_outside_is_never_done_again(deploy, tmp_path, init, more, added):
+    assert deploy(with_init(ACTS + init, more), "onn", names=["al"])[1:] == [added] * 2
+    assert (tmp_path / "log").read_text() == "made "
+
+
+@pytest.mark.parametrize(
+    "act",
+    [
+        ACTS,
+        "os.system('echo made >> log')\n",
+        "import subprocess; subprocess.run('echo made >> log', shell=True)\n",
+        "LOG.write('made '); LOG.flush()\n",
+    ],
+)
+def test_an_attribute_that_needs_those_effects_is_refused_and_nothing_is_lost(
+    deploy, tmp_path, act
+):
+    main = "LOG = open('log', 'a')" + with_init(act + "self.added = len(names)  # new")
+    _, refusal, rolled_back = deploy(main, "ono")
+    assert refusal.startswith("BadRequest: It.added is new") and rolled_back == "none"
+    assert (tmp_path / "log").read_text().split() == ["made"]
+
+
+def test_unchanged_construction_is_not_even_tried(deploy):
+    """A trial that ran would find another attribute."""
+    main = """
+class It:
+    def __init__(self):
+        if os.path.exists("__marker__"): self.added = 1
+    def use(self, x):
+        open("__marker__", "w").close()
+        x += 1  # new
+        return list(vars(self))
+"""
+    assert deploy(main, "oon") == [[], [], []]
+
+
+def test_a_deploy_runs_no_finalizer_and_leaves_globals_alone(deploy, tmp_path):
+    main = """
+JOBS = []
+class It:
+    def __init__(self):
+        JOBS.append("pay")
+        self.added = len(JOBS)  # new
+    def __del__(self): open("finalized", "w").close()
+    def use(self, x): return JOBS.pop() if JOBS else self.added
+"""
+    assert deploy(main) == ["pay", 1] and not (tmp_path / "finalized").exists()
+
+
+@pytest.mark.parametrize(
+    "head",
+    [
+        "@dataclasses.dataclass\nclass Doc:",
+        "@dataclasses.dataclass(slots=True, frozen=True)\nclass Doc:",
+        "import pydantic\nclass Doc(pydantic.BaseModel):",
+        "import msgspec\nclass Doc(msgspec.Struct):",
+    ],
+)
+def test_a_record_gains_and_loses_fields(deploy, head):
+    main = f"""{head}
+    title: str
+    tags: frozenset = frozenset({{8, 1}})  # old
+    size: int = 5  # new
+class It:
+    def use(self, x):
+        if x == 0: self.doc = Doc(title="t")
+        return repr(self.doc)
+"""
+    assert deploy(main)[1] == "Doc(title='t', size=5)"
+
+
+def test_what_only_newer_code_knows_survives_a_visit_to_older_code(deploy):
+    main = """
+import decimal, enum
+class Kind(enum.Enum):
+    OLD = 1
+    CARD = 2  # new
+@dataclasses.dataclass(frozen=True)  # new
+class Payment:  # new
+    kind: Kind  # new
+    amount: decimal.Decimal  # new
+SEEN = []  # new
+class It:
+    def use(self, x):
+        return "old"  # old
+        vars(self).setdefault("paid", {})[x] = Payment(Kind.CARD, decimal.Decimal(x))
+        SEEN.append(self.paid[x])
+        return [list(self.paid), SEEN == list(self.paid.values()), SEEN[0] is self.paid[1]]
+"""
+    assert deploy(main, "onoon")[-1] == [[1, 4], True, True]
+
+
+def test_a_value_whose_class_is_gone_fails_only_the_call_that_uses_it(deploy):
+    main = """
+class Doc: pass  # old
+class It:
+    def use(self, x):
+        self.doc = Doc()  # old
+        return x == 2 and self.doc.title
+"""
+    _, unused, used = deploy(main, "onn")
+    assert unused is False and used.startswith("BadRequest: the object holds a saved Doc")
+
+
+COUNTS = """
+class State:
+    def __init__(self, name=""): self.name, self.count = name, 0
+    def add(self, n): self.count += n; return self.count
+def counter():
+    total = 0
+    def count(n):
+        nonlocal total
+        total += n; return total
+    return count
+"""
+
+
+@pytest.mark.parametrize(
+    ("top", "use"),
+    [
+        ("a, b = counter(), counter()", "a(5)  # new\nreturn b(1)"),
+        ("A = State()\nB = A", "return A.add(1)  # old\nreturn B.add(1)"),
+        ("A = B = State()  # old\nB = State()  # new", "return B.add(1)"),
+        (
+            "ALL = [State('a'), State('b')]\nALL.reverse()  # new",
+            "return next(each for each in ALL if each.name == 'a').add(1)",
+        ),
+        (
+            "ALL = (State('a'), State('b'))\nALL = (State('c'), *ALL)  # new",
+            "return next(each for each in ALL if each.name == 'a').add(1)",
+        ),
+        ("BY = {'b': []}\nBY = {'a': [], **BY}  # new", "BY['b'].append(x); return len(BY['b'])"),
+        ("GONE = []  # old\nN = [0]", "GONE.append(x)  # old\nN[0] += 1; return N[0]"),
+    ],
+)
+def test_each_variable_goes_on_from_its_own_value(deploy, top, use):
+    body = use.replace("\n", "\n        ")
+    main = f"{COUNTS}{top}\nclass It:\n    def use(self, x):\n        {body}"
+    assert deploy(main, "onn") == [1, 2, 3]
+
+
+def test_an_object_keeps_what_it_took_from_a_table_that_a_deploy_changes(deploy):
+    main = """
+PRICES = {"tea": {"cents": 300}}
+PRICES["tea"]["cents"] = 400  # new
+class It:
+    def use(self, x):
+        if x == 0: self.bought = PRICES["tea"]
+        return [self.bought["cents"], PRICES["tea"]["cents"], self.bought is PRICES["tea"]]
+"""
+    assert deploy(main, "oon")[1:] == [[300, 300, True], [300, 400, False]]
+
+
+@pytest.mark.parametrize("form", ["import {} as books\nadd = books.add", "from {} import add"])
+def test_modules_that_are_renamed_together_keep_their_variables(node, tmp_path, form):
+    main = form + "\nclass It:\n    def use(self, x): return add(x)"
+    books = "SOLD = []\ndef add(x): SOLD.append(x); return SOLD"
+    write(tmp_path, main=main.format("books"), books=books)
+    state = node.run(tmp_path, ["tea"])[1]
+    write(tmp_path, main_v1=main.format("books_v1"), books_v1=books)
+    assert node.run(tmp_path, ["jam"], state, module="main_v1")[0] == [["tea", "jam"]]
+
+
+HOOKS = """
+class It:
+    def __init__(self): self.text = ""
+    def snapshot(self): return self.text.encode()  # new
+    def restore(self, saved): self.text = saved.decode("latin-1")  # new
+    def use(self, x): self.text += str(x); return self.text
+"""
+
+
+def test_a_class_can_be_given_its_own_snapshots_but_cannot_lose_them(deploy):
+    *answers, refusal = deploy(HOOKS, "onno")
+    assert answers == ["0", "01", "012"] and "still needs `restore`" in refusal
+
+
+@pytest.mark.parametrize("more", [{}, {"~unset-1": ""}], ids=["format 1", "format 2"])
+def test_restore_is_never_given_an_old_snapshot_of_stokers(node, tmp_path, more):
+    write(tmp_path, main=HOOKS)
+    assert node.run(tmp_path, [1], stored.encode({"text": "a"} | more))[0] == ["a1"]
+
+
+@pytest.mark.parametrize("more", [{}, {"~unset-1": "spent"}], ids=["format 1", "format 2"])
+def test_an_upgrade_gives_an_object_nothing_that_it_did_not_have(node, tmp_path, more):
+    main = """
+class It:
+    def __init__(self, admin):
+        self.lines, self.spent = [], 50
+        open("log", "w").close()
+        if admin: self.promote()
+    def promote(self): self.rights = "all"
+    def close(self): self.closed = True
+    def spend(self): delattr(self, "spent")
+    def use(self, x): return vars(self)
+"""
+    write(tmp_path, main=main)
+    (tmp_path / "log").write_text("kept")
+    unset = {key: f"{value} rights closed" for key, value in more.items()}
+    state = stored.encode({"lines": ["list", 1], "user:7": 7} | unset)
+    assert node.run(tmp_path, [1], state, admin=False)[0] == [{"lines": [1], "user:7": 7}]
+    assert (tmp_path / "log").read_text() == "kept"
