@@ -427,3 +427,13 @@ def test_a_set_in_an_annotated_attribute_keeps_its_order():
     said = answers(code, restoring=True)
     assert said == answers(code, restoring=False)
     assert said[0].endswith(said[1].partition("{")[2])
+
+
+def test_outside_a_worker_a_closure_is_the_test_s_own():
+    code = source(
+        "def noting(seen): return lambda self, x: seen.append(x) or seen",
+        "note = noting([])",
+        "return self.note(x)",
+    )
+    process = Process(code, alone=False)
+    assert [process.open().use(x) for x in "ab"] == [["a"], ["a", "b"]]

@@ -230,7 +230,7 @@ class Image:
 
     def _of_a_function(self, function: FunctionType) -> Place:
         self.functions.append(function)
-        place = Function(function)
+        place = Function(function, with_closure=self.everywhere)  # A closure is like a global.
         if self.everywhere and (module := sys.modules.get(function.__globals__["__name__"])):
             place.links[MODULE_LINK] = module
         return place

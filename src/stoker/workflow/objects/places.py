@@ -181,16 +181,20 @@ class Class(Place):
 
 
 class Function(Place):
-    """Its variables are its attributes, its default arguments and its closure."""
+    """Its variables are its attributes, its default arguments and perhaps its closure."""
 
-    __slots__ = ()
+    __slots__ = ("_with_closure",)
+
+    def __init__(self, value: Any, with_closure: bool) -> None:
+        super().__init__(value)
+        self._with_closure = with_closure
 
     def read(self) -> dict[Any, Any]:
         function = self.value
         found = dict(vars(function))
         if function.__defaults__ or function.__kwdefaults__:
             found.update((_DEFAULT + name, value) for name, value in defaults(function).items())
-        if function.__closure__:
+        if function.__closure__ and self._with_closure:
             for name, cell in zip(function.__code__.co_freevars, function.__closure__, strict=True):
                 with suppress(ValueError):
                     found[_CLOSURE + name] = cell.cell_contents

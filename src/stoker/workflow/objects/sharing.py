@@ -22,7 +22,7 @@ from stoker.workflow.objects.graph.layouts import SCALARS
 from stoker.workflow.objects.graph.stored import Edit, pairs
 from stoker.workflow.objects.graph.writer import Writer
 from stoker.workflow.objects.image import Image
-from stoker.workflow.objects.places import Data, Place, Sealed, is_dunder
+from stoker.workflow.objects.places import CLASS_KEY, Data, Place, Sealed, is_dunder
 from stoker.workflow.objects.resources import INSIDE, Change, changes_in, gains_only_resources
 from stoker.workflow.objects.source import can_hold
 from stoker.workflow.rules import current_rules
@@ -143,14 +143,14 @@ class Sharing:
         return title
 
     def _is_excused(self, change: Change) -> bool:
-        """Earlier rules let objects share a closure, and the attributes of other classes."""
+        """Earlier rules let objects share the attributes of other classes."""
         if current_rules() >= 3:
             return False
         steps, place = [change.key], change.place
         while place.parent:
             steps.append(place.step)
             place = place.parent
-        return any(type(s) is str and s.startswith(("<closure>", "<class>")) for s in steps)
+        return CLASS_KEY in steps
 
     def _replace(self, place: Place) -> None:
         """It cannot be written, so its variable gets a copy of what it was."""
