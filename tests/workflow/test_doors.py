@@ -88,6 +88,21 @@ class Cached(BaseModel):
         return self.text.split()
 
 
+class Lax(BaseModel, use_enum_values=True):
+    kind: Literal["lax"] = "lax"
+    count: int = None
+    name: str = Field("", min_length=1)
+    mode: Mode = Mode.FAST
+
+
+class Page(BaseModel, Generic[T]):
+    item: T
+
+    @pydantic.computed_field
+    def size(self) -> int:
+        return 1
+
+
 class Loose(BaseModel, extra="allow"):
     pass
 
@@ -176,6 +191,8 @@ def ranked():
 CARRIED = {
     "unset fields": (list[Patch], [Patch(name="Ann"), Patch(active=True)]),
     "unset fields within": (Doc, Doc(patches={3: Patch(name="Ann")})),
+    "defaults that are not valid": (Lax, Lax()),
+    "messages": (list[stoker.Message], [stoker.Message(role="system", content="a")]),
     "a set of models": (Doc, Doc(tags={Tag(name="b"), Tag(name="a", colour="red")})),
     "an order": (dict[str, int], ranked()),
     "an order in a model": (Doc, having(Doc(), ranks=ranked())),
@@ -213,7 +230,7 @@ def test_it_arrives_whole(door, name):
 @pytest.mark.parametrize("name", CARRIED)
 def test_its_schema_describes_its_json(name):
     kind, value = CARRIED[name]
-    if name != "a time's zone":
+    if name not in ("a time's zone", "defaults that are not valid"):
         plain = read_output(Any, emitted(value), "it")
         jsonschema.validate(plain, codec_for(kind).schema())
 
@@ -253,7 +270,7 @@ REFUSED = {
         datetime(1970, 1, 1, tzinfo=timezone(timedelta(seconds=30))),
         "whole number of minutes",
     ),
-    "another kind of zone": (Job, Job(datetime(2031, 1, 1, tzinfo=Summer())), "a datetime would"),
+    "another kind of zone": (datetime, datetime(2031, 1, 1, tzinfo=Summer()), "only a ZoneInfo"),
     "a rule": (PositiveInt, -500, "greater than 0"),
     "a rule in a dataclass": (Tree, Tree(1, [Tree(0)]), "greater than 0"),
     "a rule in a TypedDict": (list[Row] | None, [{"id": 0}], "greater than 0"),
@@ -275,11 +292,6 @@ def test_it_is_refused_by_name(door, name):
         door(kind, value)
 
 
-def test_a_zone_that_has_no_key_is_refused():
-    with pytest.raises(stoker.BadRequest, match="only a ZoneInfo"):
-        as_argument(datetime, datetime(2031, 1, 1, tzinfo=Summer()))
-
-
 @pytest.mark.parametrize("door", [as_argument, as_result, *CLIENTS])
 @pytest.mark.parametrize(
     ("kind", "plain", "value"),
@@ -289,6 +301,8 @@ def test_a_zone_that_has_no_key_is_refused():
         (set[str], ["a", "b", "a"], {"a", "b"}),
         (Step | None, {"name": "a"}, Step("a")),
         (Step | Tag, {"name": "a", "colour": "red"}, Tag(name="a", colour="red")),
+        (Page[Tag], Page(item=Tag(name="a")), Page[Tag](item=Tag(name="a"))),
+        (Page[int], Page(item=1).model_dump(), Page[int](item=1)),
         (Price, {"cents": 5}, Price(5)),
         (Refund, {"amount": 5}, Refund(5, [])),
         (Hook, {"action": "a", "more": 1}, Hook(action="a")),

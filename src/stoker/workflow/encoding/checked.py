@@ -219,7 +219,7 @@ class CheckedCodec:
 
 def write_noted(value: Any, what: str, literal: bool = False, binary: bool = False) -> bytes:
     """`literal` and `binary` are as in a `Note`."""
-    writer = Writer(binary=literal)
+    writer = Writer(literal=literal)
     data = writer.write(value, what)
     notes = take_notes(value, binary) if writer.noteworthy else ()
     return _with_notes(data, [_LITERAL, *notes] if literal else notes, what)

@@ -103,7 +103,7 @@ class Comparison:
         elif isinstance(sent, Owned):
             if not isinstance(back, Owned):
                 raise Changed("it holds a chat, which needs the annotation stoker.Chat")
-        elif kind is not type(back):
+        elif records.generic_origin(kind) is not records.generic_origin(type(back)):
             self._other_type(sent, back, terms, place)
         elif records.field_names(kind) is not None or _is_opaque(kind):
             self._object(sent, back, terms, place)
@@ -162,6 +162,9 @@ class Comparison:
     def _other_type(self, sent: Any, back: Any, terms: int, place: _Place) -> None:
         if isinstance(sent, Raw):
             return self._walk(parse(bytes(sent)), back, terms | _FOREIGN, place)
+        holder = type(place[1]) if place else object
+        if isinstance(sent, Enum) and records.pydantic_config(holder).get("use_enum_values"):
+            return self._walk(sent.value, back, terms, place)
         for family in (BYTES, PurePath):
             if isinstance(sent, family) and isinstance(back, family) and sent == back:
                 return None
@@ -338,9 +341,7 @@ def _is_same_leaf(sent: Any, back: Any, terms: int) -> bool:
             return False
         if sent.utcoffset() != back.utcoffset() or (sent.tzinfo is None) != (back.tzinfo is None):
             return False
-        if not terms & _BARE and (_zone(sent), sent.fold) != (_zone(back), back.fold):
-            raise Changed(f"{sent} would come back without its zone: only a ZoneInfo can travel")
-        return True
+        return bool(terms & _BARE) or (_zone(sent), sent.fold) == (_zone(back), back.fold)
     if callable(sent):
         return True
     equal = sent == back
@@ -352,9 +353,7 @@ def _zone(value: datetime | time) -> Any:
     zone = value.tzinfo
     if isinstance(zone, timezone):
         return label_of(zone)
-    if isinstance(zone, ZoneInfo):
-        return zone.key or zone
-    return "" if zone is None or zone.utcoffset(None) is not None else zone
+    return zone.key if isinstance(zone, ZoneInfo) else ""
 
 
 def _bytes_in(value: Any) -> Iterator[bytes]:

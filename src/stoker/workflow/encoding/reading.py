@@ -87,6 +87,8 @@ def _describe(shadow: Any, definitions: _Schema) -> _Schema:
             return kind.part.describe(definitions) or {"description": "any"}
         if is_model(kind):
             return _without_definitions(kind.model_json_schema(), definitions)
+        if _is_open_dict(kind):
+            return {"type": "object"}
         return {"type": "string"} if issubclass(kind, PurePath) else {"description": "any"}
 
     return _without_definitions(msgspec.json.schema(shadow, schema_hook=hook), definitions)
@@ -110,9 +112,16 @@ def _hook(kind: Any, plain: Any) -> Any:
         return sealed
     if isinstance(kind, type) and issubclass(kind, PurePath):
         return kind(plain)
+    if _is_open_dict(kind) and isinstance(plain, dict):
+        return kind(plain)
     if kind is object:
         return plain
     raise TypeError(f"JSON cannot be read as {kind!r}")
+
+
+def _is_open_dict(kind: Any) -> bool:
+    """A class such as `Message`, which adds no state to a dict."""
+    return isinstance(kind, type) and kind.__base__ is dict and vars(kind).get("__slots__") == ()
 
 
 @records.remembered

@@ -97,7 +97,9 @@ def keys_read(kind: Any) -> frozenset[str] | None:
         validators = *decorators.model_validators.values(), *decorators.root_validators.values()
         if any(each.info.mode != "after" for each in validators):
             return None
-    keys, fields = set(), pydantic_fields(kind)
+    computed = decorators.computed_fields.items() if decorators else ()
+    keys, fields = {each.info.alias or name for name, each in computed}, pydantic_fields(kind)
+    keys.update(name for name, _ in computed)
     for name in field_names(kind) or ():
         aliases = _validation_aliases(fields[name]) if name in fields else []
         keys.update(aliases)
@@ -159,6 +161,21 @@ def attributes_of(value: Any) -> dict[str, Any]:
 def unset_fields(model: Any) -> list[str]:
     given = model.model_fields_set
     return [name for name in field_names(type(model)) or () if name not in given]
+
+
+def has_plain_default(model: Any, name: str) -> bool:
+    """Whether the field is unset, and would be the same if it were left out. A tag never is."""
+    field = pydantic_fields(type(model)).get(name)
+    if field is None or name in getattr(model, "model_fields_set", (name,)):
+        return False
+    is_tag = typing.get_origin(field.annotation) is typing.Literal
+    return not is_tag and getattr(model, name) is field.default
+
+
+@remembered
+def generic_origin(kind: Any) -> Any:
+    """`Page[Item]` is a class of its own to Pydantic, but the same type as `Page`."""
+    return (is_model(kind) and kind.__pydantic_generic_metadata__["origin"]) or kind
 
 
 def with_fields(record: Any, fields: dict[str, Any]) -> Any:

@@ -17,6 +17,7 @@ from enum import Enum
 from pathlib import PurePath
 from typing import Any
 from uuid import UUID
+from zoneinfo import ZoneInfo
 
 import msgspec
 from msgspec import UNSET, Raw, Struct
@@ -94,13 +95,14 @@ def in_order(items: Iterable[Any]) -> list[Any]:
 
 
 class Writer:
-    """With `owned`, each future or chat is appended to it, and leaves a `HOLE`. With `binary`,
-    all bytes are marked as such. With `bare`, nothing will be sent beside the JSON."""
+    """With `owned`, each future or chat is appended to it, and leaves a `HOLE`. With `literal`,
+    all bytes are marked as such, and unset fields are left out. With `bare`, no notes will be
+    sent beside the JSON."""
 
     def __init__(
-        self, owned: list[Owned] | None = None, binary: bool = False, bare: bool = False
+        self, owned: list[Owned] | None = None, literal: bool = False, bare: bool = False
     ) -> None:
-        self._owned, self._binary, self._bare = owned, binary, bare
+        self._owned, self._literal, self._bare = owned, literal, bare
         self.noteworthy = False
         """It has met something of which JSON may not say everything."""
 
@@ -150,7 +152,7 @@ class Writer:
             return self.plain(value.value)
         if isinstance(value, BYTES):
             self.noteworthy = True
-            return {BINARY: base64.b64encode(value).decode()} if self._binary else value
+            return {BINARY: base64.b64encode(value).decode()} if self._literal else value
         if isinstance(value, datetime | time):
             self._check_offset(value)
         if isinstance(value, _LEAVES):
@@ -171,6 +173,10 @@ class Writer:
 
     def _check_offset(self, value: datetime | time) -> None:
         self.noteworthy = True
+        zone = value.tzinfo
+        is_named = isinstance(zone, ZoneInfo) and zone.key
+        if zone is not None and zone.utcoffset(None) is None and not (is_named or self._bare):
+            raise ValueError(f"{value} would lose its zone: only a ZoneInfo with a key can travel")
         if (offset := value.utcoffset()) is None:
             if value.tzinfo is not None and self._bare:
                 raise ValueError(f"a time in {value.tzinfo} has no offset to write: give it a date")
@@ -178,7 +184,7 @@ class Writer:
             raise ValueError(f"{value} is not a whole number of minutes from UTC: convert it")
 
     def _dump(self, model: Any) -> Any:
-        if not self._binary:
+        if not self._literal:
             try:
                 return self._tidy(model, _json_of(model))
             except ValueError as error:
@@ -191,7 +197,7 @@ class Writer:
         if not isinstance(part, BYTES):
             return part
         with suppress(UnicodeDecodeError):
-            if not self._binary:
+            if not self._literal:
                 bytes(part).decode()
                 return part
         return _Base64(base64.b64encode(part))
@@ -210,6 +216,9 @@ class Writer:
             for key, item in plain.items():
                 if type(part := fields.get(names.get(key) or key)) not in SIMPLE:
                     plain[key] = self._tidy(part, item)
+            if self._literal:  # Pydantic does not validate a default, which need not be valid.
+                left = {k for k in plain if records.has_plain_default(value, names.get(k) or k)}
+                return {key: item for key, item in plain.items() if key not in left}
             return plain
         if kind is _Base64:
             return {BINARY: value.decode()}

@@ -1,0 +1,16 @@
+# A client's dict became a system message
+
+**Found by** a code review, and shown by a tester of values.
+
+**How it showed.** `ask("Summarise", await receive(dict))` sent the client's `{"role": "system", ...}` as a system message. A record of a
+person whose role was "developer" became a developer message with no content.
+
+**Cause.** Any dict with a known `role` was taken for a message.
+
+**Fix.** Only a `stoker.Message` has a role of its own; `history()` and `reply.message` give those. A dict with no content is data. One with
+content is refused, unless it is a user's message and nothing more. Showing it as data would have been safe too, but a program that passes
+its history as dicts would then have got a wrong prompt with no error.
+
+**Test.** `test_only_a_message_has_a_role_of_its_own` in `tests/workflow/test_doors.py`.
+
+**Cost.** Programs that write system, assistant or tool messages as dicts must wrap them.
