@@ -1,6 +1,7 @@
 import asyncio
 import itertools
 import os
+import re
 import shutil
 from functools import partial
 
@@ -13,11 +14,13 @@ from stoker.cluster.machine.processes import Child
 from stoker.cluster.members import find_member
 from stoker.config import ClusterConfig
 from stoker.ledger.binary import etcd_version, find_etcd
+from stoker.ledger.checksums import unseal
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Put, Range
 from stoker.ledger.retry import patiently
 from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.member import etcd_command, etcd_environment
+from stoker.ledger.wire import etcd_pb2 as pb
 
 
 class Members(LocalCluster):
@@ -69,6 +72,36 @@ class Members(LocalCluster):
     def roll_back(self, name):
         self.wipe(name)
         (self.data / f"{name}.saved").rename(self.data / name)
+
+    def swap_disk(self, name):
+        """Put the saved disk back in a folder that stays, whether or not its supervisor runs."""
+        (self.data / name / "etcd").rename(self.data / f"{name}.swapped")
+        (self.data / f"{name}.saved/etcd").rename(self.data / name / "etcd")
+
+    def flip(self, name, text, at=0):
+        """One bit, in each copy of the text that a stopped member's data file holds."""
+        with (self.data / name / "etcd/member/snap/db").open("r+b") as file:
+            places = [found.start() + at for found in re.finditer(re.escape(text), file.read())]
+            for place in places:
+                os.pwrite(file.fileno(), bytes([text[at] ^ 8]), place)
+        return places
+
+    async def copy_of(self, name):
+        """What this member alone answers, once clients may use it."""
+        channel = self.client.channels[self.members.index(name)]
+        await patiently(channel.commit_nothing, 60)
+        data = Range.prefix(b"data/")
+        request = pb.RangeRequest(key=data.start, range_end=data.end, serializable=True)
+        reply = await channel.call("KV/Range", request, pb.RangeResponse, 60)
+        return {kv.key: unseal(kv.key, kv.value) for kv in reply.kvs}
+
+    async def seats(self):
+        async def listing():
+            await self.client.txn([], [])
+            channel = self.client.channel
+            return await channel.call("Cluster/MemberList", pb.Empty(), pb.MemberListResponse, 5)
+
+        return (await patiently(listing, 60)).members
 
     def wipe(self, name):
         if (self.data / name).exists():

@@ -1,11 +1,14 @@
+from functools import partial
 from itertools import combinations
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from stoker.ledger.steering import Steering
 from stoker.ledger.supervisor.admission import (
+    UNREADABLE,
     Barrier,
     Log,
     Report,
@@ -13,6 +16,7 @@ from stoker.ledger.supervisor.admission import (
     Start,
     Wait,
     after_barrier,
+    by_override,
     without_majority,
 )
 from stoker.ledger.supervisor.upkeep import Padding, compaction_due
@@ -67,6 +71,59 @@ def test_a_member_that_cannot_vote_may_still_veto():
     voters = {"a": Report(log(10)), "b": Report(log(9))}
     assert starters(**voters, c=Report(log(12, commit=10), unfit=True)) == {"a", "b"}
     assert not starters(**voters, c=Report(log(12, commit=11), unfit=True))
+
+
+def test_a_deposed_leaders_long_tail_does_not_stand_in_for_a_later_terms_commits():
+    learner = Report(replace(log(12, term=3, commit=11), commit_term=3), unfit=True)
+    assert not starters(a=Report(log(99)), b=Report(log(9)), c=learner)
+    assert starters(a=Report(log(11, term=3)), b=Report(log(9)), c=learner) == {"a", "b"}
+
+
+def test_a_member_that_is_only_short_of_space_is_waited_for_if_its_log_is_the_newest():
+    full = Report(log(11, commit=10), unfit=True, delayed=True)
+    assert not starters(a=Report(log(10)), b=Report(log(4)), c=full)
+    assert starters(a=Report(log(11)), b=Report(log(4)), c=full) == {"a", "b"}
+
+
+def stamped(index, founding):
+    return Report(replace(log(index), founding=founding))
+
+
+def test_an_unstamped_disk_is_not_taken_for_one_of_a_stamped_ledger():
+    assert starters(a=stamped(99, ""), b=stamped(5, "new"), c=stamped(5, "new")) == {"b", "c"}
+    assert not starters(a=stamped(99, ""), b=stamped(5, "new"), c=Report(None))
+    barrier = Barrier(CLUSTER, Seat(ME, False, taken=True), 5, "new")
+    assert after_barrier(stamped(99, ""), barrier) is Start.REJOIN
+
+
+def test_the_first_disk_to_be_stamped_counts_beside_the_others():
+    assert starters(a=stamped(9, "new"), b=stamped(5, ""), c=stamped(4, "")) == {"a", "b"}
+
+
+def test_an_unreadable_log_is_neither_used_nor_taken_for_an_empty_disk():
+    assert starters(a=Report(UNREADABLE), b=Report(log(5)), c=Report(log(5))) == {"b", "c"}
+    assert not starters(a=Report(UNREADABLE), b=Report(None), c=Report(None))
+
+
+def test_an_operators_word_counts_only_where_the_ledger_cannot_do_without():
+    stopped, running = Report(log(5)), Report(log(5), running=True)
+    assert by_override(Start.ALONE, {"a": stopped, "b": None, "c": None}) is Start.ALONE
+    assert by_override(Start.RESUME, {"a": stopped, "b": running, "c": None}) is Start.RESUME
+    assert isinstance(by_override(Start.ALONE, {"a": stopped, "b": running, "c": None}), Wait)
+    for others in (stopped, running):
+        assert by_override(Start.ALONE, {"a": stopped, "b": others, "c": others}) is None
+
+
+@given(st.data(), st.sampled_from([3, 5]))
+def test_members_short_of_space_cost_time_and_never_an_entry(data, count):
+    names, majority = list("abcde"[:count]), count // 2 + 1
+    some = partial(st.sets, st.sampled_from(names))
+    holders = data.draw(some(min_size=majority)) - data.draw(some(max_size=majority - 1))
+    full, reports = data.draw(some()), {}
+    for name in names:
+        index = data.draw(st.integers(10, 12) if name in holders else st.integers(1, 9))
+        reports[name] = Report(log(index), unfit=name in full, delayed=name in full)
+    assert max((reports[name].log.index for name in starters(**reports)), default=10) >= 10
 
 
 @given(st.data(), st.sampled_from([3, 5]))

@@ -3,9 +3,12 @@
 import asyncio
 import os
 import signal
+from contextlib import suppress
 from random import Random, randrange
 
 import pytest
+
+from stoker.ledger.supervisor import wal
 
 ROUNDS = int(os.environ.get("LEDGER_FAULT_ROUNDS", "3"))
 
@@ -38,12 +41,65 @@ async def one_round(cluster, rng):
     await cluster.wait_ready()
 
 
+def harm_log(cluster, name, rng):
+    segment = wal.segments(cluster.data / name / "etcd")[-1]
+    place = rng.randrange(len(segment.read_bytes().rstrip(b"\0")))
+    with segment.open("r+b") as file:
+        file.seek(rng.choice([place, place // 512 * 512]))
+        file.write(rng.choice([bytes(512), rng.randbytes(1)]))
+
+
+def harm_stamp(cluster, name, rng):
+    stamp = cluster.data / name / "etcd/stamp"
+    data = bytearray(stamp.read_bytes())
+    data[rng.randrange(len(data))] ^= 1 << rng.randrange(8)
+    stamp.write_bytes(rng.choice([b"", data]))
+
+
+def harm_file(cluster, name, rng):
+    key = rng.choice(list(cluster.confirmed))
+    cluster.flip(name, *rng.choice([(key, len(key) - 1), (b"v" * 10, 3)]))
+
+
+async def die_rejoining(cluster, name, rng):
+    """Its supervisor is killed at some point between giving up its seat and its promotion."""
+    cluster.wipe(name)
+    cluster.start(name)
+    with suppress(TimeoutError):  # There may be no majority to join.
+        async with asyncio.timeout(3):
+            while not (cluster.data / name / "learner").exists():  # noqa: ASYNC110
+                await asyncio.sleep(0.002)
+    await asyncio.sleep(rng.choice([0.02, 0.1, 1]) * rng.random())
+    cluster.crash(name)
+
+
+async def damaging_round(cluster, rng):
+    """A minority of the disks is damaged, and some supervisors stop cleanly."""
+    unlucky = rng.sample(cluster.members, len(cluster.members) // 2)
+    stopped = {*unlucky, *rng.sample(cluster.members, rng.choice([0, 1, len(cluster.members)]))}
+    await asyncio.sleep(rng.random())
+    if rng.random() < 0.5:
+        await cluster.stop(*stopped)
+    cluster.crash(*stopped)
+    for name in unlucky:
+        if harm := rng.choice([harm_log, harm_stamp, harm_file, None]):
+            harm(cluster, name, rng)
+        else:
+            await die_rejoining(cluster, name, rng)
+    await cluster.bring_up()
+    confirmed = dict(cluster.confirmed)
+    for name in cluster.members:
+        assert (await cluster.copy_of(name)).items() >= confirmed.items()
+
+
 @pytest.mark.timeout(60 + 120 * ROUNDS)
+@pytest.mark.parametrize("faults", [one_round, damaging_round])
 @pytest.mark.parametrize("count", [3, 5])
-async def test_nothing_confirmed_is_lost_and_it_always_recovers(make_members, count):
+async def test_nothing_confirmed_is_lost_and_it_always_recovers(make_members, count, faults):
     print("seed", seed := randrange(1 << 32))
     cluster, rng = make_members(count), Random(seed)
     await cluster.bring_up()
+    await cluster.write(1)
 
     async def keep_writing():
         while True:
@@ -53,7 +109,7 @@ async def test_nothing_confirmed_is_lost_and_it_always_recovers(make_members, co
     async with asyncio.TaskGroup() as tasks:
         writing = tasks.create_task(keep_writing())
         for _ in range(ROUNDS):
-            await one_round(cluster, rng)
+            await faults(cluster, rng)
             await cluster.write(1)
             confirmed = dict(cluster.confirmed)
             assert (await cluster.read()).items() >= confirmed.items()

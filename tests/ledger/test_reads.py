@@ -26,6 +26,8 @@ class Member:
         return pb.StatusResponse(header=pb.Header(member_id=1), leader=int(self.leads), raft_term=2)
 
     async def call(self, method, request, reply, timeout_s):
+        if method == "KV/Range":  # It holds no term's mark.
+            return reply()
         self.requests.append(request)
         answer = pb.TxnResponse(succeeded=True, header=HEADER)
         if all(op.HasField("range") for op in request.success):

@@ -11,6 +11,7 @@ from google.protobuf.message import Message
 
 from stoker.config import TlsConfig, split_address
 from stoker.ledger.checksums import Damaged, unseal
+from stoker.ledger.history import Read
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.vetting import IDENTITY_KEY, Vetting
 from stoker.ledger.wire import etcd_pb2 as pb
@@ -25,7 +26,6 @@ ABSENT_KEY = b"ledger/absent"
 _PREFIX_BYTES = 5
 """Before each message: whether it is compressed, and its length."""
 _LAST_LOOK_S = 0.005
-_ASKING_S = 1.0
 _SILENCE_S = 2.0
 """After a partition, a silent connection would sit in TCP's backoff. A new one does not."""
 _PING_DELAY_S = 0.5
@@ -121,7 +121,7 @@ def _expire(answer: asyncio.Future[Response]) -> None:
 class Channel:
     """Connects on first use, and again after a loss. It never resends a call.
 
-    `is_checked` is given a time limit, and says whether the member's data may be relied on.
+    `objection` is given a way to read the member's copy, and says why it may not be relied on.
     """
 
     def __init__(
@@ -129,10 +129,10 @@ class Channel:
         address: str,
         tls: TlsConfig | None,
         vetting: Vetting | None = None,
-        is_checked: Callable[[float], Awaitable[bool]] | None = None,
+        objection: Callable[[Read], Awaitable[str]] | None = None,
     ) -> None:
         self.address = address
-        self._is_checked = is_checked
+        self._objection = objection
         self._vetting = vetting
         self._context = _context(tls) if tls else None
         self._connection: _Connection | None = None
@@ -173,13 +173,14 @@ class Channel:
             request = pb.RangeRequest(key=IDENTITY_KEY, serializable=True)
             listing = await ask("Cluster/MemberList", pb.Empty(), pb.MemberListResponse)
             found = (await ask("KV/Range", request, pb.RangeResponse)).kvs
-            if self._is_checked and not await self._is_checked(max(timeout_s, _ASKING_S)):
-                raise EtcdError(self.address, "its supervisor has not vouched for its data")
             try:
                 identity = unseal(IDENTITY_KEY, found[0].value) if found else None
             except Damaged as error:
                 raise EtcdError(self.address, str(error)) from None
             if why := vetting.objection(self.address, listing.members, identity):
+                raise EtcdError(self.address, why)
+            read = partial(ask, "KV/Range", reply=pb.RangeResponse)
+            if self._objection and (why := await self._objection(read)):
                 raise EtcdError(self.address, why)
         connection.vetted = True
 

@@ -6,9 +6,10 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 
-from stoker.config import LedgerConfig, TlsConfig
+from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.ledger.channel import ABSENT_KEY, Channel, EtcdError
 from stoker.ledger.checksums import Damaged, seal, unseal
+from stoker.ledger.history import History, Read
 from stoker.ledger.interface import (
     TXN_OPS_MAX,
     Committed,
@@ -35,6 +36,7 @@ _ETCD_OPS_MAX = 128
 _CALLS_AT_ONCE = 48
 """Of reads, and of writes, which so never wait behind reads. With TLS etcd may refuse 250."""
 _SURVEY_GAP_S = 0.5
+_ASKING_S = 2.0
 NO_WRITE = Range.key(ABSENT_KEY)
 """Deleting this changes nothing, but takes a transaction through Raft's log. We use that in place
 of etcd's linearizable reads. In 3.4, one that meets an election holds up all of its member's reads
@@ -51,7 +53,7 @@ class EtcdLedger:
     """Talks to one member at a time, the leader if it can, since that saves a hop.
 
     It uses a member only once that member's supervisor has checked its data. The supervisors, which
-    do the checking, pass `unchecked`.
+    do the checking, pass `unchecked`, and carry on whatever a member shows.
     """
 
     def __init__(
@@ -59,6 +61,8 @@ class EtcdLedger:
     ) -> None:
         self._config = config
         self._tls = tls
+        self._unchecked = unchecked
+        self._history = History()
         self._quota_bytes = config.quota_bytes
         self._vetting = Vetting(config)
         self.channels = [
@@ -66,7 +70,7 @@ class EtcdLedger:
                 member.client,
                 tls,
                 self._vetting,
-                None if unchecked else partial(reports.is_checked, member, tls),
+                None if unchecked else partial(self._objection, member),
             )
             for member in config.members
         ]
@@ -94,6 +98,14 @@ class EtcdLedger:
         self._vetting.identity, self._vetting.on_verdict = identity, on_verdict
         for channel in self.channels:
             channel.vet_again()
+
+    async def _objection(self, member: LedgerMember, read: Read) -> str:
+        if not await reports.is_checked(member, self._tls, _ASKING_S):
+            return f"its supervisor at {member.supervisor} has not vouched for its data"
+        if await self._history.is_contradicted(read):
+            self._rewound.set()
+            return _REWOUND
+        return ""
 
     async def txn(
         self, guards: Sequence[Guard], writes: Sequence[Write], reads: Sequence[Range] = ()
@@ -203,7 +215,7 @@ class EtcdLedger:
         if self._rewound.is_set():
             raise LedgerUnavailable(_REWOUND)
         steering, clock = self._steering, asyncio.get_running_loop().time
-        member, started, floor = steering.member, clock(), self.revision
+        member, started, floor = steering.member, clock(), 0 if self._unchecked else self.revision
         try:
             reply = await self.channels[member].call(
                 "KV/Txn", request, pb.TxnResponse, steering.deadline_s(size)
@@ -216,16 +228,20 @@ class EtcdLedger:
         steering.answered(clock() - started)
         header = reply.header
         self._cluster_id = self._cluster_id or header.cluster_id
-        if header.revision < floor and request.success[0].range.serializable:
+        logged = not request.success[0].range.serializable
+        if header.revision < floor and not logged:
             steering.failed(member, timed_out=False)
             raise EtcdError(self.channels[member].address, "it has fallen behind")
-        if header.cluster_id != self._cluster_id or header.revision < floor:
+        if floor and (header.cluster_id != self._cluster_id or header.revision < floor):
             self._rewound.set()
             raise LedgerUnavailable(_REWOUND)
         self.revision = max(self.revision, header.revision)
+        if logged and not self._unchecked:
+            self._history.note(header)
         rested = clock() - self._surveyed_at >= _SURVEY_GAP_S
         idle = not self._survey or self._survey.done()
-        if (header.raft_term, member) != self._leader and rested and idle:
+        settled = (header.raft_term, member) == self._leader and self._history.marked
+        if not settled and rested and idle:
             self._survey = asyncio.create_task(self._follow_leader(header.raft_term))
         return reply
 
@@ -239,6 +255,10 @@ class EtcdLedger:
             if status and status.leader == status.header.member_id and status.raft_term >= term:
                 term = status.raft_term
                 self._steering.member, self._leader = member, (term, member)
+        if not self._history.marked:
+            call = partial(self.channel.call, "KV/Range", reply=pb.RangeResponse)
+            with suppress(EtcdError):
+                await self._history.learn_mark(partial(call, timeout_s=_SURVEY_GAP_S))
         self._surveyed_at = asyncio.get_running_loop().time()
 
     async def statuses(self, timeout_s: float = 1.0) -> list[pb.StatusResponse | None]:

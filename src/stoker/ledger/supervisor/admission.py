@@ -2,12 +2,13 @@
 
 Raft assumes that a member remembers what it confirmed. One with an old or empty disk does not, and
 cannot tell. Together with a member that merely lags, it can elect a leader that lacks confirmed
-writes. So a member starts in one of two ways only:
+writes. So a member starts in one of three ways only:
 
 - The others have committed a *barrier* without it. Every majority then includes a member that holds
   all that was ever confirmed, so whatever this one forgot no longer matters.
 - No majority is running, and every member has reported its log. Exactly a majority then runs, with
   the freshest log among them. An election needs all their votes, so that log wins.
+- Running members vouch that its disk is the one that it stopped on. See `witnesses`.
 """
 
 from collections.abc import Collection, Mapping
@@ -31,7 +32,7 @@ class Log(Struct, frozen=True):
     commit_term: int = 0
     """The term of the committed entry, if it is known."""
     live: bool = False
-    """It is a running etcd's account: the current term, and the last entry that was applied."""
+    """It is a running etcd's account, which ends at the last entry that was applied."""
     promoted: bool = False
     """Its end shows that the member was given a vote."""
 
@@ -145,18 +146,22 @@ def without_majority(name: str, reports: Mapping[str, Report | None]) -> Start |
 def by_override(word: Start, reports: Mapping[str, Report | None]) -> Start | Wait | None:
     """What comes of an operator's word. None if the ledger can do without it."""
     running = _voting(reports)
-    if len(running) > len(reports) // 2 or not isinstance(starters(reports), Wait):
+    if majority_runs(reports) or not isinstance(starters(reports), Wait):
         return None
     if word is Start.ALONE and running:
         return Wait(f"it cannot start alone beside {', '.join(running)}. Stop the others first")
     return word
 
 
+def majority_runs(reports: Mapping[str, Report | None]) -> bool:
+    return len(_voting(reports)) > len(reports) // 2
+
+
 def starters(reports: Mapping[str, Report | None]) -> list[str] | Wait:
     """The members that are to run so that a majority forms, if it is safe for any to start."""
     majority, running = len(reports) // 2 + 1, _voting(reports)
     known = {member: report for member, report in reports.items() if report}
-    if len(running) >= majority:
+    if majority_runs(reports):
         return Wait("a majority is running, and must commit without it first")
     if silent := [member for member in reports if member not in known]:
         return Wait(

@@ -165,6 +165,15 @@ class OpenLog:
             self._swapped = True
         return not self._swapped
 
+    def digest(self) -> str:
+        """Of the last segment, once etcd has exited. Empty if the log is not the one it wrote."""
+        if not (self.in_place() and self._held):
+            return ""
+        digest = xxhash.xxh3_128(self._held[0].name.encode())
+        while piece := os.read(self._held[1], 1 << 20):
+            digest.update(piece)
+        return digest.hexdigest()
+
     def close(self) -> None:
         if self._held:
             os.close(self._held[1])

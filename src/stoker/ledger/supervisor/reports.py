@@ -5,6 +5,7 @@ import contextlib
 import errno
 import ssl
 from collections.abc import AsyncIterator, Callable
+from urllib.parse import quote
 
 import aiohttp
 import msgspec
@@ -17,9 +18,13 @@ from stoker.ledger.supervisor.member import url
 from stoker.ledger.vetting import same_ledger
 from stoker.net.tls import client_context, server_context
 
+EVERYONE = ""
+"""In place of the name of a token's member."""
 NO_ANSWER = (aiohttp.ClientError, TimeoutError, msgspec.DecodeError)
 _PATH = "/v1/report"
 _CHECK_PATH = "/v1/check"
+_TOKENS_PATH = "/v1/tokens/"
+_KEPT = b"kept"
 
 
 @contextlib.asynccontextmanager
@@ -28,7 +33,23 @@ async def serving(
     tls: TlsConfig | None,
     report: Callable[[], Report | None],
     check_soon: Callable[[], None],
+    tokens: Callable[[], dict[str, bytes] | None],
 ) -> AsyncIterator[None]:
+    """`tokens` gives the place for other members' tokens, or None while it can be no witness."""
+
+    async def keep(request: web.Request) -> web.Response:
+        token = request.query.get("token", "").encode()
+        if (kept := tokens()) is None or request.match_info["name"] not in kept:
+            return web.Response(status=503)
+        kept[request.match_info["name"]] = token
+        return web.Response(body=_KEPT)
+
+    async def hand_back(request: web.Request) -> web.Response:
+        kept, name = tokens() or {}, request.match_info["name"]
+        token = kept.get(name, b"")
+        kept.update({member: b"" for member in kept if name in (member, EVERYONE)})
+        return web.Response(body=token)
+
     async def check(_: web.Request) -> web.Response:
         check_soon()
         return web.Response()
@@ -39,6 +60,8 @@ async def serving(
     app = web.Application()
     app.router.add_get(_PATH, answer)
     app.router.add_put(_CHECK_PATH, check)  # A web page cannot send a PUT unasked.
+    app.router.add_put(_TOKENS_PATH + "{name}", keep)
+    app.router.add_delete(_TOKENS_PATH + "{name:.*}", hand_back)
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
     try:
@@ -89,6 +112,21 @@ async def ask_to_check(ledger: LedgerConfig, tls: TlsConfig | None) -> None:
     """Have every supervisor that answers compare its member's data with the others'."""
     asked = (fetch(each.supervisor, _CHECK_PATH, tls, method="PUT") for each in ledger.members)
     await asyncio.gather(*asked, return_exceptions=True)
+
+
+async def leave_token(witness: LedgerMember, tls: TlsConfig | None, name: str, token: str) -> bool:
+    path = f"{_TOKENS_PATH}{quote(name, safe='')}?token={token}"
+    with contextlib.suppress(*NO_ANSWER):
+        return await fetch(witness.supervisor, path, tls, 1.0, "PUT") == _KEPT
+    return False
+
+
+async def take_token(witness: LedgerMember, tls: TlsConfig | None, name: str) -> str | None:
+    """None if it does not answer. After any answer it keeps no token of this member's."""
+    path = _TOKENS_PATH + quote(name, safe="")
+    with contextlib.suppress(*NO_ANSWER):
+        return (await fetch(witness.supervisor, path, tls, method="DELETE")).decode("latin-1")
+    return None
 
 
 async def _report_of(member: LedgerMember, tls: TlsConfig | None, timeout_s: float) -> Report:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import shutil
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from functools import partial
 from pathlib import Path
 
@@ -21,6 +21,7 @@ from stoker.ledger.supervisor.admission import (
     Wait,
     after_barrier,
     by_override,
+    majority_runs,
     without_majority,
 )
 from stoker.ledger.supervisor.folder import Folder
@@ -28,6 +29,7 @@ from stoker.ledger.supervisor.member import check_ports, coarsen_timers, etcd_co
 from stoker.ledger.supervisor.membership import Membership
 from stoker.ledger.supervisor.tending import POLL_S, UPKEEP_S, Run, Setting
 from stoker.ledger.supervisor.wal import commit_whole_log
+from stoker.ledger.supervisor.witnesses import Witnesses
 
 log = logging.getLogger(__name__)
 
@@ -55,6 +57,8 @@ class Supervisor:
         self._member = member
         self._folder = Folder(folder)
         self._tls = tls
+        self._setting = Setting(ledger, member, self._folder, tls)
+        self._witnesses = Witnesses(self._setting)
         self._peer_url = url(member.peer, tls)
         self._fingerprint: object = None
         """Of the disk as it was when the next two were read."""
@@ -62,6 +66,8 @@ class Supervisor:
         self._moved = False
         self._run: Run | None = None
         self._waiting = ""
+        self._vouching = False
+        """It may be about to start on its witnesses' word, so no other must count it as stopped."""
         self._wrong = False
         """Its data must be copied anew. Its log is good, and may help to form a majority first."""
         self._distrusted_until = self._giving_way_until = 0.0
@@ -72,7 +78,8 @@ class Supervisor:
         self._vet_etcd()
         coarsen_timers()
         self._folder.prepare()
-        async with reports.serving(self._member, self._tls, self._report, self._check_soon):
+        answers = self._report, self._check_soon, self._tokens
+        async with reports.serving(self._member, self._tls, *answers):
             while True:
                 await self._outlast_earlier_etcd()
                 membership = Membership(self._ledger, self._member, self._tls)
@@ -114,13 +121,17 @@ class Supervisor:
         if self._run:
             self._run.check_soon()
 
+    def _tokens(self) -> dict[str, bytes] | None:
+        """Until a member has caught up since its start, its own disk may be an old one."""
+        return self._run.tokens if self._run and self._run.checked else None
+
     def _report(self) -> Report | None:
         peers = tuple(member.peer for member in self._ledger.members)
         if run := self._run:
             learner = self._folder.is_learner(run.log)
             starting = not (run.served if learner else run.checked)
             return Report(run.log, True, learner, "", starting, peers, unchecked=not run.checked)
-        if self._fingerprint != self._folder.fingerprint():
+        if self._vouching or self._fingerprint != self._folder.fingerprint():
             return None
         barred = self._folder.is_learner(self._log) or self._distrusted or self._moved
         giving_way = asyncio.get_running_loop().time() < self._giving_way_until
@@ -150,7 +161,7 @@ class Supervisor:
                     return await self._prepare(verdict, membership)
             except LedgerUnavailable as error:
                 verdict = Wait(str(error))
-            self._waiting = verdict.reason
+            self._waiting, self._vouching = verdict.reason, False
             if clock() - complained_at >= _COMPLAINT_GAP_S:
                 log.warning("not starting yet: %s", verdict.reason)
                 complained_at = clock()
@@ -163,23 +174,27 @@ class Supervisor:
             self._folder.drop_override()
         if self._short_of_space:
             return Wait(f"{self._folder.path} has under {FREE_BYTES_MIN >> 20} MiB free")
-        if barrier:
-            me = Report(self._log, unfit=self._distrusted or self._wrong)
-            verdict = after_barrier(me, barrier)
-            gathered = {}
-            if not self._folder.read_stamp().members:
-                gathered = await reports.gather(self._ledger, self._tls)
-            return self._miscounted(gathered) or verdict
+        if barrier is None:
+            return await self._decide_without_majority()
+        counted = self._folder.read_stamp().members
+        if wait := self._miscounted({} if counted else await self._gather()):
+            return wait
+        verdict = after_barrier(Report(self._log, unfit=self._distrusted or self._wrong), barrier)
+        if isinstance(verdict, Start) and verdict is not Start.FOUND:
+            await self._witnesses.dismiss(self._member.name)
+        return verdict
 
-        strangers: list[LedgerMember] = []
-        gathered = await reports.gather(self._ledger, self._tls, strangers.append)
-        gathered[self._member.name] = self._report()
+    async def _decide_without_majority(self) -> Start | Wait:
+        name, strangers = self._member.name, list[LedgerMember]()
+        gathered = await self._gather(strangers.append)
         word = self._folder.override() if self._log and self._log.readable else None
         # `force-start --alone` has made sure that the members which a moved disk names are down.
         applies = word is Start.ALONE or not self._moved
         if word and applies and (forced := by_override(word, gathered)):
             if isinstance(forced, Start):
                 log.warning("starting on an operator's word: confirmed writes may be lost")
+                with contextlib.suppress(LedgerUnavailable):
+                    await self._witnesses.dismiss(name)
             return forced
         if self._moved:
             return Wait(
@@ -188,7 +203,24 @@ class Supervisor:
             )
         if strangers:
             return Wait(f"the supervisor at {strangers[0].supervisor} belongs to another cluster")
-        return self._miscounted(gathered) or without_majority(self._member.name, gathered)
+        if wait := self._miscounted(gathered):
+            return wait
+        if (verdict := without_majority(name, gathered)) is Start.RESUME:
+            # A member that has spent its tokens by now shows in the second reports.
+            await self._witnesses.dismiss(reports.EVERYONE)
+            return without_majority(name, await self._gather())
+        stuck = None in gathered.values() and not majority_runs(gathered)
+        fit = (me := gathered[name]) and not me.unfit
+        if stuck and fit and (stop := self._witnesses.at_hand(gathered)):
+            self._vouching = True
+            return Start.RESUME if await self._witnesses.vouch(stop) else verdict
+        return verdict
+
+    async def _gather(
+        self, on_stranger: Callable[[LedgerMember], None] = lambda member: None
+    ) -> dict[str, Report | None]:
+        gathered = await reports.gather(self._ledger, self._tls, on_stranger)
+        return gathered | {self._member.name: self._report()}
 
     def _miscounted(self, gathered: Mapping[str, Report | None]) -> Wait | None:
         """With another number of members in its file, it would count another majority than etcd."""
@@ -224,10 +256,13 @@ class Supervisor:
 
     async def _run_etcd(self, version: Version, command: list[str], membership: Membership) -> bool:
         """Returns whether it ever answered."""
-        setting = Setting(self._ledger, self._member, self._folder, self._tls)
-        self._run = run = Run(setting, membership, self._log, self._patience_s)
-        code = await run.until_exit(version, command)
-        self._run = self._fingerprint = None
+        self._run = run = Run(self._setting, membership, self._log, self._patience_s)
+        self._vouching = False
+        try:
+            code = await run.until_exit(version, command)
+        finally:
+            self._run = self._fingerprint = None
+            await self._tell_witnesses(run)
         self._waiting = f"its etcd exited with code {code}"
         log.error("etcd exited", extra={"code": code})
         now = asyncio.get_running_loop().time()
@@ -238,3 +273,10 @@ class Supervisor:
         self._giving_way_until = now + _PATIENCE_S if run.hung else 0.0
         self._patience_s = min(2 * self._patience_s, _PATIENCE_MAX_S) if run.hung else _PATIENCE_S
         return run.served
+
+    async def _tell_witnesses(self, run: Run) -> None:
+        if run.checked and run.digest and run.log:
+            with contextlib.suppress(OSError):
+                left = await asyncio.to_thread(self._folder.read_log)
+                if left and left.index >= run.log.index:
+                    await self._witnesses.tell(run.digest)

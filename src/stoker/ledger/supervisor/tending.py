@@ -10,6 +10,7 @@ from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.ledger.binary import Version
 from stoker.ledger.clocks import keep_telling_time
 from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.history import mark_term
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.leash import leashed
 from stoker.ledger.supervisor import reports
@@ -53,8 +54,10 @@ class Run:
         self._status: pb.StatusResponse | None = None
         self._silent_s = 0.0
         self._stamped = False
+        self._marked_term = 0
         self._listening = disk is not None
         """Whether it is past the questions that a joining etcd asks of its peers."""
+        self._votes = asyncio.Event()
         self._check_wanted = asyncio.Event()
         self._over = asyncio.Event()
         self.log = disk
@@ -63,6 +66,10 @@ class Run:
         self.wrong = False
         """Its data is known to be wrong."""
         self.hung = False
+        self.tokens = {member.name: b"" for member in self._ledger.members}
+        """Those that it keeps as a witness. They go when it stops."""
+        self.digest = ""
+        """Of the log once etcd has exited, unless that was swapped meanwhile."""
         self.stopped = False
         """It did not exit by itself."""
 
@@ -99,7 +106,8 @@ class Run:
                     task.cancel()
         finally:
             await _stop(etcd)
-            self._open_log.close()
+            with contextlib.suppress(OSError), contextlib.closing(self._open_log):
+                self.digest = self._open_log.digest()
         return await etcd.wait()
 
     async def _await_exit(self, etcd: asyncio.subprocess.Process) -> None:
@@ -120,10 +128,15 @@ class Run:
                 continue
             self._status, self._silent_s, self._listening = status, 0.0, True
             header, term, index = status.header, status.raft_term, status.raft_applied_index
+            labelled = await self._label(version, status)
+            ids, stamp = (header.cluster_id, header.member_id), self._folder.read_stamp()
+            self.log = Log(*ids, term, index, index, stamp.founding, term, live=True)
+            if not labelled:
+                await asyncio.sleep(POLL_S)
+                continue
+            if not status.is_learner:
+                self._votes.set()
             try:
-                await self._stamp(version, status)
-                ids, stamp = (header.cluster_id, header.member_id), self._folder.read_stamp()
-                self.log = Log(*ids, term, index, index, stamp.founding, term, live=True)
                 if status.is_learner:
                     await membership.promote(header.member_id)
                     self._folder.learner_mark.unlink(missing_ok=True)
@@ -143,18 +156,30 @@ class Run:
                 return self._end("the ledger is full, and needs a restart with room to delete")
             await asyncio.sleep(UPKEEP_S)
 
+    async def _label(self, version: Version, status: pb.StatusResponse) -> bool:
+        """Stamp the disk and mark the term, which comes before voting or serving. Returns whether
+        to go on, as it must with a full disk or a full ledger, which only put this off."""
+        try:
+            with contextlib.suppress(OSError):
+                await self._stamp(version, status)
+            if status.raft_term > self._marked_term and not status.is_learner:
+                await mark_term(self._membership.ledger, status.raft_term)
+                self._marked_term = status.raft_term
+        except LedgerUnavailable as error:
+            return error.full
+        return True
+
     async def _stamp(self, version: Version, status: pb.StatusResponse) -> None:
-        """A full disk or a full ledger only puts it off."""
         folder, count = self._folder, len(self._ledger.members)
         if self._stamped or not self._open_log.in_place():
             return
-        with contextlib.suppress(LedgerUnavailable, OSError):
-            stamp = folder.amend_stamp(etcd=version, peer_url=url(self._member.peer, self._tls))
-            if not stamp.founding:
-                folder.amend_stamp(founding=await self._membership.founding())
-            if not status.is_learner and await self._membership.claim_address() == count:
-                folder.amend_stamp(members=count)
-                self._stamped = True
+        voters = 0 if status.is_learner else await self._membership.claim_address()
+        stamp = folder.amend_stamp(etcd=version, peer_url=url(self._member.peer, self._tls))
+        if not stamp.founding:
+            folder.amend_stamp(founding=await self._membership.founding())
+        if voters == count:
+            folder.amend_stamp(members=count)
+            self._stamped = True
 
     async def _keep_checking(self) -> None:
         """At the start, when anyone sees damage, and now and then while the member follows."""
@@ -176,12 +201,11 @@ class Run:
                 await channel.close()
 
     async def _check_due(self) -> None:
-        while not (self.log and self.log.live and self._status) or self._status.is_learner:  # noqa: ASYNC110
-            await asyncio.sleep(POLL_S / 5)
+        await self._votes.wait()
         while self.checked and not self._check_wanted.is_set():
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._check_wanted.wait(), _CHECK_EVERY_S)
-            if self._status.leader != self._status.header.member_id:
+            if (status := self._status) and status.leader != status.header.member_id:
                 break
         self._check_wanted.clear()
 

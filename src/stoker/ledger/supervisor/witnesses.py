@@ -1,0 +1,82 @@
+"""Lets a member whose etcd was seen to stop prove that its disk is the one that it stopped on.
+
+With that proof Raft is safe by itself, so the member needs neither a barrier nor every report. The
+proof must not go back in time with the disk, so it is kept in other supervisors' memory:
+
+- When etcd exits, its supervisor gives a token, which includes a digest of the log, to as many
+  running members as make a majority with it. Its disk names those *witnesses*.
+- It may start if all of them hand that token back, which they do only once.
+- Before it starts in any other way, it takes its tokens back from enough members to include one of
+  any set of witnesses. So a token never outlives the stop that it was made at.
+- A start with no majority counts on exactly a majority running, so it takes back everyone's.
+"""
+
+import asyncio
+import contextlib
+import secrets
+from collections.abc import Iterable, Mapping
+
+import msgspec
+from msgspec import Struct
+
+from stoker.ledger.durable import durable_file
+from stoker.ledger.interface import LedgerUnavailable
+from stoker.ledger.supervisor import reports
+from stoker.ledger.supervisor.admission import Report
+from stoker.ledger.supervisor.folder import OpenLog
+from stoker.ledger.supervisor.tending import Setting
+
+
+class Stop(Struct):
+    nonce: str
+    witnesses: list[str]
+
+
+class Witnesses:
+    def __init__(self, setting: Setting) -> None:
+        ledger, member, self._folder, self._tls = setting
+        self._name = member.name
+        self._peers = {each.name: each for each in ledger.members if each != member}
+        self._needed = len(ledger.members) // 2
+        self._file = self._folder.data / "stop"
+
+    async def tell(self, digest: str) -> None:
+        """Of a log that holds all that this member ever confirmed. Failure only costs the proof."""
+        nonce = secrets.token_hex(16)
+        told = (
+            reports.leave_token(peer, self._tls, self._name, nonce + digest)
+            for peer in self._peers.values()
+        )
+        keeping = zip(self._peers, await asyncio.gather(*told), strict=True)
+        witnesses = [name for name, keeps in keeping if keeps][: self._needed]
+        with contextlib.suppress(OSError), durable_file(self._file) as file:
+            file.write(msgspec.json.encode(Stop(nonce, witnesses)))
+
+    def at_hand(self, gathered: Mapping[str, Report | None]) -> Stop | None:
+        """The member's last stop, if all of its witnesses run."""
+        try:
+            stop = msgspec.json.decode(self._file.read_bytes(), type=Stop)
+        except (OSError, ValueError, msgspec.DecodeError):
+            return None
+        running = {name for name in self._peers if (each := gathered[name]) and each.running}
+        return stop if len(running.intersection(stop.witnesses)) == self._needed > 0 else None
+
+    async def vouch(self, stop: Stop) -> bool:
+        """Whether the member may start now. This spends the proof."""
+        with contextlib.closing(OpenLog(self._folder.data)) as log:
+            digest = await asyncio.to_thread(log.digest)
+        tokens = await self._take(stop.witnesses, self._name)
+        if None not in tokens:
+            self._file.unlink(missing_ok=True)
+        return set(tokens) == {stop.nonce + digest}
+
+    async def dismiss(self, whose: str) -> None:
+        """Take back a member's tokens, or those of `EVERYONE`. Raises `LedgerUnavailable`."""
+        tokens = await self._take(self._peers, whose)
+        silent = [name for name, token in zip(self._peers, tokens, strict=True) if token is None]
+        if silent and len(silent) >= self._needed:
+            raise LedgerUnavailable(f"the supervisor of {', '.join(silent)} does not answer")
+
+    async def _take(self, witnesses: Iterable[str], whose: str) -> list[str | None]:
+        asked = (reports.take_token(self._peers[name], self._tls, whose) for name in witnesses)
+        return await asyncio.gather(*asked)

@@ -1,0 +1,144 @@
+"""A damaged value is never returned, and a member whose data is wrong copies the ledger anew."""
+
+import asyncio
+import re
+import sqlite3
+from contextlib import closing
+from functools import partial
+
+import pytest
+
+from stoker.ledger.checksums import Damaged, seal, unseal
+from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
+from stoker.ledger.retry import patiently
+from stoker.ledger.sqlite import SqliteLedger
+from stoker.ledger.supervisor.comparison import Verdict, judge
+from stoker.ledger.wire import etcd_pb2 as pb
+from stoker.protocol import stored
+
+A, B, C = "ledger-0-0", "ledger-0-1", "ledger-0-2"
+KEY, BILL = b"data/bill", stored.encode("owed: 1000 euros")
+APPLIED = re.compile(rb"consistent_index.{8}", re.DOTALL)
+
+
+def flips(data):
+    number = int.from_bytes(data)
+    return [(number ^ 1 << bit).to_bytes(len(data)) for bit in range(8 * len(data))]
+
+
+def test_any_flipped_bit_in_a_key_or_a_value_is_noticed():
+    sealed = seal(KEY, BILL)
+    assert unseal(KEY, sealed) == unseal(KEY, BILL) == BILL
+    damaged = [(KEY, data) for data in [*flips(sealed), sealed[:-1], bytes(len(sealed)), b""]]
+    for key, data in damaged + [(key, sealed) for key in flips(KEY)]:
+        with pytest.raises(Damaged):
+            unseal(key, data)
+
+
+async def test_a_file_ledger_refuses_a_damaged_value_and_reads_an_earlier_formats(tmp_path):
+    path = tmp_path / "ledger.sqlite"
+    ledger = SqliteLedger(path)
+    await ledger.txn([], [Put(KEY, BILL)])
+    await ledger.close()
+    with closing(sqlite3.connect(path)) as db, db:
+        db.execute("INSERT INTO items VALUES (?, ?)", (b"old", stored.encode(1)))
+    path.write_bytes(path.read_bytes().replace(b"1000 euros", b"9000 euros"))
+    ledger = SqliteLedger(path)
+    with pytest.raises(LedgerUnavailable, match="checksum"):
+        await ledger.read([Range.key(KEY)])
+    assert (await ledger.txn([Guard(b"old", stored.encode(1))], [Range.key(b"old")])).ok
+    await ledger.close()
+
+
+async def put_bare(members, key, value):
+    """As an earlier release did."""
+    request = pb.TxnRequest(success=[pb.RequestOp(put=pb.PutRequest(key=key, value=value))])
+    await patiently(partial(members.client.channel.call, "KV/Txn", request, pb.TxnResponse, 10))
+
+
+async def test_guards_hold_on_values_with_and_without_a_checksum(make_members, monkeypatch):
+    monkeypatch.setattr("stoker.ledger.steering.Steering.deadline_s", lambda self, size: 60)
+    single = make_members(1)
+    await single.bring_up()
+    await put_bare(single, b"old", one := stored.encode(1))
+    ledger, two = single.client, stored.encode(2)
+    await ledger.txn([], [Put(b"new", one)])
+    write, read = [Put(b"old", two)], [Range.key(b"old")]
+    refused = await ledger.txn([Guard(b"old", one), Guard(b"new", two)], write, read)
+    assert not refused.ok and refused.reads == [[(b"old", one)]]
+    guards = [Guard(b"old", one), Guard(b"new", one), Guard(b"absent", None)]
+    assert (await ledger.txn(guards, write, read)).reads == [[(b"old", two)]]
+    assert not (await ledger.txn(guards, write)).ok
+
+
+async def bill(members):
+    await patiently(partial(members.client.txn, [], [Put(KEY, BILL)]), 60)
+    members.confirmed[KEY] = BILL
+    await asyncio.gather(*map(members.copy_of, members.members))
+
+
+@pytest.mark.parametrize(
+    ("count", "stopped", "text"),
+    [(3, 1, b"1000 euros"), (3, 3, KEY), (5, 5, b"1000 euros"), (3, 1, b"of an earlier format")],
+)
+async def test_a_flipped_bit_is_found_before_the_member_answers(make_members, count, stopped, text):
+    cluster = make_members(count)
+    await cluster.bring_up()
+    await put_bare(cluster, b"data/old", old := stored.encode("of an earlier format"))
+    cluster.confirmed[b"data/old"] = old
+    await bill(cluster)
+    harmed = cluster.members[-1]  # Of equal logs, its is the first to start.
+    seat = await cluster.member_id(harmed)
+    await cluster.stop(*cluster.members[-stopped:])
+    assert cluster.flip(harmed, text)
+    cluster.start(*cluster.members)
+    assert await cluster.copy_of(harmed) == cluster.confirmed
+    assert await cluster.member_id(harmed) != seat
+
+
+async def test_a_file_that_rots_under_the_leader_gives_no_wrong_answer_and_is_replaced(trio, until):
+    await bill(trio)
+    leader = await trio.ledger_leader()
+    seat = await trio.member_id(leader)
+    await until(lambda: trio.flip(leader, b"1000 euros"))
+
+    async def replaced():
+        found = await patiently(partial(trio.client.read, [Range.key(KEY)]), 60)
+        assert found == [[(KEY, BILL)]]
+        status = await trio.client.channels[trio.members.index(leader)].status()
+        return status and status.header.member_id != seat
+
+    await until(replaced)
+    assert await trio.copy_of(leader) == trio.confirmed
+
+
+async def test_a_member_whose_file_has_skipped_entries_copies_the_ledger(trio):
+    """As when a defragmented file takes the place of a newer copy. Every value in it is whole."""
+    file = trio.data / B / "etcd/member/snap/db"
+    await trio.stop(B)
+    old = file.read_bytes()
+    await trio.bring_up(B)
+    await trio.write(30)
+    await trio.copy_of(B)
+    await trio.stop(B)
+    newest = max(APPLIED.findall(file.read_bytes()))
+    file.write_bytes(APPLIED.sub(lambda _: newest, old))
+    await trio.write(3)
+    trio.start(B)
+    assert await trio.copy_of(B) == trio.confirmed
+
+
+@pytest.mark.parametrize(
+    ("sizes", "damaged", "verdict"),
+    [
+        ([1, 2], [False, False], Verdict.WRONG),
+        ([2, 1], [False, False], Verdict.SOUND),
+        ([1, 2], [False, True], Verdict.SOUND),
+        ([2, 1], [True, False], Verdict.WRONG),
+        ([1, 1], [False, True], Verdict.SOUND),
+        ([1, 1], [False, False], Verdict.DISPUTED),
+        ([2, 1], [True, True], Verdict.SOUND),
+    ],
+)
+def test_checksums_outweigh_a_majority(sizes, damaged, verdict):
+    assert judge(sizes, damaged, majority=2) is verdict

@@ -1,0 +1,195 @@
+"""With no majority running, a member starts only on evidence that is fresh, whole and its own."""
+
+import os
+import signal
+from functools import partial
+
+import pytest
+
+from stoker.cluster.machine.local import Launch
+from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.interface import LedgerUnavailable, Put
+from stoker.ledger.retry import patiently
+from stoker.ledger.supervisor import wal
+from stoker.ledger.supervisor.folder import Folder, Stamp
+from stoker.protocol import stored
+
+A, B, C = "ledger-0-0", "ledger-0-1", "ledger-0-2"
+SILENT = "may hold the newest writes"
+
+
+async def test_an_old_disk_put_back_during_a_wait_is_seen_to_be_old(trio, until):
+    trio.crash(C)
+    trio.save_disk(C)
+    await trio.bring_up(C)
+    trio.crash(B)
+    await trio.write(50)
+    trio.crash(A, C)
+    trio.start(B, C)
+    await until(partial(trio.waits, C, SILENT))
+    fresh = (await trio.reports())[C].log.index
+    trio.swap_disk(C)
+    report = (await trio.reports())[C]
+    assert report is None or report.log.index <= fresh - 50
+    await trio.bring_up(A)
+    assert await trio.read() == trio.confirmed
+
+
+async def test_a_stray_disk_may_be_moved_away_while_its_supervisor_waits(trio, until):
+    await trio.write(5)
+    trio.crash(B)
+    Folder(trio.data / B).amend_stamp(founding="another ledger's")
+    trio.start(B)
+    await until(partial(trio.waits, B, "another cluster"))
+    (trio.data / B).rename(trio.data / "stray")
+    assert await trio.copy_of(B) == trio.confirmed
+
+
+def test_no_flipped_bit_changes_what_a_stamp_says(tmp_path):
+    (folder := Folder(tmp_path)).data.mkdir()
+    good = folder.amend_stamp(founding="0123abcd", peer_url="http://a:1")
+    data = (file := folder.data / "stamp").read_bytes()
+    for bit in range(8 * len(data)):
+        file.write_bytes((int.from_bytes(data) ^ 1 << bit).to_bytes(len(data)))
+        stamp = folder.read_stamp()
+        assert (stamp.founding, stamp.peer_url) in (("", ""), (good.founding, good.peer_url))
+    file.write_bytes(stored.encode({"etcd": [3, 5, 16], "founding": "of an earlier release"}))
+    assert folder.read_stamp() == Stamp((3, 5, 16), "of an earlier release")
+
+
+def overwrite(segment, place, data):
+    with segment.open("r+b") as file:
+        os.pwrite(file.fileno(), data, place)
+
+
+async def test_a_flipped_bit_in_one_logs_head_does_not_keep_the_others_down(trio):
+    await trio.write(5)
+    trio.crash(A, B, C)
+    segment = wal.segments(trio.data / C / "etcd")[-1]
+    _, (head, _), *_ = wal._records(data := segment.read_bytes())
+    place = data.index(head.data) + len(head.data) - 2
+    overwrite(segment, place, bytes([data[place] ^ 1]))
+    await trio.bring_up()
+    assert await trio.copy_of(C) == trio.confirmed
+
+
+async def test_a_log_is_reported_as_ending_at_a_hole_where_etcd_would_cut_it(trio):
+    await trio.write(20, size=4000)
+    await trio.copy_of(C)
+    trio.crash(A, B, C)
+    whole, segment = wal.read_log(data := trio.data / C / "etcd"), wal.segments(data)[-1]
+    overwrite(segment, (segment.read_bytes().index(b"data/000005") + 1024) // 512 * 512, bytes(512))
+    assert wal.read_log(data).index <= whole.index - 15
+    await trio.bring_up()
+    assert await trio.copy_of(C) == trio.confirmed
+
+
+async def test_a_start_that_hangs_gives_way_and_keeps_its_disk(trio, etcd, tmp_path):
+    await trio.write(5)
+    trio.crash(A)
+    await trio.write(5)
+    seats = {name: await trio.member_id(name) for name in (B, C)}
+    trio.crash(B, C)
+    logs = {name: wal.read_log(trio.data / name / "etcd") for name in (B, C)}
+    hung = min(logs, key=lambda name: (logs[name].term, logs[name].index))
+    stuck, program = tmp_path / "stuck", tmp_path / "etcd"
+    stuck.touch()
+    hang = f'case "$*" in *--version) ;; *) [ -e {stuck} ] && exec sleep 600;; esac'
+    program.write_text(f'#!/bin/sh\n{hang}\nexec {etcd} "$@"\n')
+    program.chmod(0o700)
+    trio.launches = {hung: Launch(env={"STOKER_ETCD": os.fspath(program)})}
+    trio.start(A, B, C)
+    assert await trio.read() == trio.confirmed
+    stuck.unlink()
+    await trio.wait_ready()
+    assert await trio.member_id(hung) == seats[hung]
+
+
+@pytest.mark.parametrize("count", [3, 5])
+async def test_a_bare_majority_carries_on_through_restarts_that_were_seen(make_members, count):
+    cluster = make_members(count)
+    await cluster.bring_up()
+    cluster.crash(*cluster.members[count // 2 + 1 :])
+    await cluster.write(5)
+    await cluster.stop(B)
+    await cluster.bring_up(B)
+    await cluster.write(5)
+    os.kill(cluster.pids(A)[1], signal.SIGKILL)  # Only its etcd.
+    await cluster.write(5)
+    assert await cluster.read() == cluster.confirmed
+
+
+async def stays_out(trio, until):
+    """Until its supervisor next complains, which takes many rounds of deciding."""
+    log = trio.data / "logs" / f"{B}.log"
+    before = log.read_text().count("not starting yet")
+    await until(lambda: log.read_text().count("not starting yet") > before)
+    return await trio.waits(B, SILENT)
+
+
+@pytest.mark.parametrize("between", ["witnessed", "barrier", "no majority"])
+async def test_a_disk_saved_at_a_clean_stop_proves_nothing_after_a_later_start(
+    trio, until, between
+):
+    if between != "barrier":
+        trio.crash(C)
+    await trio.stop(B)
+    trio.save_disk(B)
+    if between == "no majority":
+        trio.start(C)
+        await until(partial(trio.waits, C, SILENT))
+    await trio.bring_up(B)
+    await trio.write(5)
+    trio.crash(B, C)
+    trio.roll_back(B)
+    trio.start(B)
+    assert await stays_out(trio, until)
+
+
+@pytest.mark.parametrize("swapped", ["before the stop", "after the stop"])
+async def test_a_clean_stop_does_not_vouch_for_another_log(trio, until, swapped):
+    trio.crash(B)
+    trio.save_disk(B)
+    await trio.bring_up(B)
+    trio.crash(C)
+    await trio.write(5)
+    if swapped == "before the stop":
+        trio.swap_disk(B)
+        await trio.stop(B)
+    else:
+        await trio.stop(B)
+        (old,) = wal.segments(trio.data / f"{B}.saved/etcd")
+        old.replace(trio.data / B / "etcd/member/wal" / old.name)
+    trio.start(B)
+    assert await stays_out(trio, until)
+
+
+@pytest.mark.parametrize("elections", [0, 3])
+async def test_a_client_that_slept_through_a_rollback_of_all_disks_notices(trio, until, elections):
+    for name in trio.members:
+        trio.signal(name, signal.SIGSTOP)
+    for name in trio.members:
+        trio.save_disk(name)
+    for name in trio.members:
+        trio.signal(name, signal.SIGCONT)
+    for _ in range(elections):
+        leader = await until(trio.ledger_leader)
+        await trio.stop(leader)
+        await trio.bring_up(leader)
+
+    async def marked():
+        await trio.write(1)
+        return trio.client._history.marked
+
+    await trio.write(20)
+    await until(marked)
+    trio.crash(A, B, C)
+    for name in trio.members:
+        trio.roll_back(name)
+    await trio.bring_up()
+    other = EtcdLedger(trio.config.ledgers[0])
+    while other.revision <= trio.client.revision:
+        await patiently(partial(other.txn, [], [Put(b"other", b"")]), 60)
+    await other.close()
+    with pytest.raises(LedgerUnavailable, match="gone back in time"):
+        await patiently(partial(trio.client.txn, [], []), 3)

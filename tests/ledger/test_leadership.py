@@ -1,0 +1,46 @@
+"""A leader whose disk is slow hands the lead to a member whose disk is not."""
+
+from contextlib import aclosing
+
+import pytest
+
+from stoker.cluster.members import find_member
+from stoker.ledger.supervisor.leadership import Leadership, faster_disks
+from stoker.ledger.supervisor.membership import Membership
+
+
+@pytest.mark.parametrize(
+    ("sync_s", "faster"),
+    [
+        ({"a": 0.4, "b": 0.003, "c": 0.002}, ["c", "b"]),
+        ({"a": 0.4, "b": 0.3, "c": 0.002}, []),
+        ({"a": 0.4, "b": 0.002}, []),
+        ({"a": 0.02, "b": 0.001, "c": 0.001}, []),
+        ({"b": 0.001, "c": 0.001}, []),
+    ],
+)
+def test_only_a_disk_that_holds_a_faster_majority_up_counts_as_slow(sync_s, faster):
+    assert faster_disks("a", sync_s) == faster
+
+
+async def test_the_lead_moves_once_the_leaders_syncs_stay_slow(trio, monkeypatch, until):
+    """The counts of syncs are etcd's own, and the leader's are made to look 100 s long."""
+    config, slow = find_member(trio.config, await until(trio.ledger_leader))
+    read_totals = Leadership._read_totals
+
+    async def slowed(self, member):
+        await read_totals(self, member)
+        if member == slow and member.name in self._totals:
+            _, count = self._totals[member.name]
+            self._totals[member.name] = 100 * count, count
+
+    monkeypatch.setattr(Leadership, "_read_totals", slowed)
+    async with aclosing(Membership(config, slow, None)) as membership:
+        leadership = Leadership(config, slow.name, None, membership)
+
+        async def moved():
+            await trio.write(2)
+            await leadership.step(True, 0.4)
+            return await trio.ledger_leader() not in (None, slow.name)
+
+        await until(moved)
