@@ -62,8 +62,9 @@ class Membership:
 
     async def founding(self) -> str:
         """What sets this ledger apart from any other. The first to ask draws it."""
-        if drawn := await self.own.look_up(_FOUNDING_KEY, ""):  # A full ledger takes no put.
-            return drawn
+        (found,) = await self.ledger.read([Range.key(_FOUNDING_KEY)])  # A full one takes no put.
+        if found:
+            return stored.decode(found[0][1], str)
         draw = Put(_FOUNDING_KEY, stored.encode(secrets.token_hex(16)))
         done = await self.ledger.txn([Guard(_FOUNDING_KEY, None)], [draw], [Range.key(draw.key)])
         return stored.decode(done.reads[0][0][1], str)
