@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import signal
 import sqlite3
 from contextlib import closing
 from functools import partial
@@ -98,14 +99,22 @@ async def test_a_flipped_bit_is_found_before_the_member_answers(make_members, co
 
 async def test_a_file_that_rots_under_the_leader_gives_no_wrong_answer_and_is_replaced(trio, until):
     await bill(trio)
-    leader = await trio.ledger_leader()
-    seat = await trio.member_id(leader)
-    await until(lambda: trio.flip(leader, b"1000 euros"))
+    # etcd rewrites the last page of its file from memory, so the value must be off that page.
+    await trio.write(20, size=4000)
+    leader = await until(trio.ledger_leader)
+    seat, position = await trio.member_id(leader), trio.members.index(leader)
+    await until(lambda: b"data/000019" in (trio.data / leader / "etcd/member/snap/db").read_bytes())
+    await trio.write(20, size=4000)
+    await until(lambda: b"data/000039" in (trio.data / leader / "etcd/member/snap/db").read_bytes())
+    trio.signal(leader, signal.SIGSTOP)
+    assert trio.flip(leader, b"1000 euros")
+    trio.signal(leader, signal.SIGCONT)
 
     async def replaced():
+        trio.client._steering.member = position
         found = await patiently(partial(trio.client.read, [Range.key(KEY)]), 60)
         assert found == [[(KEY, BILL)]]
-        status = await trio.client.channels[trio.members.index(leader)].status()
+        status = await trio.client.channels[position].status()
         return status and status.header.member_id != seat
 
     await until(replaced)

@@ -57,6 +57,18 @@ def test_no_flipped_bit_changes_what_a_stamp_says(tmp_path):
     assert folder.read_stamp() == Stamp((3, 5, 16), "of an earlier release")
 
 
+async def test_what_a_killed_member_left_half_done_is_cleared_away(make_members):
+    single = make_members(1)
+    await single.bring_up()
+    single.crash(A)
+    leftovers = [single.data / A / each for each in ("etcd/member/snap/tmp1234", "discarded/db")]
+    for each in leftovers:
+        each.parent.mkdir(exist_ok=True)
+        each.write_bytes(b"half")
+    await single.bring_up()
+    assert not any(each.exists() for each in leftovers)
+
+
 def overwrite(segment, place, data):
     with segment.open("r+b") as file:
         os.pwrite(file.fileno(), data, place)

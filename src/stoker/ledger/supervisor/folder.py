@@ -135,12 +135,17 @@ class Folder:
             return not (log and log.promoted and given_up not in (b"", b"%d" % log.member_id))
         return False
 
+    def clear_leftovers(self) -> None:
+        """Of a stopped member: copies that it was receiving, and a disk that it was deleting."""
+        shutil.rmtree(self.path / "discarded", ignore_errors=True)
+        for partial in self.data.glob("member/snap/tmp*"):
+            partial.unlink(missing_ok=True)
+
     def discard_data(self) -> None:
         """Renames first, so that a crash cannot leave half a disk."""
-        discarded = self.path / "discarded"
-        shutil.rmtree(discarded, ignore_errors=True)
+        self.clear_leftovers()
         if self.data.exists():
-            shutil.rmtree(self.data.rename(discarded))
+            shutil.rmtree(self.data.rename(self.path / "discarded"))
 
 
 class OpenLog:
@@ -149,21 +154,30 @@ class OpenLog:
     def __init__(self, data: Path) -> None:
         self._data = data
         self._held: tuple[Path, int] | None = None
+        self._directory: os.stat_result | None = None
         self._swapped = False
         self.in_place()
 
     def in_place(self) -> bool:
         """Call it about once a second, to follow the log from one segment to the next."""
         try:
-            if self._held and not os.path.samestat(self._held[0].stat(), os.fstat(self._held[1])):
-                self._swapped = True
-            for last in segments(self._data)[-1:]:
+            paths = segments(self._data)
+            self._swapped = self._swapped or not self._continues(paths)
+            for last in paths[-1:]:
                 held = last, os.open(last, os.O_RDONLY)
                 self.close()
-                self._held = held
+                self._held, self._directory = held, last.parent.stat()
         except FileNotFoundError:
             self._swapped = True
         return not self._swapped
+
+    def _continues(self, paths: list[Path]) -> bool:
+        if not (self._held and self._directory):
+            return True
+        path, descriptor = self._held
+        if paths and path < paths[0]:  # etcd has purged it while this process was paused.
+            return os.path.samestat(path.parent.stat(), self._directory)
+        return os.path.samestat(path.stat(), os.fstat(descriptor))
 
     def digest(self) -> str:
         """Of the last segment, once etcd has exited. Empty if the log is not the one it wrote."""

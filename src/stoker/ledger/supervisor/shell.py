@@ -82,6 +82,7 @@ class Supervisor:
         async with reports.serving(self._member, self._tls, *answers):
             while True:
                 await self._outlast_earlier_etcd()
+                await asyncio.to_thread(self._folder.clear_leftovers)
                 membership = Membership(self._ledger, self._member, self._tls)
                 async with contextlib.aclosing(membership):
                     served = await self._run_etcd(*await self._admitted(membership), membership)

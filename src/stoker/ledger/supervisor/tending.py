@@ -193,7 +193,7 @@ class Run:
                 except LedgerUnavailable as error:
                     log.debug("cannot check the data yet", extra={"cause": str(error)})
                     self.check_soon()
-                    await asyncio.sleep(_CHECK_GAP_S if self.checked else POLL_S)
+                    await asyncio.sleep(_CHECK_GAP_S if self.checked or self.wrong else POLL_S)
                 else:
                     await asyncio.sleep(_CHECK_GAP_S)
         finally:
@@ -240,7 +240,7 @@ class Run:
             self._silent_s += UPKEEP_S
             if self._listening and self._silent_s < limit_s:
                 continue
-            listens = await self._listens()
+            listens = await self._listens(POLL_S * 3 if self._silent_s < limit_s else limit_s / 4)
             self._listening |= listens
             if self._silent_s < (turn_s if listens else limit_s):
                 continue
@@ -249,10 +249,10 @@ class Run:
                 return self._end(f"it has not answered for {self._silent_s:.0f} s")
         return self._end("its log has been replaced")
 
-    async def _listens(self) -> bool:
+    async def _listens(self, timeout_s: float) -> bool:
         """Whether etcd answers its peers, which it does even while it has no majority."""
         with contextlib.suppress(*reports.NO_ANSWER):
-            await reports.fetch(self._member.peer, "/version", self._tls, POLL_S * 3)
+            await reports.fetch(self._member.peer, "/version", self._tls, timeout_s)
             return True
         return False
 
