@@ -96,7 +96,7 @@ async def test_a_log_is_reported_as_ending_at_a_hole_where_etcd_would_cut_it(tri
     assert await trio.copy_of(C) == trio.confirmed
 
 
-async def test_a_start_that_hangs_gives_way_and_keeps_its_disk(trio, etcd, tmp_path):
+async def test_a_start_that_hangs_gives_way_and_keeps_its_disk(trio, etcd, tmp_path, until):
     await trio.write(5)
     trio.crash(A)
     await trio.write(5)
@@ -112,8 +112,10 @@ async def test_a_start_that_hangs_gives_way_and_keeps_its_disk(trio, etcd, tmp_p
     trio.launches = {hung: Launch(env={"STOKER_ETCD": os.fspath(program)})}
     trio.start(A, B, C)
     assert await trio.read() == trio.confirmed
+    await until(lambda: (trio.data / f"logs/{hung}.log").read_text().count("starting etcd") >= 3)
     stuck.unlink()
-    await trio.wait_ready()
+    trio.crash(hung)
+    await trio.bring_up(hung)
     assert await trio.member_id(hung) == seats[hung]
 
 
