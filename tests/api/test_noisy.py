@@ -236,7 +236,7 @@ async def test_pipelined_requests_are_all_answered_in_order(rig, http):
     for number, value in enumerate(values):
         writer.write(head(f"PUT {SEND}{number}", len(value)) + value)
     for _ in values:
-        assert b" 200 " in await reader.readuntil(b'"error":null}')
+        assert b" 200 " in await reader.readuntil(b'"error":null')
     writer.close()
     with suppress(ConnectionError):
         await writer.wait_closed()

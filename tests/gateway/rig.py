@@ -21,8 +21,8 @@ def cluster(engine=Parrot, slots=8):
     return sim.SimCluster(sim.layout("gateway", instances, shards=2), agent.app, engine, 2)
 
 
-def asker(running):
-    relay = Relay(running.sessions()[0], 1.0, running.config.shards)
+def asker(running, relay=None):
+    relay = relay or Relay(running.sessions()[0], 1.0, running.config.shards)
 
     async def ask(body, key="", session="s", patience_s=None):
         """None: the client gave up."""

@@ -133,7 +133,7 @@ class Always:
         (take_any_session_for_the_one_meant, False, "wrong_session"),
         (confirm_for_a_sender_that_has_left, True, "opened_twice"),
         (confirm_for_a_sender_that_has_left, True, "wrong_session"),
-        (forget_tombstones_in_a_takeover, True, "opened_twice"),
+        (forget_tombstones_in_a_takeover, False, "opened_twice"),
     ],
 )
 def test_a_checker_catches(mutate, plain, kind, monkeypatch):

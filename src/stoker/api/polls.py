@@ -10,9 +10,8 @@ from msgspec.structs import replace
 
 from stoker.api.budget import FREE_BYTES
 from stoker.protocol import requests as rq
+from stoker.protocol.pinning import Poll, is_news
 from stoker.timeshare import TimeShare, Turn
-
-Poll = rq.Describe | rq.ReadEvents
 
 
 @dataclass(slots=True)
@@ -47,7 +46,7 @@ class SharedPolls:
                 reply = await sessions.ask(poll)
             finally:
                 group.polling = False
-            group.over = stream or _is_news(poll, reply)
+            group.over = stream or is_news(poll, reply)
             if group.over and group.waiting:
                 group.reply = reply if rq.value_bytes(reply) <= FREE_BYTES else None
                 self._timeshare.wake(tenant, group.waiting)
@@ -73,10 +72,3 @@ class SharedPolls:
                         del group.waiting[turn]
             return replace(poll, wait_s=max(deadline_s - now(), 0.0))
         return replace(poll, wait_s=0.0)
-
-
-def _is_news(poll: Poll, reply: rq.Reply) -> bool:
-    status = reply.status if isinstance(reply, rq.Events) else reply
-    if not isinstance(status, rq.SessionStatus) or status.state not in ("working", "waiting"):
-        return True
-    return isinstance(poll, rq.ReadEvents) and status.events > poll.after

@@ -23,12 +23,20 @@ from stoker.api.exchange import (
     reply_encoded,
     write,
 )
-from stoker.api.polls import Poll, SharedPolls
-from stoker.api.streams import STREAM_HEADERS, advance, encode_frames
-from stoker.errors import StokerError
+from stoker.api.polls import SharedPolls
+from stoker.api.streams import (
+    DELETED,
+    DELETED_ID,
+    GENERATION_HEADER,
+    STREAM_HEADERS,
+    advance,
+    encode_frames,
+)
+from stoker.errors import NotFound, StokerError
 from stoker.observe.overview import Overview
 from stoker.observe.watch import Watch
 from stoker.protocol import requests
+from stoker.protocol.pinning import Poll, poll_one_session
 from stoker.protocol.sharding import OWNER_HEADER, shard_of
 
 LISTINGS_MAX, TIMELINES_MAX = 1, 4
@@ -102,12 +110,18 @@ async def _ask(
     made, so one that finds no room is dropped, and asked for again when there is some."""
     sessions, room = request.app[SESSIONS], request[ROOM]
     question.reply_bytes_max = FREE_BYTES
+
+    async def ask(asked: requests.SessionRequest) -> requests.Reply:
+        nonlocal question
+        if isinstance(asked, Poll) and asked.wait_s:
+            question = replace(asked, wait_s=0.0)
+            return await request.app[POLLS].ask(sessions, room.tenant, asked, stream)
+        return await sessions.ask(cast(requests.Request, asked))
+
     while True:
-        if isinstance(question, Poll) and question.wait_s:
-            answer = await request.app[POLLS].ask(sessions, room.tenant, question, stream)
-            question = replace(question, wait_s=0.0)
-        else:
-            answer = await sessions.ask(cast(requests.Request, question))
+        answer = await (
+            poll_one_session(ask, question) if isinstance(question, Poll) else ask(question)
+        )
         size = requests.value_bytes(answer)
         if not isinstance(answer, requests.Oversize) and room.try_reserve(size):
             # A small one may be shared with other requests, so it must stay as it is.
@@ -202,8 +216,11 @@ async def poll_events(request: web.Request, query: queries.Polling) -> web.Strea
 @_route("GET /v1/sessions/{id}/stream", queries.Following, None)
 async def stream_events(request: web.Request, query: queries.Following) -> web.StreamResponse:
     """Follow a session as server-sent events: `message`, `tokens`, and last `end`.
-    If the stream closes before `end`, ask any host again with `Last-Event-ID`."""
+    If the stream closes before `end`, ask any host again with `Last-Event-ID`, and with the
+    `generation` that the header `Stoker-Generation` gave. After `deleted`, do not."""
     if last_seen := request.headers.get("Last-Event-ID"):
+        if last_seen == DELETED_ID:
+            raise NotFound("the session that this stream followed has been deleted")
         query = queries.read_query(request, queries.Following, after=last_seen)
     tokens_after = 0 if query.tokens else None
     response = web.StreamResponse(headers=STREAM_HEADERS)
@@ -211,7 +228,10 @@ async def stream_events(request: web.Request, query: queries.Following) -> web.S
     async def relay(question: requests.ReadEvents) -> requests.ReadEvents | None:
         answer, values = await _ask(request, question, stream=True)
         batch, following = advance(question, answer)
-        await response.prepare(request)
+        if not response.prepared:
+            assert isinstance(answer, requests.Events)
+            response.headers[GENERATION_HEADER] = answer.status.generation
+            await response.prepare(request)
         await write(request, response, *bodies.attach_values(encode_frames(batch), values))
         request[ROOM].hold(0)
         if len(batch) > 1 or values:
@@ -222,8 +242,11 @@ async def stream_events(request: web.Request, query: queries.Following) -> web.S
     first = requests.ReadEvents(*_session(request, query), query.after, 0.0, tokens_after)
     question = await relay(_pinned(first, query))
     with suppress(StokerError):
-        while question:
-            question = await relay(question)
+        try:
+            while question:
+                question = await relay(question)
+        except NotFound:
+            await write(request, response, DELETED)
     return response
 
 

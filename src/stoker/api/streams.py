@@ -24,6 +24,10 @@ STREAM_HEADERS = {
     "X-Accel-Buffering": "no",
 }
 HEARTBEAT = b":\n\n"
+GENERATION_HEADER = "Stoker-Generation"
+DELETED_ID = "deleted"
+DELETED = b"event: deleted\nid: %b\ndata: {}\n\n" % DELETED_ID.encode()
+"""It has an id so that a reader which reconnects by itself does not go on in the next session."""
 
 _NAMES = {kind: name for name, kind in STREAM_ITEMS.items()}
 
@@ -37,7 +41,13 @@ def advance(request: ReadEvents, reply: Reply) -> tuple[list[StreamItem], ReadEv
     if status.stopped and after >= status.events:
         return [*batch, status], None
     tokens_after = None if request.tokens_after is None else reply.tokens_cursor
-    return batch, replace(request, after=after, wait_s=HEARTBEAT_S, tokens_after=tokens_after)
+    return batch, replace(
+        request,
+        after=after,
+        wait_s=HEARTBEAT_S,
+        tokens_after=tokens_after,
+        generation=request.generation or status.generation,
+    )
 
 
 async def follow(sessions: Sessions, first: ReadEvents) -> AsyncGenerator[list[StreamItem]]:

@@ -1,7 +1,7 @@
 """The agent behind each `X-Session-ID`: an ordinary workflow that makes a model call a request."""
 
 import asyncio
-from collections import defaultdict
+from collections import OrderedDict, defaultdict
 from typing import Any
 
 import msgspec
@@ -10,20 +10,35 @@ from xxhash import xxh3_64_intdigest
 from stoker.errors import StokerError
 from stoker.gateway import echoes, orders
 from stoker.gateway.calls import Calls, Memory, remember
-from stoker.gateway.orders import Abort, Ask, Failed, Missing, Notice, Order, Part, Request
+from stoker.gateway.intake import OVERDUE, Intake
+from stoker.gateway.orders import (
+    Abort,
+    Ask,
+    Failed,
+    HostStarted,
+    Missing,
+    Notice,
+    Order,
+    Part,
+    Request,
+)
 from stoker.gateway.threads import Thread, Threads
 from stoker.limits import MIB
 from stoker.workflow import verbs
 from stoker.workflow.app import App
 from stoker.workflow.messages import Reply
 from stoker.workflow.replay.futures import Future
+from stoker.workflow.rules import current_rules
 
 OPTIONS_MAX = 64
 HISTORY_BYTES = 32 * MIB
 HISTORY_CALLS = 2048
 """Past either of these the agent sheds its history, as soon as no request is under way."""
-OVERDUE = 4
-"""At this many times as much, new requests wait until it has."""
+ORDER_BYTES = 1000
+"""About what an order's records take, apart from its text and its reply."""
+PAUSE_SHARE = 1 / 60
+"""The longest that requests wait in one of the intake's pauses, as a share of `quiet_s`."""
+NOTICES_AT_ONCE = 1000
 
 app = App("gateway", version=orders.VERSION)
 
@@ -50,8 +65,13 @@ class _Text:
 
 
 class _Desk:
-    def __init__(self, memory: Memory) -> None:
+    def __init__(self, memory: Memory, pause_s: float) -> None:
         self.memory = memory
+        self.intake = Intake(pause_s)
+        self._holds_back = current_rules() >= 3
+        """Under earlier rules an overdue agent reads no messages, and its intake stays open."""
+        self._held: OrderedDict[str, tuple[Request, _Text]] = OrderedDict()
+        self._earlier_bytes = memory.event_bytes
         self.calls = Calls(memory, self._tell)
         self.taken = 0
         self.full: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -73,24 +93,59 @@ class _Desk:
     def may_shed(self) -> bool:
         return not self.calls.futures and self.weight >= (OVERDUE if self._texts else 1)
 
+    @property
+    def reads(self) -> bool:
+        return self._holds_back or self.weight < OVERDUE
+
+    def admit(self) -> None:
+        """Begin as many of the requests that were held back as the intake now allows."""
+        while self._holds_back:
+            replies = self.memory.event_bytes - self._earlier_bytes  # which the journal has too
+            journal = self._taken_bytes + ORDER_BYTES * self.taken + replies
+            stored = journal + self.memory.event_bytes
+            self.intake.review(self.weight, stored, len(self.calls.futures))
+            if not (self._held and self.intake.open):
+                return
+            request, text = self._held.popitem(last=False)[1]
+            if not self.calls.join(request):
+                self._take_request(request, text)
+
+    async def hand_back(self) -> None:
+        """Have the requests that are still held back sent again, to the agent's next run."""
+        for count, id in enumerate(self._held, 1):
+            self._tell(Missing(id, base=False, options=False))
+            if count % NOTICES_AT_ONCE == 0:
+                await self._last_told
+
     def take(self, order: Order) -> None:
         self.taken += 1
         match order:
             case Request():
                 self._taken_bytes += self._texts[order.id].add(order.text)
-                self._take_request(order, self._texts.pop(order.id))
+                text = self._texts.pop(order.id)
+                if self.calls.join(order):
+                    return
+                if self.intake.open:
+                    self._take_request(order, text)
+                else:
+                    self._held[order.id] = order, text
             case Part():
                 self._taken_bytes += self._texts[order.id].add(order.text)
             case Abort():
                 self._texts.pop(order.id, None)
+                self._held.pop(order.id, None)
                 self.calls.leave(order)
+            case HostStarted():
+                self.calls.forget_clients(order)
+                for id, (request, _) in list(self._held.items()):
+                    if order.replaces(request.host):
+                        del self._held[id]
+                        self._tell(Missing(id, base=False, options=False))
             case Ask():
                 self._taken_bytes += len(msgspec.json.encode(order))
                 self._take_old_request(order)
 
     def _take_request(self, request: Request, text: _Text) -> None:
-        if self.calls.join(request):
-            return
         if text.part_count != request.part_count + 1:
             self._tell(Missing(request.id, base=False, options=False))
             return
@@ -163,8 +218,10 @@ class _Desk:
         return call
 
     def _tell(self, notice: Notice) -> int:
-        verbs.emit(notice).add_done_callback(self._told)
+        self._last_told = verbs.emit(notice)
+        self._last_told.add_done_callback(self._told)
         self.memory.events += 1
+        self.memory.event_bytes += len(msgspec.json.encode(notice))
         return self.memory.events
 
     def _told(self, emit: asyncio.Future[None]) -> None:
@@ -175,15 +232,16 @@ class _Desk:
 @app.agent(name=orders.AGENT)
 async def serve(quiet_s: float, memory: Memory | None = None) -> None:
     """After `quiet_s` to twice that with no request, drop the chats and release their caches."""
-    desk = _Desk(memory or Memory())
+    desk = _Desk(memory or Memory(), quiet_s * PAUSE_SHARE)
     calls = desk.calls.futures
     alarm: asyncio.Task[None] | None = None
     order: Future[Order] | None = None
     taken = 0
     while not desk.may_shed:
-        if order is None and desk.weight < OVERDUE:
+        if order is None and desk.reads:
             order = verbs.receive(Order)
-        watched = [desk.full, order, alarm, *(calls.values() if desk.weight >= 1 else ())]
+        watched: list[asyncio.Future[Any] | None] = [desk.full, order, alarm, desk.intake.pause]
+        watched += calls.values() if desk.weight >= 1 else ()
         await asyncio.wait([each for each in watched if each], return_when="FIRST_COMPLETED")
         if desk.full.done():
             desk.full.result()
@@ -191,10 +249,12 @@ async def serve(quiet_s: float, memory: Memory | None = None) -> None:
             if order.exception() is None:
                 desk.take(order.result())
             order = None
+        desk.admit()
         if alarm and alarm.done() and taken == desk.taken and not calls:
             break
         if alarm is None or alarm.done():
             alarm, taken = asyncio.create_task(asyncio.sleep(quiet_s)), desk.taken
     if order:
         order.cancel()
+    await desk.hand_back()
     verbs.restart(quiet_s, desk.memory)

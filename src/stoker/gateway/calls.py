@@ -7,7 +7,18 @@ from typing import Any
 
 from msgspec import Struct
 
-from stoker.gateway.orders import Abort, Answered, Ask, Began, Failed, Notice, Repeated, Request
+from stoker.errors import TooLarge
+from stoker.gateway.orders import (
+    Abort,
+    Answered,
+    Ask,
+    Began,
+    Failed,
+    HostStarted,
+    Notice,
+    Repeated,
+    Request,
+)
 from stoker.gateway.threads import Thread
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.messages import Reply
@@ -23,6 +34,7 @@ class Memory(Struct):
     events: int = 0
     keys: dict[str, tuple[str, int]] = {}
     """For each idempotency key, its request's fingerprint and its answer's event number."""
+    event_bytes: int = 0
 
 
 @dataclass(slots=True, eq=False)
@@ -61,6 +73,8 @@ class Calls:
         self._loop = asyncio.get_running_loop()
         self._by_key: dict[str, _Call] = {}
         self._by_waiter: dict[str, _Call] = {}
+        self._hosts: dict[str, str] = {}
+        """Of those that wait, by request."""
         self._given_up: dict[str, int] = {}
         """For each key, how often its call was cancelled because nobody waited."""
 
@@ -96,6 +110,7 @@ class Calls:
         if call is None:
             return
         call.waiting.remove(abort.id)
+        self._hosts.pop(abort.id, None)
         key, now = call.first.key, self._loop.time()
         if not key:
             call.future.cancel()
@@ -106,9 +121,17 @@ class Calls:
         elif call.due_s is not None and now >= call.due_s:
             self._give_up(call)
 
+    def forget_clients(self, started: HostStarted) -> None:
+        """Each is told, in case its process is the later one after all."""
+        for id in [id for id, host in self._hosts.items() if started.replaces(host)]:
+            self.leave(Abort(id, started.grace_s))
+            self._tell(Failed(id, "Unavailable", "the host that took this request was replaced"))
+
     def _wait(self, call: _Call, request: Request | Ask, stream: bool) -> None:
         call.waiting.append(request.id)
         self._by_waiter[request.id] = call
+        if isinstance(request, Request) and request.host:
+            self._hosts[request.id] = request.host
         if stream or (isinstance(request, Request) and request.acknowledge):
             self._tell(Began(request.id, call.future.id))
         if isinstance(request, Request) and (timeout_s := request.timeout_s):
@@ -132,6 +155,7 @@ class Calls:
         self._by_key.pop(first.key, None)
         for id in call.waiting:
             self._by_waiter.pop(id, None)
+            self._hosts.pop(id, None)
         while call.timers:
             call.timers.pop().cancel()
         call.thread.busy = False
@@ -144,7 +168,13 @@ class Calls:
         assert timing is not None
         call.thread.saw_reply(reply.message)
         counts = timing.prompt_tokens, timing.cached_tokens, timing.output_tokens
-        seq = self._tell(Answered(first.id, reply.message, reply.finish_reason, *counts))
+        try:
+            seq = self._tell(Answered(first.id, reply.message, reply.finish_reason, *counts))
+        except TooLarge as refusal:
+            if current_rules() < 3:
+                raise
+            self._fail(call, "TooLarge", f"the reply cannot be stored: {refusal}")
+            return
         if first.key:
             remember(self._memory.keys, first.key, (first.fingerprint, seq), KEYS_MAX)
         for id in call.waiting:

@@ -9,12 +9,20 @@ import msgspec
 
 from stoker.errors import Conflict, StokerError, Unavailable
 from stoker.gateway.orders import Began, Notice
-from stoker.protocol.requests import Event, Events, ReadEvents, Reply, Request, Sessions
+from stoker.protocol.requests import (
+    Event,
+    Events,
+    ReadEvents,
+    Reply,
+    Request,
+    Sessions,
+    SessionStatus,
+)
 
 POLL_S = 15.0
 OUTAGE_S = 60.0
 """A request outlasts a failover, and fails with 503 after this long without the ledger."""
-_RETRY_S = 0.1
+_RETRY_S, _RETRY_MAX_S = 0.1, 0.8
 
 decode_notice = msgspec.json.Decoder(Notice).decode
 
@@ -32,15 +40,17 @@ class Waiter:
 
 
 class Follower:
-    """Sees every event after `cursor`, which must have been read before any order was sent."""
+    """Sees every event after `session`, which must have been read before any order was sent."""
 
-    def __init__(self, sessions: Sessions, session: str, tenant: str, cursor: int) -> None:
+    def __init__(self, sessions: Sessions, session: SessionStatus) -> None:
         self.session = session
         self.waiters: dict[str, Waiter] = {}
         self.texts: dict[str, str] = {}
         """Provisional text, by future."""
         self._sessions = sessions
-        self._request = ReadEvents(session, tenant, cursor, POLL_S)
+        self._request = ReadEvents(
+            session.id, session.tenant, session.events, POLL_S, generation=session.generation
+        )
         self._task: asyncio.Task[None] | None = None
 
     @contextmanager
@@ -113,7 +123,7 @@ class Follower:
 
 async def patiently(sessions: Sessions, request: Request) -> Reply:
     """Every request is safe to repeat, and an unchanged client may not know to."""
-    loop, give_up_s = asyncio.get_running_loop(), None
+    loop, give_up_s, retry_s = asyncio.get_running_loop(), None, _RETRY_S
     while True:
         try:
             return await sessions.ask(request)
@@ -121,4 +131,5 @@ async def patiently(sessions: Sessions, request: Request) -> Reply:
             give_up_s = give_up_s or loop.time() + OUTAGE_S
             if loop.time() >= give_up_s:
                 raise
-        await asyncio.sleep(_RETRY_S)
+        await asyncio.sleep(retry_s)
+        retry_s = min(2 * retry_s, _RETRY_MAX_S)

@@ -12,6 +12,7 @@ from stoker.api.checks import check_name
 from stoker.errors import BadRequest, Forbidden, NotFound
 from stoker.gateway.orders import AGENT
 from stoker.protocol import requests as rq
+from stoker.protocol.pinning import Change, pin_change
 from stoker.protocol.sharding import shard_of
 
 PREFIX = "chat:"
@@ -61,20 +62,24 @@ class GuardedSessions:
         if isinstance(request, rq.Open):
             await self._check_open(request)
         elif isinstance(request, rq.Send) and request.session.startswith(PREFIX):
-            await self._check_send(request)
+            request = await self._check_send(request)
         return await self._sessions.ask(request)
 
-    async def _check_send(self, request: rq.Send) -> None:
+    async def _check_send(self, request: rq.Send) -> Change:
         """The agent trusts its messages, so a forged one could set a salt or a priority."""
-        if await self._agent_of(request) == AGENT:
+        status = await self._describe(request)
+        if status.agent == AGENT:
             raise Forbidden("a gateway session takes requests at /v1/chat/completions only")
+        if request.generation and request.generation != status.generation:
+            raise NotFound(f"session {request.session!r} was deleted, and another now has its id")
+        return pin_change(request, status.generation)
 
     async def _check_open(self, request: rq.Open) -> None:
         if request.agent == AGENT:
             raise Forbidden(f"{AGENT!r} is the gateway's agent: call /v1/chat/completions")
         if self._is_reserved(request.session, request.tenant):
             try:
-                await self._agent_of(request)  # One that it already has can be opened again.
+                await self._describe(request)  # One that it already has can be opened again.
             except NotFound:
                 raise Forbidden(
                     f"the id {request.session!r} is kept for other tenants' gateway sessions:"
@@ -89,7 +94,7 @@ class GuardedSessions:
         named, colon, _ = id.removeprefix(PREFIX).partition(":")
         return bool(colon) and named != tenant and named in self._tenants
 
-    async def _agent_of(self, request: rq.Open | rq.Send) -> str:
+    async def _describe(self, request: rq.Open | rq.Send) -> rq.SessionStatus:
         status = await self._sessions.ask(rq.Describe(request.session, request.tenant))
         assert isinstance(status, rq.SessionStatus)
-        return status.agent
+        return status

@@ -43,6 +43,8 @@ class Request(Struct, tag=True, omit_defaults=True):
     """The digest of the idempotency key."""
     fingerprint: str = ""
     """With a key, the digest of the whole request."""
+    host: str = ""
+    """The node that holds the client's connection, a slash, and that node's incarnation."""
 
 
 class Part(Struct, tag=True):
@@ -75,8 +77,18 @@ class Abort(Struct, tag=True, omit_defaults=True):
     grace_s: float = 0.0
 
 
+class HostStarted(Struct, tag=True):
+    """The clients of this node's earlier processes have lost their connections."""
+
+    host: str
+    grace_s: float
+
+    def replaces(self, host: str) -> bool:
+        return host != self.host and host.rpartition("/")[0] == self.host.rpartition("/")[0]
+
+
 class Missing(Struct, tag=True, omit_defaults=True):
-    """The agent lacks something that the request left out. With no flag set, it lacks a part."""
+    """The agent lacks something that the request left out. With no flag set, send it again."""
 
     id: str
     base: bool
@@ -113,7 +125,7 @@ class Failed(Struct, tag=True):
     message: str
 
 
-Order = Request | Part | Ask | Abort
+Order = Request | Part | Ask | Abort | HostStarted
 Notice = Missing | Began | Answered | Repeated | Failed
 
 

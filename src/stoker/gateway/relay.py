@@ -4,8 +4,8 @@ import asyncio
 import codecs
 import sys
 from collections import OrderedDict, defaultdict
-from collections.abc import AsyncIterator, Iterator
-from contextlib import asynccontextmanager, suppress
+from collections.abc import Coroutine, Iterator
+from contextlib import contextmanager, suppress
 from contextvars import Context
 from itertools import chain, islice
 from typing import NamedTuple, Protocol
@@ -13,7 +13,7 @@ from typing import NamedTuple, Protocol
 import msgspec
 
 from stoker.api.streams import HEARTBEAT_S
-from stoker.errors import Conflict, NotFound, Refused, StokerError
+from stoker.errors import Conflict, Gone, NotFound, Refused, StokerError, Unavailable
 from stoker.gateway.bodies import ChatRequest
 from stoker.gateway.followers import Follower, Waiter, decode_notice, patiently
 from stoker.gateway.ids import Identity, hashed, session_id, spare_ids
@@ -22,6 +22,7 @@ from stoker.gateway.orders import (
     Abort,
     Answered,
     Failed,
+    HostStarted,
     Missing,
     Notice,
     Order,
@@ -39,6 +40,7 @@ PART_BYTES = MIB
 LONG_BYTES = 128 << 10
 """A longer request is freed as soon as the agent has it, which costs an event."""
 TICKETS_MAX = 100_000
+ANNOUNCE_SESSIONS, ANNOUNCE_RETRY_S = 500, 1.0
 
 
 class Exchange(Protocol):
@@ -61,21 +63,44 @@ class Outcome(NamedTuple):
 
 class Relay:
     def __init__(
-        self, sessions: rq.Sessions, speed: float, shards: int, shared: bool = False
+        self, sessions: rq.Sessions, speed: float, shards: int, shared: bool = False, host: str = ""
     ) -> None:
-        """`shared`: the cluster has several tenants."""
+        """`shared`: the cluster has several tenants. `host` is as in `Request`."""
+        self._host = host
         self._sessions = sessions
         self._shards = shards
         self._shared = shared
         self._args = msgspec.json.encode({"quiet_s": QUIET_S / speed})
         self._grace_s = GRACE_S / speed
-        self._followers: dict[str, Follower] = {}
+        self._followers: dict[tuple[str, str], Follower] = {}
+        """By session and generation."""
         self._uploading = defaultdict[str, asyncio.Lock](asyncio.Lock)
         """A tenant's long requests are stored one at a time. Many at once would slow every commit,
         and many half-stored ones would not fit an agent's history."""
         self._tickets: OrderedDict[str, str] = OrderedDict()
         """Kept for refused clients, who do not know to bring one back."""
         self._chores: set[asyncio.Task[None]] = set()
+
+    def start(self) -> None:
+        self._begin(self._announce())
+
+    async def _announce(self) -> None:
+        """This node's earlier process could not abort the calls of the clients that it cut off."""
+        started = HostStarted(self._host, self._grace_s)
+        query = rq.ListSessions(state="working", limit=ANNOUNCE_SESSIONS)
+        while True:
+            page: rq.Reply | None = None
+            with suppress(StokerError):
+                page = await self._sessions.ask(query)
+            if not isinstance(page, rq.SessionList) or not page.complete:
+                await asyncio.sleep(ANNOUNCE_RETRY_S)
+                continue
+            ours = (session for session in page.sessions if session.agent == AGENT)
+            sends = (_send(session, f"started-{hashed(self._host)}", started) for session in ours)
+            await asyncio.gather(*map(self._tidy, sends))
+            if len(page.sessions) < query.limit:
+                return
+            query.after = page.sessions[-1].id
 
     async def close(self) -> None:
         for chore in self._chores:
@@ -84,21 +109,36 @@ class Relay:
 
     async def call(self, who: Identity, id: str, chat: ChatRequest, exchange: Exchange) -> Outcome:
         """Cancelling this aborts the model call, or with a key leaves it to wait for a retry."""
-        async with self._following(who) as follower:
-            session, ended = follower.session, False
+        try:
+            session = await self._session_of(who)
+            return await self._call(session, who, id, chat, exchange)
+        except (NotFound, Gone):
+            raise Conflict("the session was deleted while this request was under way") from None
+
+    async def _call(
+        self,
+        session: rq.SessionStatus,
+        who: Identity,
+        id: str,
+        chat: ChatRequest,
+        exchange: Exchange,
+    ) -> Outcome:
+        """Everything names the session's generation, so nothing reaches a later one."""
+        with self._following(session) as follower:
+            ended = False
             try:
                 with follower.waiting(id, chat.stream, exchange.on_began) as waiter:
                     notice, at = await self._deliver(follower, waiter, who, id, chat, exchange)
                 ended = True
             finally:
                 if not who.key and not who.session:
-                    self._later(rq.Close(session, who.tenant))
+                    self._later(rq.Close(session.id, who.tenant, generation=session.generation))
                 elif not ended:
                     abort = Abort(id, self._grace_s if who.key else 0.0)
-                    self._later(_send(session, who.tenant, f"{id}-abort", abort))
+                    self._later(_send(session, f"{id}-abort", abort))
         if isinstance(notice, Repeated):
-            event = (await self._read(session, who.tenant, notice.seq - 1)).events[0]
-            notice, at = decode_notice(event.value), event.at
+            page = await self._read(session.id, who.tenant, notice.seq - 1, session.generation)
+            notice, at = decode_notice(page.events[0].value), page.events[0].at
         assert isinstance(notice, Answered | Failed)
         return Outcome(notice, at)
 
@@ -118,7 +158,7 @@ class Relay:
         while True:
             if lacks.base and chat.earlier:
                 await exchange.check_earlier()
-            await self._submit(follower.session, who.tenant, attempt, *_compose(who, chat, lacks))
+            await self._submit(follower.session, attempt, *_compose(who, chat, lacks))
             notice, at = await _next(follower, waiter, exchange)
             if not isinstance(notice, Missing):
                 return notice, at
@@ -128,38 +168,42 @@ class Relay:
             attempt += 1
 
     async def _submit(
-        self, session: str, tenant: str, attempt: int, request: Request, texts: list[bytes]
+        self, session: rq.SessionStatus, attempt: int, request: Request, texts: list[bytes]
     ) -> None:
         """Each message id is used for one body only, however often it is sent."""
+        request.host = self._host
 
         async def send(suffix: str, order: Order) -> None:
             id = f"{request.id}-{attempt}{suffix}"
-            await patiently(self._sessions, _send(session, tenant, id, order))
+            await patiently(self._sessions, _send(session, id, order))
 
         if sum(map(len, texts)) <= PART_BYTES:
             request.text = b"".join(texts).decode()
             await send("", request)
             return
         pieces = (t[at : at + PART_BYTES] for t in texts for at in range(0, len(t), PART_BYTES))
-        async with self._uploading[tenant]:
+        async with self._uploading[session.tenant]:
             for text in codecs.iterdecode(pieces, "utf-8"):
                 await send(f"-{request.part_count}", Part(request.id, text))
                 request.part_count += 1
             await send("", request)
 
-    @asynccontextmanager
-    async def _following(self, who: Identity) -> AsyncIterator[Follower]:
-        name = session_id(who)
-        follower = self._followers.get(name)
-        if follower is None:
-            status = await self._find(name, who) or await self._open(name, who.tenant)
-            fresh = Follower(self._sessions, status.id, who.tenant, status.events)
-            follower = self._followers.setdefault(name, fresh)
+    @contextmanager
+    def _following(self, session: rq.SessionStatus) -> Iterator[Follower]:
+        key = session.id, session.generation
+        if key not in self._followers:
+            self._followers[key] = Follower(self._sessions, session)
+        follower = self._followers[key]
         try:
             yield follower
         finally:
             if not follower.waiters:
-                del self._followers[name]
+                del self._followers[key]
+
+    async def _session_of(self, who: Identity) -> rq.SessionStatus:
+        """Each request asks. A session that others here still follow may have been deleted."""
+        name = session_id(who)
+        return await self._find(name, who) or await self._open(name, who.tenant)
 
     def _ids(self, name: str) -> Iterator[str]:
         return chain([name], spare_ids(name, self._shards))
@@ -192,17 +236,28 @@ class Relay:
             assert isinstance(status, rq.SessionStatus)
             return status
 
-    async def _read(self, session: str, tenant: str, after: int) -> rq.Events:
-        page = await patiently(self._sessions, rq.ReadEvents(session, tenant, after))
+    async def _read(self, session: str, tenant: str, after: int, generation: str = "") -> rq.Events:
+        poll = rq.ReadEvents(session, tenant, after, generation=generation)
+        page = await patiently(self._sessions, poll)
         assert isinstance(page, rq.Events)
         return page
 
     def _later(self, request: rq.Request) -> None:
-        async def tidy() -> None:
-            with suppress(StokerError):
-                await patiently(self._sessions, request)
+        self._begin(self._tidy(request))
 
-        chore = asyncio.create_task(tidy(), context=Context())  # The caller has left.
+    async def _tidy(self, request: rq.Request) -> None:
+        """No client waits for it, so it outlasts any outage."""
+        while True:
+            try:
+                await patiently(self._sessions, request)
+            except Unavailable:
+                continue
+            except StokerError:
+                pass  # The session has ended, and its calls with it.
+            return
+
+    def _begin(self, work: Coroutine[None, None, None]) -> None:
+        chore = asyncio.create_task(work, context=Context())  # The caller has left.
         self._chores.add(chore)
         chore.add_done_callback(self._chores.discard)
 
@@ -230,9 +285,10 @@ def _compose(who: Identity, chat: ChatRequest, lacks: Missing) -> tuple[Request,
     return request, [options, earlier, chat.reply if lacks.reply else chat.cut_reply, chat.latest]
 
 
-def _send(session: str, tenant: str, id: str, order: Order) -> rq.Send:
+def _send(session: rq.SessionStatus, id: str, order: Order) -> rq.Send:
     stream = isinstance(order, Request) and order.stream
-    return rq.Send(session, tenant, id, msgspec.json.encode(order), stream)
+    value = msgspec.json.encode(order)
+    return rq.Send(session.id, session.tenant, id, value, stream, generation=session.generation)
 
 
 async def _next(follower: Follower, waiter: Waiter, exchange: Exchange) -> tuple[Notice, float]:

@@ -16,6 +16,8 @@ _ERRORS = {
     "KeyReused": (422, "idempotency_key_reused"),
     "TooLarge": (413, "too_large"),
     "QuotaSpent": (429, "insufficient_quota"),
+    "Conflict": (409, "conflict"),
+    "Unavailable": (503, "unavailable"),
     "Timeout": (504, "timeout"),
 }
 _HOPELESS = ("CrashesEngine", "NoPrivateCache", "QuotaSpent")

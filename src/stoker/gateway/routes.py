@@ -52,7 +52,11 @@ class _Gateway:
         self._pools = [pool for pool in dict.fromkeys(pools) if pool != SANDBOX_POOL]
         self._shared = len(ctx.cluster.tenants) > 1
         self._urls = ctx.cluster.allow_media_urls
-        self._relay = Relay(sessions, ctx.cluster.speed, ctx.cluster.shards, self._shared)
+        host = f"{ctx.node.name}/{ctx.incarnation}"
+        self._relay = Relay(sessions, ctx.cluster.speed, ctx.cluster.shards, self._shared, host)
+
+    async def start(self, _: web.Application) -> None:
+        self._relay.start()
 
     async def close(self, _: web.Application) -> None:
         await self._relay.close()
@@ -101,4 +105,5 @@ def mount(app: web.Application, ctx: NodeContext, sessions: Sessions) -> None:
     app.router.add_post("/v1/chat/completions", gateway.chat)
     app.router.add_get("/v1/models", gateway.models)
     app.router.add_get("/v1/models/{id}", gateway.model)
+    app.on_startup.append(gateway.start)
     app.on_cleanup.append(gateway.close)

@@ -37,6 +37,8 @@ class ReadGeneration(SessionRequest):
 
     opening: bool = False
     """If there is no such session, make a generation for one."""
+    for_change: bool = False
+    """A host asks, for a change that came with none."""
 
 
 class Open(SessionRequest):

@@ -1,5 +1,6 @@
 """The host's core: one event at a time goes in, and effects gather in the outbox."""
 
+import logging
 from collections import deque
 from collections.abc import Callable, Collection
 from math import inf
@@ -23,6 +24,9 @@ from stoker.protocol.moves import COPY_ATTEMPT
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.requests import Provisional
 from stoker.protocol.steps import Done, Moved, Need, Released, Returned, Tokens
+from stoker.workflow.calls import Parked
+
+logger = logging.getLogger(__name__)
 
 TIMERS_AT_ONCE = 256
 IDLE_SESSION_SHARE = 1 / 8
@@ -56,10 +60,10 @@ class HostCore:
             ev.Committed: self._on_committed,
             ev.Open: lambda e: sessions.open(e.shard, e.id, e.opened),
             ev.Loaded: lambda e: sessions.load(e.shard, e.id, e.history),
-            ev.Recovered: lambda e: sessions.recover(e.shard, e.id, e.history, e.row, e.tail),
+            ev.Recovered: self._on_recovered,
             ev.Evict: lambda e: sessions.evict(e.session),
             ev.Deleted: lambda e: sessions.delete(e.shard, e.id),
-            ev.Wake: lambda e: sessions.wake(e.session),
+            ev.Wake: self._on_wake,
             ev.Post: lambda e: sessions.post(e.session, e.message_id, e.value, e.digest),
             ev.Cancel: lambda e: sessions.cancel(e.session),
             ev.Close: lambda e: sessions.close(e.session, "closed"),
@@ -100,13 +104,29 @@ class HostCore:
         self._handling = False
 
     def check_invariants(self) -> None:
+        assert not self.state.counters["sessions_broken"], "a session was parked for a bug"
         invariants.check(self.state)
+
+    def _set_aside(self, session: Session) -> None:
+        """Running this session has raised. What has committed is sound, so it is parked, and the
+        host's other sessions go on. A failure in what they share, such as applying a commit, is
+        not caught: then memory cannot be trusted, and another host must take over."""
+        logger.exception("session %s broke an invariant of the host", session.id)
+        self.state.counters["sessions_broken"] += 1
+        if not session.finishing and session.shard.sessions.get(session.id) is session:
+            self._sessions.park(session, Parked("Stoker failed to run it: see the host's log"))
+
+    def _advance(self, session: Session, its_turn: bool = False) -> None:
+        try:
+            self._sessions.advance(session, its_turn)
+        except Exception:
+            self._set_aside(session)
 
     def _follow_up(self) -> None:
         state = self.state
         stirred, state.stirred = state.stirred, {}
         for session in stirred:
-            self._sessions.advance(session)
+            self._advance(session)
         if state.leases_due:
             due, state.leases_due = state.leases_due, {}
             for session in due:
@@ -154,6 +174,21 @@ class HostCore:
 
     # Agents
 
+    def _on_wake(self, event: ev.Wake) -> None:
+        try:
+            self._sessions.wake(event.session)
+        except Exception:
+            self._set_aside(event.session)
+
+    def _on_recovered(self, event: ev.Recovered) -> None:
+        shard = event.shard
+        try:
+            self._sessions.recover(shard, event.id, event.history, event.row, event.tail)
+        except Exception:
+            if event.id in shard.backlog:
+                raise
+            self._set_aside(shard.sessions[event.id])
+
     def _on_ran(self, ran: AgentRan) -> None:
         agent = ran.task
         assert type(agent) is Agent
@@ -161,9 +196,12 @@ class HostCore:
         tree = session.tree
         assert tree is not None and agent.launched
         if not session.finishing and session.shard.owned:
-            self._agents.on_ran(agent, tree, ran)
+            try:
+                self._agents.on_ran(agent, tree, ran)
+            except Exception:
+                self._set_aside(session)
             if agent.replayed_spans is None:
-                self._sessions.advance(session)
+                self._advance(session)
 
     def _on_parked(self, parked: AgentParked) -> None:
         session = cast(Agent, parked.task).session
@@ -171,7 +209,7 @@ class HostCore:
             self._sessions.park(session, parked.reason)
 
     def _on_resume(self, event: ev.Resume) -> None:
-        self._sessions.advance(event.session, its_turn=True)
+        self._advance(event.session, its_turn=True)
         self._dispatch.flush()
 
     def _on_flush(self, _: ev.Flush) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import re
 from collections.abc import Callable
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -17,6 +18,7 @@ from stoker.host.shards.ownership import Beat, Ownership
 from stoker.ledger.directory import Directory
 from stoker.limits import NAME_CHARS_MAX
 from stoker.protocol import requests as rq
+from stoker.protocol.pinning import Change, Poll, pin_change, poll_one_session
 from stoker.protocol.sharding import shard_of
 
 OWNER_WAIT_S = 5.0
@@ -61,29 +63,26 @@ class FrontDesk:
             raise BadRequest(
                 f"a session id has 1 to {NAME_CHARS_MAX} letters, digits or characters of ._:@-"
             )
-        asked = request
-        while True:
-            try:
-                return await self._route(asked)
-            except Stale:
-                if request.generation:
-                    raise
-            asked = replace(request, generation=await self._confirm(request))
+        if isinstance(request, Poll):
+            return await poll_one_session(self._route, request)
+        if isinstance(request, Change) and not request.generation:
+            return await self._change_one_session(request)
+        return await self._route(request)
 
-    async def _confirm(self, request: rq.SessionRequest) -> str:
-        """The generation for a request that came without one, to an id that has been used before.
-        Its sender must still be waiting once that is known, or this may be a try that it gave up
-        on. The owner commits before it answers, which gives us time to read that it has left."""
-        opening = isinstance(request, rq.Open)
-        reply = await self._route(rq.ReadGeneration(request.session, request.tenant, opening))
-        assert isinstance(reply, rq.Generation)
-        if not rq.CALLER_WAITS.get()():
-            raise Unavailable("the request's sender has left")
-        return reply.generation
+    async def _change_one_session(self, change: Change) -> rq.Reply:
+        """A change may be routed more than once, so it gets a generation first. The owner commits
+        before it gives one, which leaves us time to read that the sender has left."""
+        opening = isinstance(change, rq.Open)
+        question = rq.ReadGeneration(change.session, change.tenant, opening, for_change=True)
+        while True:
+            reply = await self._route(question)
+            assert isinstance(reply, rq.Generation)
+            with suppress(Stale):
+                return await self._route(pin_change(change, reply.generation))
 
     async def _route(self, request: rq.OfSession) -> rq.Reply:
         shard = shard_of(request.session, self._ctx.cluster.shards)
-        wait_s = request.wait_s if isinstance(request, rq.Describe | rq.ReadEvents) else 0.0
+        wait_s = request.wait_s if isinstance(request, Poll) else 0.0
         due_s, retry_s = self._rt.now() + wait_s, RETRY_S
         while self._rt.now() < due_s + OWNER_WAIT_S:
             self._require_ledger()

@@ -97,8 +97,6 @@ class Service:
         if isinstance(request, rq.ReadGeneration):
             return await self._generation(steward, request)
         shard, session = steward.shard, await self._session(steward, request)
-        if not isinstance(request, rq.ReadTimeline):
-            _require_confirmed(shard, request)
         match request:
             case rq.Send():
                 await self._send(shard, session, request)
@@ -174,15 +172,13 @@ class Service:
     ) -> Session | Row:
         found = await self._find(steward, request.session, load=False)
         if isinstance(found, Row) and request.tenant in (None, found.tenant):
-            # A row does not say which generation it is of.
-            deleted = steward.shard.tombstones.was_deleted
-            if load or (request.generation and deleted(request.session, request.generation)):
+            if load or not found.generation:
                 found = await self._find(steward, request.session, load=True)
         elif load and isinstance(found, Session):
             found.touched_s = self._rt.now()
         if found is None or request.tenant not in (None, found.tenant):
             raise NotFound(f"there is no session {request.session!r}")
-        if isinstance(found, Session) and not _is_meant(found, request):
+        if not _is_meant(found, request):
             raise NotFound(f"session {request.session!r} was deleted, and another now has its id")
         return found
 
@@ -195,12 +191,13 @@ class Service:
         """For an id with no known past it needs no proof, since `_open` checks it anyway."""
         shard, id = steward.shard, request.session
         try:
-            generation = generation_of((await self._session(steward, request)).uid)
+            generation = _generation_of(await self._look_up(steward, request, load=False))
         except NotFound:
             if not request.opening:
                 raise
-            generation = shard.tombstones.new_generation(self._rt.rng)
-            if not shard.tombstones.was_deleted(id):
+            tombstones = shard.tombstones
+            generation = tombstones.new_generation(self._rt.rng)
+            if not (tombstones.was_deleted(id) or (request.for_change and tombstones.forgot_some)):
                 return rq.Generation(generation)
         await self._barrier(shard, id)
         return rq.Generation(generation)
@@ -224,21 +221,21 @@ class Service:
                 waited_s += moment_s
                 session = await self._find(steward, request.session, load=True)
                 continue
-            generation = request.generation or steward.shard.tombstones.new_generation(rt.rng)
-            uid = uid_of(request.session, generation)
+            uid = uid_of(request.session, request.generation)
             opened = Opened(
                 uid, tenant, request.agent, request.args, program.version, LOOP_RULES, rt.wall()
             )
             rt.handle(events.Open(steward.shard.state, request.session, opened))
             session = steward.shard.sessions[request.session]
         assert isinstance(session, Session)
+        if not _is_meant(session, request):
+            _require_unused(steward.shard, request)
         opened = session.history.opened
         if (opened.tenant, opened.agent) != (tenant, request.agent) or not _same(
             opened.args, request.args
         ):
             raise Conflict(f"the id {request.session!r} belongs to a session opened differently")
         if not _is_meant(session, request):
-            _require_unused(steward.shard, request)
             raise Stale(f"another request has opened session {request.session!r} meanwhile")
         if request.stream:
             rt.handle(events.Listen(session))
@@ -271,6 +268,8 @@ class Service:
         if session.finishing:
             raise Conflict(f"session {session.id!r} has ended")
         if session.unclaimed_messages >= INBOX_MESSAGES_MAX:
+            if session.history.opened.agent == rq.GATEWAY_AGENT:  # which reads them all in time
+                raise Unavailable(f"session {session.id!r} has yet to take its earlier requests")
             raise TooLarge(f"a session may have {INBOX_MESSAGES_MAX} unread messages")
         if session.exceeds(SESSION_BYTES_MAX, len(value)):
             raise TooLarge(f"a session may hold {SESSION_BYTES_MAX} bytes")
@@ -353,19 +352,16 @@ def _require_resident(shard: Shard, session: Session) -> None:
         raise ShardMoved(f"session {session.id!r} has left this host's memory")
 
 
-def _is_meant(session: Session, request: rq.SessionRequest) -> bool:
-    return not request.generation or request.generation == generation_of(session.uid)
+def _generation_of(found: Session | Row) -> str:
+    return found.generation if isinstance(found, Row) else generation_of(found.uid)
 
 
-def _require_confirmed(shard: Shard, request: rq.SessionRequest) -> None:
-    """A change that names no generation could be a late copy of one for an earlier session."""
-    if not request.generation and shard.tombstones.was_deleted(request.session):
-        raise Stale(f"the id {request.session!r} has been used before")
+def _is_meant(found: Session | Row, request: rq.SessionRequest) -> bool:
+    return request.generation in ("", _generation_of(found))
 
 
 def _require_unused(shard: Shard, request: rq.Open) -> None:
-    _require_confirmed(shard, request)
-    if request.generation and not shard.tombstones.is_unused(request.session, request.generation):
+    if not shard.tombstones.is_unused(request.session, request.generation):
         raise Gone(
             f"session {request.session!r} may have run and been deleted since this request was "
             "first sent, so it was not opened. To run it again, open it anew"

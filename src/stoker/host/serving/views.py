@@ -24,7 +24,7 @@ def status_of(
     if isinstance(found, Row):
         return SessionStatus(
             id, found.tenant, found.agent, found.version, found.state, found.created_at,
-            found.updated_at, found.turns, found.events, found.turn_s,
+            found.updated_at, found.turns, found.events, found.turn_s, generation=found.generation,
         )  # fmt: skip
     history, tree = found.history, found.tree
     opened, finished = history.opened, history.finished

@@ -8,7 +8,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from stoker.errors import Unavailable
+from stoker.errors import StokerError, Unavailable
 from stoker.host.core.events import Close, Deleted, Evict, Loaded, ReleaseSandbox, Wake
 from stoker.host.core.state import SKEW_S, Session
 from stoker.host.runtime import Runtime
@@ -17,6 +17,7 @@ from stoker.host.shards.expiry import has_expired, is_idle, seems_idle
 from stoker.host.shards.recovery import RETRY_S, Recovery
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.space import SpaceMonitor
+from stoker.host.shards.tombstones import generation_of
 from stoker.host.storage import chunks
 from stoker.host.storage.folding import Folder, commit_chores
 from stoker.host.storage.log import Chore, ShardLog
@@ -42,6 +43,12 @@ DELETES_A_CHORE = 8
 """With their tombstone, they must fit in a commit's `SHARD_OPS_MAX` writes."""
 CLOSES_MAX = 1000
 """Of idle sessions, in one pass. Each stays in memory until the next."""
+
+
+class Unreadable(StokerError):
+    """What the ledger holds of one session cannot be decoded. The host's others go on."""
+
+    code = "unreadable"
 
 
 def _read_uptime(uptime: Uptime, runtime: Runtime, log: ShardLog) -> float:
@@ -127,10 +134,14 @@ class Steward:
                 work = chunks.unpacking(shard.number, id, row, found)
                 history = await drive(work, partial(self._breathe, gap_s=0))
                 if shard.owned and shard.rows.get(id) is row:
+                    row.generation = generation_of(history.opened.uid)
                     self._rt.handle(Loaded(shard.state, id, history))
             failure = None
-        except Exception as error:  # It is raised in each task that waits.
-            failure = error.with_traceback(None) if isinstance(error, Unavailable) else error
+        except Unavailable as error:  # It is raised in each task that waits.
+            failure = error.with_traceback(None)
+        except Exception as error:
+            logger.exception("session %s could not be read", id)
+            failure = Unreadable(f"session {id!r} could not be read from the ledger: {error!r}")
         finally:
             del self._loading[id]
             outcome.set_result(failure)
@@ -219,9 +230,12 @@ class Steward:
                 self._set_alarm(session.id, shard.rows[session.id])
                 await self._breathe(EVICTION_BYTES)
 
+    def _cancel_alarm(self, id: str) -> None:
+        if (alarm := self.shard.alarms.pop(id, None)) is not None:
+            alarm.cancel()
+
     def _set_alarm(self, id: str, row: Row) -> None:
-        if (earlier := self.shard.alarms.pop(id, None)) is not None:
-            earlier.cancel()
+        self._cancel_alarm(id)
         if row.wake_at:
             wall = self._rt.wall()
             delay_s = 0 if row.updated_at > wall + SKEW_S else max(row.wake_at - wall, 0)
@@ -234,11 +248,15 @@ class Steward:
     async def _wake(self, id: str) -> None:
         while self.shard.owned:
             try:
-                if (session := await self.load(id)) is not None and self.shard.owned:
+                session = await self.load(id)
+                # One that is still being opened has taken the id since the alarm rang.
+                if session is not None and session.opened and self.shard.owned:
                     self._rt.handle(Wake(session))
                 return
             except Unavailable:
                 await asyncio.sleep(RETRY_S)
+            except Unreadable:
+                await asyncio.sleep(FOLD_EVERY_S)
 
     # Closing and deleting
 
@@ -261,7 +279,7 @@ class Steward:
             await self._delete(deletes, purge=False)
 
     async def _close_if_idle(self, id: str, row: Row) -> None:
-        with suppress(Unavailable):
+        with suppress(Unavailable, Unreadable):
             session = await self.load(id)
             if session is not None and is_idle(session, row):
                 self._rt.handle(Close(session))
@@ -298,6 +316,7 @@ class Steward:
                 return
             shard.tombstones.on_committed(tombstone)
             for id, row in rows.items():
+                self._cancel_alarm(id)
                 self._folder.forget(id, row)
                 self._doomed.pop(id, None)
                 self._rt.handle(Deleted(shard.state, id))

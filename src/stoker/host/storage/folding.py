@@ -12,6 +12,7 @@ from itertools import chain, pairwise
 
 from stoker.host.core.state import Session
 from stoker.host.shards.shard import Shard
+from stoker.host.shards.tombstones import generation_of
 from stoker.host.storage import chunks
 from stoker.host.storage.history import History, may_end_agent, weight
 from stoker.host.storage.log import CHORE_BYTES, KEY_BYTES, Chore, ShardLog
@@ -262,7 +263,7 @@ class Folder:
             opened.tenant, opened.agent, opened.version, session.state, opened.at,
             history.updated_at, history.turns, len(history.events), session.turn_s,
             session.wake_at(), seq, (*kept, (seq, chunk.parts)) if chunk.parts else kept, size,
-            packed + chunk.size, self._uptime_s(),
+            packed + chunk.size, self._uptime_s(), generation_of(opened.uid),
         )  # fmt: skip
         self.usage.replace_row(old, row)
         encoded = stored.encode(row)

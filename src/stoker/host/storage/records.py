@@ -139,7 +139,7 @@ class Piece(Struct, array_like=True):
 class Row(Struct, array_like=True, gc=False):
     """Enough of a session to list it and to know when to load it."""
 
-    stored_format: ClassVar[int] = 2
+    stored_format: ClassVar[int] = 3
     tenant: str
     agent: str
     version: str
@@ -161,6 +161,8 @@ class Row(Struct, array_like=True, gc=False):
     """And after. None in format 1."""
     since_s: float = 0.0
     """The shard's uptime when the row was made. The session has not changed since."""
+    generation: str = ""
+    """Empty before format 3, until the session is loaded."""
 
 
 def first_seq(epoch: int) -> int:

@@ -1,0 +1,212 @@
+"""Gateway sessions that are crowded, deleted, or left by their host."""
+
+import asyncio
+from collections import Counter
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from stoker import sim
+from stoker.errors import Conflict
+from stoker.gateway import agent, intake
+from stoker.gateway.relay import Relay
+from stoker.limits import VALUE_BYTES_MAX
+from stoker.protocol import requests as rq
+from tests.gateway.rig import asker, cluster
+from tests.host.rig import Parrot, reach
+
+ID = "chat:default:s"
+
+
+def say(text):
+    return {"messages": [{"role": "user", "content": text}]}
+
+
+class Delayed:
+    """A host at which the requests that `held` picks wait for `go`, as if it were paused."""
+
+    def __init__(self, sessions):
+        self._sessions, self.held, self.go, self.waiting = sessions, None, asyncio.Event(), 0
+
+    async def ask(self, request):
+        if self.held and self.held(request):
+            self.waiting += 1
+            await self.go.wait()
+        return await self._sessions.ask(request)
+
+
+def run(scenario):
+    """The model never ends its reply to `hang`."""
+    calls = Counter()
+
+    class Model(Parrot):
+        async def complete(self, completion):
+            text = msgspec.json.decode(completion.messages[-1])["content"]
+            calls["running"] += 1
+            try:
+                await asyncio.sleep(1e6 if text == "hang" else 0)
+                result = await super().complete(completion)
+            finally:
+                calls["running"] -= 1
+            if text == "huge":
+                reply = {"role": "assistant", "content": "x" * (VALUE_BYTES_MAX - 50)}
+                return msgspec.structs.replace(result, value=msgspec.json.encode(reply))
+            return result
+
+    async def main():
+        async with cluster(Model, slots=64) as running, asyncio.timeout(3000):
+
+            def relay(host="", delayed=None):
+                return Relay(delayed or running.sessions()[0], 1.0, 2, host=host)
+
+            async def answer(text, ask=asker(running), **options):  # noqa: B008
+                return (await ask(say(text), patience_s=30, **options)).message["content"]
+
+            c = SimpleNamespace(running=running, calls=calls, relay=relay, answer=answer)
+            c.ask, c.user = asker(running), running.client()
+            await answer("hello")
+            await scenario(c)
+
+    sim.run(main())
+
+
+async def hang(c, ask=None, count=1):
+    tasks = [asyncio.create_task((ask or c.ask)(say("hang"))) for _ in range(count)]
+    await reach(lambda: c.calls["running"] >= count)
+    return tasks
+
+
+def test_a_call_on_a_deleted_session_ends_and_later_ones_are_answered():
+    async def scenario(c):
+        delayed = Delayed(c.running.sessions()[0])
+        delayed.held = lambda request: getattr(request, "wait_s", 0)
+        ask = asker(c.running, c.relay(delayed=delayed))
+        (old,) = await hang(c, ask)
+        await c.user.session(ID).delete()
+        assert await c.answer("reopen") == "1:reopen"
+        delayed.held = None
+        assert await c.answer("new", ask) == "1:new"
+        delayed.go.set()
+        with pytest.raises(Conflict, match="deleted"):
+            await asyncio.wait_for(old, 30)
+
+    run(scenario)
+
+
+def test_a_retry_does_not_get_the_reply_of_the_next_session():
+    async def scenario(c):
+        await c.answer("ann", key="k")
+        delayed = Delayed(c.running.sessions()[0])
+        delayed.held = lambda r: isinstance(r, rq.ReadEvents) and r.after == 1 and not r.wait_s
+        retry = asyncio.create_task(asker(c.running, c.relay(delayed=delayed))(say("ann"), "k"))
+        await reach(lambda: delayed.waiting)
+        await c.user.session(ID).delete()
+        assert [await c.answer("bob") for _ in range(2)] == ["1:bob"] * 2
+        delayed.go.set()
+        with pytest.raises(Conflict, match="deleted"):
+            await retry
+
+    run(scenario)
+
+
+def test_a_late_close_leaves_the_next_session_open():
+    async def scenario(c):
+        delayed = Delayed(c.running.sessions()[0])
+        delayed.held = lambda request: isinstance(request, rq.Close)
+        await c.answer("once", asker(c.running, c.relay(delayed=delayed)), session="")
+        host = c.running.sessions()[0]
+        (id,) = {each.id for each in (await host.ask(rq.ListSessions())).sessions} - {ID}
+        await c.user.session(id).delete()
+        await host.ask(rq.Open(id, "default", rq.GATEWAY_AGENT, b'{"quiet_s":300}'))
+        delayed.go.set()
+        await asyncio.sleep(5)
+        assert not (await c.user.session(id).status()).stopped
+
+    run(scenario)
+
+
+def test_a_burst_waits_for_room_and_so_do_its_aborts(monkeypatch):
+    monkeypatch.setattr("stoker.host.serving.service.INBOX_MESSAGES_MAX", 3)
+
+    async def scenario(c):
+        assert set(await asyncio.gather(*(c.answer("x") for _ in range(40)))) == {"1:x"}
+        for task in await hang(c, count=40):
+            task.cancel()
+        await reach(lambda: not c.calls["running"])
+
+    run(scenario)
+
+
+def test_a_call_that_does_not_end_holds_up_no_other(monkeypatch):
+    monkeypatch.setattr(agent, "HISTORY_CALLS", 3)
+
+    async def scenario(c):
+        (long,) = await hang(c)
+        for n in range(60):
+            assert await c.answer(str(n)) == f"1:{n}"
+        assert not long.done()
+        long.cancel()
+        await reach(lambda: not c.calls["running"])
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("crash", [False, True])
+def test_a_full_session_reads_aborts_and_then_answers_what_it_held(monkeypatch, crash):
+    monkeypatch.setattr(agent, "HISTORY_CALLS", 1.5)
+    monkeypatch.setattr(agent, "NOTICES_AT_ONCE", 2)
+    monkeypatch.setattr(intake, "STORED_BYTES_MAX", 1)
+
+    async def scenario(c):
+        await c.answer("sheds")
+        (long,) = await hang(c)
+        others = asyncio.gather(*(c.ask(say(str(n))) for n in range(12)))
+        await asyncio.sleep(100)
+        if crash:
+            await c.running.fault("kill", "host", list(c.running.hosts), 0.5)
+            await asyncio.sleep(10)
+        assert not others.done()
+        long.cancel()
+        assert [each.message["content"] for each in await others] == [f"1:{n}" for n in range(12)]
+
+    run(scenario)
+
+
+def test_calls_past_the_most_at_once_wait_their_turn(monkeypatch):
+    monkeypatch.setattr(agent, "HISTORY_CALLS", 5)
+    monkeypatch.setattr(intake, "CALLS_MAX", 5)
+
+    async def scenario(c):
+        first, *_ = tasks = await hang(c, count=5)
+        waiting = asyncio.create_task(c.answer("sixth"))
+        await asyncio.sleep(10)
+        assert not waiting.done()
+        first.cancel()
+        assert await waiting == "1:sixth"
+        assert not any(task.done() for task in tasks[1:])
+
+    run(scenario)
+
+
+def test_a_reply_too_large_to_store_fails_alone():
+    async def scenario(c):
+        assert (await c.ask(say("huge"))).kind == "TooLarge"
+        assert await c.answer("next") == "1:next"
+
+    run(scenario)
+
+
+def test_a_host_that_starts_again_aborts_the_calls_of_its_lost_clients():
+    async def scenario(c):
+        lost = await hang(c, asker(c.running, c.relay("h0/first")), count=2)
+        (elsewhere,) = await hang(c, asker(c.running, c.relay("h1/first")))
+        restarted = c.relay("h0/second")
+        (later,) = await hang(c, asker(c.running, restarted))
+        await reach(lambda: c.calls["running"] == 4)
+        restarted.start()
+        assert [each.kind for each in await asyncio.gather(*lost)] == ["Unavailable"] * 2
+        await asyncio.sleep(5)
+        assert c.calls["running"] == 2 and not elsewhere.done() and not later.done()
+
+    run(scenario)

@@ -1,0 +1,161 @@
+"""Nothing that began with one session goes on with the next session of its id."""
+
+import asyncio
+
+import pytest
+
+from stoker.errors import Gone, NotFound, Unavailable
+from stoker.host.core import invariants
+from stoker.host.core.machine import HostCore
+from stoker.host.core.sessions import Sessions
+from stoker.host.serving.service import Service, ShardMoved
+from stoker.host.shards import tombstones
+from stoker.host.storage import chunks
+from stoker.protocol import requests as rq
+from tests.host.rig import crash_hosts, reach, reach_state, simulated, turn
+
+ONE = {"hosts": 1, "shards": 1}
+
+
+def host(c):
+    return c.hosts["host-0"]
+
+
+def shard(c):
+    return host(c)._rt.shards[0]
+
+
+async def reuse(c, agent="mirror"):
+    await c.user.session("s").delete()
+    return await c.user.open(agent, {}, id="s")
+
+
+def lose_the_answer(monkeypatch, wanted, meanwhile):
+    """The first such request is served, and then routed again, as when its shard has moved."""
+    serve, lost = Service.serve, []
+
+    async def losing(self, steward, request):
+        if lost or not wanted(request):
+            return await serve(self, steward, request)
+        lost.append(request)
+        await serve(self, steward, request)
+        await meanwhile()
+        raise ShardMoved("the answer was lost")
+
+    monkeypatch.setattr(Service, "serve", losing)
+
+
+@pytest.mark.parametrize("kind", [rq.Describe, rq.ReadEvents])
+@simulated(**ONE)
+async def test_a_long_poll_stays_with_its_session(c, monkeypatch, kind):
+    await c.user.open("mirror", {}, id="s")
+    lose_the_answer(monkeypatch, lambda r: getattr(r, "wait_s", 0), lambda: reuse(c, "once"))
+    with pytest.raises(NotFound):
+        await host(c).ask(kind("s", None, wait_s=2))
+
+
+@simulated(**ONE)
+async def test_one_plain_request_deletes_one_session(c, monkeypatch):
+    await c.user.open("mirror", {}, id="s")
+    lose_the_answer(
+        monkeypatch, lambda r: isinstance(r, rq.Close), lambda: c.user.open("mirror", {}, id="s")
+    )
+    with pytest.raises(NotFound):
+        await host(c).ask(rq.Close("s", None, delete=True))
+    assert await turn(c.user.session("s"), "alive") == "alive"
+
+
+@simulated(**ONE)
+async def test_one_plain_request_opens_one_session(c, monkeypatch):
+    async def read_and_delete():
+        await c.user.session("s").result()
+        await c.user.session("s").delete()
+
+    lose_the_answer(monkeypatch, lambda r: isinstance(r, rq.Open), read_and_delete)
+    with pytest.raises(Gone):
+        await host(c).ask(rq.Open("s", "default", "once", b"{}"))
+    assert c.runs["began once"] == 1
+
+
+async def forget_deletions(c, monkeypatch):
+    monkeypatch.setattr(tombstones, "TOMBSTONES_MAX", 2)
+    await c.user.open("mirror", {}, id="s")
+    old = c.user.session("s")
+    await old.send("pin")
+    await reuse(c)
+    for _ in range(3):
+        await (await c.user.open("mirror", {})).delete()
+    return old
+
+
+@simulated(**ONE)
+async def test_a_try_that_was_given_up_is_stopped_after_any_number_of_deletions(c, monkeypatch):
+    await forget_deletions(c, monkeypatch)
+    rq.CALLER_WAITS.set(lambda: False)
+    with pytest.raises(Unavailable, match="has left"):
+        await host(c).ask(rq.Close("s", None, delete=True))
+
+
+@pytest.mark.parametrize("old_row", [False, True])
+@simulated(**ONE)
+async def test_a_session_out_of_memory_is_not_taken_for_an_earlier_one(c, monkeypatch, old_row):
+    old = await forget_deletions(c, monkeypatch)
+    await reach(lambda: "s" in shard(c).rows, within_s=300)
+    if old_row:
+        shard(c).rows["s"].generation = ""
+    with pytest.raises(NotFound):
+        await old.status()
+    assert ("s" in shard(c).sessions) == old_row
+
+
+@simulated(**ONE)
+async def test_the_alarm_of_a_deleted_session_does_not_ring(c):
+    await c.user.open("sleeper", {"seconds": 1000}, id="s")
+    await reach(lambda: "s" in shard(c).alarms, within_s=300)
+    await c.user.session("s").delete()
+    assert not shard(c).alarms
+
+
+@simulated(**ONE)
+async def test_an_alarm_that_has_rung_leaves_the_next_session_alone(c):
+    opening = asyncio.create_task(host(c).ask(rq.Open("s", "default", "once", b"{}")))
+    while "s" not in shard(c).sessions:  # noqa: ASYNC110
+        await asyncio.sleep(0.0001)
+    assert not shard(c).sessions["s"].opened
+    await host(c)._holdings.stewards[0]._wake("s")
+    await opening
+    assert await c.user.session("s").result() == "once@1"
+
+
+@pytest.mark.parametrize("method", ["advance", "wake"])
+@simulated(**ONE)
+async def test_a_session_that_breaks_an_invariant_is_parked_alone(c, monkeypatch, method):
+    broken, other = [await c.user.open("mirror", {}, id=id) for id in ("broken", "other")]
+    sound = getattr(Sessions, method)
+    monkeypatch.setattr(HostCore, "check_invariants", lambda core: invariants.check(core.state))
+
+    def breaking(self, session, *args, **kwargs):
+        assert session.id != "broken" or session.parked
+        sound(self, session, *args, **kwargs)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Sessions, method, breaking)
+        await broken.send("kept")
+        assert await turn(other, "before") == "before"
+        await crash_hosts(c)  # Its next owner meets the same bug.
+        assert await turn(other, "after") == "after"
+        await reach_state(broken, "parked")
+    await broken.resume()
+    assert (await broken.next_event()).value == "kept"
+
+
+@simulated(**ONE)
+async def test_a_sleeper_that_cannot_be_read_does_not_end_its_host(c, monkeypatch):
+    sleeper = await c.user.open("sleeper", {"seconds": 400}, id="s")
+    await reach(lambda: "s" in shard(c).alarms, within_s=300)
+    with monkeypatch.context() as patch:
+        patch.setattr(chunks, "unpacking", lambda *_: 1 / 0)
+        await asyncio.sleep(400)
+        assert await (await c.user.open("once", {})).result() == "once@1"
+    await reach(lambda: c.runs["ended awake"])
+    assert await sleeper.result() >= 400
