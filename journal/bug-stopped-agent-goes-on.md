@@ -20,6 +20,10 @@ tasks go on until that is known, or it loses them. It loses them. An effect afte
 can start its tasks again. Work under `shield` is the exception, since its author has asked for just that, and
 `try: await shield(commit) finally: await commit` is the usual way to finish a critical step.
 
+My first version also cancelled the call that `finally: await destroy(machine)` depends on, so a Stop while the machine was being made
+leaked it and failed the session. Tasks are cancelled before calls, so each clean-up has reached its first wait by then, and what that
+wait needs is spared too.
+
 A restart does not sweep tasks until the agent's function has ended, as a return does not. `finally: await flusher` works today, and
 nobody has asked such an agent to stop.
 
@@ -30,6 +34,6 @@ nobody has asked such an agent to stop.
 
 **Tests.** `tests/workflow/test_wind_down.py`, which includes random trees of tasks. It passes on Python 3.11, 3.13 and 3.14.
 
-**Cost.** A `finally` that awaits an earlier call or task that was not shielded now finds it cancelled. A task that stays in an
+**Cost.** After its first wait, a `finally` finds earlier calls and tasks cancelled, unless they were shielded. A task that stays in an
 `except CancelledError` block for ever keeps its agent from ending, until `close`. CPU time for each entry, one run on a busy machine: 32 to
 45 µs with a task for each call, and 27 to 123 µs while 4,000 tasks clean up.

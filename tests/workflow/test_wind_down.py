@@ -336,3 +336,27 @@ def test_random_trees_of_tasks_stop_working_and_all_clean_up(how):
             d.answer(index, status=Status.CANCELLED if index in d.cancels else Status.OK)
         assert sorted(tree.cleaned) == sorted(tree.begun), seed
         assert d.run.ended.status is (Status.CANCELLED if how == "cancel" else Status.FAILED)
+
+
+@pytest.mark.parametrize("how", ["passed", "awaited", "a task"])
+def test_what_clean_up_turns_to_first_is_not_cancelled(how):
+    async def create():
+        later = echo("create 2")
+        await echo("create 1")
+        return await later
+
+    async def main():
+        echo("unrelated")
+        made = asyncio.create_task(create()) if how == "a task" else echo("create 2")
+        try:
+            await echo("use")
+        finally:
+            await echo(made if how == "passed" else await made)
+
+    d = Driver(main)
+    d.stop()
+    d.confirm_cancels()
+    assert sorted(out(d)) == ["create 1"] * (how == "a task") + ["create 2"]
+    for index in out(d).values():
+        d.answer(index, "destroy")
+    assert finish(d) == ["destroy"] and d.run.ended.status is Status.CANCELLED

@@ -34,7 +34,16 @@ _WRAPPERS = {
 
 
 class Task(NumberedTask):
-    __slots__ = ("_context_used", "_sweep", "parent_stint", "shielded", "stint", "swept", "told")
+    __slots__ = (
+        "_context_used",
+        "_sweep",
+        "earlier_stint",
+        "parent_stint",
+        "shielded",
+        "stint",
+        "swept",
+        "told",
+    )
 
     def __init__(
         self, coroutine: Any, loop: AgentLoop, sweep: Sweep, name: str, context: Context | None
@@ -45,6 +54,7 @@ class Task(NumberedTask):
         if inherited is None or not sweep.begun:
             inherited = begin_stint(self._context_used, spared=False)
         self.stint: Stint = inherited
+        self.earlier_stint: Stint | None = None
         self.told = False
         """It has had the one cancellation that the agent's end gives it."""
         self.swept = False
@@ -60,12 +70,13 @@ class Task(NumberedTask):
     def renew(self, spared: bool) -> None:
         """What it has begun so far is ordinary work."""
         if self.stint is not self.parent_stint:
-            self.stint.spared = False
+            self.stint.spared, self.earlier_stint = False, self.stint
         self.stint = begin_stint(self._context_used, spared)
 
     def tell(self) -> None:
         self.renew(spared=True)
         self.told = True
+        self._sweep.just_told.append(self)
 
     def unwind(self) -> None:
         """It is about to clean up, though nothing has cancelled it."""
@@ -119,10 +130,11 @@ def _is_cancellation(error: Any) -> bool:
 
 
 class Sweep:
-    __slots__ = ("_due", "_unchecked", "begun")
+    __slots__ = ("_due", "_unchecked", "begun", "just_told")
 
     def __init__(self) -> None:
         self.begun = False
+        self.just_told: list[Task] = []
         self._due: deque[Task] | None = None
         self._unchecked = 0
         """No call with a lower index is ordinary work that has yet to be cancelled."""
@@ -145,6 +157,11 @@ class Sweep:
 
     def cancel_a_task(self, loop: AgentLoop) -> bool:
         """False if none is to be cancelled now."""
+        # `finally: await destroy(machine)` needs the call that is still making the machine.
+        for task in self.just_told:
+            if not task.done() and _handles_cancellation(task):
+                _shelter(task._fut_waiter)  # type: ignore[attr-defined]
+        self.just_told.clear()
         if not self._due:
             tasks = cast(list[Task], list(loop.tasks))
             if all(task.is_ward for task in tasks):  # The clean-up that they were for is over.
@@ -160,6 +177,10 @@ class Sweep:
                 task.swept, self._unchecked = True, 0
                 return True
         return False
+
+    def forget(self) -> None:
+        self._due = None
+        self.just_told.clear()
 
     def cancel_calls(self, calls: list[Work], next_index: int) -> bool:
         """Cancel those that are not clean-up, the newest first. False if there are none."""
@@ -178,7 +199,11 @@ def _shelter(future: Any) -> None:
             continue
         seen.add(each)
         if isinstance(each, Task):
-            each.shielded = True
+            if not (each.told or each.done()):
+                each.shielded = True
+                if each.earlier_stint is not None and each.stint.spared:
+                    each.earlier_stint.spared = True
+                futures.append(each._fut_waiter)  # type: ignore[attr-defined]
         elif isinstance(each, Future) and (work := each._work) is not None:
             work.stint = Stint(spared=True)
             futures += work.holes

@@ -85,6 +85,10 @@ class SweptRun(Run):
         self._search_at = book.fed + (len(self.tasks) + len(book.open)) // _SEARCHED_AN_ENTRY
         return self.close_abandoned_generators(self._unsettled())
 
+    def forget(self) -> None:
+        super().forget()
+        self._sweep.forget()
+
     # Deciding the outcome
 
     def _fail(self, error: BaseException) -> None:
