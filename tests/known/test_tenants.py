@@ -1,0 +1,101 @@
+"""What one tenant can still learn of another, and what a change of tenants still disturbs."""
+
+import contextlib
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+import stoker
+from stoker import sim
+from stoker.client import AsyncClient
+from stoker.cluster import admin
+from stoker.cluster.configuration.credentials import secure
+from stoker.cluster.configuration.layout import plan
+from stoker.cluster.machine.local import LocalCluster
+from stoker.config import ClusterConfig, InstanceConfig, TenantConfig
+from stoker.net.tls import client_context
+from tests.cluster import conftest
+from tests.cluster.test_folders import status_without_a_token
+from tests.host.rig import Parrot, make_app, simulated, turn
+
+command, ready = conftest.stoker, conftest.ready
+TWO = {name: TenantConfig(token_sha256=name * 64) for name in "ab"}
+
+READER = """
+import pathlib, stoker
+
+app = stoker.App("reader")
+
+@app.tool
+def read(path: str) -> str:
+    return pathlib.Path(path).read_text()
+
+@app.agent
+async def show(path: str) -> str:
+    return await read(path)
+"""
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@known("workers have the node's user and files")
+async def test_a_tool_cannot_read_its_node_s_key(tmp_path):
+    (app := tmp_path / "app.py").write_text(READER)
+    base = ClusterConfig(app=str(app), data=str(tmp_path / "data"), shards=1)
+    config = plan(base, [[InstanceConfig(name="box")]], hosts=1, globals=1, ledgers=0)
+    token, text = secure(config), ""
+    async with (
+        LocalCluster(config) as cluster,
+        AsyncClient(cluster.urls, token=token, ssl=client_context(config.tls)) as client,
+    ):
+        with contextlib.suppress(stoker.SessionFailed):
+            text = await (await client.open("show", {"path": config.tls.key})).result()
+    assert "PRIVATE KEY" not in text
+
+
+@known("all tenants share one space of session ids")
+@simulated(tenants=TWO)
+async def test_a_tenant_cannot_tell_which_ids_another_has(c):
+    await c.client(tenant="a").open("mirror", id="taken")
+    opened = []
+    for id in "taken", "free":
+        with contextlib.suppress(stoker.Conflict):
+            opened.append(await c.client(tenant="b").open("mirror", id=id))
+    assert len(opened) != 1
+
+
+@known("a default salt is optional, so an engine without salts shares its cache")
+def test_two_tenants_never_share_an_engine_s_cache():
+    prompts = []
+
+    class Watched(Parrot):
+        async def complete(self, completion):
+            prompts.append(completion)
+            return await super().complete(completion)
+
+    async def story():
+        instances = [InstanceConfig(name="model", pool="model"), InstanceConfig(name="box")]
+        config = sim.layout("rig", [instances], shards=2, tenants=TWO)
+        async with sim.SimCluster(config, make_app(Counter()), Watched) as c:
+            await turn(await c.client(tenant="a").open("talker"), "the offer")
+
+    sim.run(story())
+    assert prompts[0].cache_salt and not prompts[0].salt_optional
+
+
+@known("`up` applies tokens by restarting its nodes, which load the app that is on disk")
+async def test_a_new_token_deploys_nothing(etcd, command, ready, until, tmp_path):
+    url = await ready(command("up", "app.py", "--port", "0", "--hosts", "1", "--sandboxes", "1"))
+    app = Path("app.py")
+    app.write_text(app.read_text().replace('"tally")', '"tally", version="next")'))  # noqa: ASYNC240
+    token = admin.add_tenant(tmp_path / "stoker-data/cluster.toml", "acme", False)
+
+    async def closed():
+        return await status_without_a_token(url) == 401
+
+    await until(closed, 120)
+    async with AsyncClient(url, token=token) as client:
+        assert (await (await client.open("tally", {"ask": False})).status()).version == "1"
