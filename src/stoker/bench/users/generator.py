@@ -29,6 +29,7 @@ from stoker.client import AsyncClient
 from stoker.cluster.machine.local import Launch
 from stoker.config import TlsConfig
 from stoker.errors import Unavailable
+from stoker.ledger.leash import leashed
 from stoker.net.tls import client_context
 
 _TICK_S = 0.1
@@ -106,7 +107,7 @@ class Spawned(Generator):
         with log.open("ab") as errors:
             process = await asyncio.create_subprocess_exec(
                 *launch.prefix,
-                *(sys.executable, "-m", __name__),
+                *leashed([sys.executable, "-P", "-m", __name__]),
                 stdin=PIPE,
                 stdout=PIPE,
                 stderr=errors,
