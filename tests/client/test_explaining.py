@@ -5,6 +5,7 @@ import pytest
 from stoker.client import AsyncClient
 from stoker.client.errors import Unreachable
 from stoker.errors import Refused, Unavailable
+from stoker.protocol.requests import Open
 from tests.api.rig import Meddling, running
 
 FULL = "the tenant has filled its share of the ledger"
@@ -19,7 +20,7 @@ async def rig():
 @pytest.mark.parametrize("error", [Refused(FULL, 0.01), Unavailable(FULL)])
 async def test_a_long_wait_is_logged_once_in_the_hosts_words(rig, monkeypatch, caplog, error):
     async def refuse_at_first(request, ask):
-        if len(host.seen) < 4:
+        if isinstance(request, Open) and len(host.seen) < 6:
             raise error
         return await ask(request)
 

@@ -57,6 +57,32 @@ async def test_a_reader_does_not_carry_its_cursor_to_the_next_session(rig, read)
         await read(reader)
 
 
+@pytest.mark.parametrize("look", ["status", "result", "timeline"])
+async def test_a_handle_keeps_to_the_first_session_that_it_has_seen(rig, look):
+    first = await rig.client.open("same", {"value": 1}, id="s")
+    reader = rig.client.session("s")
+    await getattr(reader, look)()
+    await first.delete()
+    await rig.client.open("same", {"value": 2}, id="s")
+    for ask in (reader.status, reader.result, reader.close):
+        with pytest.raises(NotFound, match="another now has its id"):
+            await ask()
+
+
+async def test_a_wait_that_is_repeated_does_not_cross_to_the_next_session(rig):
+    async def reuse_the_id(request, ask):
+        if isinstance(request, rq.Describe) and request.wait_s:
+            await first.delete()
+            await (await rig.client.open("same", {"value": 2}, id="s")).result()
+            raise Unavailable("paused")
+        return await ask(request)
+
+    first = await rig.client.open("echo", id="s")
+    async with AsyncClient(Meddling(rig.host, reuse_the_id)) as client:
+        with pytest.raises(NotFound):
+            await client.session("s").result()
+
+
 async def test_a_generation_opens_one_session(rig):
     assert (await rig.http.get(f"{rig.path}/generation")).status == 404
     named = await (await rig.http.get(f"{rig.path}/generation?opening=1")).json()
@@ -106,12 +132,10 @@ async def test_an_open_whose_reply_was_lost_is_not_repeated_after_a_deletion(rig
     assert (await rig.http.get(rig.path)).status == 404
 
 
-@pytest.mark.parametrize("deleted", [False, True])
-async def test_an_open_goes_on_if_another_client_got_there_first(rig, deleted):
+async def test_an_open_goes_on_if_another_client_got_there_first(rig):
     async def overtake(request, ask):
         if isinstance(request, rq.Open) and len(front.seen) == 2:
-            other = await rig.client.open("same", {"value": 1}, id="s")
-            await (other.delete if deleted else other.status)()
+            await rig.client.open("same", {"value": 1}, id="s")
         return await ask(request)
 
     front = Meddling(rig.host, overtake)

@@ -5,14 +5,16 @@ from __future__ import annotations
 import os
 import ssl
 from collections.abc import Callable
+from contextlib import suppress
 from functools import wraps
+from ipaddress import ip_address
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
 from click.core import ParameterSource
 
-from stoker.config import DEFAULT_PORT
+from stoker.config import DEFAULT_PORT, NodeConfig, split_address
 from stoker.errors import ConfigError, StokerError, Unauthorized, Unavailable
 
 if TYPE_CHECKING:
@@ -69,12 +71,15 @@ def connected(command: Callable[..., None]) -> Callable[..., None]:
         ):
             url = None  # What was typed outranks what the shell remembers.
         if config is None and url is None:
+            for name in ("STOKER_URL", "STOKER_CONFIG"):
+                if name in os.environ:  # Click takes an empty one for none.
+                    raise click.UsageError(f"{name} is empty: name a cluster in it, or unset it")
             config = next(filter(Path.exists, DEFAULT_CONFIGS), None)
         urls, config_ca = _read_hosts(config) if config else (DEFAULT_URL, None)
         token, trusted = os.environ.get("STOKER_TOKEN") or None, _trusting(ca or config_ca)
         timeout_s, connect_s = (TIMEOUT_S, CONNECT_TIMEOUT_S) if timeout is None else [timeout] * 2
         client = Client(
-            url or urls, token=token, tenant=tenant, ssl=trusted,
+            urls if url is None else url, token=token, tenant=tenant, ssl=trusted,
             timeout_s=timeout_s, connect_timeout_s=connect_s,
         )  # fmt: skip
         with client:
@@ -109,8 +114,18 @@ def _read_hosts(path: Path) -> tuple[str, Path | None]:
 
     config = parse_config(path)
     scheme = "https" if config.tls else "http"
-    urls = [f"{scheme}://{node.http}" for node in config.nodes if node.role == "host" and node.http]
+    hosts = [node for node in config.nodes if node.role == "host" and node.http]
+    urls = [f"{scheme}://{_reached_at(node)}" for node in hosts]
     return ",".join(urls), Path(config.tls.ca) if config.tls else None
+
+
+def _reached_at(node: NodeConfig) -> str:
+    """Dialling a wildcard would reach this machine, and perhaps another cluster."""
+    host, port = split_address(node.http)
+    with suppress(ValueError):
+        if ip_address(host).is_unspecified:
+            return f"{node.address.rpartition(':')[0]}:{port}"
+    return node.http
 
 
 def _trusting(ca: Path | None) -> ssl.SSLContext | None:

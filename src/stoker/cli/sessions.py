@@ -3,7 +3,10 @@
 from __future__ import annotations
 
 import codecs
+import secrets
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any, BinaryIO, get_args
 
 import click
@@ -13,7 +16,7 @@ from stoker.cli.connection import connected
 from stoker.cli.text import echo, echo_json, echo_table, echo_value
 from stoker.cli.timeline import echo_timeline
 from stoker.cli.tokens import Floor
-from stoker.errors import BadRequest, Refused
+from stoker.errors import BadRequest, Unavailable
 from stoker.limits import VALUE_BYTES_MAX
 from stoker.observe.wording import duration, state_of
 from stoker.protocol.requests import Provisional, State
@@ -58,6 +61,29 @@ def _parse_arguments(pairs: tuple[str, ...], file: BinaryIO | None) -> dict[str,
     return args
 
 
+@contextmanager
+def _naming(id: str) -> Iterator[None]:
+    """A request that was not served may have landed, and only its id makes repeating it safe."""
+    try:
+        yield
+    except Unavailable as error:
+        error.args = (f"{error}\nTo repeat it safely, give --id {id}.",)
+        raise
+
+
+def _open(
+    client: Client, agent: str, args: dict[str, Any], id: str, tokens: bool, wait: bool
+) -> Session:
+    try:
+        return client.open(agent, args, id=id, stream=tokens, wait=wait)
+    except BadRequest as error:
+        if "got `str`" in str(error):
+            raise BadRequest(
+                f"{error}\nNAME=TEXT is a string. For JSON, write NAME:=JSON."
+            ) from None
+        raise
+
+
 @click.command()
 @click.argument("agent")
 @click.argument("pairs", nargs=-1, metavar="[NAME=TEXT | NAME:=JSON]...")
@@ -83,23 +109,10 @@ def start(
     \b
     stoker start assistant request="Fix the failing test" retries:=3 --follow
     """
-    import secrets
-
-    args, session_id = _parse_arguments(pairs, file), session_id or secrets.token_hex(6)
-    try:
-        session = client.open(agent, args, id=session_id, stream=tokens, wait=False)
-    except BadRequest as error:
-        if "got `str`" in str(error):
-            raise BadRequest(
-                f"{error}\nNAME=TEXT is a string. For JSON, write NAME:=JSON."
-            ) from None
-        raise
-    except Refused as refusal:
-        if not wait:
-            raise
-        echo(f"{refusal}; waiting in line", err=True)
-        time.sleep(refusal.retry_after_s)
-        session = client.open(agent, args, id=session_id, stream=tokens, ticket=refusal.ticket)
+    args = _parse_arguments(pairs, file)
+    session_id = secrets.token_hex(6) if session_id is None else session_id
+    with _naming(session_id):
+        session = _open(client, agent, args, session_id, tokens, wait)
     if following:
         echo(f"session {session.id}", err=True)
         _follow(session, 0, tokens, as_json)
@@ -167,7 +180,10 @@ def send(
     message = _read_file(file) if file else text
     if value is not None:
         message = _parse_json("--value", value.encode(errors="surrogateescape"))
-    _echo_state(client.session(session_id).send(message, id=message_id, stream=tokens), as_json)
+    message_id = secrets.token_hex(12) if message_id is None else message_id
+    with _naming(message_id):
+        status = client.session(session_id).send(message, id=message_id, stream=tokens)
+    _echo_state(status, as_json)
 
 
 @click.command()

@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import AsyncGenerator, Mapping, Sequence
-from contextlib import aclosing, suppress
+from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
+from contextlib import aclosing, contextmanager, suppress
 from dataclasses import dataclass
 from math import inf
 from random import Random, SystemRandom
@@ -16,10 +16,19 @@ from msgspec.structs import replace
 
 from stoker.api.bodies import Body, Emitted, EventPage, SessionPage, Status, Timeline
 from stoker.api.checks import PAGE_SESSIONS_MAX, check_name
-from stoker.client.errors import SessionFailed, why_stopped
-from stoker.client.failover import Failover
+from stoker.client.errors import ClientClosed, InDoubt, SessionFailed, why_stopped
+from stoker.client.failover import Doubt, Failover
 from stoker.client.links import DirectLink, HttpLink, Link, session_of
-from stoker.errors import ConfigError, Gone, NotFound, Refused, Stale, Unavailable
+from stoker.errors import (
+    ConfigError,
+    Conflict,
+    Gone,
+    NotFound,
+    Refused,
+    Stale,
+    StokerError,
+    Unavailable,
+)
 from stoker.limits import RETRY_AFTER_MAX_S
 from stoker.observe.overview import Overview
 from stoker.protocol import requests
@@ -36,6 +45,7 @@ B = TypeVar("B", bound=Body)
 
 ANY: Any = Any
 POLL_S = 30.0
+_Poll = requests.Describe | requests.ReadEvents
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,7 +85,7 @@ class AsyncClient:
         ]
         if not links:
             raise ConfigError("a client needs the address of at least one host")
-        self._tenant = tenant
+        self._tenant = None if tenant is None else check_name("tenant", tenant)
         self._rng = rng or SystemRandom()
         self._failover = Failover(links, timeout_s, self._rng, connect_timeout_s)
 
@@ -91,7 +101,7 @@ class AsyncClient:
 
     def session(self, id: str, *, tenant: str | None = None) -> AsyncSession:
         """A handle on a session that is already open. Nothing is sent."""
-        return AsyncSession(self, check_name("session id", id), tenant or self._tenant)
+        return AsyncSession(self, check_name("session id", id), self._tenant_or(tenant))
 
     async def open(
         self,
@@ -111,38 +121,42 @@ class AsyncClient:
         `stream` has the first turn's model calls send their tokens to `AsyncSession.stream`.
         """
         session = self.session(self._new_id() if id is None else id, tenant=tenant)
-        encoded = write_arguments(args)
-        waited_s, in_doubt = 0.0, False
+        request = requests.Open(
+            session.id, session.tenant, agent, write_arguments(args), ticket, stream
+        )
+        request.generation, doubt = await session._read_generation(opening=True), Doubt()
+        with _doubting(doubt, f"Session {session.id!r} may have opened", Conflict, Gone):
+            while True:
+                try:
+                    session._generation = await self._enter(session, request, doubt, wait)
+                    return session
+                except Stale:
+                    request = replace(request, generation=await session._read_rivals_generation())
 
-        async def once(link: Link) -> None:
-            """Every try names one generation, so however late they land, they open one session."""
-            nonlocal in_doubt
-            request = requests.Open(session.id, session.tenant, agent, encoded, ticket, stream)
-            request.generation, doubted, in_doubt = session._generation, in_doubt, True
-            try:
-                await link.ask(request)
-            except (Refused, Stale, Gone):
-                in_doubt = doubted
-                raise
+    async def _enter(
+        self, session: AsyncSession, request: requests.Open, doubt: Doubt, wait: bool
+    ) -> str:
+        """Get through the door, and return the generation that did.
 
+        Any try may have been sent twice, so `Gone` is final. A generation expires after many
+        deletions, so it is renewed in line. The next is read before a try, whose refusal then
+        shows that nothing ran and was deleted before the next was made.
+        """
+        renewed, waited_s = request.generation, 0.0
         while True:
             try:
-                await session._learn_generation(opening=True)
-                await self._failover.call(once, session=session.id)
-                return session
-            except (Stale, Gone) as error:
-                if in_doubt and isinstance(error, Gone):
-                    raise
-                session._generation, in_doubt = "", False
-                continue
+                await self._ask(request, Status, doubt=doubt)
+                return request.generation
             except Refused as refusal:
                 if not wait:
                     raise
                 session.refusals += 1
-                ticket, retry_after_s = refusal.ticket or ticket, refusal.retry_after_s
+                ticket, retry_after_s = refusal.ticket or request.ticket, refusal.retry_after_s
                 waited_s += retry_after_s
                 self._failover.explain(waited_s, str(refusal))
+            request = replace(request, ticket=ticket, generation=renewed)
             await asyncio.sleep(min(max(retry_after_s, 0.01), RETRY_AFTER_MAX_S))
+            renewed = await session._read_generation(opening=True)
 
     async def list(
         self,
@@ -160,7 +174,7 @@ class AsyncClient:
         while limit is None or len(found) < limit:
             size = min(limit - len(found), PAGE_SESSIONS_MAX) if limit else PAGE_SESSIONS_MAX
             after = found[-1].id if found else ""
-            request = requests.ListSessions(tenant or self._tenant, state, order, after, size)
+            request = requests.ListSessions(self._tenant_or(tenant), state, order, after, size)
             page = await self._ask(request, SessionPage)
             found += page.sessions
             if order != "id" or len(page.sessions) < size:
@@ -177,16 +191,23 @@ class AsyncClient:
 
     async def drain(self, name: str, *, undo: bool = False) -> int:
         """For operators: stop giving work to a node or an instance. Returns how much it holds."""
-        return (await self._ask(requests.Drain(name, undo), requests.Drained)).remaining
+        with _doubting(doubt := Doubt(), "The request may have landed", NotFound):
+            drained = await self._ask(requests.Drain(name, undo), requests.Drained, doubt=doubt)
+        return drained.remaining
+
+    def _tenant_or(self, tenant: str | None) -> str | None:
+        return self._tenant if tenant is None else check_name("tenant", tenant)
 
     def _new_id(self) -> str:
         return self._rng.randbytes(12).hex()
 
-    async def _ask(self, request: requests.Request, kind: type[B], wait_s: float = 0.0) -> B:
+    async def _ask(self, request: requests.Request, kind: type[B], doubt: Doubt | None = None) -> B:
+        wait_s = request.wait_s if isinstance(request, _Poll) else 0.0
+
         async def once(link: Link) -> B:
             nonlocal request
             sent = request
-            if isinstance(request, requests.Describe | requests.ReadEvents):
+            if isinstance(request, _Poll):
                 # A retry does not wait, so that it ends the outage at once if the cluster is back.
                 request = replace(request, wait_s=0.0)
             body = await link.ask(sent)
@@ -195,15 +216,14 @@ class AsyncClient:
             assert isinstance(body, kind)
             return body
 
-        return await self._failover.call(once, wait_s, session_of(request))
+        return await self._failover.call(once, wait_s, session_of(request), doubt)
 
 
 class AsyncSession:
     """One session. `cursor` is the last event that this handle has given out; reading goes on
     from there. `refusals` counts the times that it was turned away at the door.
 
-    Once it has opened or changed its session, or read its events, a handle never reaches a later
-    one with the same id.
+    A handle keeps to the first session that it finds, and never reaches a later one with that id.
     """
 
     __slots__ = ("_client", "_generation", "_unread", "cursor", "id", "refusals", "tenant")
@@ -225,14 +245,17 @@ class AsyncSession:
         message_id = self._client._new_id() if id is None else check_name("message id", id)
         encoded = write_message(value)
         request = requests.Send(self.id, self.tenant, message_id, encoded, stream)
-        return await self._change(request)
+        return await self._change(request, f"Message {message_id!r} may have landed")
 
     async def next_event(self, returns: type[T] = ANY) -> Event[T]:
         """Wait for the event after `cursor`. Raises `SessionEnded` if there will be none."""
-        await self._learn_generation()
+        return await self._next_event(returns, inf)
+
+    async def _next_event(self, returns: type[T], timeout_s: float) -> Event[T]:
+        waits = _waits_within(timeout_s)
         while (emitted := self._unread.pop(self.cursor + 1, None)) is None:
-            request = requests.ReadEvents(self.id, self.tenant, self.cursor, POLL_S)
-            page = await self._ask(request, EventPage, POLL_S)
+            request = requests.ReadEvents(self.id, self.tenant, self.cursor, next(waits))
+            page = await self._ask(request, EventPage)
             if page.status.stopped and self.cursor >= page.status.events:
                 raise why_stopped(page.status)
             self._unread = {each.seq: each for each in page.events}
@@ -258,16 +281,25 @@ class AsyncSession:
 
     async def result(self, returns: type[T] = ANY) -> T:
         """Wait for what the agent returns. Raises `SessionFailed` if it will not."""
+        return await self._result(returns, inf)
+
+    async def _result(self, returns: type[T], timeout_s: float) -> T:
+        waits = _waits_within(timeout_s)
         while True:
-            request = requests.Describe(self.id, self.tenant, POLL_S)
-            status = await self._ask(request, Status, POLL_S)
+            status = await self._ask(requests.Describe(self.id, self.tenant, next(waits)), Status)
             if status.state == "done":
                 return _decode("the result", status.result, returns)
             if status.stopped:
                 raise SessionFailed(status)
 
     async def status(self) -> Status:
-        return await self._ask(requests.Describe(self.id, self.tenant), Status)
+        request = requests.Describe(self.id, self.tenant, generation=self._generation)
+        status = await self._client._ask(request, Status)
+        # The reply pins a new handle. Asking for the generation first would load the session.
+        self._generation = self._generation or status.generation
+        if request.generation or status.generation == self._generation:
+            return status
+        return await self.status()  # Another call has pinned the handle meanwhile.
 
     async def timeline(self) -> Timeline:
         """The futures of the current turn, or else the last one, and where its time went."""
@@ -291,28 +323,45 @@ class AsyncSession:
         """Replay a parked session again."""
         return await self._change(requests.Resume(self.id, self.tenant))
 
-    async def _learn_generation(self, opening: bool = False) -> None:
+    async def _read_generation(self, opening: bool = False) -> str:
+        request = requests.ReadGeneration(self.id, self.tenant, opening)
+        return (await self._client._ask(request, requests.Generation)).generation
+
+    async def _read_rivals_generation(self) -> str:
+        """Of the session that opened first. That may be the work of a copy of our own request."""
+        try:
+            return await self._read_generation()
+        except NotFound:
+            raise Gone(
+                f"session {self.id!r} was opened and deleted meanwhile. "
+                "To run it again, open it anew"
+            ) from None
+
+    async def _pin(self) -> str:
+        """A try may land late and a wait may move, so each says which session it is for."""
         if not self._generation:
-            request = requests.ReadGeneration(self.id, self.tenant, opening)
-            reply = await self._client._ask(request, requests.Generation)
-            self._generation = self._generation or reply.generation
+            generation = await self._read_generation()
+            self._generation = self._generation or generation
+        return self._generation
 
-    async def _change(self, request: requests.OfSession) -> Status:
-        """A try that is given up on may land late, so each says which session it is for."""
-        await self._learn_generation()
-        return await self._ask(request, Status)
+    async def _change(
+        self, request: requests.OfSession, warning: str = "The request may have landed"
+    ) -> Status:
+        with _doubting(doubt := Doubt(), warning, Conflict, NotFound):
+            return await self._ask(request, Status, doubt)
 
-    async def _ask(self, request: requests.OfSession, kind: type[B], wait_s: float = 0.0) -> B:
-        request.generation = self._generation
-        return await self._client._ask(request, kind, wait_s)
+    async def _ask(
+        self, request: requests.OfSession, kind: type[B], doubt: Doubt | None = None
+    ) -> B:
+        request.generation = await self._pin()
+        return await self._client._ask(request, kind, doubt)
 
     async def _follow(
         self, returns: type[T], after: int | None, tokens_after: int | None
     ) -> AsyncGenerator[Event[T] | Provisional]:
-        await self._learn_generation()
         after = self.cursor if after is None else after
         request = requests.ReadEvents(self.id, self.tenant, after, 0.0, tokens_after)
-        request.generation = self._generation
+        request.generation = await self._pin()
         async with aclosing(self._client._failover.follow(request)) as items:
             async for item in items:
                 if isinstance(item, Emitted):
@@ -326,6 +375,31 @@ class AsyncSession:
         value = _decode(f"event {emitted.seq}", emitted.value, returns)
         self.cursor = emitted.seq
         return Event(emitted.seq, emitted.at, value)
+
+
+@contextmanager
+def _doubting(doubt: Doubt, warning: str, *final: type[StokerError]) -> Iterator[None]:
+    """A refusal speaks for one copy of a change. While another is unanswered, only the `final`
+    ones, which no copy can get past any more, are passed on."""
+    try:
+        yield
+    except StokerError as error:
+        if not doubt.unanswered or isinstance(error, (*final, ClientClosed)):
+            raise
+        if not isinstance(error, Unavailable):
+            raise InDoubt(f"{error}. {warning}, since an earlier try got no answer") from error
+        error.args = (f"{error}. {warning}",)
+        raise
+
+
+def _waits_within(timeout_s: float) -> Iterator[float]:
+    """How long each poll may wait. There is always one, so what is there already is found."""
+    now = asyncio.get_running_loop().time
+    until_s = now() + timeout_s
+    while True:
+        yield round(min(max(until_s - now(), 0.0), POLL_S), 3)
+        if now() >= until_s:
+            raise TimeoutError
 
 
 def _decode(what: str, data: Raw, returns: type[T]) -> T:

@@ -7,34 +7,55 @@ from __future__ import annotations
 
 import asyncio
 import atexit
+import concurrent.futures
+import os
 import threading
-from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Sequence
-from functools import wraps
+from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Generator, Sequence
+from functools import partial, wraps
 from math import inf
 from ssl import SSLContext
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+from weakref import WeakSet
 
 from stoker.client.asynchronous import ANY, AsyncClient, AsyncSession, Event, T
+from stoker.client.errors import ClientClosed
+from stoker.errors import ConfigError
 from stoker.protocol.requests import Provisional
 
 P = ParamSpec("P")
 R = TypeVar("R")
 
+LOOK_S = 1.0
+"""What a host is given to say whether a result or an event is there, however short the wait."""
+
 
 class _Thread:
+    """An event loop that runs from the first call in each process until `stop`."""
+
     def __init__(self) -> None:
-        self._loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(target=self._loop.run_forever, name="stoker", daemon=True)
-        self._thread.start()
-        self.stopped = False
+        self._stopped = False
+        self.reset()
+        _THREADS.add(self)
+
+    def reset(self) -> None:
+        self._lock = threading.RLock()  # A signal's handler may close the client.
+        self._running: tuple[asyncio.AbstractEventLoop, threading.Thread] | None = None
 
     def run(self, coroutine: Coroutine[Any, Any, R]) -> R:
-        if self.stopped:
-            coroutine.close()
-            raise RuntimeError("the client is closed")
-        future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+        with self._lock:
+            if self._stopped:
+                coroutine.close()
+                raise ClientClosed
+            if self._running is None:
+                loop = asyncio.new_event_loop()
+                thread = threading.Thread(target=loop.run_forever, name="stoker", daemon=True)
+                thread.start()
+                self._running = loop, thread
+            future = asyncio.run_coroutine_threadsafe(coroutine, self._running[0])
         try:
             return future.result()
+        except concurrent.futures.CancelledError:
+            raise ClientClosed from None
         finally:
             future.cancel()  # After Ctrl-C, the request must not go on unseen.
 
@@ -44,22 +65,47 @@ class _Thread:
         async def step() -> R | None:
             return await anext(items, None)
 
+        pid = os.getpid()
         while (item := self.run(step())) is not None:
             yield item
+            if os.getpid() != pid:
+                raise ConfigError("this stream was begun before a fork: ask for the events again")
 
-    def stop(self) -> None:
-        self.run(self._wind_down())
-        self.stopped = True
-        self._loop.call_soon_threadsafe(self._loop.stop)
-        self._thread.join()
-        self._loop.close()
+    def stop(self, last: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        """Cancel every call, and run `last`. None can begin once the lock has been released."""
+        with self._lock:
+            running, self._running, self._stopped = self._running, None, True
+        if running:
+            loop, thread = running
+            try:
+                asyncio.run_coroutine_threadsafe(self._wind_down(last), loop).result()
+            finally:
+                loop.call_soon_threadsafe(loop.stop)
+                thread.join()
+                loop.close()
 
-    async def _wind_down(self) -> None:
+    async def _wind_down(self, last: Callable[[], Coroutine[Any, Any, None]]) -> None:
         tasks = asyncio.all_tasks() - {asyncio.current_task()}
         for task in tasks:
             task.cancel()
+        await last()
         await asyncio.gather(*tasks, return_exceptions=True)
-        await self._loop.shutdown_asyncgens()
+        await asyncio.get_running_loop().shutdown_asyncgens()
+
+
+def _reset_threads() -> None:
+    """A fork copies no thread, and a lock in whatever state it is."""
+    for thread in _THREADS:
+        thread.reset()
+
+
+_THREADS = WeakSet[_Thread]()
+os.register_at_fork(after_in_child=_reset_threads)
+
+
+async def _within(timeout_s: float | None, wait: Callable[[float], Awaitable[R]]) -> R:
+    async with asyncio.timeout(None if timeout_s is None else max(timeout_s, LOOK_S)):
+        return await wait(inf if timeout_s is None else timeout_s)
 
 
 class _Blocking:
@@ -117,11 +163,11 @@ class Session(_Blocking):
 
     def result(self, returns: type[T] = ANY, *, timeout_s: float | None = None) -> T:
         """Raises `TimeoutError` after `timeout_s`. The session carries on."""
-        return self._thread.run(asyncio.wait_for(self._twin.result(returns), timeout_s))
+        return self._thread.run(_within(timeout_s, partial(self._twin._result, returns)))
 
     def next_event(self, returns: type[T] = ANY, *, timeout_s: float | None = None) -> Event[T]:
         """Raises `TimeoutError` after `timeout_s`."""
-        return self._thread.run(asyncio.wait_for(self._twin.next_event(returns), timeout_s))
+        return self._thread.run(_within(timeout_s, partial(self._twin._next_event, returns)))
 
     def events(self, returns: type[T] = ANY, *, after: int | None = None) -> Generator[Event[T]]:
         return self._thread.iterate(self._twin.events(returns, after=after))
@@ -166,9 +212,7 @@ class Client(_Blocking):
 
     def close(self) -> None:
         atexit.unregister(self.close)
-        if not self._thread.stopped:
-            self._thread.run(self._twin.close())
-            self._thread.stop()
+        self._thread.stop(self._twin.close)
 
     def session(self, id: str, *, tenant: str | None = None) -> Session:
         return Session(self._thread, self._twin.session(id, tenant=tenant))

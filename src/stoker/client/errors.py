@@ -9,6 +9,19 @@ class Unreachable(Unavailable):
     """The host itself gave no answer."""
 
 
+class InDoubt(Unavailable):
+    """One try was refused, which is the `__cause__`. Another got no answer, and may yet land."""
+
+
+class ClientClosed(StokerError, RuntimeError):
+    """The client was closed before or during the call."""
+
+    code = "client_closed"
+
+    def __init__(self, message: str = "the client is closed; a request under way may land") -> None:
+        super().__init__(message)
+
+
 class SessionEnded(StokerError):
     """The session has stopped, so no further event can come. `status` says how."""
 

@@ -1,15 +1,13 @@
-"""Choosing a host, noticing a silent one, and trying again. Every request is safe to repeat.
-
-A long poll looks the same on a healthy host and on a paused one. So each host with requests
-outstanding is probed, once for all of them: 10,000 waiting sessions cost two probes a second.
-"""
+"""Choosing a host, and trying again until the time is up. Every request is safe to repeat."""
 
 import asyncio
 import logging
 import math
+import os
 from collections import deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
+from dataclasses import dataclass
 from random import Random
 from typing import TypeVar
 
@@ -17,20 +15,14 @@ from msgspec.structs import replace
 
 from stoker.api.bodies import Emitted, Status, StreamItem
 from stoker.api.streams import HEARTBEAT_S
-from stoker.client.errors import Unreachable
+from stoker.client.errors import ClientClosed, Unreachable
+from stoker.client.hosts import SHUN_TICKS, SILENT_TICKS, SILENT_TICKS_ALONE, TICK_S, Attempt, Host
 from stoker.client.links import Link
-from stoker.errors import StokerError, Unavailable
+from stoker.errors import ConfigError, Unavailable
 from stoker.protocol.requests import ReadEvents
 
-# Silence is counted in ticks, so that a stall of this process is not blamed on the hosts.
-TICK_S = 0.25
-PROBE_TICKS = 2
-SHUN_TICKS = 4
-SILENT_TICKS = 6
-SILENT_TICKS_ALONE = 20
-"""With no other host to go to, a slow one is given longer."""
-ATTEMPT_S = 30.0
-"""A request that a live host has held this long past its own wait is tried again."""
+RETRY_MIN_S = 1.5
+"""What a retry is given, however little is left of the request's time."""
 BACKOFF_MAX_S = 0.5
 RETRIES_PER_TICK = 50
 EXPLAIN_AFTER_S = 5.0
@@ -41,59 +33,10 @@ log = logging.getLogger("stoker.client")
 T = TypeVar("T")
 
 
-class _Host:
-    def __init__(self, link: Link) -> None:
-        self.link = link
-        self.usable = True
-        """Whether new requests should come here. A probe that finds it ready restores this."""
-        self.lost = False
-        """It could not be reached, or fell silent, and has not answered a probe since."""
-        self.quiet_ticks = 0
-        self.attempts: dict[asyncio.Timeout, None] = {}
-        self.probe: asyncio.Task[None] | None = None
-
-    async def attempt(self, trying: Awaitable[T], wait_s: float) -> T:
-        deadline = asyncio.timeout(wait_s + ATTEMPT_S)
-        try:
-            async with deadline:
-                self.attempts[deadline] = None
-                answer = await trying
-        except TimeoutError:
-            raise Unreachable("it did not answer") from None
-        except Unreachable:
-            self.usable, self.lost = False, True
-            raise
-        finally:
-            del self.attempts[deadline]
-        self.quiet_ticks = 0
-        return answer
-
-    def tick(self, silent_ticks: int) -> None:
-        if self.usable and not self.attempts:
-            self.quiet_ticks = 0
-            return
-        self.quiet_ticks += 1
-        if self.quiet_ticks >= silent_ticks:
-            self.usable, self.lost, self.quiet_ticks = False, True, 0
-            self.abandon()
-            return
-        if self.quiet_ticks >= SHUN_TICKS:
-            self.usable = False
-        due = self.quiet_ticks >= PROBE_TICKS or not self.usable
-        if due and (self.probe is None or self.probe.done()):
-            self.probe = asyncio.create_task(self._probe())
-
-    def abandon(self) -> None:
-        if self.probe is not None:
-            self.probe.cancel()
-        for deadline in self.attempts:
-            if not deadline.expired():
-                deadline.reschedule(0)
-
-    async def _probe(self) -> None:
-        with suppress(StokerError):
-            self.usable = await self.link.probe()
-            self.lost, self.quiet_ticks = False, 0
+@dataclass(slots=True)
+class Doubt:
+    unanswered: bool = False
+    """A copy of the request left and got no final answer. It may have landed, or may yet."""
 
 
 class _Retries:
@@ -125,17 +68,17 @@ class _Retries:
 
 
 class _Outage:
-    """One request's run of failures."""
+    """One request's run of failures, from when its first failed try should have been served."""
 
     def __init__(
-        self, timeout_s: float | None, connect_timeout_s: float, rng: Random, retries: _Retries
+        self, first: Attempt, timeout_s: float, connect_timeout_s: float, retries: _Retries
     ) -> None:
+        now = asyncio.get_running_loop().time()
         self._retries = retries
-        self._timeout_s = timeout_s
-        self._connect_timeout_s = connect_timeout_s
-        self._rng = rng
-        self._since = asyncio.get_running_loop().time()
-        self._failures = 0
+        self._since = now - max(first.idle_s - first.wait_s, first.silent_s)
+        self.deadline_s = self._since + timeout_s
+        self._connect_deadline_s = now - first.silent_s + connect_timeout_s
+        self.failures = 0
         self.said = ""
         """The last reason that a host gave. It tells more than another host's silence."""
 
@@ -143,23 +86,24 @@ class _Outage:
     def lasted_s(self) -> float:
         return asyncio.get_running_loop().time() - self._since
 
-    async def back_off(self, host: _Host, error: Unavailable) -> None:
+    @property
+    def left_s(self) -> float:
+        until_s = self.deadline_s if self.said else min(self.deadline_s, self._connect_deadline_s)
+        return until_s - asyncio.get_running_loop().time()
+
+    def note(self, host: Host, error: Unavailable) -> Unavailable:
+        """Returns the error to raise if this was the last try."""
+        self.failures += 1
         cause = f"{host.link.name}: {error}"
         if not isinstance(error, Unreachable):
             self.said = cause
         elif self.said:
             cause += f"; before that, {self.said}"
-        unheard = not self.said and self.lasted_s >= self._connect_timeout_s
-        if unheard or (self._timeout_s is not None and self.lasted_s >= self._timeout_s):
-            lasted = f"no host served the request for {self.lasted_s:.0f} s"
-            raise type(error)(f"{lasted}; last, {cause}")
-        self._failures += 1
-        ceiling_s = min(0.01 * self._failures**2, BACKOFF_MAX_S)
-        await asyncio.sleep(self._rng.uniform(ceiling_s / 2, ceiling_s))
+        kind = Unavailable if self.said else Unreachable
+        return kind(f"no host served the request for {self.lasted_s:.0f} s; last, {cause}")
 
     async def wait_turn(self) -> None:
-        timeout_s = self._timeout_s
-        await self._retries.wait_turn(None if timeout_s is None else self._since + timeout_s)
+        await self._retries.wait_turn(self.deadline_s if self.deadline_s < math.inf else None)
 
     def end(self) -> None:
         self._retries.allow(2)
@@ -174,12 +118,14 @@ class Failover:
         connect_timeout_s: float = math.inf,
     ) -> None:
         self._connect_timeout_s = connect_timeout_s
-        self._hosts = [_Host(link) for link in links]
-        self._timeout_s = timeout_s
+        self._hosts = [Host(link) for link in links]
+        self._timeout_s = math.inf if timeout_s is None else timeout_s
         self._rng = rng
         self._retries = _Retries()
         self._watcher: asyncio.Task[None] | None = None
         self._closed = False
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._pid = 0
         self._explained_s = -math.inf
 
     def explain(self, wait_s: float, reason: str) -> None:
@@ -190,22 +136,32 @@ class Failover:
             log.warning("a request is waiting, and will be tried again: %s", reason)
 
     async def call(
-        self, request: Callable[[Link], Awaitable[T]], wait_s: float = 0.0, session: str = ""
+        self,
+        request: Callable[[Link], Awaitable[T]],
+        wait_s: float = 0.0,
+        session: str = "",
+        doubt: Doubt | None = None,
     ) -> T:
-        host, outage = None, None
+        await self._enter_loop()
+        host, outage, doubt = None, None, doubt or Doubt()
         while True:
             host = self._choose(session, instead_of=host)
+            attempt = self._attempt(host, wait_s, outage)
             try:
-                answer = await host.attempt(request(host.link), wait_s)
+                answer = await host.make(attempt, request(host.link))
             except Unavailable as error:
-                outage = await self._back_off(outage, host, error)
+                doubt.unanswered |= attempt.transfer.copies > 0
+                outage = await self._back_off(outage, attempt, error)
             else:
                 if outage:
                     outage.end()
                 return answer
+            finally:
+                doubt.unanswered |= attempt.transfer.copies > 1
 
     async def follow(self, request: ReadEvents) -> AsyncGenerator[StreamItem]:
         """Yield each event once and in order, whichever hosts it takes, and last the status."""
+        await self._enter_loop()
         host, outage, after = None, None, request.after
         while True:
             host = self._choose(request.session, instead_of=host)
@@ -213,7 +169,8 @@ class Failover:
                 async with aclosing(host.link.follow(replace(request, after=after))) as batches:
                     while True:
                         self._watch()
-                        batch = await host.attempt(anext(batches, None), HEARTBEAT_S)
+                        attempt = self._attempt(host, HEARTBEAT_S, outage)
+                        batch = await host.make(attempt, anext(batches, None))
                         if batch is None:
                             raise Unavailable("it closed the stream")
                         if outage:
@@ -226,19 +183,33 @@ class Failover:
                             if isinstance(item, Status):
                                 return
             except Unavailable as error:
-                outage = await self._back_off(outage, host, error)
+                outage = await self._back_off(outage, attempt, error)
 
-    async def _back_off(self, outage: _Outage | None, host: _Host, error: Unavailable) -> _Outage:
-        outage = outage or _Outage(
-            self._timeout_s, self._connect_timeout_s, self._rng, self._retries
-        )
-        await outage.back_off(host, error)
+    def _attempt(self, host: Host, wait_s: float, outage: _Outage | None) -> Attempt:
+        """A first try that a live host is working on has not failed, so only silence cuts it."""
+        if outage is None:
+            return Attempt(host, wait_s, math.inf, min(self._timeout_s, self._connect_timeout_s))
+        soonest_s = asyncio.get_running_loop().time() + RETRY_MIN_S
+        return Attempt(host, wait_s, max(outage.deadline_s, soonest_s), outage.left_s)
+
+    async def _back_off(
+        self, outage: _Outage | None, attempt: Attempt, error: Unavailable
+    ) -> _Outage:
+        self._watch()
+        outage = outage or _Outage(attempt, self._timeout_s, self._connect_timeout_s, self._retries)
+        last = outage.note(attempt.host, error)
+        # One bad host must not fail a request, however short the limit.
+        spare = any(host.usable for host in self._hosts if host is not attempt.host)
+        if outage.left_s <= 0 and not (spare and outage.failures == 1):
+            raise last
+        ceiling_s = min(0.01 * outage.failures**2, BACKOFF_MAX_S)
+        await asyncio.sleep(self._rng.uniform(ceiling_s / 2, ceiling_s))
         self.explain(outage.lasted_s, outage.said)
         self._watch()
         await outage.wait_turn()
         return outage
 
-    def _choose(self, session: str, instead_of: _Host | None) -> _Host:
+    def _choose(self, session: str, instead_of: Host | None) -> Host:
         """Any other host than the session's owner would only pass the request on."""
         self._watch()
         others = [host for host in self._hosts if host is not instead_of]
@@ -252,9 +223,25 @@ class Failover:
         heard = [host for host in self._hosts if not host.lost and host.quiet_ticks < SHUN_TICKS]
         return self._rng.choice(heard or others or self._hosts)
 
+    async def _enter_loop(self) -> None:
+        """Tasks and sockets belong to one event loop. Start afresh if that has been closed, or is
+        in the process that this one was forked from."""
+        if (loop := asyncio.get_running_loop()) is self._loop:
+            return
+        if self._loop and not self._loop.is_closed() and self._pid == os.getpid():
+            raise ConfigError(
+                "this AsyncClient belongs to another event loop, which is still open: make one "
+                "for each loop, or share a Client"
+            )
+        self._loop, self._pid = loop, os.getpid()
+        self._hosts = [Host(host.link) for host in self._hosts]
+        self._retries, self._watcher = _Retries(), None
+        for host in self._hosts:
+            await host.link.close()
+
     def _watch(self) -> None:
         if self._closed:
-            raise RuntimeError("the client is closed")
+            raise ClientClosed
         if self._watcher is None or self._watcher.done():
             self._watcher = asyncio.create_task(self._tick_while_busy())
 
@@ -270,6 +257,9 @@ class Failover:
                 return
 
     async def close(self) -> None:
+        if self._closed:
+            return
+        await self._enter_loop()
         self._closed = True
         self._retries.allow(len(self._retries.line))
         tasks = [task for task in (self._watcher, *(host.probe for host in self._hosts)) if task]

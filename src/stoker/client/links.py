@@ -1,13 +1,17 @@
 """One try of one request at one host: over HTTP, or straight at a `Sessions`."""
 
+import ctypes
+import os
 from collections.abc import AsyncGenerator, Iterator
 from contextlib import contextmanager
 from ssl import SSLContext
 from typing import Any, NamedTuple, Protocol, TypeVar
 from urllib.parse import quote, urlencode
+from weakref import WeakSet
 
 import aiohttp
 import msgspec
+from aiohttp.connector import Connection
 from msgspec.structs import replace
 from yarl import URL
 
@@ -15,6 +19,7 @@ from stoker.api import bodies, streams
 from stoker.api.bodies import Body, StreamItem
 from stoker.api.checks import DEFAULT_TENANT, check_message, check_value
 from stoker.client.errors import Unreachable
+from stoker.client.transfers import current_transfer
 from stoker.errors import ConfigError, Refused, StokerError, Unavailable, error_for
 from stoker.observe.overview import Overview
 from stoker.observe.watch import Watch
@@ -30,6 +35,7 @@ A wait needs a socket of its own (0 is no limit). A probe must not queue behind 
 _IDLE_S = 55.0
 """Sockets outlast an outage, so that its end is no storm of handshakes. Hosts and the usual load
 balancers allow a minute or more."""
+_LONG_BODY_BYTES = 4096
 _TRY_AGAIN = (408, 429, 502, 503, 504)
 """What a proxy in front of the hosts says when another try may pass."""
 
@@ -68,6 +74,7 @@ class DirectLink:
             request = replace(request, tenant=request.tenant or DEFAULT_TENANT, args=args)
         elif isinstance(request, requests.Send):
             request = replace(request, value=check_message(request.value))
+        current_transfer().note_copy()
         return bodies.present(await self._sessions.ask(request))
 
     def follow(self, request: ReadEvents) -> AsyncGenerator[list[StreamItem]]:
@@ -113,7 +120,7 @@ def _call_for(request: Request) -> _Call:
             path = f"drains/{quote(name, safe='')}"
             return _Call("DELETE" if undo else "PUT", path, requests.Drained, {})
     path, query = f"sessions/{request.session}", dict[str, Any](tenant=request.tenant)
-    query["generation"] = request.generation
+    query["generation"] = request.generation or None
     match request:
         case requests.ReadGeneration(opening=opening):
             query["opening"] = int(opening)
@@ -160,6 +167,13 @@ def _base_url(address: str) -> URL:
     return url
 
 
+class _Connector(aiohttp.TCPConnector):
+    async def connect(self, *args: Any, **kwargs: Any) -> Connection:
+        connection = await super().connect(*args, **kwargs)
+        current_transfer().note_copy(connection.transport)
+        return connection
+
+
 class HttpLink:
     def __init__(self, address: str, token: str | None, ssl: SSLContext | None) -> None:
         self.name = str(_base_url(address)).rstrip("/")
@@ -171,6 +185,13 @@ class HttpLink:
             self._headers["Authorization"] = f"Bearer {token.strip()}"
         self._pools: dict[str, aiohttp.ClientSession] = {}
         self._shards, self._owned = 1, set[int]()
+        _LINKS.add(self)
+
+    def leave_to_parent(self) -> None:
+        """After a fork. The sockets and their selector are shared with the parent, so closing
+        them would break its requests. They must never be collected, not even at exit."""
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(self._pools))
+        self._pools = {}
 
     def owns(self, session: str) -> bool:
         return shard_of(session, self._shards) in self._owned
@@ -185,7 +206,7 @@ class HttpLink:
     def _pool(self, purpose: str) -> aiohttp.ClientSession:
         if purpose not in self._pools:
             self._pools[purpose] = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(
+                connector=_Connector(
                     limit=_CONNECTIONS_MAX[purpose], ssl=self._ssl, keepalive_timeout=_IDLE_S
                 ),
                 timeout=aiohttp.ClientTimeout(),
@@ -196,7 +217,7 @@ class HttpLink:
         return self._pools[purpose]
 
     def _url(self, path: str, query: dict[str, Any]) -> URL:
-        given = urlencode([(key, value) for key, value in query.items() if value])
+        given = urlencode([(key, value) for key, value in query.items() if value is not None])
         return URL(f"{self.name}/v1/{path}?{given}", encoded=True)
 
     @contextmanager
@@ -236,7 +257,11 @@ class HttpLink:
     ) -> T:
         with self._translating():
             sending = self._pool(purpose).request(method, url, data=body, allow_redirects=False)
+            if body and len(body) > _LONG_BODY_BYTES:
+                current_transfer().note_long()
             async with sending as response:
+                if not response.content.is_eof():
+                    current_transfer().note_long()
                 data = await response.read()
             if response.status != 200:
                 raise _error_from(response.status, data)
@@ -266,5 +291,15 @@ class HttpLink:
         return response.status == 200
 
     async def close(self) -> None:
-        while self._pools:
-            await self._pools.popitem()[1].close()
+        pools, self._pools = self._pools, {}
+        for pool in pools.values():
+            await pool.close()
+
+
+def _leave_links_to_parent() -> None:
+    for link in _LINKS:
+        link.leave_to_parent()
+
+
+_LINKS = WeakSet[HttpLink]()
+os.register_at_fork(after_in_child=_leave_links_to_parent)

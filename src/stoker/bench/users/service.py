@@ -6,6 +6,7 @@ from stoker.bench.records import Seen, digest, step_id
 from stoker.bench.users.load import Visit
 from stoker.bench.workload.app import Answer
 from stoker.client import AsyncClient, AsyncSession
+from stoker.client.errors import InDoubt
 from stoker.errors import NotFound
 
 
@@ -15,14 +16,18 @@ class StokerService:
         self.kit = kit
 
     async def open(self, session: Session, first: Turn | None, ticket: str) -> Visit:
-        handle = await self.client.open(
-            ROOT_AGENT,
-            {"session": session, "turn": first},
-            id=f"session-{session.number}",
-            tenant=f"tenant-{session.tenant}",
-            wait=False,
-            ticket=ticket,
-        )
+        try:
+            handle = await self.client.open(
+                ROOT_AGENT,
+                {"session": session, "turn": first},
+                id=f"session-{session.number}",
+                tenant=f"tenant-{session.tenant}",
+                wait=False,
+                ticket=ticket,
+            )
+        except InDoubt as error:
+            # A refused user comes back with the same id, so an earlier try may as well land.
+            raise error.__cause__ or error from None
         return _Visit(self, handle, session.number)
 
 

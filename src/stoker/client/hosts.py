@@ -1,0 +1,141 @@
+"""One host as the client sees it: its tries, and whether it has fallen silent.
+
+A long poll looks the same on a healthy host and on a paused one. So each host with requests
+outstanding is probed, once for all of them: 10,000 waiting sessions cost two probes a second.
+"""
+
+import asyncio
+from collections.abc import Awaitable
+from contextlib import suppress
+from typing import TypeVar
+
+from stoker.client.errors import Unreachable
+from stoker.client.links import Link
+from stoker.client.transfers import TRANSFER, Transfer
+from stoker.errors import StokerError
+
+# Silence is counted in ticks, so that a stall of this process is not blamed on the hosts.
+TICK_S = 0.25
+PROBE_TICKS = 2
+SHUN_TICKS = 4
+SILENT_TICKS = 6
+SILENT_TICKS_ALONE = 20
+"""With no other host to go to, a slow one is given longer."""
+FLOWING_TICKS = 4
+"""Bytes that move in this many ticks show a slow link. A paused host's buffer fills sooner."""
+ATTEMPT_S = 30.0
+"""A request that a live host has held this long past its own wait is tried again."""
+
+T = TypeVar("T")
+
+
+class Attempt:
+    """One try at a host. It is cut at `deadline_s` unless its bytes are flowing, and after
+    `silence_s` without a sign of life."""
+
+    def __init__(self, host: "Host", wait_s: float, deadline_s: float, silence_s: float) -> None:
+        self.host = host
+        self.wait_s = wait_s
+        self.silence_s = silence_s
+        self.transfer = Transfer(lambda: host.long.setdefault(self))
+        self.moved_at = host.ticks
+        self.moving_ticks = 0
+        self.timeout = asyncio.timeout_at(min(deadline_s, _now() + wait_s + ATTEMPT_S))
+
+    @property
+    def idle_s(self) -> float:
+        """Since it began, or its bytes last moved."""
+        return (self.host.ticks - self.moved_at) * TICK_S
+
+    @property
+    def silent_s(self) -> float:
+        return min(self.idle_s, (self.host.ticks - self.host.heard_at) * TICK_S)
+
+    def cut_at(self, when_s: float) -> None:
+        if not self.timeout.expired():
+            self.timeout.reschedule(when_s)
+
+
+class Host:
+    def __init__(self, link: Link) -> None:
+        self.link = link
+        self.usable = True
+        """Whether new requests should come here. A probe that finds it ready restores this."""
+        self.lost = False
+        """It could not be reached, or fell silent, and has not answered a probe since."""
+        self.ticks = 0
+        self.heard_at = 0
+        self.quiet_ticks = 0
+        """Since it was last heard, or its tries were last abandoned."""
+        self.attempts: dict[Attempt, None] = {}
+        self.long: dict[Attempt, None] = {}
+        """The tries that have many bytes to move."""
+        self.probe: asyncio.Task[None] | None = None
+
+    async def make(self, attempt: Attempt, trying: Awaitable[T]) -> T:
+        outer = TRANSFER.set(attempt.transfer)
+        try:
+            async with attempt.timeout:
+                self.attempts[attempt] = None
+                answer = await trying
+        except TimeoutError:
+            raise Unreachable("it did not answer") from None
+        except Unreachable:
+            self.usable, self.lost = False, True
+            raise
+        finally:
+            del self.attempts[attempt]
+            self.long.pop(attempt, None)
+            with suppress(ValueError):  # The collector closes a coroutine in any context.
+                TRANSFER.reset(outer)
+        self._hear()
+        return answer
+
+    def tick(self, silent_ticks: int) -> None:
+        self.ticks += 1
+        if self.usable and not self.attempts:
+            self._hear()
+            return
+        self.quiet_ticks += 1
+        self._watch_transfers()
+        if self.quiet_ticks >= silent_ticks:
+            self.usable, self.lost, self.quiet_ticks = False, True, 0
+            self.abandon()
+            return
+        if self.quiet_ticks >= SHUN_TICKS:
+            self.usable = False
+            for attempt in self.attempts:
+                if attempt.silent_s >= max(attempt.silence_s, SHUN_TICKS * TICK_S):
+                    attempt.cut_at(0)
+        due = self.quiet_ticks >= PROBE_TICKS or not self.usable
+        if due and (self.probe is None or self.probe.done()):
+            self.probe = asyncio.create_task(self._probe())
+
+    def abandon(self) -> None:
+        if self.probe is not None:
+            self.probe.cancel()
+        for attempt in self.attempts:
+            attempt.cut_at(0)
+
+    def _watch_transfers(self) -> None:
+        """On a slow link, probes wait behind the bytes that are flowing."""
+        for attempt in self.long:
+            if attempt.transfer.has_moved():
+                attempt.moved_at = self.ticks
+                attempt.moving_ticks += 1
+                if attempt.moving_ticks >= FLOWING_TICKS:
+                    attempt.cut_at(_now() + ATTEMPT_S)
+                    self._hear()
+
+    def _hear(self) -> None:
+        self.quiet_ticks, self.heard_at = 0, self.ticks
+
+    async def _probe(self) -> None:
+        with suppress(StokerError):
+            self.usable = await self.link.probe()
+            self.lost = False
+            self._hear()
+
+
+def _now() -> float:
+    return asyncio.get_running_loop().time()
