@@ -37,7 +37,7 @@ async def hang(link):
 def test_paused_hosts_take_no_longer_than_the_limit(hosts, timeout_s, connect_s):
     error, took_s = time_call([0] * hosts, hang, timeout_s, connect_s)
     assert isinstance(error, Unavailable)
-    assert 0 <= took_s - min(timeout_s, connect_s) <= 1.6
+    assert 0 <= took_s - max(min(timeout_s, connect_s), 1.5) <= 1.8
 
 
 def test_slow_failures_count_from_the_first_try():

@@ -15,10 +15,10 @@ from functools import partial, wraps
 from math import inf
 from ssl import SSLContext
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
-from weakref import WeakSet
 
 from stoker.client.asynchronous import ANY, AsyncClient, AsyncSession, Event, T
 from stoker.client.errors import ClientClosed
+from stoker.client.forks import FORKABLES
 from stoker.errors import ConfigError
 from stoker.protocol.requests import Provisional
 
@@ -34,12 +34,14 @@ class _Thread:
 
     def __init__(self) -> None:
         self._stopped = False
-        self.reset()
-        _THREADS.add(self)
-
-    def reset(self) -> None:
         self._lock = threading.RLock()  # A signal's handler may close the client.
         self._running: tuple[asyncio.AbstractEventLoop, threading.Thread] | None = None
+        FORKABLES.add(self)
+
+    def start_afresh(self) -> object:
+        """A fork copies no thread, and a lock in whatever state it is."""
+        running, self._running, self._lock = self._running, None, threading.RLock()
+        return running
 
     def run(self, coroutine: Coroutine[Any, Any, R]) -> R:
         with self._lock:
@@ -91,16 +93,6 @@ class _Thread:
         await last()
         await asyncio.gather(*tasks, return_exceptions=True)
         await asyncio.get_running_loop().shutdown_asyncgens()
-
-
-def _reset_threads() -> None:
-    """A fork copies no thread, and a lock in whatever state it is."""
-    for thread in _THREADS:
-        thread.reset()
-
-
-_THREADS = WeakSet[_Thread]()
-os.register_at_fork(after_in_child=_reset_threads)
 
 
 async def _within(timeout_s: float | None, wait: Callable[[float], Awaitable[R]]) -> R:

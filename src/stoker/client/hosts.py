@@ -44,12 +44,14 @@ class Attempt:
 
     @property
     def idle_s(self) -> float:
-        """Since it began, or its bytes last moved."""
-        return (self.host.ticks - self.moved_at) * TICK_S
+        """The whole ticks since it began, or its bytes last moved."""
+        return max(self.host.ticks - self.moved_at - 1, 0) * TICK_S
 
     @property
     def silent_s(self) -> float:
-        return min(self.idle_s, (self.host.ticks - self.host.heard_at) * TICK_S)
+        """A gap between two probes is not silence."""
+        ticks = self.host.ticks - self.host.heard_at
+        return min(self.idle_s, ticks * TICK_S) if ticks >= SILENT_TICKS else 0.0
 
     def cut_at(self, when_s: float) -> None:
         if not self.timeout.expired():

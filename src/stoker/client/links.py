@@ -1,13 +1,10 @@
 """One try of one request at one host: over HTTP, or straight at a `Sessions`."""
 
-import ctypes
-import os
 from collections.abc import AsyncGenerator, Iterator
 from contextlib import contextmanager
 from ssl import SSLContext
 from typing import Any, NamedTuple, Protocol, TypeVar
 from urllib.parse import quote, urlencode
-from weakref import WeakSet
 
 import aiohttp
 import msgspec
@@ -19,6 +16,7 @@ from stoker.api import bodies, streams
 from stoker.api.bodies import Body, StreamItem
 from stoker.api.checks import DEFAULT_TENANT, check_message, check_value
 from stoker.client.errors import Unreachable
+from stoker.client.forks import FORKABLES
 from stoker.client.transfers import current_transfer
 from stoker.errors import ConfigError, Refused, StokerError, Unavailable, error_for
 from stoker.observe.overview import Overview
@@ -185,13 +183,11 @@ class HttpLink:
             self._headers["Authorization"] = f"Bearer {token.strip()}"
         self._pools: dict[str, aiohttp.ClientSession] = {}
         self._shards, self._owned = 1, set[int]()
-        _LINKS.add(self)
+        FORKABLES.add(self)
 
-    def leave_to_parent(self) -> None:
-        """After a fork. The sockets and their selector are shared with the parent, so closing
-        them would break its requests. They must never be collected, not even at exit."""
-        ctypes.pythonapi.Py_IncRef(ctypes.py_object(self._pools))
-        self._pools = {}
+    def start_afresh(self) -> dict[str, aiohttp.ClientSession]:
+        pools, self._pools = self._pools, {}
+        return pools
 
     def owns(self, session: str) -> bool:
         return shard_of(session, self._shards) in self._owned
@@ -291,15 +287,5 @@ class HttpLink:
         return response.status == 200
 
     async def close(self) -> None:
-        pools, self._pools = self._pools, {}
-        for pool in pools.values():
+        for pool in self.start_afresh().values():
             await pool.close()
-
-
-def _leave_links_to_parent() -> None:
-    for link in _LINKS:
-        link.leave_to_parent()
-
-
-_LINKS = WeakSet[HttpLink]()
-os.register_at_fork(after_in_child=_leave_links_to_parent)

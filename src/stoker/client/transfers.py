@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import struct
+import sys
 from collections.abc import Callable
 from contextvars import ContextVar
 
@@ -32,7 +33,7 @@ class Transfer:
     def has_moved(self) -> bool:
         """Whether packets have arrived at either end since the last call, or are on their way and
         not yet overdue. Only the kernel knows: it takes megabytes from a sender at once."""
-        if self._transport is None or self._transport.is_closing():
+        if sys.platform != "linux" or self._transport is None or self._transport.is_closing():
             return False
         sock = self._transport.get_extra_info("socket")
         info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
