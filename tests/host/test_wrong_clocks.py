@@ -156,15 +156,18 @@ async def test_a_lone_host_and_a_member_with_wrong_clocks_are_reported(c):
 
 
 @pytest.mark.parametrize("hosts", [["host-0"], ["host-0", "host-1"]])
+@pytest.mark.parametrize("wrong_by_s", [-2 * DAY, 2 * DAY])
 @simulated()
-async def test_hosts_that_start_behind_the_members_ring_timers_on_time(c, hosts):
+async def test_hosts_that_start_on_other_time_than_the_members_ring_timers_on_time(
+    c, hosts, wrong_by_s
+):
     offsets = await wind_clocks(c)
     sleeper = await c.user.open("sleeper", {"seconds": 600})
     await asyncio.sleep(200)
     for name in list(c.hosts):
         c.kill(name)
     for name in hosts:
-        offsets[name] = -2 * DAY
+        offsets[name] = wrong_by_s
         c.start(name)
     session = await c.user.open("mirror", {})
     await session.send(1)

@@ -1,6 +1,7 @@
 """The door: whether a new session may open, and the tickets that order those refused."""
 
 import hmac
+from collections import OrderedDict
 
 from stoker.errors import Refused
 from stoker.host.runtime import Runtime
@@ -10,6 +11,8 @@ from stoker.limits import RETRY_AFTER_MAX_S
 TICKET_LIFE_S = 5 * RETRY_AFTER_MAX_S
 MOMENT_S, WAIT_MAX_S = 0.05, 0.75
 """A request waits here, and is not refused, while the policy says to try again so soon."""
+REFUSALS_MAX = 100_000
+FULL = "the cluster is at capacity, so it opens no new session now"
 
 
 class Door:
@@ -17,6 +20,8 @@ class Door:
         self.secret = b""
         self._rt = runtime
         self._quotas = quotas
+        self._due_s: OrderedDict[tuple[str, str], float] = OrderedDict()
+        """When each session that is in the policy's line was told to come back."""
 
     def admit(self, session: str, tenant: str, ticket: str, waited_s: float) -> float:
         """0, or a moment to wait before asking again. Raises `Refused`."""
@@ -25,8 +30,7 @@ class Door:
         if reason := self._quotas.refusal(tenant):
             wait_s = RETRY_AFTER_MAX_S
         else:
-            reason = "the cluster is at capacity, so it opens no new session now"
-            wait_s = rt.policy.admit(tenant, wall - first_try, rt.now())
+            reason, wait_s = FULL, self._ask_policy(session, tenant, wall - first_try)
         if 0 < wait_s <= MOMENT_S and waited_s < WAIT_MAX_S:
             return MOMENT_S
         if wait_s <= 0:
@@ -39,6 +43,19 @@ class Door:
             min(wait_s, RETRY_AFTER_MAX_S / rt.config.speed),
             f"{times}_{self._sign(session, tenant, times)}",
         )
+
+    def _ask_policy(self, session: str, tenant: str, age_s: float) -> float:
+        """The policy counts each refusal as one more in line, so it hears of no early try."""
+        key, now = (tenant, session), self._rt.now()
+        if (left_s := self._due_s.get(key, now) - now) > 0:
+            return left_s
+        self._due_s.pop(key, None)
+        wait_s = self._rt.policy.admit(tenant, age_s, now)
+        if wait_s > MOMENT_S:
+            self._due_s[key] = now + min(wait_s, RETRY_AFTER_MAX_S / self._rt.config.speed)
+            if len(self._due_s) > REFUSALS_MAX:
+                self._due_s.popitem(last=False)
+        return wait_s
 
     def _first_try(self, session: str, tenant: str, ticket: str, wall: float) -> float:
         """A ticket that is forged, expired or another's only loses its place in the line."""

@@ -54,8 +54,7 @@ class ClusterClock:
     """The wall clocks of the hosts and the ledger's members vote, and their median wins.
 
     A host that is outvoted counts on from the time that it had, or takes that of the host nearest
-    the median. If all of those are behind the median, it takes the members' time. It never goes
-    back to theirs: hosts that start ahead of them look the same as time that has passed.
+    the median. If none of those agrees with the median, it takes the members' time.
     """
 
     def __init__(self, name: str, now: float, wall: float) -> None:
@@ -94,12 +93,12 @@ class ClusterClock:
         hosts = [self._name, *(name for name, reading in readings.items() if reading.is_host)]
         choices = [self._origin, *(origins[name] for name in hosts if name in origins)]
         best = min(choices, key=lambda origin: abs(origin - median))
-        if max(choices) < median - TOLERANCE_S:
+        if abs(best - median) > TOLERANCE_S:
             best = median
         self._origin = own if abs(own - median) < abs(best - median) + TOLERANCE_S else best
         agreed = all(abs(readings[name].wall - wall) < TOLERANCE_S for name in hosts[1:])
-        ahead = sum(reading.wall > wall + TOLERANCE_S for reading in readings.values())
-        agreed = agreed and 2 * ahead <= len(readings) + 1
+        differing = sum(abs(reading.wall - wall) > TOLERANCE_S for reading in readings.values())
+        agreed = agreed and 2 * differing <= len(readings) + 1
         self.settled = self.settled or agreed or now - self._first_s > SETTLE_S
         # One host speaks for all, so that an operator is told once.
         off = {name: origin - median for name, origin in origins.items()}

@@ -1,0 +1,15 @@
+# Hosts that started with their clocks ahead rang timers early
+
+**Found by** a tester of sessions. It was a documented limit.
+
+**How it showed.** The only host started an hour ahead of three members, and a sleep of 600 s rang at once. A sleep that began under that clock started again at each later takeover.
+
+**Cause.** Hosts took the members' time only if it was later than their own. That was on purpose, so that moving one host's clock could test a long sleep.
+
+**Fix.** The median wins in both directions, and a new host takes no shard until most clocks agree with its own or it has had 2 s to read them. No record is then dated in the future, which also ends the second symptom.
+
+**What is left.** If most clocks were ahead together and are put back, a sleep that began then still starts again at a takeover (`tests/known/test_sessions.py`).
+
+**Cost.** To let time pass in a test, move the members' clocks too. After a cold start a host may wait up to 2 s for the members to write their time.
+
+**Test:** `test_hosts_that_start_on_other_time_than_the_members_ring_timers_on_time` in `tests/host/test_wrong_clocks.py`.

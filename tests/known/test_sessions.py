@@ -1,0 +1,90 @@
+"""Bugs of sessions and of the gateway that are still open."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from stoker import sim
+from stoker.config import InstanceConfig, LedgerConfig
+from stoker.gateway import agent, intake
+from stoker.protocol import requests as rq
+from stoker.protocol.sharding import shard_of
+from tests.gateway import test_busy_sessions as gateway
+from tests.host.rig import Parrot, crash_hosts, make_app, simulated
+from tests.host.test_clocks import set_clocks_ahead
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@known("a late copy that a proxy keeps open has the bytes of a new request")
+@simulated(hosts=1)
+async def test_a_late_plain_request_does_not_reopen_a_deleted_id(c):
+    opening = rq.Open("s", "default", "once", b"{}")
+    await c.hosts["host-0"].ask(opening)
+    await c.user.session("s").result()
+    await c.user.session("s").delete()
+    await asyncio.gather(c.hosts["host-0"].ask(opening), return_exceptions=True)
+    await asyncio.sleep(5)
+    assert c.runs["began once"] == 1
+
+
+@known("a sandbox has one lease for all ledgers, and hosts beat through the first")
+@pytest.mark.parametrize("lost", [0, 1])
+def test_sessions_on_one_ledger_outlive_the_other(lost):
+    async def main():
+        runs, ledgers = Counter(), [LedgerConfig(members=[]), LedgerConfig(members=[])]
+        config = sim.layout("rig", [[InstanceConfig(name="box")]], shards=4, ledgers=ledgers)
+        async with sim.SimCluster(config, make_app(runs), Parrot, 0) as c:
+            id = next(id for id in "abcdefgh" if shard_of(id, 4) % 2 != lost)
+            session = await c.client(timeout_s=20).open("counter", {}, id=id)
+            with c.ledgers[lost].without([0, 1, 2]):
+                await asyncio.sleep(10)
+                answers = await asyncio.gather(
+                    session.send(1),
+                    asyncio.wait_for(session.next_event(), 20),
+                    return_exceptions=True,
+                )
+        assert getattr(answers[1], "value", None) == 1
+
+    sim.run(main())
+
+
+@known("a takeover cannot tell how much of a sleep has passed if it is dated in the future")
+@simulated()
+async def test_a_sleep_begun_while_most_clocks_were_ahead_does_not_start_again(c):
+    set_clocks_ahead(c)
+    await c.user.open("sleeper", {"seconds": 20})
+    for _ in range(5):
+        await asyncio.sleep(10)
+        await crash_hosts(c)
+    assert c.runs["began awake"]
+
+
+@known("an agent cannot shed its history while one of its calls is under way")
+def test_a_nearly_full_gateway_session_answers_beside_a_call_that_does_not_end(monkeypatch):
+    monkeypatch.setattr(agent, "HISTORY_CALLS", 3)
+    monkeypatch.setattr(intake, "STORED_BYTES_MAX", 1)
+
+    async def scenario(c):
+        await gateway.hang(c)
+        for _ in range(20):
+            assert await c.ask(gateway.say("short"), patience_s=60)
+
+    gateway.run(scenario)
+
+
+@known("only a node's next process tells sessions that its clients are gone")
+def test_the_calls_of_a_host_that_never_returns_are_aborted():
+    async def scenario(c):
+        relay = c.relay("h0/first")
+        (call,) = await gateway.hang(c, gateway.asker(c.running, relay))
+        call.cancel()
+        await asyncio.wait([call])
+        await relay.close()
+        await asyncio.sleep(600)
+        assert not c.calls["running"]
+
+    gateway.run(scenario)
