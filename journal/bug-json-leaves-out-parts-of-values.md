@@ -15,6 +15,8 @@ model in Python mode, which puts dicts in a set.
 I decided against `exclude_unset`: it drops discriminators and `default_factory` ids, and a reader with no type would lose fields. A suffix
 such as `[Europe/Paris]` is read by neither library. Notes are applied after validation and cannot change a field, so a client may send them.
 
+My first walk for notes followed excluded fields, and never ended on a child's link to its parent.
+
 **Tests.** `test_it_arrives_whole` in `tests/workflow/test_doors.py`, and `test_random_values.py`.
 
 **Cost.** A change of format for rules 3. A model with unset fields takes about 30 bytes more, and the key `$stoker` is reserved.

@@ -21,13 +21,13 @@ comparison judges that try too, so it cannot make anything worse.
 seeds, and judges them with a function that shares no code with the comparison.
 
 **Cost.** A walk in Python of every value that is not plain JSON. Measured once, on a loaded machine, to write and check (rules 2, then 3):
-a small dict 0.4 and 5 µs; one dataclass 2 and 10 µs; one model 9 and 19 µs; 100,000 plain dicts 0.1 and 0.3 s; 100,000 dataclasses 0.17
-and 1.2 s; 100,000 models 1.4 and 3.5 s. An agent may run for 5 s between awaits, so a value of several hundred thousand records can now
+a small dict 0.8 and 8 µs; one dataclass 2 and 8 µs; one model 9 and 18 µs; 100,000 plain dicts 0.09 and 0.26 s; 100,000 dataclasses 0.11
+and 0.57 s; 100,000 models 1.0 and 2.2 s. An agent may run for 5 s between awaits, so a value of several hundred thousand records can now
 park an agent that it did not park before. Some programs are newly refused: see docs/values.md.
 
 **What went wrong on the way.**
 - The first version took 3.1 s for those dataclasses. Comparing `marshal.dumps` of two parts proves exact types at C speed, and writing
-  each value once instead of twice gave the rest.
+  each value once instead of twice, with the collector held, gave the rest.
 - I expected `validate_python(strict=True)` to prefer a dict to a model. Pydantic prefers the model in every mode, so a union's dict
   members are tried first by hand.
 - Exact types refused ordinary Pydantic: `Page(item=x)` for `Page[Item]`, an enum default under `use_enum_values`, and a dump with

@@ -103,6 +103,17 @@ class Page(BaseModel, Generic[T]):
         return 1
 
 
+class Node(BaseModel):
+    children: list["Node"] = []
+    parent: "Node | None" = Field(None, exclude=True)
+
+    @pydantic.model_validator(mode="after")
+    def link(self):
+        for child in self.children:
+            child.parent = self
+        return self
+
+
 class Loose(BaseModel, extra="allow"):
     pass
 
@@ -193,6 +204,8 @@ CARRIED = {
     "unset fields within": (Doc, Doc(patches={3: Patch(name="Ann")})),
     "defaults that are not valid": (Lax, Lax()),
     "messages": (list[stoker.Message], [stoker.Message(role="system", content="a")]),
+    "a recursive alias": (dict[str, pydantic.JsonValue], {"a": [1, {"b": None}]}),
+    "Pydantic's own type": (pydantic.AwareDatetime, datetime(2031, 3, 29, tzinfo=PARIS)),
     "a set of models": (Doc, Doc(tags={Tag(name="b"), Tag(name="a", colour="red")})),
     "an order": (dict[str, int], ranked()),
     "an order in a model": (Doc, having(Doc(), ranks=ranked())),
@@ -245,6 +258,12 @@ def test_a_dict_stays_a_dict_in_a_union_that_allows_it(door):
 def test_what_a_class_makes_anew_does_not_stand_in_the_way():
     value = Cached(text="a b")
     assert as_argument(Cached, value).words == value.words == as_argument(Cached, value).words
+
+
+@pytest.mark.parametrize("door", INSIDE + CLIENTS)
+def test_an_excluded_field_may_lead_back_to_its_model(door):
+    arrived = door(Node, Node(children=[Node()]))
+    assert arrived.children[0].parent is arrived
 
 
 REFUSED = {

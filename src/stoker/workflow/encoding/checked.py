@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 import gc
-from collections.abc import Collection, Iterable
-from contextlib import suppress
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import partial
 from typing import Any
 
@@ -20,6 +20,7 @@ from stoker.workflow.encoding.writing import SIMPLE, Writer, is_same_data, parse
 
 _LARGE_BYTES = 1 << 18
 _IMMUTABLE = SIMPLE | {float, bytes}
+_NOTHING = nullcontext()
 _LITERAL = Note(literal=True)
 
 
@@ -76,7 +77,8 @@ class CheckedCodec:
             )
         if terms is not Terms.BARE:
             data = _with_notes(data, take_notes(value) if writer.noteworthy else (), what)
-        data, back, converted = self._try_out(value, data, what, terms, loose)
+        with _uncollected(data):
+            data, back, converted = self._try_out(value, data, what, terms, loose)
         if settled and converted:
             with suppress(BadRequest):  # Its validators may not take what they have made.
                 again = write_plain(back, what) if terms is Terms.BARE else write_noted(back, what)
@@ -121,20 +123,15 @@ class CheckedCodec:
         return self._decode(data, what, sealed=True)
 
     def _decode(self, data: bytes | msgspec.Raw, what: str, sealed: bool) -> Any:
-        return self._read(*_unwrap(data, what), what, sealed)
+        with _uncollected(data):
+            return self._read(*_unwrap(data, what), what, sealed)
 
     def _read(self, data: bytes, notes: list[Note], what: str, sealed: bool) -> Any:
-        # The collector would pass over a large value's new containers again and again.
-        if hold_collector := len(data) > _LARGE_BYTES and gc.isenabled():
-            gc.disable()
         try:
             value = self._reader.read(data, Manner(sealed, _LITERAL in notes))
             return apply_notes(value, notes) if notes else value
         except (Exception, SystemExit) as error:  # A type's own validators may raise anything.
             raise BadRequest(f"{what} does not fit its type: {error}") from None
-        finally:
-            if hold_collector:
-                gc.enable()
 
     def accept(self, data: bytes, what: str) -> tuple[Any, bytes]:
         """A call's result, and what its future holds."""
@@ -178,7 +175,8 @@ class CheckedCodec:
         """For JSON that no `encode` has checked: its value, and JSON that `decode` reads as that.
         If it must be `steady`, then it has to be read alike in each replay."""
         try:
-            return self._take(data, notes, what, terms | Terms.FOREIGN, steady)
+            with _uncollected(data):
+                return self._take(data, notes, what, terms | Terms.FOREIGN, steady)
         except Changed as change:
             if self._reader.has_pydantic and _LITERAL not in notes:
                 # Another member of a union may take it whole.
@@ -227,6 +225,20 @@ def write_noted(value: Any, what: str, literal: bool = False, binary: bool = Fal
 
 def _with_notes(data: bytes, notes: Iterable[Note], what: str) -> bytes:
     return check_size(wrap(data, list(notes)), what)
+
+
+def _uncollected(data: bytes | msgspec.Raw) -> AbstractContextManager[None]:
+    """The collector would pass over a large value's new containers again and again."""
+    return _collector_held() if len(data) > _LARGE_BYTES and gc.isenabled() else _NOTHING
+
+
+@contextmanager
+def _collector_held() -> Iterator[None]:
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.enable()
 
 
 def _unwrap(data: bytes | msgspec.Raw, what: str) -> tuple[bytes, list[Note]]:

@@ -87,6 +87,8 @@ class Comparison:
             self._walk(sent, back, int(terms), None)
         except RecursionError:
             raise Changed("it is nested too deep to be checked") from None
+        except (TypeError, ValueError, AttributeError) as error:  # From a class's own `==`.
+            raise Changed(f"it cannot be compared with its copy: {error}") from None
         return self
 
     def _walk(self, sent: Any, back: Any, terms: int, place: _Place) -> None:
@@ -180,13 +182,14 @@ class Comparison:
             return
         if isinstance(sent, Enum):
             raise _another_value(place, sent)
-        had, has = records.attributes_of(sent), records.attributes_of(back)
-        if not is_same_data(had, has):
+        if not (records.keeps_all_in_dict(type(sent)) and is_same_data(vars(sent), vars(back))):
+            had, has = records.attributes_of(sent), records.attributes_of(back)
             self._seen[id(sent), id(back)] = sent, back
             for name in had | has:
                 if name not in has or name not in had:
                     raise _another_value((place, back, name), sent)
-                self._walk(had[name], has[name], terms | _EXACT, (place, back, name))
+                if not _is_same_scalar(had[name], has[name]):
+                    self._walk(had[name], has[name], terms | _EXACT, (place, back, name))
         noted = is_model(sent.__class__) and not terms & _BARE
         if noted and not back.model_fields_set.isdisjoint(records.unset_fields(sent)):
             raise Changed(f"the unset fields of a {type(sent).__name__} would come back as set")
@@ -262,6 +265,8 @@ class Comparison:
             records.json_names(kind),
             records.fields_of(back),
         )
+        if (read is None or read.issuperset(sent)) and is_same_data(sent, has):
+            return
         inner = terms & ~(_EXACT | _OWN_CODE) | (_OWN_CODE if records.runs_own_code(kind) else 0)
         for key, item in sent.items():
             if read is not None and key not in read:

@@ -64,7 +64,7 @@ def parts_of(value: Any) -> dict[str, Any]:
     if isinstance(value, SEQUENCES + SETS):
         items = _ordered(value) if isinstance(value, SETS) else value
         return {str(position): item for position, item in enumerate(items)}
-    return records.fields_of(value)
+    return records.written_fields(value)
 
 
 def _ordered(items: Any) -> list[Any]:
@@ -102,7 +102,7 @@ def label_of(zone: timezone) -> str:
 
 
 def apply_notes(value: Any, notes: list[Note], depth: int = 0) -> Any:
-    """A note on a part that was read as plain JSON has nothing to apply to."""
+    """Records are changed in place. A part that was read as plain JSON takes no notes."""
     below: dict[str, list[Note]] = {}
     for note in notes:
         if len(note.at) > depth:
@@ -117,7 +117,7 @@ def apply_notes(value: Any, notes: list[Note], depth: int = 0) -> Any:
             parts[name] = apply_notes(parts[name], inner, depth + 1)
     if isinstance(value, (dict, *SEQUENCES, *SETS)):
         return records.with_items(value, parts.values())
-    return records.with_fields(value, parts)
+    return records.set_fields(value, parts)
 
 
 def _apply(value: Any, note: Note) -> Any:

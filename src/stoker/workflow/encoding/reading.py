@@ -166,7 +166,7 @@ def _is_pydantics(kind: Any) -> bool:
     origin = typing.get_origin(kind) or kind
     if origin is Annotated:
         return any(map(_is_rule, kind.__metadata__))
-    if records.is_pydantic(origin):
+    if records.is_pydantic(origin) or hasattr(origin, "__get_pydantic_core_schema__"):
         return True
     is_dataclass = isinstance(origin, type) and dataclasses.is_dataclass(origin)
     fields = dataclasses.fields(origin) if is_dataclass else ()
@@ -187,13 +187,13 @@ def _shadow(kind: Any) -> Any:
     """The annotation that msgspec is given."""
     if not any(map(_is_beyond_msgspec, types_within(kind))):
         return kind
-    kind = records.unaliased(kind)
+    alias, kind = kind, records.unaliased(kind)
     origin, args = typing.get_origin(kind) or kind, typing.get_args(kind)
     if origin in UNIONS:
         others = [each for each in args if each is not type(None)]
-        return _shadow(others[0]) | None if len(others) == 1 else _stand_in(_Mixed(kind))
+        return _shadow(others[0]) | None if len(others) == 1 else _stand_in(_Mixed(alias))
     if _is_pydantics(kind):
-        return _stand_in(_Mixed(kind))
+        return _stand_in(_Mixed(alias))  # Only an alias can refer to itself.
     if origin is Annotated:
         return Annotated[_shadow(args[0]), *args[1:]]
     if origin in _COLLECTIONS:
@@ -296,7 +296,7 @@ class _Mixed:
         self._adapter: Any = None
         self._members: list[_Built] = []
         dicts = (e for e in records.members_of(kind) if (typing.get_origin(e) or e) is dict)
-        is_union = typing.get_origin(kind) in UNIONS
+        is_union = typing.get_origin(records.unaliased(kind)) in UNIONS
         self._dicts = [_Built(each, dict) for each in dicts if is_union]
         """Pydantic always prefers a model to these."""
         metadata = (getattr(each, "__metadata__", ()) for each in types_within(kind))
@@ -307,6 +307,7 @@ class _Mixed:
             config = {"val_json_bytes": "base64", "ser_json_bytes": "base64"}
             self._adapter = pydantic.TypeAdapter(tuple[kind], config=config)
         except (TypeError, pydantic.PydanticUserError):
+            kind = records.unaliased(kind)
             origin, args = typing.get_origin(kind), typing.get_args(kind)
             if origin is Annotated:
                 rules = [each for each in args[1:] if _is_rule(each)]

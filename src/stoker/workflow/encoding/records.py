@@ -135,6 +135,35 @@ def fields_of(record: Any) -> dict[str, Any]:
     )
 
 
+def written_fields(record: Any) -> dict[str, Any]:
+    """Without those that Pydantic excludes, which may lead back to the record."""
+    fields = fields_of(record)
+    for name in _excluded(type(record)):
+        del fields[name]
+    return fields
+
+
+@remembered
+def _excluded(kind: type) -> list[str]:
+    fields = pydantic_fields(kind) if is_pydantic(kind) else {}
+    return [
+        name
+        for name, field in fields.items()
+        if field.exclude and name in (field_names(kind) or ())
+    ]
+
+
+@remembered
+def keeps_all_in_dict(kind: Any) -> bool:
+    """Whether an instance's `__dict__` is all that it holds."""
+    if is_model(kind):
+        return not kind.__private_attributes__ and kind.model_config.get("extra") != "allow"
+    has_slots = any(
+        "__slots__" in vars(base) for base in kind.__mro__ if base is not typing.Generic
+    )
+    return dataclasses.is_dataclass(kind) and not has_slots
+
+
 @remembered
 def _other_slots(kind: type) -> tuple[str, ...]:
     members = (each for base in kind.__mro__ for each in vars(base).items())
@@ -180,14 +209,17 @@ def generic_origin(kind: Any) -> Any:
 
 def with_fields(record: Any, fields: dict[str, Any]) -> Any:
     """A copy, made without running any of the class's checks."""
-    twin = copy.copy(record)
-    extra = getattr(twin, "__pydantic_extra__", None) or {}
+    return set_fields(copy.copy(record), fields)
+
+
+def set_fields(record: Any, fields: dict[str, Any]) -> Any:
+    extra = getattr(record, "__pydantic_extra__", None) or {}
     for name, value in fields.items():
         if name in extra:
             extra[name] = value
         elif value is not UNSET:
-            assign(twin, name, value)
-    return twin
+            assign(record, name, value)
+    return record
 
 
 def with_items(container: Any, items: Iterable[Any]) -> Any:
@@ -210,7 +242,7 @@ def copied(value: Any, leaf: Callable[[Any], Any]) -> Any:
         items = value.values() if isinstance(value, dict) else value
         return with_items(value, [copied(item, leaf) for item in items])
     if field_names(type(value)) is not None:
-        return with_fields(value, {k: copied(v, leaf) for k, v in fields_of(value).items()})
+        return with_fields(value, {k: copied(v, leaf) for k, v in written_fields(value).items()})
     return leaf(bytearray(value) if isinstance(value, bytearray) else value)
 
 
