@@ -153,6 +153,45 @@ class It:
     assert deploy(main)[1] == "Doc(title='t', size=5)"
 
 
+@pytest.mark.parametrize(
+    ("line", "answer"),
+    [
+        ("self.seen = []", {"name": "a", "seen": []}),
+        ("if not name: self.seen = []", {"name": "a"}),
+        ("self.seen = name * 2", "BadRequest: a saved Helper has no value for its new `seen`"),
+    ],
+)
+def test_an_ordinary_class_gains_a_constant_attribute(deploy, line, answer):
+    main = f"""
+class Helper:
+    def __init__(self, name):
+        self.name = name
+        {line}  # new
+class It:
+    def use(self, x):
+        if x == 0: self.helper = Helper("a")
+        return vars(self.helper)
+"""
+    found = deploy(main)[1]
+    assert found.startswith(answer) if type(answer) is str else found == answer
+
+
+def test_a_dataclass_can_become_a_model_and_back(deploy):
+    main = """
+import pydantic
+@dataclasses.dataclass  # old
+class Doc:  # old
+class Doc(pydantic.BaseModel):  # new
+    title: str
+class It:
+    def use(self, x):
+        if x == 0: self.doc = Doc(title="")
+        self.doc.title += str(x)
+        return [vars(self.doc), self.doc == Doc(title=self.doc.title)]
+"""
+    assert deploy(main, "ono")[1:] == [[{"title": "01"}, True], [{"title": "012"}, True]]
+
+
 def test_what_only_newer_code_knows_survives_a_visit_to_older_code(deploy):
     main = """
 import decimal, enum

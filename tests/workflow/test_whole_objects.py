@@ -167,6 +167,12 @@ WHOLE = {
     "late import sets a default": source(
         "", "", "import late\nwas = os.getenv('STAGE'); os.environ.pop('STAGE', 0); return was"
     ),
+    "set back after an import": source(
+        "UNIT = FIRST = 'm'",
+        "",
+        "global UNIT\nwas, UNIT = UNIT, x\nimport late\nUNIT = FIRST\nreturn [was, late.SAW]",
+    ),
+    "very long table": source("T = [[]] + [()] * 200_001", "", "T[0].append(x); return T[0]"),
     "late import reads": source(
         "UNIT = 'm'",
         "",

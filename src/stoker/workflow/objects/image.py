@@ -40,6 +40,8 @@ from stoker.workflow.objects.places import Class, Data, Foreign, Function, Modul
 MODULE_LINK = "<module>"
 _HELD_MAX = 400
 """How far to look in a library's object for the app's functions and classes."""
+_ROWS_MAX = 200_000
+"""A longer table is compared by its digest, since a place for each row would exhaust the memory."""
 _DECLARATIONS = (
     "__annotations__", "__dataclass_fields__", "__pydantic_fields__", "__private_attributes__",
     "__struct_defaults__", "__attrs_attrs__",
@@ -207,11 +209,16 @@ class Image:
             return Data(value, None) if own and self.everywhere else None
         if layout and layout.flat and layout.build and not own:
             return None
+        if cls in (list, dict) and len(value) > _ROWS_MAX and self._has_rows(value):
+            return Sealed(value, partial(stamps.of_data, self.package), own=False)
         if is_transparent(cls, self.package) and layout and not (layout.flat and layout.fill):
             return Data(value, layout)
         if issubclass(cls, threading.local):
             return Data(value, None)
         return self._of_an_object(value, own, parent)
+
+    def _has_rows(self, table: Any) -> bool:
+        return not SCALARS.issuperset(map(type, table.values() if type(table) is dict else table))
 
     def _of_a_class(self, cls: Any) -> Place | None:
         if not self.is_the_apps(cls.__module__):

@@ -183,6 +183,8 @@ class Outside:
             if variables:
                 self._read(variables)
             finder.module(module)
+            if variables:
+                self._forget()
         self._restore_settings(snapshot.settings)
         reader, values = self._read(snapshot.state)
         self._unplaced = reader.unplaced
@@ -194,6 +196,13 @@ class Outside:
         if not finder.deployed:
             self._resources.tables = snapshot.tables
         return values
+
+    def _forget(self) -> None:
+        """Undo what was restored for an import to see. A method may have set it back since."""
+        for change in changes_in(self._image):
+            change.undo()
+        for place in self._image.watched:
+            place.changed, place.refill = {}, False
 
     def _read(self, graph: Graph) -> tuple[Reader, dict[str, Any]]:
         if self.secrets.are_in(graph):

@@ -17,6 +17,7 @@ from functools import cache
 from types import FunctionType
 from typing import Any
 
+from stoker.workflow.encoding.models import is_model
 from stoker.workflow.objects.graph.layouts import ABSENT
 from stoker.workflow.objects.graph.records import fields_of
 from stoker.workflow.objects.setups import all_names, codes
@@ -86,7 +87,7 @@ class Source:
 
     def __init__(self, cls: type) -> None:
         self._cls = cls
-        self.functions = definitions(cls, "__init__")[:1]
+        self.functions = [] if is_model(cls) else definitions(cls, "__init__")[:1]
         self.named = dict.fromkeys(fields_of(cls))
         """The attributes that they may set."""
         self.certain: dict[str, tuple[FunctionType, ast.expr] | None] = dict(self.named)
@@ -95,8 +96,9 @@ class Source:
         for function in self.functions:
             self._read(function)
         self.named = {name: None for name in self.named if can_hold(cls, name)}
-        if self.functions:
-            self._follow(self.functions[0], ())
+        # A generated `__init__` has no source, and goes on to `__post_init__`.
+        for function in [*filter(_tree, self.functions)][:1]:
+            self._follow(function, ())
 
     def _read(self, function: FunctionType) -> None:
         if (tree := _tree(function)) is None:
@@ -145,13 +147,16 @@ class Source:
                 return
             yield statement
 
-    def constant(self, name: str, arguments: dict[str, Any]) -> Any:
-        """The attribute's value, if that takes no code to work out. Otherwise `ABSENT`."""
+    def constant(self, name: str, arguments: dict[str, Any] | None) -> Any:
+        """The attribute's value, if that takes no code to work out. Otherwise `ABSENT`.
+
+        `arguments` are the constructor's, if they are known.
+        """
         if (assigned := self.certain.get(name)) is None:
             default = None if self._mentions[name] else fields_of(self._cls).get(name)
-            return arguments.get(name, default(None)) if default else ABSENT
+            return (arguments or {}).get(name, default(None)) if default else ABSENT
         function, value = assigned
-        if isinstance(value, ast.Name) and function is self.functions[0]:
+        if isinstance(value, ast.Name) and function is self.functions[0] and arguments is not None:
             nodes = ast.walk(_tree(function) or value)
             uses = sum(isinstance(node, ast.Name) and node.id == value.id for node in nodes)
             parameter = inspect.signature(function).parameters.get(value.id)

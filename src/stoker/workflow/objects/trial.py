@@ -5,11 +5,13 @@ from __future__ import annotations
 import asyncio
 import gc
 import os
+import posix
 import resource
 import sys
 import warnings
 from collections.abc import Callable, Collection
 from contextlib import suppress
+from contextvars import Context
 from typing import NoReturn
 
 import msgspec
@@ -33,7 +35,8 @@ def trial(work: Callable[[], Report], without: Collection[str] = ()) -> Report:
     """`without` are variables that its environment lacks."""
     reading, writing = os.pipe()
     with warnings.catch_warnings(action="ignore"):  # Python warns if there are other threads.
-        child = os.fork()
+        # The worker must not take it for a process that the call has left behind.
+        child = Context().run(posix.fork)
     if child == 0:
         try:
             for name in without:

@@ -11,7 +11,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from stoker.errors import BadRequest
-from stoker.workflow.objects.graph import layouts, records, stored
+from stoker.workflow.objects.graph import fitting, layouts, stored
 from stoker.workflow.objects.graph.layouts import ABSENT, BY_NAME, SCALARS
 from stoker.workflow.objects.graph.lost import Lost
 from stoker.workflow.objects.graph.paths import Finder, first_digest, has_positions
@@ -255,11 +255,12 @@ class Reader:
     def _adapt(self) -> None:
         nodes = self._graph.nodes
         for node, value in zip(nodes, self.made, strict=True):
-            if node.cls is not None and type(value) is not Lost:
+            is_made = id(value) not in self._image.places and type(value) is not Lost
+            if node.cls is not None and is_made and not BY_NAME[node.kind].whole:
                 saved = nodes[node.cls[0]]
                 fields = saved.items[2:]
-                if saved.kind == stored.NAMED and fields != [*records.fields_of(type(value))]:
-                    records.adapt(value, fields)
+                if saved.kind == stored.NAMED:
+                    fitting.fit(value, fields, self._image)
 
 
 def _rank(node: Node) -> int:

@@ -4,15 +4,14 @@ from __future__ import annotations
 
 import dataclasses
 import sys
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 
 import msgspec
 
-from stoker.errors import BadRequest
 from stoker.workflow.encoding.models import is_model
-from stoker.workflow.objects.graph.layouts import ABSENT, attributes, per_class, set_attribute
+from stoker.workflow.objects.graph.layouts import per_class
 
 Default = Callable[[Any], Any] | None
 """Given the record. None: the field has no default."""
@@ -67,28 +66,3 @@ def fields_of(cls: Any) -> dict[str, Default]:
             found[name] = _default(value, factory, msgspec.NODEFAULT)
         return found
     return {field.name: _of_attrs(field.default) for field in cls.__attrs_attrs__}
-
-
-def adapt(record: Any, fields: Collection[str]) -> None:
-    """Fit a record that was saved when its class had `fields` to the class as it is now."""
-    cls: Any = type(record)
-    held = attributes(record)
-    private = getattr(cls, "__private_attributes__", {}) if is_model(cls) else {}
-    for name, default in fields_of(cls).items():
-        if name in fields or name in held:
-            continue
-        if name in private:
-            if default:
-                made = {name: default(record)} | (record.__pydantic_private__ or {})
-                set_attribute(record, "__pydantic_private__", made)
-        elif default is None:
-            raise BadRequest(
-                f"a saved {cls.__qualname__} has no value for the new field `{name}`: "
-                "give that field a default"
-            )
-        else:
-            set_attribute(record, name, default(record))
-    if is_model(cls):  # It would take a field that is gone for an error.
-        for name in set(fields).difference(fields_of(cls)):
-            set_attribute(record, name, ABSENT)
-            record.__pydantic_fields_set__.discard(name)

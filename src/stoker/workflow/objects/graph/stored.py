@@ -50,7 +50,8 @@ class Node(Struct, array_like=True, omit_defaults=True):
 
 
 NAMED = "named"
-"""Items: a module's name and a qualified name. For a record's class, its fields follow."""
+"""Items: a module's name and a qualified name. For a class, its fields follow, and the other
+attributes that its constructor may set."""
 IMPORTED = "imported"
 """It has only an origin."""
 MEMBER = "member"

@@ -20,9 +20,9 @@ from msgspec.structs import replace
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.ordered import OrderedSet
 from stoker.workflow.objects.graph import layouts, paths, stored
+from stoker.workflow.objects.graph.fitting import fields_in
 from stoker.workflow.objects.graph.layouts import ABSENT, Layout
 from stoker.workflow.objects.graph.lost import Lost
-from stoker.workflow.objects.graph.records import fields_of
 from stoker.workflow.objects.graph.stored import Edit, Graph, Node, Origin, Path
 from stoker.workflow.objects.image import Image
 from stoker.workflow.objects.kinds import (
@@ -224,7 +224,12 @@ class Writer:
             return None
         if paths.look_up(sys.modules.get(module, ABSENT), name) is not value:
             return None
-        return self._named(module, name, fields_of(value) if issubclass(cls, type) else ())
+        package = module.partition(".")[0]
+        exported = getattr(sys.modules.get(package), "__dict__", {}).get(name)
+        if exported is value and not self._image.is_the_apps(module):
+            module = package  # A library may move it from one of its own modules to another.
+        fields = fields_in(value, self._image) if issubclass(cls, type) else ()
+        return self._named(module, name, fields)
 
     def _named(self, module: str, name: str, fields: Iterable[str] = ()) -> Node:
         self._route(module)
