@@ -83,6 +83,9 @@ WHOLE = {
         "import pydantic as p\nclass M(p.BaseModel, extra='allow'):\n    url: p.HttpUrl\n"
         "    key: p.SecretStr\n    at: datetime.datetime\n    ip: p.IPvAnyAddress\n    n: int = 0",
     ),
+    "numpy's numbers": once(
+        "self.it = numpy.ones(2).sum(), numpy.int32(3)", "repr(self.it)", "import numpy"
+    ),
     "logger": once("self.log = logging.getLogger('a')", "self.log.name", "import logging"),
     "client in a cached property": source(
         "import sqlite3",

@@ -99,7 +99,7 @@ def _fill_defaults(value: Any, items: list[Any]) -> None:
     _DICT.fill(value, items[1:])
 
 
-def _text(name: str, base: Any, text: Callable[[Any], str] = str) -> Layout:
+def _text(name: str, base: Any, text: Callable[[Any], Any] = str) -> Layout:
     return Layout(name, base, lambda v: [text(v)], None, lambda c, i: c(*i), flat=True, whole=True)
 
 
@@ -133,6 +133,8 @@ def _reduced(zone: Any) -> list[Any]:
 
 
 _CLOCK = "hour minute second microsecond tzinfo fold"
+_INTEGERS = [f"{sign}int{8 << size}" for sign in ("", "u") for size in range(4)]
+_NUMPY_SCALARS = [f"numpy.{name}" for name in ("bool", "str_", "float32", "float64", *_INTEGERS)]
 _ADDRESSES = (getattr(ipaddress, f"IPv{n}{kind}") for n in "46" for kind in ("Address", "Network"))
 OBJECT = Layout("object", object, lambda _: (), lambda *_: None)
 _LAYOUTS = [
@@ -210,6 +212,7 @@ _LAYOUTS = [
     _text("UUID", UUID),
     _text("Fraction", Fraction),
     *(_text(each.__name__, each) for each in _ADDRESSES),
+    *(_text(name, name, lambda number: number.item()) for name in _NUMPY_SCALARS),
     _text("url", "pydantic_core._pydantic_core.Url"),
     _text("urls", "pydantic_core._pydantic_core.MultiHostUrl"),
     _text("offset", "pydantic_core._pydantic_core.TzInfo")._replace(

@@ -258,7 +258,8 @@ class Writer:
         """Small data is copied as well, so that the object keeps it if a deploy changes it."""
         origin = Origin(self._paths(place), 0, place.touched and not place.rebuilt, place.refill)
         if place.refill and not (layout and layout.fill and (copyable or layout.flat)):
-            raise Unsavable(self._title, place.value)
+            why = f"it is a {type(place.value).__name__}, and has changed inside"
+            raise Unsavable(self._title, type(place.value), why)
         is_whole = False
         if type(place) is Data and copyable and not place.library:
             origin.digest, is_whole = paths.first_digest(self._image, place)
@@ -272,6 +273,8 @@ class Writer:
 
     def _copy(self, value: Any, layout: Layout) -> Node:
         cls = type(value)
+        if layout.whole and self._image.is_the_apps(cls.__module__) and layouts.space_of(value):
+            raise TypeError(f"a {cls.__name__} with attributes of its own")
         if not is_transparent(cls, self._image.package):
             self._inner = True
         elif self._image.is_the_apps(cls.__module__):
