@@ -31,8 +31,8 @@ LOST = {
     ),
     "a resource that nothing opens again": source(
         "LOG = None",
-        "def __init__(self):\n    global LOG\n    LOG = open('main.py')",
-        "return LOG is None",
+        "",
+        "global LOG\nif x == 'a': LOG = open('main.py')\nreturn LOG is None",
     ),
 }
 
@@ -53,20 +53,20 @@ def test_text_that_was_read_from_a_file_on_first_use_stays_the_same(tmp_path):
 
 
 SHARED = """
-import asyncio, stoker
+import asyncio, stoker, time
 app = stoker.App("a")
 NOTES = []
-async def note(): NOTES.append("secret")
+def note(): time.sleep(0.2); NOTES.append("secret")
 
 @app.stateful(shared=True)
 class It:
-    async def write(self) -> None: await asyncio.gather(note())
+    async def write(self) -> None: await asyncio.to_thread(note)
     async def read(self) -> list: return NOTES
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the call's own task is checked")
-async def test_a_shared_object_s_other_tasks_can_leave_nothing_in_a_global(tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only tasks are checked")
+async def test_a_shared_object_s_threads_can_leave_nothing_in_a_global(tmp_path):
     (path := tmp_path / "notes_app.py").write_text(SHARED)
     async with sandboxes(app=str(path)) as rig:
         rig.bind()

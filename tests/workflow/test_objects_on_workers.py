@@ -44,7 +44,10 @@ class Shared:
         if how == "environment": os.environ["PROJECT"] = "secret"
         if how == "directory": os.chdir("/")
         if how == "generator": random.seed(7)
+        if how == "task": await asyncio.gather(self._note())
         await asyncio.sleep(0.01)
+
+    async def _note(self): note("secret")
 
     async def look(self) -> list:
         global _lock, _ready, _units
@@ -94,7 +97,7 @@ async def test_a_shared_object_can_leave_nothing_for_its_neighbours(app):
     async with sandboxes(app=app) as rig:
         rig.bind()
         before = value(await rig.call("Shared.look", {}, target=on(1)))
-        for how in ("global", "closure", "environment", "directory", "generator"):
+        for how in ("global", "closure", "environment", "directory", "generator", "task"):
             leak = await rig.call("Shared.leak", {"how": how}, target=on(1, object_id=how))
             assert "other objects of Shared share it" in failure(leak).message
             look = await rig.call("Shared.look", {}, target=on(1, object_id=f"after {how}"))

@@ -205,6 +205,9 @@ REFUSED = {
     "made beside a file": (
         opening("if LOG is None: LOG = open('main.py'); ID = uuid.uuid4()"), "ID"
     ),
+    "opened only by __init__": (
+        source("LOG = None", "def __init__(self): global LOG; LOG = open('main.py')", "LOG"), "LOG"
+    ),
     "flag of an effect": (
         opening("if not ID: open('sent', 'a').close(); ID = True", "ID = False"), "ID"
     ),

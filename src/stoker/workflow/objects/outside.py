@@ -21,6 +21,7 @@ from stoker.workflow.objects.places import Place
 from stoker.workflow.objects.resources import INSIDE, Resources, can_be_saved, changes_in
 from stoker.workflow.objects.secrets import Secrets, is_a_secret
 from stoker.workflow.objects.settings import ChangedSettings
+from stoker.workflow.objects.source import definitions
 from stoker.workflow.rules import current_rules
 
 _HANDLERS, _SETTINGS = "signal handlers", "settings"
@@ -140,9 +141,17 @@ class Outside:
         return can_be_saved(self._image, getattr(handler, "__func__", handler))
 
     def constructed(self) -> None:
-        """Later calls would count on a handler that `__init__` has set."""
+        """Refuse what later calls would count on, and only `__init__` could make again."""
+        if current_rules() < 3:
+            return
+        if change := self._resources.opened_only_by(definitions(self._image.cls, "__init__")):
+            raise BadRequest(
+                f"{change.title} cannot be saved: it holds a resource that only `__init__` opens, "
+                "and a restore does not run that. Get it from a module's function that has "
+                "`functools.cache`"
+            )
         for number, handler in self._own_handlers().items():
-            if not self._can_name(handler) and current_rules() >= 3:
+            if not self._can_name(handler):
                 raise BadRequest(
                     f"the handler that `__init__` set for {signal.Signals(number).name} cannot be "
                     "saved. Use a method, or a function of a module"

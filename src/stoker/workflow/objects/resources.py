@@ -11,6 +11,7 @@ from collections import deque
 from collections.abc import Callable, Collection
 from functools import cached_property
 from math import inf
+from types import FunctionType
 from typing import Any, NamedTuple
 
 from stoker.limits import MIB
@@ -178,6 +179,19 @@ class Resources:
                 same = value is place.variables[key] and image.places.get(id(value))
                 load = _Load(value, Fingerprint(value, image.package, MIB), setup)
                 self._loaded[(same, INSIDE) if same else (place, key)] = load
+
+    def opened_only_by(self, openers: list[FunctionType]) -> Change | None:
+        """A variable that has been given a resource, and that other code uses but never sets."""
+        image = self._image
+        others = [each for each in image.functions if each not in openers]
+        for change in changes_in(image):
+            if change.key is INSIDE or change.place.library:
+                continue
+            if gains_only_resources(image, change):
+                users = [f for f in others if change.name in setups.all_names(f.__code__)]
+                if users and not any(setups.stores(f, change.name) for f in users):
+                    return change
+        return None
 
     def to_save(
         self, changes: list[Change], attributes: Collection[str], holds: Callable[[Any], bool]

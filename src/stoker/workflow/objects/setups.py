@@ -129,6 +129,11 @@ def _changes_of(code: CodeType) -> Changes:
     return Changes(assigned, _changed(steps) | _names(kept))
 
 
+def stores(function: FunctionType, name: str) -> bool:
+    steps = (step for code in codes(function.__code__) for step in dis.get_instructions(code))
+    return any(step.opname.startswith("STORE_") and step.argval == name for step in steps)
+
+
 def _loads_self(step: dis.Instruction) -> bool:
     """One instruction may handle two variables."""
     names = step.argval if isinstance(step.argval, tuple) else (step.argval,)

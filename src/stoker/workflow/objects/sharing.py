@@ -6,11 +6,13 @@ before another object can run, and the call that made it is refused.
 
 from __future__ import annotations
 
+import asyncio
 import copy
 import inspect
 from collections.abc import Awaitable, Generator
 from contextlib import suppress
-from functools import cached_property
+from contextvars import ContextVar
+from functools import cache, cached_property
 from math import inf
 from types import coroutine
 from typing import Any
@@ -27,11 +29,14 @@ from stoker.workflow.objects.resources import INSIDE, Change, changes_in, gains_
 from stoker.workflow.objects.source import can_hold
 from stoker.workflow.rules import current_rules
 
+_WATCHER: ContextVar[Sharing | None] = ContextVar("stoker.sharing", default=None)
+
 
 class Sharing:
     def __init__(self, image: Image, on_a_worker: bool) -> None:
         """A process that is no worker, such as a test's, has globals of its own to change."""
         self._image, self._on_a_worker = image, on_a_worker
+        self.is_the_apps = image.is_the_apps
         self._strays = 0
         """How many changes were made outside the steps of any call, as by a task or a thread."""
         self._stray = ""
@@ -107,6 +112,9 @@ class Sharing:
     def watch(self, awaitable: Awaitable[Any]) -> Generator[Any, Any, Any]:
         """Other objects run whenever it waits, so it is checked each time."""
         commons = self._commons if self._on_a_worker and current_rules() >= 3 else None
+        if commons:
+            _WATCHER.set(self)
+            _watch_tasks(asyncio.get_running_loop())
         self._begin_step(commons)
         steps, strays = awaitable.__await__(), self._strays
         error: BaseException | None = None
@@ -163,6 +171,26 @@ class Sharing:
             parent.accept_one(place.step, place.value)
             self._keep_a_spare(place)
         place.accept()
+
+
+@cache
+def _watch_tasks(loop: asyncio.AbstractEventLoop) -> None:
+    """A task that runs the app's code for a call is checked like the call, and fails like it."""
+    plain: Any = loop.get_task_factory()
+
+    async def watched(sharing: Sharing, inner: Any) -> Any:
+        return await sharing.watch(inner)
+
+    def create_task(loop: asyncio.AbstractEventLoop, inner: Any, **options: Any) -> Any:
+        sharing, frame = _WATCHER.get(), getattr(inner, "cr_frame", None)
+        if not (sharing and frame and sharing.is_the_apps(frame.f_globals.get("__name__"))):
+            return plain(loop, inner, **options)
+        task = plain(loop, watched(sharing, inner), **options)
+        task.add_done_callback(lambda _: inner.close())  # It may be cancelled before it starts.
+        return task
+
+    if plain:
+        loop.set_task_factory(create_task)
 
 
 def _digest(value: Any) -> int:
