@@ -38,7 +38,7 @@ EDITS = {
     "whole-replies": [
         ("engines/endings.py", "if meaning in _KEPT:", "if meaning in (*_KEPT, ABORT):")
     ],
-    "class-state": [("workflow/objects/variables.py", "return changed\n", "return {}\n")],
+    "class-state": [("workflow/objects/image.py", "if variables or inside:", "if False:")],
     "tenants": [("host/serving/service.py", " or request.tenant not in (None, found.tenant)", "")],
     "supervisor": [
         (
