@@ -22,6 +22,8 @@ A member also defragments only just after it has committed an entry, when it is 
 
 The revisions must be compared too. A stale file has the right hash at its own revision. A diverged member also answers with a low revision, which made a supervisor's own client give up for good, so supervisors no longer apply that rule.
 
+The supervisors' own values have no checksum, since earlier releases read them. So a member that one peer's copy would send away asks the other peers too.
+
 **What is left.** A value of format 1 or 2 that rots under the running leader has no checksum. It is found when that member next restarts, follows, or is compared with.
 
 **Cost.** Ten bytes, a hash and a copy for each value written or read, which touches every step and was not measured. One HTTP request for each connection. A member serves later by the time that it takes to hash its file. **Tests:** `tests/ledger/test_damage.py`, and the damaging rounds of `tests/ledger/test_random_faults.py`.

@@ -14,6 +14,7 @@ from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.ledger.retry import patiently
 from stoker.ledger.sqlite import SqliteLedger
 from stoker.ledger.supervisor.comparison import Verdict, judge
+from stoker.ledger.vetting import IDENTITY_KEY
 from stoker.ledger.wire import etcd_pb2 as pb
 from stoker.protocol import stored
 
@@ -95,6 +96,21 @@ async def test_a_flipped_bit_is_found_before_the_member_answers(make_members, co
     cluster.start(*cluster.members)
     assert await cluster.copy_of(harmed) == cluster.confirmed
     assert await cluster.member_id(harmed) != seat
+
+
+@pytest.mark.parametrize("value", ["founding", "identity"])
+async def test_damage_to_what_names_the_ledger_costs_only_the_damaged_member_its_disk(trio, value):
+    await patiently(partial(trio.client.txn, [], [Put(IDENTITY_KEY, b"some identity")]), 60)
+    await bill(trio)
+    text = {"founding": (await trio.reports())[A].log.founding, "identity": "some identity"}[value]
+    seats = {name: await trio.member_id(name) for name in trio.members}
+    await trio.stop(B)  # So that it is the one to wait for a barrier, and A the first that it asks.
+    await trio.write(3)
+    await trio.stop(A, C)
+    assert trio.flip(A, text.encode())
+    await trio.bring_up()
+    assert await trio.copy_of(A) == trio.confirmed
+    assert [name for name in seats if await trio.member_id(name) != seats[name]] == [A]
 
 
 async def test_a_file_that_rots_under_the_leader_gives_no_wrong_answer_and_is_replaced(trio, until):

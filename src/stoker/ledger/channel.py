@@ -10,14 +10,13 @@ from urllib.parse import unquote
 from google.protobuf.message import Message
 
 from stoker.config import TlsConfig, split_address
-from stoker.ledger.checksums import Damaged, unseal
+from stoker.ledger.checksums import Damaged, decode, unseal
 from stoker.ledger.history import Read
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.vetting import IDENTITY_KEY, Vetting
 from stoker.ledger.wire import etcd_pb2 as pb
 from stoker.ledger.wire.http2 import Broken, Http2, Response, encode_headers
 from stoker.net.tls import client_context
-from stoker.protocol import stored
 
 R = TypeVar("R", bound=Message)
 T = TypeVar("T")
@@ -174,7 +173,8 @@ class Channel:
             listing = await ask("Cluster/MemberList", pb.Empty(), pb.MemberListResponse)
             found = (await ask("KV/Range", request, pb.RangeResponse)).kvs
             try:
-                identity = unseal(IDENTITY_KEY, found[0].value) if found else None
+                wanted = found and vetting.identity is not None
+                identity = unseal(IDENTITY_KEY, found[0].value) if wanted else None
             except Damaged as error:
                 raise EtcdError(self.address, str(error)) from None
             if why := vetting.objection(self.address, listing.members, identity):
@@ -206,7 +206,7 @@ class Channel:
         """A stored value of the default's type, from the member's own copy."""
         request = pb.RangeRequest(key=key, serializable=True)
         found = (await self.call("KV/Range", request, pb.RangeResponse, timeout_s)).kvs
-        return stored.decode(unseal(key, found[0].value), type(default)) if found else default
+        return decode(key, unseal(key, found[0].value), type(default)) if found else default
 
     async def commit_nothing(self, timeout_s: float = 2.0) -> pb.Header:
         """Take an empty entry through the log, which even a full ledger allows. The answer shows

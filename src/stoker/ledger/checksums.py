@@ -3,9 +3,16 @@
 It covers the key too. Callers never see it, so their guards and backups deal in bare values.
 """
 
+from typing import TypeVar
+
+import msgspec
 import xxhash
 
+from stoker.errors import ConfigError
 from stoker.ledger.interface import LedgerUnavailable
+from stoker.protocol import stored
+
+T = TypeVar("T")
 
 _MARK = b"\x03\xc1"
 """The format that brought checksums, and a byte that starts no MessagePack value. So no single
@@ -37,6 +44,14 @@ def unseal(key: bytes, data: bytes) -> bytes:
     if data[:_HEAD_BYTES] != _head(key, value):
         raise Damaged(key)
     return value
+
+
+def decode(key: bytes, value: bytes, kind: type[T]) -> T:
+    """A supervisor's value, in which only damage to its form can be noticed. Raises `Damaged`."""
+    try:
+        return stored.decode(value, kind)
+    except (IndexError, ValueError, ConfigError, msgspec.DecodeError):
+        raise Damaged(key) from None
 
 
 def _head(key: bytes, value: bytes) -> bytes:

@@ -16,6 +16,7 @@ from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.errors import ConfigError
 from stoker.ledger.binary import Version
 from stoker.ledger.channel import Channel, EtcdError
+from stoker.ledger.checksums import decode
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.ledger.snapshot import OWN_PREFIX
@@ -30,6 +31,7 @@ VACATED = "127.0.0.1:0"
 _TIMEOUT_S = 5.0
 _ABSENCE_S = 5.0
 """How long a learner's etcd may be stopped before another member takes its turn."""
+_NO_MAJORITY = "no majority of the ledger answers"
 _FOUNDING_KEY = OWN_PREFIX + b"founding"
 
 
@@ -54,20 +56,21 @@ class Membership:
 
     async def record(self, index: int) -> None:
         """The mark only ever rises, however late a write arrives."""
-        key = self._record_key
-        while self._recorded is None or stored.decode(self._recorded, int) < index:
-            guard, put = Guard(key, self._recorded), Put(key, stored.encode(index))
-            done = await self.ledger.txn([guard], [put], [Range.key(key)])
-            self._recorded = dict(done.reads[0]).get(key)
+        key, recorded, self._recorded = self._record_key, self._recorded, None
+        while recorded is None or decode(key, recorded, int) < index:
+            put = Put(key, stored.encode(index))
+            done = await self.ledger.txn([Guard(key, recorded)], [put], [Range.key(key)])
+            recorded = dict(done.reads[0]).get(key)
+        self._recorded = recorded
 
     async def founding(self) -> str:
         """What sets this ledger apart from any other. The first to ask draws it."""
         (found,) = await self.ledger.read([Range.key(_FOUNDING_KEY)])  # A full one takes no put.
         if found:
-            return stored.decode(found[0][1], str)
+            return decode(*found[0], str)
         draw = Put(_FOUNDING_KEY, stored.encode(secrets.token_hex(16)))
         done = await self.ledger.txn([Guard(_FOUNDING_KEY, None)], [draw], [Range.key(draw.key)])
-        return stored.decode(done.reads[0][0][1], str)
+        return decode(*done.reads[0][0], str)
 
     async def barrier(self) -> Barrier:
         """Commit an entry. Call it only while this member is stopped.
@@ -79,7 +82,20 @@ class Membership:
         except EtcdError as error:
             if "space exceeded" not in str(error):  # Over its quota, 3.4 takes only bare deletes.
                 raise
-        channel, listing = await self._members()
+        for channel in dict.fromkeys([self.ledger.channel, *self.ledger.channels]):
+            with contextlib.suppress(LedgerUnavailable):
+                return await self._barrier_at(channel)
+        raise LedgerUnavailable(_NO_MAJORITY)
+
+    async def second_opinions(self) -> list[Barrier]:
+        """A barrier as each member sees it. The first that was asked may have a damaged file."""
+        asked = await asyncio.gather(
+            *map(self._barrier_at, self.ledger.channels), return_exceptions=True
+        )
+        return [each for each in asked if isinstance(each, Barrier)]
+
+    async def _barrier_at(self, channel: Channel) -> Barrier:
+        listing = await _current_members(channel)
         recorded = await channel.look_up(self._record_key, 0, _TIMEOUT_S)
         founding = await channel.look_up(_FOUNDING_KEY, "", _TIMEOUT_S)
         mine = _at(self._peer_url, listing)
@@ -208,13 +224,10 @@ class Membership:
         await channel.call(f"Cluster/Member{verb}", request, pb.Ack, _TIMEOUT_S)
 
     async def _members(self) -> tuple[Channel, pb.MemberListResponse]:
-        """A list is one member's own view, so it is asked of one that has just proved current."""
         for channel in dict.fromkeys([self.ledger.channel, *self.ledger.channels]):
             with contextlib.suppress(EtcdError):
-                await channel.commit_nothing()
-                listing = pb.MemberListResponse
-                return channel, await channel.call("Cluster/MemberList", pb.Empty(), listing, 2.0)
-        raise LedgerUnavailable("no majority of the ledger answers")
+                return channel, await _current_members(channel)
+        raise LedgerUnavailable(_NO_MAJORITY)
 
     def _by_name(self, members: Iterable[pb.Member]) -> dict[str, str]:
         """A member has no name until it has run, and any will do but for this one's."""
@@ -222,6 +235,12 @@ class Membership:
             self._name if self._peer_url in each.peer_urls else f"{each.id:x}": each.peer_urls[0]
             for each in members
         }
+
+
+async def _current_members(channel: Channel) -> pb.MemberListResponse:
+    """A list is one member's own view, so the member first proves that it is current."""
+    await channel.commit_nothing()
+    return await channel.call("Cluster/MemberList", pb.Empty(), pb.MemberListResponse, 2.0)
 
 
 def _at(peer_url: str, listing: pb.MemberListResponse) -> pb.Member | None:

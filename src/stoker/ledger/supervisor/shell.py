@@ -180,7 +180,11 @@ class Supervisor:
         counted = self._folder.read_stamp().members
         if wait := self._miscounted({} if counted else await self._gather()):
             return wait
-        verdict = after_barrier(Report(self._log, unfit=self._distrusted or self._wrong), barrier)
+        me = Report(self._log, unfit=self._distrusted or self._wrong)
+        verdict = after_barrier(me, barrier)
+        if verdict is not Start.RESUME and me.log and not me.unfit:
+            verdicts = [after_barrier(me, each) for each in await membership.second_opinions()]
+            verdict = Start.RESUME if Start.RESUME in verdicts else verdict
         if isinstance(verdict, Start) and verdict is not Start.FOUND:
             await self._witnesses.dismiss(self._member.name)
         return verdict
