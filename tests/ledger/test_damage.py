@@ -113,6 +113,22 @@ async def test_damage_to_what_names_the_ledger_costs_only_the_damaged_member_its
     assert [name for name in seats if await trio.member_id(name) != seats[name]] == [A]
 
 
+async def test_a_member_in_doubt_votes_but_serves_no_client_until_a_third_decides(trio):
+    await put_bare(trio, b"data/old", old := stored.encode("it has no checksum"))
+    trio.confirmed[b"data/old"] = old
+    await bill(trio)
+    trio.crash(C)
+    await trio.stop(B)
+    assert trio.flip(B, b"it has no checksum")
+    trio.start(B)
+    await trio.write(3)
+    with pytest.raises(LedgerUnavailable, match="has not vouched"):
+        await patiently(trio.client.channels[1].commit_nothing, 2)
+    assert await trio.read() == trio.confirmed
+    trio.start(C)
+    assert await trio.copy_of(B) == trio.confirmed
+
+
 async def test_a_file_that_rots_under_the_leader_gives_no_wrong_answer_and_is_replaced(trio, until):
     await bill(trio)
     # etcd rewrites the last page of its file from memory, so the value must be off that page.

@@ -147,6 +147,7 @@ async def test_a_disk_saved_at_a_clean_stop_proves_nothing_after_a_later_start(
 ):
     if between != "barrier":
         trio.crash(C)
+        await trio.write(5)
     await trio.stop(B)
     trio.save_disk(B)
     if between == "no majority":
