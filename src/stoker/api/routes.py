@@ -36,7 +36,7 @@ from stoker.errors import NotFound, StokerError
 from stoker.observe.overview import Overview
 from stoker.observe.watch import Watch
 from stoker.protocol import requests
-from stoker.protocol.pinning import Poll, poll_one_session
+from stoker.protocol.pinning import Poll, generation_in, poll_one_session
 from stoker.protocol.sharding import OWNER_HEADER, shard_of
 
 LISTINGS_MAX, TIMELINES_MAX = 1, 4
@@ -126,6 +126,7 @@ async def _ask(
         if not isinstance(answer, requests.Oversize) and room.try_reserve(size):
             # A small one may be shared with other requests, so it must stay as it is.
             return answer, bodies.detach_values(answer) if size > FREE_BYTES else []
+        question.generation = question.generation or generation_in(answer)
         del answer
         size += size // 4  # A page may grow meanwhile.
         await room.reserve(size)

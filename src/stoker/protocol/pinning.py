@@ -21,6 +21,12 @@ def is_news(poll: Poll, reply: rq.Reply) -> bool:
     return isinstance(poll, rq.ReadEvents) and status.events > poll.after
 
 
+def generation_in(reply: rq.Reply) -> str:
+    named = reply.status if isinstance(reply, rq.Events | rq.Timeline) else reply
+    assert isinstance(named, rq.SessionStatus | rq.Generation | rq.Oversize)
+    return named.generation
+
+
 async def poll_one_session(ask: Asker, poll: Poll) -> rq.Reply:
     """A long poll that names no generation looks first, and waits for the session that it saw."""
     if poll.generation or not poll.wait_s:
@@ -28,9 +34,7 @@ async def poll_one_session(ask: Asker, poll: Poll) -> rq.Reply:
     reply = await ask(replace(poll, wait_s=0.0))
     if is_news(poll, reply) or (isinstance(reply, rq.Events) and reply.provisional):
         return reply
-    status = reply.status if isinstance(reply, rq.Events) else reply
-    assert isinstance(status, rq.SessionStatus)
-    return await ask(replace(poll, generation=status.generation))
+    return await ask(replace(poll, generation=generation_in(reply)))
 
 
 def pin_change(change: Change, generation: str) -> Change:

@@ -38,7 +38,7 @@ class ReadGeneration(SessionRequest):
     opening: bool = False
     """If there is no such session, make a generation for one."""
     for_change: bool = False
-    """A host asks, for a change that came with none."""
+    """A host asks, for a change that came with none. The owner then always commits first."""
 
 
 class Open(SessionRequest):
@@ -245,6 +245,7 @@ class Oversize(Struct, tag=True, tag_field="type"):
     """The request was served, but its reply passes `reply_bytes_max`. Make room and repeat it."""
 
     value_bytes: int
+    generation: str = ""
 
 
 OfSession = (

@@ -15,6 +15,7 @@ from stoker.limits import MIB
 from stoker.net.bulk import request_bytes
 from stoker.net.interface import Endpoint
 from stoker.protocol import requests as rq
+from stoker.protocol.pinning import generation_in
 from stoker.protocol.requests import Ask, Chase, Chased, Reply, Request, Told
 from stoker.timeshare import SLICE_MAX_S, SLICE_S, TimeShare
 
@@ -227,7 +228,7 @@ def _told(ask: Ask, reply: Reply) -> Told:
     ):
         size, limit = rq.value_bytes(reply), ask.request.reply_bytes_max
         if limit is not None and size > limit:
-            reply = rq.Oversize(size)
+            reply = rq.Oversize(size, generation_in(reply))
         elif size > LARGE_BYTES:
             return Told(ask.id, b"", large=reply)
     return Told(ask.id, msgspec.msgpack.encode(reply))

@@ -18,7 +18,7 @@ from stoker.host.shards.ownership import Beat, Ownership
 from stoker.ledger.directory import Directory
 from stoker.limits import NAME_CHARS_MAX
 from stoker.protocol import requests as rq
-from stoker.protocol.pinning import Change, Poll, pin_change, poll_one_session
+from stoker.protocol.pinning import Change, Poll, generation_in, pin_change, poll_one_session
 from stoker.protocol.sharding import shard_of
 
 OWNER_WAIT_S = 5.0
@@ -75,10 +75,9 @@ class FrontDesk:
         opening = isinstance(change, rq.Open)
         question = rq.ReadGeneration(change.session, change.tenant, opening, for_change=True)
         while True:
-            reply = await self._route(question)
-            assert isinstance(reply, rq.Generation)
+            generation = generation_in(await self._route(question))
             with suppress(Stale):
-                return await self._route(pin_change(change, reply.generation))
+                return await self._route(pin_change(change, generation))
 
     async def _route(self, request: rq.OfSession) -> rq.Reply:
         shard = shard_of(request.session, self._ctx.cluster.shards)

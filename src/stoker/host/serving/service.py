@@ -195,9 +195,8 @@ class Service:
         except NotFound:
             if not request.opening:
                 raise
-            tombstones = shard.tombstones
-            generation = tombstones.new_generation(self._rt.rng)
-            if not (tombstones.was_deleted(id) or (request.for_change and tombstones.forgot_some)):
+            generation = shard.tombstones.new_generation(self._rt.rng)
+            if not (request.for_change or shard.tombstones.was_deleted(id)):
                 return rq.Generation(generation)
         await self._barrier(shard, id)
         return rq.Generation(generation)

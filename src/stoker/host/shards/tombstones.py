@@ -76,10 +76,6 @@ class Tombstones:
                 if self._latest.get(digest) == oldest.number:
                     del self._latest[digest]
 
-    @property
-    def forgot_some(self) -> bool:
-        return self.count > len(self._kept)
-
     def new_generation(self, rng: Random) -> str:
         count = f"{self.count:x}" if self.count else ""
         return f"{rng.getrandbits(4 * _RANDOM_DIGITS):0{_RANDOM_DIGITS}x}{count}"
