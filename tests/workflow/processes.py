@@ -83,9 +83,11 @@ if __name__ == "__main__":
     import pydantic
 
     pydantic.create_model("Warm", a=(int, 0))
+    answers = os.fdopen(os.dup(1), "w")
+    os.dup2(2, 1)  # An object may print.
     for line in sys.stdin:
         if (child := os.fork()) == 0:
-            print(json.dumps(asyncio.run(_serve(*json.loads(line)))), flush=True)
+            print(json.dumps(asyncio.run(_serve(*json.loads(line)))), file=answers, flush=True)
             os._exit(0)
         if os.waitpid(child, 0)[1]:
-            print(json.dumps([["its process died"], None]), flush=True)
+            print(json.dumps([["its process died"], None]), file=answers, flush=True)
