@@ -191,6 +191,24 @@ def test_it_answers_as_in_plain_python(node, tmp_path, name):
     assert restoring(node, tmp_path) == node.run(tmp_path, [*"abc"])[0] == plainly(tmp_path)
 
 
+@pytest.mark.parametrize("kind", ["list", "tuple", "set"])
+@pytest.mark.parametrize("change", ["pass", "self.mine.n += 1"])
+def test_an_import_may_make_its_values_in_another_order(node, tmp_path, kind, change):
+    top = f"""
+class Row:
+    def __init__(self, key): self.key, self.n = key, 0
+    def __hash__(self): return hash(self.key + os.environ["ORDER"])
+ROWS = {kind}(map(Row, os.environ["ORDER"]))
+"""
+    use = f"""if x == 'a': [self.mine] = [row for row in ROWS if row.key == 'q']
+{change}
+return [self.mine in ROWS, sorted([row.key, row.n] for row in ROWS)]"""
+    write(tmp_path, main=source(top, "", use))
+    steady = node.run(tmp_path, [*"ab"], env={"ORDER": "pqrs"})[0][1]
+    state = node.run(tmp_path, ["a"], env={"ORDER": "pqrs"})[1]
+    assert node.run(tmp_path, ["b"], state, env={"ORDER": "rspq"})[0] == [steady]
+
+
 def opening(block, top=""):
     return source(f"import uuid\nLOG = ID = None\n{top}", "", f"global LOG, ID\n{block}")
 
@@ -198,6 +216,7 @@ def opening(block, top=""):
 REFUSED = {
     "queue": (source("Q = queue.Queue(); Q.put(1); Q.put(2)", "", "Q.put(Q.get())"), "Q"),
     "cycle": (source("C = itertools.cycle('ab'); [next(C) for _ in 'abc']", "", "next(C)"), "C"),
+    "buffer": (source("import io\nB = io.StringIO()", "", "B.write(x)"), "B"),
     "reader": (source("import csv\nR = csv.reader(['a', 'b'])", "", "next(R)"), "R"),
     "guard that is data": (
         opening("if not L: LOG = open('main.py')\nL.append(x)", "L = []"), "L"
@@ -236,7 +255,7 @@ def test_what_could_not_come_back_is_refused_by_name(node, tmp_path, name):
     assert restoring(node, tmp_path, "a")[0].startswith(f"BadRequest: {variable} cannot be saved")
 
 
-@pytest.mark.parametrize("name", [*REFUSED][3:])
+@pytest.mark.parametrize("name", [*REFUSED][4:])
 def test_a_session_of_earlier_rules_gets_no_such_refusal(node, tmp_path, name):
     write(tmp_path, main=REFUSED[name][0])
     assert restoring(node, tmp_path, rules=2) == [None] * 3

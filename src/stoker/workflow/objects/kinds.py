@@ -130,7 +130,8 @@ def is_a_resource(value: Any, package: str) -> bool:
 @per_class
 def _extends_a_handle(cls: Any, package: str) -> bool:
     bases = (base for base in cls.__mro__ if not is_the_apps(base.__module__, package))
-    return not is_a_record(cls) and any(map(_is_a_class_of_handles, bases))
+    is_data = is_a_record(cls) or issubclass(cls, _DATA)
+    return not is_data and any(map(_is_a_class_of_handles, bases))
 
 
 @per_class

@@ -112,7 +112,10 @@ class Finder:
         self._image, self._graph = image, graph
         self.deployed = not graph.source or graph.source != image.source
         self._renamed = graph.home != image.home
-        self._children: dict[int, dict[Any, Any]] = {}
+        self._children: dict[Place, dict[Any, Any]] = {}
+        self._digests: dict[Place, dict[int, list[Place]]] = {}
+        self._matched: dict[tuple[Place, int], Place] = {}
+        self._taken: set[Place] = set()
 
     def module(self, key: str) -> Any:
         """`ABSENT` if a deploy has removed it."""
@@ -158,21 +161,32 @@ class Finder:
         for step in path[1:]:
             if place is None:
                 break
-            if (children := self._children.get(id(place))) is None:
-                children = self._children[id(place)] = dict(place.children()) | place.links
+            if (children := self._children.get(place)) is None:
+                children = self._children[place] = dict(place.children()) | place.links
             if type(step) is str or len(step) == 1:
                 place = places.get(id(children.get(step if type(step) is str else (*step,))))
             else:
-                place = self._at(children, *step)
+                place = self._at(place, *step)
         return place
 
-    def _at(self, children: dict[Any, Any], position: int, wanted: int) -> Place | None:
-        """After a deploy, a position means nothing unless the same value is there."""
-        image = self._image
-        there = image.places.get(id(children.get(position)))
-        if not self.deployed or (there and first_digest(image, there)[0] == wanted):
-            return there
-        if None not in children:
-            found = filter(None, [image.places.get(id(each)) for each in children.values()])
-            children[None] = {first_digest(image, each)[0]: each for each in found}
-        return children[None].get(wanted)  # type: ignore[no-any-return]
+    def _at(self, holder: Place, position: int, wanted: int) -> Place | None:
+        """A position is only a hint, since another process may have made its container in another
+        order. The value must be the same, and no two positions get one value."""
+        if (holder, position) not in self._matched:
+            there = self._image.places.get(id(self._children[holder].get(position)))
+            if not (there and first_digest(self._image, there)[0] == wanted):
+                there = None
+            while there is None or there in self._taken:
+                if not (alike := self._by_digest(holder).get(wanted)):
+                    return None
+                there = alike.pop()
+            self._taken.add(there)
+            self._matched[holder, position] = there
+        return self._matched[holder, position]
+
+    def _by_digest(self, holder: Place) -> dict[int, list[Place]]:
+        if (found := self._digests.get(holder)) is None:
+            found = self._digests[holder] = {}
+            for place in filter(None, map(self._image.places.get, map(id, holder.items[::-1]))):
+                found.setdefault(first_digest(self._image, place)[0], []).append(place)
+        return found
