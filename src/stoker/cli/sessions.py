@@ -113,11 +113,12 @@ def start(
     session_id = secrets.token_hex(6) if session_id is None else session_id
     with _naming(session_id):
         session = _open(client, agent, args, session_id, tokens, wait)
+        status = session.status() if as_json and not following else None
     if following:
         echo(f"session {session.id}", err=True)
         _follow(session, 0, tokens, as_json)
-    elif as_json:
-        echo_json(session.status())
+    elif status:
+        echo_json(status)
     else:
         echo(session.id)
 
