@@ -99,10 +99,14 @@ def test_no_late_copy_opens_a_session_or_reaches_a_later_one():
     assert reached["takeovers"] and reached["lives"] > 10 * SEEDS
 
 
-def open_a_generation_again(patch):
-    patch.setattr("stoker.host.serving.service._require_unused", lambda shard, request: None)
+def tell_openings_apart(patch):
     serial = count()  # or the second opening would have the first one's keys
     patch.setattr("stoker.host.serving.service.uid_of", lambda id, g: f"{id}.{next(serial)}~{g}")
+
+
+def open_a_generation_again(patch):
+    patch.setattr("stoker.host.serving.service._require_unused", lambda shard, request: None)
+    tell_openings_apart(patch)
 
 
 def take_any_session_for_the_one_meant(patch):
@@ -115,6 +119,7 @@ def confirm_for_a_sender_that_has_left(patch):
 
 def forget_tombstones_in_a_takeover(patch):
     patch.setattr(Tombstones, "inherit", lambda self, found: None)
+    tell_openings_apart(patch)
 
 
 class Always:
