@@ -6,6 +6,6 @@
 
 **Cause.** Supervisors counted a majority of the file, and etcd one of its own list.
 
-**Fix.** The stamp holds the number, and a member whose file differs waits and says so. A member with no stamp goes by the others' reports.
+**Fix.** The stamp holds the number, and a member whose file differs exits and says so. A member with no stamp goes by the others' reports, and waits.
 
 **Cost.** None. **Test:** `test_a_file_with_another_number_of_members_is_refused`.

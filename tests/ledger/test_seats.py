@@ -7,6 +7,7 @@ import pytest
 
 from stoker.cluster import members
 from stoker.cluster.configuration.layout import free_port
+from stoker.errors import ConfigError
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.retry import patiently
 from stoker.ledger.supervisor.folder import Folder
@@ -141,14 +142,13 @@ async def test_a_voter_whose_learners_mark_outlasted_its_promotion_still_counts(
     assert await trio.read() == trio.confirmed
 
 
-async def test_a_file_with_another_number_of_members_is_refused(make_members, until):
+async def test_a_file_with_another_number_of_members_is_refused(make_members):
     five = make_members(5)
     await five.bring_up()
     five.crash(*five.members)
     del five.config.ledgers[0].members[3:]
-    five.start(A, B, C)
-    for name in (A, B, C):
-        await until(lambda name=name: five.waits(name, "has 5 members, and this file has 3"))
+    with pytest.raises(ConfigError, match="has 5 members, and this file has 3"):
+        await five.bring_up(A, B, C)
 
 
 async def test_a_late_record_does_not_lower_a_members_mark(trio):

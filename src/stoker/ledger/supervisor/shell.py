@@ -230,14 +230,16 @@ class Supervisor:
     def _miscounted(self, gathered: Mapping[str, Report | None]) -> Wait | None:
         """With another number of members in its file, it would count another majority than etcd."""
         counts = {len(each.peers) for each in gathered.values() if each and each.used}
-        stamped = self._folder.read_stamp().members
-        if other := ({stamped} if stamped else counts) - {0, len(self._ledger.members)}:
-            return Wait(
-                f"the ledger has {max(other)} members, and this file has "
-                f"{len(self._ledger.members)}. Put the file back. To change the number, back the "
-                "ledger up and restore it"
-            )
-        return None
+        stamped, count = self._folder.read_stamp().members, len(self._ledger.members)
+        if not (other := ({stamped} if stamped else counts) - {0, count}):
+            return None
+        cause = (
+            f"the ledger has {max(other)} members, and this file has {count}. Put the file back. "
+            "To change the number, back the ledger up and restore it"
+        )
+        if stamped:
+            raise ConfigError(cause)
+        return Wait(cause)  # It may be the other member's file that is wrong.
 
     async def _prepare(self, start: Start, membership: Membership) -> tuple[Version, list[str]]:
         version, peers = self._vet_etcd(), None
