@@ -13,7 +13,7 @@ Snapshots used to guess. A search followed the names in methods' bytecode to fin
 ## Choices, and what was rejected
 
 - **A value that the object shares with a global** is stored by path and by content. By path alone, a deploy that changed a price would change an item already bought. By content alone, restored in place, the object would undo the deploy's change to the table. So the restore binds it if the import made the same value, and otherwise gives the object its copy. With no deploy it is always bound, since an import may put a time or a process id in it.
-- **A position is not a name.** A change to `ALL[0]` saves all of `ALL`, since a deploy may reorder it.
+- **A position is not a name.** A change to `ALL[0]` saves all of `ALL`, since a deploy may reorder it. The first version trusted positions when there had been no deploy. But an import may build a list from a set, in another order in each process, and the restore then overwrote the wrong item. A position is now only a hint, and the item's digest decides.
 - **A class that is missing** becomes a `Lost`, which is saved again as it was. Failing the restore would have broken deploys that remove an attribute with its class, and dropping the value would lose it in a rolling deploy.
 - **Sets** are still swapped for ordered ones. Refilling a built-in set in a fixed order looked enough, but its order also depends on hashes that differ between processes.
 - **Walking into libraries' objects** was rejected. Their caches fill when they are read, and half of such a state is worse than none. They are compared as `copy` sees them, and a model only by its own numbers and sizes.

@@ -66,6 +66,32 @@ def test_an_added_attribute_is_what_a_new_object_has(deploy, init, more, added):
     assert deploy(with_init(init, more), names=["zoe", "al"])[1] == added
 
 
+@pytest.mark.parametrize("wraps", ["", "@functools.wraps(init)"])
+@pytest.mark.parametrize("where", ["wrapper", "init", "setter"])
+def test_all_the_code_that_constructs_an_object_counts(deploy, wraps, where):
+    line = dict.fromkeys(["wrapper", "init", "setter"], "pass") | {where: "self.added = 1  # new"}
+    main = f"""
+def logged(init):
+    {wraps}
+    def wrapper(self):
+        init(self)
+        {line["wrapper"]}
+    return wrapper
+class It:
+    @logged
+    def __init__(self):
+        self.size = 0
+        {line["init"]}
+    size = property()
+    @size.setter
+    def size(self, size):
+        self._size = size
+        {line["setter"]}
+    def use(self, x): return vars(self)
+"""
+    assert deploy(main)[1] == {"_size": 0, "added": 1}
+
+
 ACTS = "with open('log', 'a') as log: log.write('made ')\n"
 
 
@@ -78,6 +104,7 @@ ACTS = "with open('log', 'a') as log: log.write('made ')\n"
         ("self.added = {'a': [1]}  # new", "", {"a": [1]}),
         ("self.added = collections.defaultdict(list)  # new", "", {}),
         ("self.added = names  # new", "", ["al"]),
+        ("self.added = os.sep  # new", "", "/"),
         ("limit(self)  # new", "", 3),
     ],
 )
@@ -282,6 +309,13 @@ def test_modules_that_are_renamed_together_keep_their_variables(node, tmp_path, 
     state = node.run(tmp_path, ["tea"])[1]
     write(tmp_path, main_v1=main.format("books_v1"), books_v1=books)
     assert node.run(tmp_path, ["jam"], state, module="main_v1")[0] == [["tea", "jam"]]
+
+
+def test_an_old_snapshot_is_not_emptied_by_a_renamed_module(node, tmp_path):
+    main = "import books_v1 as books\nclass It:\n    def use(self, x): return books.SOLD"
+    write(tmp_path, main=main, books_v1="SOLD = []")
+    [answer], _ = node.run(tmp_path, [1], stored.encode({"books:.SOLD": ["list", "tea"]}))
+    assert answer.startswith("BadRequest: the object has changed books.SOLD")
 
 
 HOOKS = """

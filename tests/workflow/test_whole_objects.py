@@ -148,6 +148,12 @@ WHOLE = {
     "setting beside a file": once(
         "os.environ['MAX_TOKENS'] = '512'; open('main.py').close()", "os.getenv('MAX_TOKENS')"
     ),
+    "constant that is named like a secret": source(
+        "SORT_KEY = None",
+        "",
+        "global SORT_KEY\nif SORT_KEY is None: SORT_KEY = 'created_at'\n"
+        "if x == 'a': os.environ['TOKENIZER'] = 'cl100k_base'\nreturn os.getenv('TOKENIZER')",
+    ),
     "signal handler": source(
         "import signal",
         "n = 0\ndef __init__(self): signal.signal(signal.SIGUSR1, self.count)\n"

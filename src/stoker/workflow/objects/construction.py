@@ -84,7 +84,7 @@ class Constructor:
         functions = {":__init__", ":__new__", ":__post_init__", *ran}
         for each in source.functions:
             functions.add(f"{paths.module_key(self._image, each.__module__)}:{each.__qualname__}")
-        names = sorted(name for name in functions if "<" not in name)
+        names = sorted(name for name in functions if not name.endswith(("comp>", "<genexpr>")))
         named = [name for name in source.named if name not in made]
         return Construction(list(made), named, names, self._digest(names))
 
@@ -102,8 +102,13 @@ class Constructor:
         found = paths.look_up(sys.modules.get(module or self._image.home), qualified_name)
         found = getattr(found, "__func__", found)
         own = [inspect.unwrap(found)] if inspect.isfunction(found) else []
+        own += (
+            each
+            for each in self._image.functions
+            if each.__code__.co_qualname == qualified_name and each not in own
+        )
         every = [*own, *definitions(self._cls, qualified_name.rpartition(".")[2])]
-        return [f for f in every if inspect.isfunction(f) and f.__module__[:7] != "stoker."]
+        return [f for f in every if inspect.isfunction(f) and str(f.__module__)[:7] != "stoker."]
 
     def _describe(self, function: FunctionType) -> list[Any]:
         """Its code, and the constants that it names."""

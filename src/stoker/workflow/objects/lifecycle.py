@@ -107,7 +107,7 @@ class Lifecycle:
         """Run some of the class's code, plain or async."""
         outside, sharing = self._outside, self._sharing
         if outside:
-            outside.begin_call(kwargs)
+            outside.begin_call(kwargs, [each for each in args if type(each) is self._cls])
         try:
             call = self._call(function, args, kwargs)
             return await (sharing.watch(call) if sharing else call)

@@ -42,15 +42,17 @@ class Outside:
         """What was restored only for an import to see. Its finalizers must not run."""
         self._warned: set[str] = set()
 
-    def begin_call(self, arguments: Any) -> None:
+    def begin_call(self, arguments: Any, instance: Any = None) -> None:
         imports.watch(self._importing)
         self.settings.listen()
         self.secrets.listen()
         self.secrets.arguments.append(arguments)
+        self.secrets.in_use = instance
         self._resources.begin_call()
 
     def end_call(self) -> None:
         imports.watch(None)
+        self.secrets.in_use = None
         self._resources.end_call()
 
     @contextmanager

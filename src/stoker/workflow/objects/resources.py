@@ -312,7 +312,11 @@ class Resources:
         if setup.reads_configuration:
             return True
         value = change.value
-        if type(value) is not str or not is_a_secret(change.name, value):
+        if (
+            type(value) is not str
+            or value in setup.code.co_consts
+            or not is_a_secret(change.name, value)
+        ):
             return False
         if current_rules() < 3 or change.place.library:
             return True

@@ -70,6 +70,8 @@ class Secrets:
         self._public: set[str] = set()
         self.arguments: list[Any] = []
         """Those of the calls since the last snapshot."""
+        self.in_use: Any = None
+        """The object, while a method runs."""
 
     def listen(self) -> None:
         """It takes the place of the last one that listened."""
@@ -100,7 +102,7 @@ class Secrets:
             each in text and self._was_copied(name, each) for name, each in self._values.items()
         ):
             return True
-        return any(_holds(each, text) for each in texts_in(self.arguments))
+        return any(_holds(each, text) for each in texts_in([self.arguments, self.in_use]))
 
     def hide(self, text: Any, title: str, outside: bool) -> list[Any] | None:
         held = {n: v for n, v in (self._passing | self._values).items() if _holds(text, v)}

@@ -247,6 +247,7 @@ class ChangedSettings:
             frame = frame.f_back
         setter = frame.f_globals.get("__name__", "") if frame else ""
         reads_a_file = frame is not None and not READS_A_FILE.isdisjoint(frame.f_code.co_names)
+        is_a_constant = frame is not None and value in frame.f_code.co_consts
         while frame and frame.f_code.co_name != "_find_and_load":
             frame = frame.f_back
         self._loaded.discard(key)
@@ -257,7 +258,7 @@ class ChangedSettings:
         if not is_the_apps(setter, self._package):
             if is_ordinary(value) and not is_a_secrets_name(name):
                 return
-        elif not is_a_secret(name, value) or self._secrets.is_known(value):
+        elif is_a_constant or not is_a_secret(name, value) or self._secrets.is_known(value):
             return
         elif not (frame or (self.constructing and reads_a_file)):
             if current_rules() >= 3:

@@ -13,6 +13,7 @@ import linecache
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
+from enum import Enum, EnumType
 from functools import cache
 from types import FunctionType
 from typing import Any
@@ -20,7 +21,7 @@ from typing import Any
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.objects.graph.layouts import ABSENT
 from stoker.workflow.objects.graph.records import fields_of
-from stoker.workflow.objects.setups import all_names, codes
+from stoker.workflow.objects.setups import all_names, codes, stores
 
 _CONTAINERS = (list, dict, set, frozenset, tuple, bytearray, int, float, str, Counter)
 _EMPTY = (*_CONTAINERS, collections.deque, collections.defaultdict, collections.OrderedDict)
@@ -162,10 +163,19 @@ class Source:
             parameter = inspect.signature(function).parameters.get(value.id)
             if parameter and uses == 1 and (value.id in arguments or _has_default(parameter)):
                 return arguments.get(value.id, parameter.default)
+        if isinstance(value, ast.Name | ast.Attribute):
+            found = _global(function, value)
+            is_fixed = not any(stores(f, n) for f in self.functions for n in _names(value))
+            if is_fixed and isinstance(found, str | bytes | int | float | Enum):
+                return found
         try:
             return _literal(function, value)
         except (ValueError, TypeError):
             return ABSENT
+
+
+def _names(node: ast.expr) -> list[str]:
+    return ast.unparse(node).split(".")
 
 
 def _has_default(parameter: inspect.Parameter) -> bool:
@@ -174,7 +184,9 @@ def _has_default(parameter: inspect.Parameter) -> bool:
 
 def _global(function: FunctionType, node: ast.expr) -> Any:
     if isinstance(node, ast.Attribute):
-        return inspect.getattr_static(_global(function, node.value), node.attr, None)
+        holder = _global(function, node.value)
+        members: Any = holder.__members__ if isinstance(holder, EnumType) else {}
+        return members.get(node.attr, inspect.getattr_static(holder, node.attr, None))
     code = function.__code__
     if not isinstance(node, ast.Name) or node.id in code.co_varnames + code.co_cellvars:
         return None

@@ -91,12 +91,27 @@ def restore(old: Old, cls: type, outside: Outside | None) -> dict[str, Any]:
             _write(scope, name, value)
         elif scope and scope.owner is not None and value is not ABSENT:
             attributes[name] = value  # A class attribute becomes the object's.
+        elif outside and _is_outside(key):
+            _refuse_if_renamed(key, search)
     return attributes
 
 
 def _variable(key: str, search: Search) -> tuple[Scope | None, str]:
     scope, _, name = key.rpartition(".")
     return (search.scopes.get(scope), name) if ":" in key else (None, key)
+
+
+def _refuse_if_renamed(key: str, search: Search) -> None:
+    """A deploy may remove a variable. But this format cannot follow a module that was renamed."""
+    module, _, variable = key.partition(":")
+    label, _, name = variable.rpartition(".")
+    if module and not any(other.startswith(f"{module}:") for other in search.scopes):
+        for other, scope in search.scopes.items():
+            if scope.label == label and name in scope.first and other[0] != ":":
+                raise BadRequest(
+                    f"the object has changed {module}.{name}, and its class now reaches "
+                    f"{other.partition(':')[0]} instead. Keep that module under its old name"
+                )
 
 
 def _codec(key: str, cls: type, search: Search) -> Codec | None:
