@@ -12,3 +12,8 @@ that no call had adopted by the end of the replay was taken for a stray, and dro
 **Test.** `test_a_paused_session_s_steps_survive_a_takeover` in `tests/host/test_bad_moments.py`.
 
 **Cost.** None.
+
+## The first fix shut the door on other tenants
+
+Adopted steps were shown to the policy, so 24 paused turns that could never end held every place on a small fleet, and another tenant was refused. `test_a_tenant_that_fills_its_share_stops_only_itself` caught it, and
+was not among the tests that had been run with the fix. An adopted step now stays in the table, where it keeps its claim, but the policy hears of it only when its tenant can store again.

@@ -64,6 +64,7 @@ class Dispatch:
         self._attempts = 0
         self._short_s = SHORT_STEP_S / state.config.speed
         self._fresh: list[Step] = []
+        self._paused: dict[Step, None] = {}
         self._drops: defaultdict[Node, list[Drop]] = defaultdict(list)
         self._drops_bytes = 0
 
@@ -139,7 +140,11 @@ class Dispatch:
             self._announce(step)
 
     def _announce(self, step: Step) -> None:
-        """Show it to the policy, and send it unless it is held back or already runs."""
+        """Show it to the policy, and send it unless it is held back or already runs. While its
+        tenant is paused it stays new, or its turn would keep a place that others could use."""
+        if self._state.paused and not self._state.may_store(step.session, 0):
+            self._paused[step] = None
+            return
         step.announced = True
         if step.chat is not None:
             step.home = self._home(step)
@@ -281,7 +286,7 @@ class Dispatch:
             if step.instance is None:
                 self._claimed_elsewhere(step, done.instance, self._state.round)
             self._announce(step)
-            if step.phase is SETTLED:
+            if step.phase in (NEW, SETTLED):
                 return
         if result.status is OK:
             if not state.paused or state.may_store(step.session, result.size):
@@ -422,6 +427,9 @@ class Dispatch:
                 self.recall(step)
 
     def place_waiting(self) -> None:
+        self._fresh += self._paused
+        self._paused.clear()
+        self.flush()
         for step in list(self._state.unplaced):
             self.route(step)
 
