@@ -77,7 +77,8 @@ class Workspace:
 
     def _unpack(self, saved: bytes) -> None:
         with tarfile.open(fileobj=io.BytesIO(saved)) as archive:
-            archive.extraction_filter = getattr(tarfile, "data_filter", None)  # From Python 3.11.4.
+            # It is our own archive. A filter would change modes, and refuse a venv's links.
+            archive.extraction_filter = lambda member, _: member
             archive.extractall(self._root)
 
     async def _run(self, *command: str, stdin: str = "") -> Report:

@@ -81,6 +81,18 @@ async def test_it_survives_its_sandbox_being_killed_during_a_test_run(etcd, mode
         await until(lambda: set(tmp_path.glob("workspace-*")) == {lost_folder})
 
 
+async def test_a_restored_folder_has_the_links_and_modes_that_it_had():
+    box, restored = (load_app(AGENT).routines["Workspace.apply"].cls() for _ in range(2))
+    modes = {"key.pem": 0o400, "shared": 0o666, "script": 0o711}
+    for name, mode in modes.items():
+        (box._root / name).touch()
+        (box._root / name).chmod(mode)
+    (box._root / "python").symlink_to("/bin/sh")
+    await restored.restore(await box.snapshot())
+    assert {name: (restored._root / name).stat().st_mode & 0o777 for name in modes} == modes
+    assert (restored._root / "python").readlink() == Path("/bin/sh")
+
+
 async def test_neither_a_file_name_nor_a_patch_reaches_outside_the_folder():
     box = load_app(AGENT).routines["Workspace.apply"].cls()
     with pytest.raises(ValueError, match="outside the workspace"):
