@@ -3,10 +3,28 @@
 from __future__ import annotations
 
 import asyncio
+import os
 import selectors
+import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
+
+import psutil
+
+
+def _children() -> set[int]:
+    """Those that live. `psutil` reads every process of the machine, so it is asked last."""
+    found = set()
+    with suppress(ChildProcessError):
+        if sys.platform == "linux":
+            os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        for child in psutil.Process().children():
+            with suppress(psutil.NoSuchProcess):
+                if child.status() != psutil.STATUS_ZOMBIE:
+                    found.add(child.pid)
+    return found
 
 
 class _Selector(selectors.DefaultSelector):
@@ -16,11 +34,18 @@ class _Selector(selectors.DefaultSelector):
         super().__init__()
         self.jobs: list[Callable[[], bool]] = []
         """Each says whether a thread or a process of some tool has ended."""
+        self.tools_running = 0
+        self._strangers = _children()
+
+    def _has_a_process(self) -> bool:
+        """Whether a tool may be polling one that it has started without asyncio."""
+        return bool(self.tools_running and _children() - self._strangers)
 
     def select(self, timeout: float | None = None) -> Any:
         self.jobs = [ended for ended in self.jobs if not ended()]
         # The loop's own wake-up socket is always registered.
-        if timeout is not None and not self.jobs and len(self.get_map()) == 1:
+        idle = not self.jobs and len(self.get_map()) == 1
+        if timeout is not None and idle and not (timeout and self._has_a_process()):
             events = super().select(0)
             self.now += 0.0 if events else timeout
             return events
@@ -41,6 +66,14 @@ class SkippingLoop(asyncio.SelectorEventLoop):
 
     def time(self) -> float:
         return self._skipper.now
+
+    @contextmanager
+    def running_a_tool(self) -> Iterator[None]:
+        self._skipper.tools_running += 1
+        try:
+            yield
+        finally:
+            self._skipper.tools_running -= 1
 
     def run_in_executor(self, *args: Any) -> Any:  # type: ignore[override]
         future = super().run_in_executor(*args)

@@ -45,10 +45,11 @@ class Rehearsal:
         data = write_arguments(args)
         app.check_args(name, data)
         self._signature = app.agents[name].signature
-        self._runner = asyncio.Runner(loop_factory=SkippingLoop)
+        loop = SkippingLoop()
+        self._runner = asyncio.Runner(loop_factory=lambda: loop)
         self._models = ScriptedModels(models or {})
         self._inbox: list[bytes] = []
-        self._stage = Stage(self._runner.get_loop(), app, self._models, tools or {}, crash)
+        self._stage = Stage(loop, app, self._models, tools or {}, crash)
         start = Start("rehearsal", "rehearsal", tenant, "0", name, data, EPOCH)
         self._root = Player(self._stage, start, lambda _: None)
         self._stage.soon(self._root.begin)

@@ -3,14 +3,17 @@
 from __future__ import annotations
 
 import asyncio
+import inspect
 from collections.abc import Callable, Mapping
 from copy import copy
 from dataclasses import replace
+from functools import wraps
 from typing import Any
 
 import msgspec
 
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Result, Retry, Status, Timing, failed
+from stoker.testing.clock import SkippingLoop
 from stoker.testing.scripts import ModelRequest, ScriptedModels
 from stoker.workflow.app import App
 from stoker.workflow.calls import Call, Ended, Kind, Parked, Start
@@ -157,12 +160,29 @@ def _excerpt(call: Call) -> str:
     return data[:80].decode(errors="ignore")
 
 
+def _off_the_loop(function: Callable[..., Any]) -> Callable[..., Any]:
+    """A plain `def` finds no event loop running, as on a sandbox, so it can run its own."""
+    if inspect.iscoroutinefunction(function):
+        return function
+
+    @wraps(function)
+    def call(*args: Any, **kwargs: Any) -> Any:
+        loop = asyncio.get_running_loop()
+        asyncio._set_running_loop(None)
+        try:
+            return function(*args, **kwargs)
+        finally:
+            asyncio._set_running_loop(loop)
+
+    return call
+
+
 class Stage:
     """What the agents of a session share: the clock, the models, the tools and the records."""
 
     def __init__(
         self,
-        loop: asyncio.AbstractEventLoop,
+        loop: SkippingLoop,
         app: App,
         models: ScriptedModels,
         tools: Mapping[str, Callable[..., Any]],
@@ -178,8 +198,9 @@ class Stage:
         lifecycle_of.cache_clear()  # A test may have patched a class since the last rehearsal.
         if unknown := sorted(tools.keys() - app.routines.keys()):
             raise KeyError(f"{app.name} has no tool or method named {unknown[0]!r}")
-        self._routines = app.routines | {
-            name: replace(app.routines[name], function=fake) for name, fake in tools.items()
+        self._routines = {
+            name: replace(routine, function=tools.get(name) or _off_the_loop(routine.function))
+            for name, routine in app.routines.items()
         }
 
     def wall(self) -> float:
@@ -233,7 +254,8 @@ class Stage:
         routine, target = self._routines[call.name], call.object
         name = None if target is None else f"{key.rpartition('.')[0]}#{target.number}"
         try:
-            with running(Step(key, "rehearsal", "rehearsal", attempt, name)):
+            step = Step(key, "rehearsal", "rehearsal", attempt, name)
+            with running(step), self._loop.running_a_tool():
                 if target is None:
                     return Result(Status.OK, await routine.call(call.args), Timing())
                 # Restored before each call, as it would be after the loss of its sandbox.
