@@ -7,12 +7,15 @@ import importlib.util
 import os
 import site
 import sys
+import sysconfig
 import traceback
 from pathlib import Path
 from types import ModuleType
 
 from stoker.errors import ConfigError
 from stoker.workflow.app import App
+
+_LIBRARIES = (sysconfig.get_path("stdlib"), *site.getsitepackages(), str(Path(__file__).parents[1]))
 
 
 def load_app(spec: str) -> App:
@@ -24,17 +27,29 @@ def load_app(spec: str) -> App:
         raise
     except Exception as error:
         raise ConfigError(f"the app {spec!r} cannot be loaded: {_explain(error)}") from error
-    app = getattr(module, attribute or "app", None)
-    if not attribute and not isinstance(app, App):
-        found = {id(value): value for value in vars(module).values() if isinstance(value, App)}
-        if len(found) > 1:
-            raise ConfigError(f"{source} holds several apps: choose one, as in {source}:NAME")
-        app = next(iter(found.values()), None)
+    app = getattr(module, attribute, None) if attribute else _choose(module, source)
     if not isinstance(app, App):
         named = f" named {attribute!r}" if attribute else ""
         raise ConfigError(f"{source} holds no stoker.App{named}")
     app.check()
     return app
+
+
+def _choose(module: ModuleType, source: str) -> App | None:
+    """The one named `app`, or the only one. Either gives way to an app that has it as previous."""
+    apps = list(
+        {id(each): each for each in vars(module).values() if isinstance(each, App)}.values()
+    )
+    if isinstance(named := getattr(module, "app", None), App):
+        apps = [named, *(app for app in apps if _succeeds(app, named))]
+    newest = [app for app in apps if not any(_succeeds(other, app) for other in apps)]
+    if len(newest) > 1:
+        raise ConfigError(f"{source} holds several apps: choose one, as in {source}:NAME")
+    return next(iter(newest), None)
+
+
+def _succeeds(newer: App, older: App) -> bool:
+    return newer is not older and newer.versions().get(older.version) is older
 
 
 def _explain(error: Exception) -> str:
@@ -43,15 +58,17 @@ def _explain(error: Exception) -> str:
         for frame in traceback.extract_tb(error.__traceback__)
         if "importlib" not in frame.filename and frame.filename != __file__
     ]
+    own = [frame for frame in frames if not frame.filename.startswith(_LIBRARIES)]
+    frames = own or frames
     where = f" ({frames[-1].filename}, line {frames[-1].lineno})" if frames else ""
     return f"{type(error).__name__}: {error}{where}"
 
 
 def _search(folder: str) -> None:
     """The app's own modules outrank installed ones, as a script's do, but not Python's."""
-    if folder not in sys.path:
-        installed = {*site.getsitepackages(), site.getusersitepackages()}
-        first = next((at for at, path in enumerate(sys.path) if path in installed), len(sys.path))
+    installed = {*site.getsitepackages(), site.getusersitepackages()}
+    first = next((at for at, path in enumerate(sys.path) if path in installed), len(sys.path))
+    if folder not in sys.path[:first]:
         sys.path.insert(first, folder)
 
 
@@ -63,9 +80,7 @@ def _import_module(name: str) -> ModuleType:
 
 
 def _import_file(path: Path) -> ModuleType:
-    if not path.is_file():
-        raise ConfigError(f"there is no file {path}")
-    path = path.resolve()
+    given, path = path, path.resolve()
     _search(str(path.parent))
     name = path.stem
     while name in sys.modules or name in sys.stdlib_module_names:
@@ -77,7 +92,10 @@ def _import_file(path: Path) -> ModuleType:
     module = sys.modules[name] = importlib.util.module_from_spec(spec)
     try:
         spec.loader.exec_module(module)
-    except BaseException:
+    except BaseException as error:
         del sys.modules[name]
+        # Not asked beforehand, since a node keeps the source of a file that has been deleted.
+        if isinstance(error, FileNotFoundError | IsADirectoryError) and error.filename == str(path):
+            raise ConfigError(f"there is no file {given}") from None
         raise
     return module
