@@ -328,17 +328,30 @@ async def test_workers_run_the_hosts_code_after_its_files_are_replaced(tmp_path,
         assert await result_of(core, "fan", count=3) == 3
 
 
-@pytest.mark.parametrize("edit", ["EDITION = 2", "half a file (", "raise SystemExit"])
-async def test_a_host_ends_if_it_would_have_to_load_other_code_for_its_workers(tmp_path, edit):
+@pytest.mark.parametrize("edit", ["app.version = '2'", "half a file (", "raise SystemExit", None])
+async def test_a_new_forker_loads_the_code_that_the_host_started_with(tmp_path, edit):
     (path := tmp_path / "deployed.py").write_text(source := f"from {agents.__name__} import app")
+    async with running(agents.app, WorkerSpec((str(path),))) as core:
+        await core.settled(task := core.start("fan", count=3))
+        path.write_text(f"{source}\n{edit}") if edit else path.unlink()
+        psutil.Process(worker_of(core, task).pid).parent().kill()
+        await eventually(lambda: core.counters["agent_workers_lost"])
+        await core.play(task)
+        assert core.result(task) == 3
+
+
+async def test_a_host_ends_if_its_code_can_no_longer_be_loaded(tmp_path):
+    (needed := tmp_path / "needed").touch()
+    source = f"from {agents.__name__} import app\nopen({str(needed)!r}).close()"
+    (path := tmp_path / "deployed.py").write_text(source)
     with pytest.raises(ExceptionGroup) as caught:
         async with running(agents.app, WorkerSpec((str(path),))) as core:
             await core.settled(task := core.start("gated"))
-            path.write_text(f"{source}\n{edit}")
+            needed.unlink()
             psutil.Process(worker_of(core, task).pid).parent().kill()
             await eventually(lambda: core.counters["agent_workers_lost"])
             await core.play(task)
-    assert caught.group_contains(StokerError, match="files have changed")
+    assert caught.group_contains(StokerError, match="could not load the app")
 
 
 async def test_losing_the_process_that_forks_workers_costs_only_a_replay(core):

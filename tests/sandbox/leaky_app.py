@@ -78,6 +78,21 @@ def process_pool(path):
     pool.submit(os.system, shell(path))
 
 
+@app.tool(shared=True)
+async def fail_in_a_process_pools_callback(path: str) -> None:
+    """An earlier call has made the pool, so this one starts no thread or process."""
+    if not (pools := vars(loop()).setdefault("pools", [])):
+        pools.append(ProcessPoolExecutor(1, multiprocessing.get_context("fork")))
+        await asyncio.wrap_future(pools[0].submit(int))
+        return
+    waits = pools[0].submit(os.system, f"until [ -e {path}.go ]; do sleep 0.01; done")
+    waits.add_done_callback(lambda _: writer(path))
+    write(path + ".go")
+    while not os.path.exists(path):  # noqa: ASYNC110, ASYNC240
+        await asyncio.sleep(0.005)
+    raise OSError("after the callback began")
+
+
 def through_a_queue(path):
     hold(work := queue.Queue())
     threading.Thread(target=lambda: writer(work.get()), daemon=True).start()

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import re
 import signal
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -66,6 +66,22 @@ def alive(pid):
         return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return False
+
+
+def forker_of(worker):
+    """The worker's parent is its reaper."""
+    return psutil.Process(worker).parent().parent()
+
+
+async def kill_forker_and_all_workers(worker):
+    (forker := forker_of(worker)).suspend()  # So that it forks no more.
+    while forker.status() != psutil.STATUS_STOPPED:
+        pass
+    family = [forker, *forker.children(recursive=True)]
+    for process in family:
+        with suppress(psutil.NoSuchProcess):
+            process.kill()
+    await until(lambda: not any(alive(process.pid) for process in family))
 
 
 def doomed(pid):

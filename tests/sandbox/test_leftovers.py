@@ -95,6 +95,13 @@ async def test_that_holds_in_a_shared_worker_too(how, effects):
         await assert_stopped(rig, effects, box=None)
 
 
+async def test_and_for_the_callback_of_a_process_pool_that_was_there_before(effects):
+    async with sandboxes() as rig:
+        value(await rig.call("fail_in_a_process_pools_callback", {"path": effects}))
+        failure(await rig.call("fail_in_a_process_pools_callback", {"path": effects}))
+        await assert_stopped(rig, effects, box=None)
+
+
 @pytest.mark.parametrize(("beside", "how"), [("thread", "nothing"), ("nothing", "popen")])
 async def test_a_shared_worker_outlives_a_failure_whose_leftovers_it_can_end(beside, how, effects):
     async with sandboxes() as rig:

@@ -152,12 +152,33 @@ async def test_a_worker_that_wakes_before_the_fuse_can_kill_it_does_nothing(star
 
 
 async def test_workers_and_all_their_descendants_die_with_the_node(start_holder):
-    """The worker has a tether, of two descriptors, for its child and for each of two daemons."""
+    """The worker has a tether, of two descriptors, for its child and for each of two daemons.
+    The pipe that wakes its reaper looks like a fourth."""
     holder = await start_holder()
     worker = psutil.Process(holder.stateless[-1]).parent()
-    await until(lambda: sum(map(is_tether, descriptors(worker.pid))) == 6)
+    await until(lambda: sum(map(is_tether, descriptors(worker.pid))) == 8)
     holder.kill()
     await until(lambda: not any(alive(process.pid) for process in holder.family))
+
+
+@pytest.mark.parametrize("fault", ["killed", "paused"])
+async def test_a_daemon_that_has_no_tether_yet_dies_too(fault, start_holder, effects):
+    holder = await start_holder("Counter.start_a_daemon_unseen", 1)
+    (daemon,) = holder.stateful
+    if fault == "killed":
+        holder.kill()
+    else:
+        await stop([holder, *holder.family])
+    await almost_as_long_as_a_host_waits()
+    assert doomed(daemon)
+
+
+@pytest.mark.xfail(strict=True, reason="a frozen reaper cannot kill a daemon that has no tether")
+async def test_and_so_it_does_under_a_freezer(freezer, start_holder):
+    holder = await start_holder("Counter.start_a_daemon_unseen", 1, freezer.launcher)
+    await freezer.freeze()
+    await almost_as_long_as_a_host_waits()
+    assert all(map(doomed, holder.stateful))
 
 
 def descriptors(pid):

@@ -15,7 +15,19 @@ from stoker.protocol.outcomes import Retry, Status
 from stoker.sandbox.node import PAUSED_S, open_sandboxes
 from stoker.sandbox.pool import crew
 from stoker.sandbox.pool.runner import LOAD_KILLS_MAX
-from tests.sandbox.rig import Rig, alive, doomed, failure, pids_in, sandboxes, step, until, value
+from tests.sandbox.rig import (
+    Rig,
+    alive,
+    doomed,
+    failure,
+    forker_of,
+    kill_forker_and_all_workers,
+    pids_in,
+    sandboxes,
+    step,
+    until,
+    value,
+)
 from tests.sandbox.tools_app import TREE_SIZE
 
 
@@ -122,6 +134,17 @@ async def test_a_timeout_is_never_early_and_is_free_only_if_the_node_stalled(sta
             assert result.retry is Retry.COUNTED or late_s > PAUSED_S
 
 
+async def test_a_short_stall_of_the_node_uses_none_of_a_timeout(tmp_path, started):
+    async with sandboxes() as rig:
+        waits = {"path": str(tmp_path / "go"), "started": started}
+        await rig.until_no_worker_is_starting()
+        answer = rig.call("wait_for", waits, timeout_s=2)
+        time.sleep(2 + PAUSED_S / 10)  # noqa: ASYNC251
+        await pids_in(started)
+        (tmp_path / "go").touch()
+        assert (await answer).status is Status.OK
+
+
 @pytest.mark.parametrize("how", ["exit", "segfault"])
 async def test_a_crash_fails_the_culprit_and_frees_its_neighbours(how, started):
     async with sandboxes() as rig:
@@ -223,19 +246,20 @@ async def test_new_calls_avoid_a_shared_worker_that_is_blocked(started, caplog):
     [("raise OSError('gone')", "gone"), ("app.version = '2'", "lost version 1")],
 )
 async def test_a_node_whose_workers_no_longer_start_stops_serving(change, why, tmp_path, caplog):
-    path, source = tmp_path / "changing.py", "from tests.sandbox.tools_app import app\n"
-    path.write_text(source)
+    (needed := tmp_path / "needed").write_text("")
+    source = f"from tests.sandbox.tools_app import app\nexec(open({str(needed)!r}).read())"
+    (path := tmp_path / "changing.py").write_text(source)
     async with sandboxes(app=str(path)) as rig:
         worker = value(await rig.call("pid"))
-        path.write_text(source + change)
-        psutil.Process(worker).parent().kill()
+        needed.write_text(change)
+        await kill_forker_and_all_workers(worker)
         await until(lambda: why in caplog.text and not rig.boxes.serving)
-        path.write_text(source)
+        needed.write_text("")
         assert value(await until_settled(rig, step("echo", {"text": "back"}))) == "back"
         await until(lambda: rig.boxes.serving)
 
 
-async def test_calls_run_again_for_free_if_the_forker_is_killed(started):
+async def test_calls_run_again_for_free_if_the_reaper_is_killed(started):
     async with sandboxes() as rig:
         answer = rig.call("spin", {"started": started})
         (worker,) = await pids_in(started)
@@ -245,12 +269,24 @@ async def test_calls_run_again_for_free_if_the_forker_is_killed(started):
         assert value(await until_settled(rig, step("sync_pid"))) != worker
 
 
-async def test_a_stopped_forker_stalls_no_call(started):
+async def test_a_call_outlives_the_forker(tmp_path, started):
+    async with sandboxes() as rig:
+        answer = rig.call("sync_wait_for", {"path": str(tmp_path / "go"), "started": started})
+        (worker,) = await pids_in(started)
+        (forker := forker_of(worker)).kill()
+        await until(lambda: not alive(forker.pid))
+        (tmp_path / "go").touch()
+        assert value(await answer) == worker
+        for _ in range(2 * crew.SPARES):
+            assert failure(await rig.call("crash", {"how": "exit"})).kind == "Crashed"
+
+
+async def test_a_stopped_forker_and_reaper_stall_no_call(started):
     async with sandboxes() as rig:
         answer = rig.call("spin", {"started": started})
         (worker,) = await pids_in(started)
-        forker = psutil.Process(worker).parent()
-        forker.suspend()
+        forker_of(worker).suspend()
+        psutil.Process(worker).parent().suspend()
         os.kill(worker, signal.SIGKILL)
         async with asyncio.timeout(60):
             assert (await answer).retry is Retry.FREE

@@ -177,7 +177,7 @@ def leave_a_daemon_and_crash(started: str) -> None:
 
 @app.tool
 def status_on_a_terminal() -> int:
-    """As `pexpect` does. An orphan that ends later shows that the patrol has had its chance."""
+    """As `pexpect` does. An orphan that ends later shows that orphans have been reaped."""
     child, _ = pty.fork()
     if not child:
         os._exit(7)
@@ -276,6 +276,11 @@ class _Async(_Counting):
         while True:
             note(path)
             await asyncio.sleep(0.005)
+
+    async def start_a_daemon_unseen(self, path: str) -> None:
+        """It holds the GIL from before the daemon starts, so the patrol cannot run."""
+        daemon = shlex.join(["setsid", "sh", "-c", 'echo $$ >> "$0.pids"; exec sleep 600', path])
+        ctypes.PyDLL(None).system(f"{daemon} & sleep 600".encode())
 
     async def touch_when_told(self, path: str) -> None:
         await wait_for_file(path + ".go", path + ".pids")

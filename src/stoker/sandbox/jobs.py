@@ -32,6 +32,8 @@ class Job(Struct, eq=False, gc=False):
     running: bool = False
     due: int = 0
     """The tick at which it times out, if it can."""
+    stalled_s: float = 0.0
+    """For how long the node had stood still, in all, when that tick was set."""
     restore_limit_s: float | None = None
     """Set while its object is being constructed or restored."""
     verdict: Result | Refusal | None = None

@@ -18,6 +18,7 @@ from stoker.sandbox.inline import InlineRunner
 from stoker.sandbox.jobs import Job, LeasedRunner, Prepare, Refusal
 from stoker.sandbox.keeper import BindingRead, Freed, Keeper
 from stoker.sandbox.pool.runner import WorkerPool
+from stoker.sandbox.stalls import Stalls
 from stoker.workflow.app import App
 from stoker.workflow.tooling import restore_limit_s
 
@@ -58,6 +59,7 @@ class SandboxNode:
         self._fuse_until: float | None = None
         """A renewal that the fuse has not had yet. It waits until revoked work is dead."""
         self._due: dict[int, tuple[asyncio.TimerHandle, dict[int, Job]]] = {}
+        self._stalls = Stalls()
         self._lease_timer: asyncio.TimerHandle | None = None
 
     @property
@@ -78,6 +80,7 @@ class SandboxNode:
             ended.pop().result()
         finally:
             self._listener = None
+            self._stalls.stop()
             for timer in (self._lease_timer, *(timer for timer, _ in self._due.values())):
                 if timer:
                     timer.cancel()
@@ -114,9 +117,11 @@ class SandboxNode:
             self._time(job, job.run.timeout_s + self._ctx.cluster.beat_s)  # A result may wait.
 
     def _time(self, job: Job, allowed_s: float) -> None:
+        self._stalls.watch()
+        job.stalled_s = self._stalls.total_s
         job.due = ceil((self._now() + allowed_s) / TIMEOUT_TICK_S)
         if job.due not in self._due:
-            timer = self._loop.call_at(job.due * TIMEOUT_TICK_S, self._time_out, job.due)
+            timer = self._loop.call_at(job.due * TIMEOUT_TICK_S, self._fall_due, job.due)
             self._due[job.due] = (timer, {})
         self._due[job.due][1][job.number] = job
 
@@ -132,6 +137,8 @@ class SandboxNode:
             if not jobs:
                 timer.cancel()
                 del self._due[job.due]
+        if not self._due:
+            self._stalls.stop()
 
     def gone(self, object_id: str) -> None:
         self.keeper.gone(object_id)
@@ -140,6 +147,16 @@ class SandboxNode:
     def fuse_blew(self) -> None:
         self._ctx.counters["sandbox_fuses_blown"] += 1
         self._check_lease(inf)
+
+    def _fall_due(self, due: int) -> None:
+        """A job gets back the time for which the node, and perhaps its worker, stood still."""
+        self._stalls.watch()
+        late_s, jobs = self._now() - due * TIMEOUT_TICK_S, self._due[due][1]
+        for job in list(jobs.values()) if late_s <= PAUSED_S else ():
+            if (left_s := self._stalls.total_s - job.stalled_s - max(late_s, 0)) > 0:
+                del jobs[job.number]
+                self._time(job, left_s + TIMEOUT_TICK_S)
+        self._time_out(due)
 
     def _time_out(self, due: int) -> None:
         paused = self._now() - due * TIMEOUT_TICK_S > PAUSED_S

@@ -21,7 +21,6 @@ from xxhash import xxh3_64_hexdigest
 
 from stoker.errors import StokerError
 from stoker.host.execution import wire
-from stoker.host.execution.imports import LateImports
 from stoker.host.execution.priority import give_way
 from stoker.host.execution.wire import Place
 from stoker.host.execution.worker import Apps, Worker
@@ -29,9 +28,12 @@ from stoker.ledger.leash import die_with
 from stoker.observe import logs
 from stoker.workflow.calls import Program
 from stoker.workflow.loading import load_app
+from stoker.workflow.sources import Sources
 
 
-def _load(specs: list[str]) -> Apps:
+def _load(specs: list[str], sources: Sources) -> Apps:
+    specs = [sources.pin(spec) for spec in specs]
+    sources.install()
     programs: dict[str, Program] = {}
     problem = "its files have changed"
     for spec in specs:
@@ -51,14 +53,9 @@ def _hand_over_log_threads() -> None:
             os.register_at_fork(after_in_child=listener.start)
 
 
-def _digest_of_code() -> str:
-    """Of the names, sizes and times of the files that have been imported."""
-    files = []
-    for module in list(sys.modules.values()):
-        with suppress(AttributeError, OSError, TypeError):
-            status = os.stat(path := vars(module).get("__file__", ""))
-            files.append((path, status.st_size, status.st_mtime_ns))
-    return xxh3_64_hexdigest(repr(sorted(files)).encode())
+def _digest_of(apps: Apps) -> str:
+    """The source is the same each time, but what its import needs may be gone."""
+    return xxh3_64_hexdigest(repr(sorted(apps.programs)).encode())
 
 
 async def _serve(connection: socket.socket, slot: mmap.mmap, place: Place, apps: Apps) -> None:
@@ -82,7 +79,7 @@ def _work(forker: int, fds: list[int], place: Place, apps: Apps) -> NoReturn:
 def main(
     control_fd: int, node: str, specs: list[str], import_path: list[str], code: str, imports_fd: int
 ) -> None:
-    """`code` is the `_digest_of_code` that it must find, or empty for a host's first forker."""
+    """`code` is the `_digest_of` that it must find, or empty for a host's first forker."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # A terminal sends it to the host too.
     cast(TextIOWrapper, sys.stdout).reconfigure(line_buffering=True)  # Workers never flush.
     sys.path[:] = import_path
@@ -90,12 +87,11 @@ def main(
     faulthandler.enable()
     control, forker = socket.socket(fileno=control_fd), os.getpid()
     control.set_inheritable(False)
-    apps = _load(specs)
-    control.sendall((digest := _digest_of_code()).encode())
+    apps = _load(specs, Sources(imports_fd))
+    control.sendall((digest := _digest_of(apps)).encode())
     if code not in ("", digest):
         signal.pause()  # Until its host has read that, and ends.
     _hand_over_log_threads()
-    LateImports(imports_fd).install()
     gc.freeze()
     # A worker is not reaped until the host is done with it, so its id is never another's.
     pids: dict[int, int] = {}

@@ -62,7 +62,7 @@ class _Forker:
         self._spec = spec
         self._imports: IO[bytes] | None = None
         self.code = ""
-        """The digest of the code that the first one loaded."""
+        """The digest of the apps that the first one loaded."""
         self.started: asyncio.Queue[socket.socket] = asyncio.Queue()
         """A copy of the connection to each new one, from which to read its digest."""
         self._running: tuple[subprocess.Popen[bytes], socket.socket] | None = None
@@ -211,8 +211,7 @@ class WorkerPool:
             if forker.code not in ("", code):
                 raise StokerError(
                     "the process that starts this host's agent workers was lost, and another "
-                    "could not load the same code: the app's files have changed. Start the "
-                    "host again"
+                    "could not load the app as that one had. Start the host again"
                 )
             forker.code, self.ready = forker.code or code, True
             if code and not self.workers:

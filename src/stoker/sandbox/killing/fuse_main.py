@@ -24,14 +24,11 @@ class _Group:
     def __init__(self, number: int) -> None:
         self.tether = Tether(number)
         self.alarm: Alarm | None = None
-        self.since = fuse_clock()
 
     @property
     def ended(self) -> bool:
-        """A new process may be about to make its group."""
-        if not self.tether.outlived:
-            return False
-        return fuse_clock() > self.since + LIFE_S or not exists(self.tether.group)
+        """A process can make its group for as long as it lives."""
+        return not exists(self.tether.group) and self.tether.outlived
 
     def replace_alarm(self, alarm: Alarm | None) -> None:
         if self.alarm:

@@ -17,9 +17,13 @@ def kill_on_event(descriptor: int, group: int) -> None:
     That reaches stopped and frozen processes, and cannot hit a stranger that has reused the
     group's id. `group` may also be a process that has yet to make its group.
     """
+    signal_on_event(descriptor, -group, signal.SIGKILL)
+
+
+def signal_on_event(descriptor: int, target: int, number: int) -> None:
     with contextlib.suppress(ProcessLookupError):
-        fcntl.fcntl(descriptor, fcntl.F_SETOWN, -group)
-    fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGKILL)
+        fcntl.fcntl(descriptor, fcntl.F_SETOWN, target)
+    fcntl.fcntl(descriptor, fcntl.F_SETSIG, number)
     fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)
 
 
@@ -48,17 +52,18 @@ class Tether:
 
     @property
     def slack(self) -> bool:
-        """Whether the group has no process left."""
-        return not exists(-self.group)
+        """Whether the group has no process left, and the one that could yet make it is gone."""
+        # In this order, or that one could make the group and leave a child in it between the looks.
+        return not exists(self.group) and not exists(-self.group)
 
     @property
     def outlived(self) -> bool:
-        """Unlike `slack`, it is true also if a stranger has reused the group's id. Linux only."""
+        """Whether the group is empty, even if a stranger has reused its id. Linux only."""
         _, owner = struct.unpack("ii", fcntl.fcntl(self.ends[0], _F_GETOWN_EX, bytes(8)))
-        return not owner or self.slack
+        return not owner or not exists(-self.group)
 
     def cut(self) -> None:
-        if self.ends and not KERNEL_TETHERS and not self.slack:
+        if self.ends and not KERNEL_TETHERS and exists(-self.group):
             os.killpg(self.group, signal.SIGKILL)
         while self.ends:
             os.close(self.ends.pop())

@@ -5,7 +5,7 @@ import ctypes
 import os
 import signal
 import sys
-from pathlib import Path
+from collections.abc import Container
 
 import psutil
 
@@ -25,9 +25,10 @@ def children_of(pid: int) -> list[int]:
     with contextlib.suppress(OSError, psutil.Error):
         if not _KERNEL_LISTS_CHILDREN:
             return [child.pid for child in psutil.Process(pid).children()]
-        for thread in Path(f"/proc/{pid}/task").iterdir():
-            with contextlib.suppress(OSError):
-                found += map(int, (thread / "children").read_bytes().split())
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            path = f"/proc/{pid}/task/{thread}/children"
+            with contextlib.suppress(OSError), open(path, "rb", buffering=0) as listing:
+                found += map(int, listing.read().split())
     return found
 
 
@@ -43,6 +44,16 @@ def kill_tree(root: int) -> None:
         fresh = [child for pid in found for child in children_of(pid) if child not in found]
     for pid in reversed(found):
         _signal(pid, signal.SIGKILL)
+
+
+def kill_children(spared: Container[int] = ()) -> None:
+    """Kill this process's, and those that it adopts meanwhile."""
+    seen: set[int] = set()
+    while fresh := set(children_of(os.getpid())) - seen:
+        seen |= fresh
+        for child in fresh:
+            if child not in spared:
+                kill_tree(child)
 
 
 def resume_tree(root: int) -> None:

@@ -1,10 +1,12 @@
 """Starts workers by forking a process that has already imported the app."""
 
+import os
 import signal
 import socket
 import subprocess
 import sys
 
+from stoker.sandbox.killing.memory import shared_memory
 from stoker.sandbox.killing.tether import Tether
 from stoker.sandbox.pipe import FORK_SHARED, FORK_SOLO
 
@@ -14,22 +16,30 @@ class Forker:
 
     def __init__(self, app: str, beat_s: float) -> None:
         self._args = (app, repr(beat_s))
+        self._sources: int | None = None
+        """The file in which the first process leaves the app's source for those after it."""
         self._process: subprocess.Popen[bytes] | None = None
 
     def fork(self, shared: bool, descriptors: list[int]) -> None:
         """The caller closes its copies of the descriptors. Raises `OSError`."""
         if self._process is None or self._process.poll() is not None:
-            self.close()
+            self.stop()
             self._start()
         socket.send_fds(self._socket, [FORK_SHARED if shared else FORK_SOLO], descriptors)
 
     def resume(self) -> None:
-        """Stopped, it would start no worker and report no death, and calls would wait for both."""
+        """Stopped, it would start no worker and resume no reaper, and calls would wait."""
         if self._process is not None:
             self._process.send_signal(signal.SIGCONT)
 
-    def close(self) -> int | None:
-        """Its workers end too. Gives its exit code, if it had been started."""
+    def close(self) -> None:
+        self.stop()
+        if self._sources is not None:
+            os.close(self._sources)
+            self._sources = None
+
+    def stop(self) -> int | None:
+        """Gives its exit code, if it had been started."""
         process, self._process = self._process, None
         if process is None:
             return None
@@ -38,14 +48,17 @@ class Forker:
         return process.wait()
 
     def _start(self) -> None:
+        if self._sources is None:
+            self._sources = shared_memory(0)
         self._socket, theirs = socket.socketpair()
         self._socket.setblocking(False)
         module = "stoker.sandbox.worker.forker_main"
         with theirs:
+            given = (theirs.fileno(), self._sources)
             self._process = subprocess.Popen(
-                [sys.executable, "-u", "-m", module, *self._args, str(theirs.fileno()), "end"],
+                [sys.executable, "-uP", "-m", module, *self._args, *map(str, given), "end"],
                 stdin=subprocess.DEVNULL,
-                pass_fds=[theirs.fileno()],
+                pass_fds=given,
                 start_new_session=True,
             )
         self._tether = Tether(self._process.pid)

@@ -119,5 +119,5 @@ async def _read_line(fate: asyncio.StreamReader) -> bytes:
 
 
 def _exit_code(line: bytes) -> int:
-    """With no line, the forker has died, and its worker is killed."""
+    """With no line, the forker or the reaper has died, and the worker is killed."""
     return int(line.split()[1]) if line else -signal.SIGKILL

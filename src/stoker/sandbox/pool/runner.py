@@ -280,7 +280,7 @@ class WorkerPool:
     def _interrupt_import(self) -> None:
         """With no worker ready, the forker may be importing the app, for any length of time."""
         if not any(worker.ready for worker in self._lives):
-            self._forker.close()
+            self._forker.stop()
 
     # Starting workers.
 
@@ -373,7 +373,7 @@ class WorkerPool:
 
     def _joined(self, worker: Worker, catalog: Catalog) -> None:
         if lacking := [version for version in self._routines if version not in catalog.routines]:
-            self._cannot_start(f"the app on disk has lost version {lacking[0]}: restart this node")
+            self._cannot_start(f"the app has lost version {lacking[0]}: restart this node")
             return self._dismiss(worker)
         crew = self._crew_of(worker)
         self._broken, self._load_kills, worker.ready = "", 0, True
@@ -431,8 +431,8 @@ class WorkerPool:
     def _died_loading(self, worker: Worker, exit_code: int) -> None:
         if worker.killed and not self._broken:
             return
-        # The next forker will import the app afresh, which may have been mended.
-        forkers_code = None if self._lives else self._forker.close()
+        # The next forker will import the app again. What that needs may be back by then.
+        forkers_code = None if self._lives else self._forker.stop()
         if not worker.killed:
             if exit_code == -signal.SIGKILL:  # As it seems also when it was the forker that died.
                 exit_code = forkers_code or exit_code

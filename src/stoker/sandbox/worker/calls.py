@@ -18,7 +18,6 @@ from stoker.protocol.outcomes import OK, Retry, failed
 from stoker.protocol.steps import Invoke
 from stoker.sandbox.execution import execute
 from stoker.sandbox.killing.lease import Lease
-from stoker.sandbox.killing.trees import adopt_orphans
 from stoker.sandbox.pipe import (
     PULSE_S,
     SLOT_BYTES,
@@ -34,7 +33,7 @@ from stoker.sandbox.pipe import (
     ToWorker,
     Traits,
 )
-from stoker.sandbox.worker import children, quiet, scopes
+from stoker.sandbox.worker import children, quiet, scopes, sigterm
 from stoker.sandbox.worker.cycles import Collector
 from stoker.sandbox.worker.offloop import OffLoop
 from stoker.sandbox.worker.pace import PacedLoop
@@ -75,14 +74,12 @@ class _Worker:
         self._own_context = copy_context()
         self._settings = Settings()
 
-    async def pulse(self) -> NoReturn:
-        collector = Collector()
-        while True:
-            self._slot[1] += 1
-            if self._slot[1] % LINGER_PULSES == 0:
-                self._lingering = ({}, self._lingering[0])
-            collector.tend(self._loop.calls)
-            await asyncio.sleep(PULSE_S)
+    def pulse(self, collector: Collector) -> None:
+        self._loop.call_later(PULSE_S, self.pulse, collector)
+        self._slot[1] += 1
+        if self._slot[1] % LINGER_PULSES == 0:
+            self._lingering = ({}, self._lingering[0])
+        collector.tend(self._loop.calls)
 
     def _receive(self, message: ToWorker) -> None:
         if isinstance(message, Begin):
@@ -238,24 +235,18 @@ def _catalog(app: App) -> Catalog:
     )
 
 
-async def _serve(app: App | ConfigError, loop: PacedLoop, link: Link) -> None:
+async def _start(app: App | ConfigError, loop: PacedLoop, link: Link) -> None:
     worker = _Worker(App("unloadable") if isinstance(app, ConfigError) else app, loop, link)
     await worker.pipe.open()
     worker.pipe.send(Broken(str(app)) if isinstance(app, ConfigError) else _catalog(app))
     if link.slot:
-        await worker.pulse()
-    while True:
-        with suppress(asyncio.CancelledError):  # A tool may cancel every task of "its" loop.
-            await loop.create_future()
+        worker.pulse(Collector())
 
 
 def become_worker(shared: bool, descriptors: list[int]) -> Link:
     """The descriptors are the pipe, the slot if `shared`, and the fuse's two if it is stateful."""
-    # The node decides when its workers stop. A handler, unlike SIG_IGN, is not inherited.
-    signal.signal(signal.SIGTERM, lambda *_: None)
-    os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+    sigterm.disregard()
     faulthandler.enable()
-    adopt_orphans()
     node, slot = socket.socket(fileno=descriptors.pop(0)), None
     node.set_inheritable(False)
     if shared:
@@ -263,7 +254,7 @@ def become_worker(shared: bool, descriptors: list[int]) -> Link:
         os.close(descriptors.pop(0))
     elif descriptors:
         claim_process()
-    children.enter_worker(Lease(*descriptors) if descriptors else None)
+    children.enter_worker(shared, Lease(*descriptors) if descriptors else None)
     return Link(node, slot)
 
 
@@ -272,4 +263,4 @@ def serve(app: App | ConfigError, beat_s: float, link: Link) -> None:
     runner = OffLoop(loop := PacedLoop(Beat(beat_s)))
     if isinstance(app, App):
         runner.adopt(app)
-    runner.run(_serve(app, loop, link))
+    runner.run(_start(app, loop, link))

@@ -1,7 +1,9 @@
 """Inside a worker: the processes that tools start, and how each is traced back to its call.
 
-A child leads a tethered process group. A descendant that leaves the group is found through its
-parent, or, once orphaned, among the worker's adopted children by a mark in its environment.
+They are grouped as in a plain program: a child starts in its worker's process group, and leads
+none. In a shared worker it starts in a group apart from other calls'. The group that it may make
+for itself is tethered beforehand. A descendant that leaves its group is found through its parent,
+or, once orphaned, among the reaper's children by a mark in its environment.
 In a stateful worker, each group is also put under the lease.
 """
 
@@ -14,7 +16,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache, wraps
 from typing import Any, NamedTuple
@@ -32,12 +34,13 @@ _LOOKS_MAX, _LOOK_GAP_S = 25, 0.01
 PATROL_S = 0.5
 
 _spawn = subprocess.Popen.__init__
+_posix_spawn = os.posix_spawn
 _POSITIONAL = list(inspect.signature(subprocess.Popen).parameters)
-_in_worker = False
+_reaper = 0
+"""Set in a worker."""
+_shared = False
 _lease: Lease | None = None
-_starting: "list[subprocess.Popen[Any]]" = []
-_started_otherwise: set[int] = set()
-_waited_for: "WeakValueDictionary[int, subprocess.Popen[Any]]" = WeakValueDictionary()
+_tethered: WeakValueDictionary[int, Tether] = WeakValueDictionary()
 on_start: list[Callable[[], None]] = []
 """Called when a tool starts a process by any means."""
 _searcher = ThreadPoolExecutor(4, "stoker-killer")
@@ -45,33 +48,51 @@ _searcher = ThreadPoolExecutor(4, "stoker-killer")
 
 class Child(NamedTuple):
     process: "subprocess.Popen[Any]"
-    tether: Tether
+    tethers: list[Tether]
 
 
 def spawn(process: "subprocess.Popen[Any]", call: int, args: Any, options: Any) -> Child | None:
     """Do what `Popen.__init__` does. None: the caller chose a group that cannot be tethered."""
     options = dict(**dict(zip(_POSITIONAL, args, strict=False)), **options)
-    if not (options.get("start_new_session") or options.get("preexec_fn")):
-        options.setdefault("process_group", 0)
-    given = options.get("env")
+    given, chosen = options.get("env"), options.get("process_group")
     options["env"] = {**(os.environ if given is None else given), _MARK: str(call)}
-    _starting.append(process)
-    try:
+    groups = []
+    with contextlib.ExitStack() as stack:
+        if _shared and chosen is None and not options.get("start_new_session"):
+            options["process_group"] = group = stack.enter_context(_new_group())
+            groups.append(group)
         _spawn(process, **options)
-        _waited_for[process.pid] = process
-    finally:
-        _starting.remove(process)
     _started()
-    return Child(process, Tether(process.pid)) if os.getpgid(process.pid) == process.pid else None
+    if chosen:
+        return None
+    child = Child(process, [Tether(group) for group in (*groups, process.pid)])
+    _tethered.update({tether.group: tether for tether in child.tethers})
+    return child
+
+
+@contextlib.contextmanager
+def _new_group() -> Iterator[int]:
+    """Its leader lives only until a child has joined, since a leader may not call `setsid`."""
+    leader = _posix_spawn(sys.executable, [sys.executable, "-ISc", ""], {}, setpgroup=0)
+    try:
+        os.kill(leader, signal.SIGSTOP)
+        if _lease:
+            _lease.cover(leader)
+        yield leader
+    finally:
+        with contextlib.suppress(ProcessLookupError, ChildProcessError):
+            os.kill(leader, signal.SIGKILL)
+            os.waitpid(leader, 0)
 
 
 def prune(children: list[Child]) -> None:
     """Let go of the groups that have ended."""
     for child in list(children):
-        if child.tether.slack:
+        if all(tether.slack for tether in child.tethers):
             with contextlib.suppress(ValueError):  # Another thread was first.
                 children.remove(child)
-                child.tether.cut()
+                for tether in child.tethers:
+                    tether.cut()
 
 
 async def kill_all(call: int, children: list[Child]) -> None:
@@ -79,10 +100,10 @@ async def kill_all(call: int, children: list[Child]) -> None:
 
 
 def _kill_all(call: int, children: list[Child]) -> None:
-    tethers = []
+    tethers: list[Tether] = []
     while children:
-        process, tether = children.pop()
-        tethers.append(tether)
+        process, its_tethers = children.pop()
+        tethers += its_tethers
         if process.returncode is None:
             kill_tree(process.pid)
     # Before the groups die: a dying parent has no mark, and its children are not yet adopted.
@@ -95,7 +116,7 @@ def _kill_marked(mark: str) -> None:
     """Looks again while new orphans come, or one shows no environment, as during its `exec`."""
     judged: set[int] = set()
     for _ in range(_LOOKS_MAX):
-        unjudged = set(children_of(os.getpid())) - judged
+        unjudged = set(_children_and_orphans()) - judged
         for pid in unjudged:
             environment = _environment(pid)
             if environment and environment.get(_MARK) == mark:
@@ -117,18 +138,28 @@ def _environment(pid: int) -> dict[str, str] | None:
     return None
 
 
-def living() -> dict[int, str | None]:
-    """This worker's children, its own and adopted, each with its mark."""
-    try:
+def _children_and_orphans() -> list[int]:
+    """In that order, since a process can move from the first to the second."""
+    own = []
+    with contextlib.suppress(ChildProcessError):
         if sys.platform == "linux":  # The quickest way to learn that there are none.
             os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-    except ChildProcessError:
-        return {}
+        own = children_of(os.getpid())
+    return own + [pid for pid in children_of(_reaper) if pid != os.getpid()]
+
+
+def living() -> dict[int, str | None]:
+    """This worker's children and their orphans, each with its mark."""
     found = {}
-    for pid in children_of(os.getpid()):
-        with contextlib.suppress(psutil.NoSuchProcess):
-            if psutil.Process(pid).status() != psutil.STATUS_ZOMBIE:
-                found[pid] = (_environment(pid) or {}).get(_MARK)
+    seen: set[int] = set()
+    for _ in range(_LOOKS_MAX):  # One that has just ended may have left an orphan.
+        if not (fresh := set(_children_and_orphans()) - seen):
+            break
+        seen |= fresh
+        for pid in fresh:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if psutil.Process(pid).status() != psutil.STATUS_ZOMBIE:
+                    found[pid] = (_environment(pid) or {}).get(_MARK)
     return found
 
 
@@ -136,9 +167,9 @@ class Patrol(threading.Thread):
     """The worker's own thread, which a tool's cannot be mistaken for."""
 
 
-def enter_worker(lease: Lease | None) -> None:
-    global _in_worker, _lease
-    _in_worker = True
+def enter_worker(shared: bool, lease: Lease | None) -> None:
+    global _reaper, _shared, _lease
+    _reaper, _shared = os.getppid(), shared
     if _lease := lease:
         gate.install(_lease)
 
@@ -167,8 +198,7 @@ def _noted(start: Callable[..., Any]) -> Callable[..., Any]:
     @wraps(start)
     def noted(*args: Any, **options: Any) -> Any:
         started = start(*args, **options)
-        if pid := started[0] if isinstance(started, tuple) else started:
-            _started_otherwise.add(pid)
+        if started[0] if isinstance(started, tuple) else started:
             _started()
         elif _lease:
             try:
@@ -183,7 +213,7 @@ def _noted(start: Callable[..., Any]) -> Callable[..., Any]:
 def _started() -> None:
     for listener in on_start:
         listener()
-    if KERNEL_TETHERS and _in_worker:
+    if KERNEL_TETHERS and _reaper == os.getppid():  # Not in the forker, or in a tool's fork.
         _start_patrol_once()
 
 
@@ -194,36 +224,18 @@ def _start_patrol_once() -> None:
 
 
 def _patrol() -> None:
-    """Tether the groups that descendants make for themselves, and reap adopted children."""
+    """Tether the groups that descendants make for themselves."""
     tethers: dict[int, Tether] = {}
-    unclaimed: set[int] = set()
     while True:
         time.sleep(PATROL_S)
         for group in [group for group, tether in tethers.items() if tether.slack]:
             tethers.pop(group).cut()
-        noted = set(_started_otherwise)
-        found = children_of(os.getpid())
-        _started_otherwise.difference_update(noted.difference(found))
-        unclaimed = _reap(found, unclaimed)
+        found = _children_and_orphans()
         for pid in found:
             found += children_of(pid)
             with contextlib.suppress(OSError):
                 group = os.getpgid(pid)
-                if group != os.getpid() and group not in tethers and group not in _waited_for:
+                if group != os.getpid() and group not in tethers and group not in _tethered:
                     if _lease:
                         _lease.cover(group)
                     tethers[group] = Tether(group)
-
-
-def _reap(children: list[int], seen_before: set[int]) -> set[int]:
-    """A status that a tool may yet ask for is left alone: a `Popen`'s, a fork's, a new one."""
-    adopted = set()
-    starting = {getattr(process, "pid", None) for process in _starting.copy()}
-    for pid in children:
-        with contextlib.suppress(OSError):
-            own = pid in starting or pid in _waited_for or pid in _started_otherwise
-            if not own and os.getpgid(pid) != os.getpid():
-                adopted.add(pid)
-                if pid in seen_before:
-                    os.waitpid(pid, os.WNOHANG)
-    return adopted

@@ -1,33 +1,35 @@
 """The forker's process: it has imported the app, and forks a worker for each request.
 
-Its arguments are the app, the hosts' commit period, the node's socket, and the place in the app's
-import at which to fork. A request says whether the worker is shared. It brings a socket for the
-worker's fate, which gets the line `pid N` and later `exit N`, and then the worker's descriptors.
+Its arguments are the app, the hosts' commit period, the node's socket, the file of the app's
+source, and the place in the app's import at which to fork. A request says whether the worker is
+shared. It brings a socket for the worker's fate, which gets the line `pid N` and later `exit N`,
+and then the worker's descriptors. Each worker has a reaper between it and the forker.
 """
 
 import contextlib
 import gc
 import importlib
+import logging
 import os
-import posix
 import selectors
 import signal
 import socket
 import sys
 import time
 import traceback
-from typing import NoReturn
+from typing import Any, NoReturn
 
-from stoker.sandbox.killing.trees import adopt_orphans, children_of, kill_tree, resume_tree
+from stoker.observe.logs import redact
+from stoker.sandbox.killing.trees import adopt_orphans, children_of, kill_children, resume_tree
 from stoker.sandbox.pipe import FORK_SHARED
 from stoker.sandbox.worker import children
 from stoker.sandbox.worker.calls import Link, become_worker, serve
 from stoker.sandbox.worker.chance import Generators
 from stoker.sandbox.worker.hazards import descriptors
 from stoker.sandbox.worker.preload import END, START, Preloader
+from stoker.sandbox.worker.reaper import STOPPED_S, fork_reaper, fork_worker, refuse
+from stoker.workflow.sources import Sources
 
-STOPPED_S = 1.0
-"""A worker that a signal has stopped is resumed after this long, since calls wait for it."""
 NICENESS = 5
 """Of workers that run one call at a time. Dozens may be busy at once, and every other session's
 step needs the nodes on their machine. See journal/brief-steps.md."""
@@ -37,9 +39,9 @@ class _Forker:
     link: Link
     """Set in a worker."""
 
-    def __init__(self, node: socket.socket) -> None:
-        self._node = node
-        self._fates: dict[int, int] = {}
+    def __init__(self, node: socket.socket, sources: int) -> None:
+        self._node, self._sources = node, sources
+        self._reapers: set[int] = set()
         self._stopped: dict[int, float] = {}
         self._generators = Generators()
         self._command = [sys.executable, *sys.orig_argv[1:]]
@@ -53,13 +55,14 @@ class _Forker:
             f"runs {part} by itself. They start soonest if the slow imports come before it.",
             file=sys.stderr,
         )
+        kill_children()
         for child in children_of(os.getpid()):
-            kill_tree(child)
             with contextlib.suppress(ChildProcessError):
                 os.waitpid(child, 0)
+        kept = (0, 1, 2, self._node.fileno(), self._sources)
         for descriptor in descriptors():
             with contextlib.suppress(OSError):
-                os.set_inheritable(descriptor, descriptor <= 2 or descriptor == self._node.fileno())
+                os.set_inheritable(descriptor, descriptor in kept)
         os.chdir(self._folder)
         os.execve(sys.executable, [*self._command[:-1], place], self._environment)
 
@@ -69,7 +72,9 @@ class _Forker:
             self._generators.find()
             importlib.invalidate_caches()
             gc.freeze()  # Or a worker's first collection would copy every page that has objects.
-            shared, given = self._serve()
+            shared, (fate, *given) = self._serve()
+            fork_worker(fate, given)
+            _lead_a_group(shared, fate)
             self._generators.renew()
             self.link = become_worker(shared, given)
         except BaseException:  # The app's import may be below us, and must not see this.
@@ -90,66 +95,62 @@ class _Forker:
             ready = [key.fd for key, _ in selector.select(STOPPED_S / 4 if self._stopped else None)]
             if woken in ready:
                 os.read(woken, 4096)
-                self._report_deaths()
+                self._reap()
             self._resume_stopped()
-            if self._node.fileno() in ready and (worker := self._take_request()):
+            if self._node.fileno() in ready and (request := self._take_request()):
                 signal.set_wakeup_fd(-1)
                 signal.signal(signal.SIGCHLD, on_child or signal.SIG_DFL)
-                for descriptor in (self._node.detach(), woken, wake, *self._fates.values()):
+                for descriptor in (self._node.detach(), woken, wake):
                     os.close(descriptor)
-                return worker
+                return request
 
     def _take_request(self) -> tuple[bool, list[int]] | None:
-        """In the new worker, whether it is shared, and its descriptors."""
+        """In the new reaper, whether its worker is shared, and the descriptors."""
         request, received, _, _ = socket.recv_fds(self._node, 1, 5)
         if not request:
             os._exit(0)
-        fate, *given = received
         try:
-            pid = posix.fork()
+            pid = fork_reaper()
         except OSError as error:
-            print(f"stoker: a tool worker cannot be forked: {error}", file=sys.stderr)
-            _report(fate, 1)
+            refuse(received.pop(0), error)
         else:
             if pid == 0:
-                # The node tethers the group as soon as it has the pid, so the group comes first.
-                if request == FORK_SHARED:
-                    os.setsid()
-                else:
-                    # Linux can share the CPU between sessions first. With a session each, a few
-                    # spinning tools would outweigh all the nodes on the machine.
-                    os.setpgid(0, 0)
-                    _give_way()
-                os.write(fate, b"pid %d\n" % os.getpid())
-                os.close(fate)
-                return request == FORK_SHARED, given
-            self._fates[pid] = fate
-        for descriptor in given:
+                return request == FORK_SHARED, received
+            self._reapers.add(pid)
+        for descriptor in received:
             os.close(descriptor)
         return None
 
-    def _report_deaths(self) -> None:
-        """A child that is no worker has been left by a dead one, and may have had no tether yet."""
-        deaths = []
+    def _reap(self) -> None:
+        """A child that is no reaper has been left by one that was killed."""
         with contextlib.suppress(ChildProcessError):
             while (change := os.waitpid(-1, os.WNOHANG | os.WUNTRACED | os.WCONTINUED))[0]:
                 pid, status = change
                 self._stopped.pop(pid, None)
                 if os.WIFSTOPPED(status):
                     self._stopped[pid] = time.monotonic()
-                elif pid in self._fates and not os.WIFCONTINUED(status):
-                    deaths.append((self._fates.pop(pid), os.waitstatus_to_exitcode(status)))
-        for child in children_of(os.getpid()):
-            if child not in self._fates:
-                kill_tree(child)
-        for fate, exit_code in deaths:
-            _report(fate, exit_code)
+                elif not os.WIFCONTINUED(status):
+                    self._reapers.discard(pid)
+        kill_children(spared=self._reapers)
 
     def _resume_stopped(self) -> None:
         for pid, since in list(self._stopped.items()):
             if time.monotonic() > since + STOPPED_S:
                 del self._stopped[pid]
                 resume_tree(pid)
+
+
+def _lead_a_group(shared: bool, fate: int) -> None:
+    """The node tethers the group as soon as it has the pid, so the group comes first."""
+    if shared:
+        os.setsid()
+    else:
+        # Linux can share the CPU between sessions first. With a session each, a few spinning
+        # tools would outweigh all the nodes on the machine.
+        os.setpgid(0, 0)
+        _give_way()
+    os.write(fate, b"pid %d\n" % os.getpid())
+    os.close(fate)
 
 
 def _give_way() -> None:
@@ -160,24 +161,35 @@ def _give_way() -> None:
         session.write(str(NICENESS))
 
 
-def _report(fate: int, exit_code: int) -> None:
-    with contextlib.suppress(OSError):
-        os.write(fate, b"exit %d\n" % exit_code)
-    os.close(fate)
+def _redact_logs() -> None:
+    """The app sets up its logging as any program does. Its standard streams are the node's log."""
+    plain = logging.StreamHandler.format
+
+    def redacted(handler: "logging.StreamHandler[Any]", record: logging.LogRecord) -> str:
+        line = plain(handler, record)
+        return redact(line) if handler.stream in (sys.__stdout__, sys.__stderr__) else line
+
+    logging.StreamHandler.format = redacted  # type: ignore[method-assign, assignment]
 
 
 def main() -> None:
-    spec, beat_s, node_fd, place = sys.argv[1:]
+    spec, beat_s, node_fd, sources_fd, place = sys.argv[1:]
     signal.signal(signal.SIGTERM, lambda *_: None)
     node = socket.socket(fileno=int(node_fd))
     node.set_inheritable(False)
     adopt_orphans()
     children.watch()
-    forker = _Forker(node)
+    _redact_logs()
+    sys.path.append(os.getcwd())  # Last, so that nothing in it can replace another module.
+    sources = Sources(int(sources_fd))
+    spec = sources.pin(spec)
+    sources.install()
+    forker = _Forker(node, int(sources_fd))
     if place == END and sys.platform != "linux":
         place = START  # Hazards cannot be looked for there.
     try:
         app = Preloader(place, forker.fork, forker.start_again).load(spec)
+        sources.spare_what_tools_write()
         serve(app, float(beat_s), forker.link)
     except BaseException:
         traceback.print_exc()

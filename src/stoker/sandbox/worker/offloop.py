@@ -11,7 +11,7 @@ from contextlib import suppress
 from contextvars import copy_context
 from dataclasses import replace
 from functools import partial, update_wrapper
-from typing import Any
+from typing import Any, NoReturn
 
 from stoker.workflow.app import App
 from stoker.workflow.objects.lifecycle import run_plain_code_with
@@ -31,16 +31,18 @@ class OffLoop:
                     update_wrapper(wrapped, routine.function, updated=())
                     code.routines[name] = replace(routine, function=wrapped)
 
-    def run(self, main: Coroutine[Any, Any, None]) -> None:
-        task = self._loop.create_task(main)
+    def run(self, start: Coroutine[Any, Any, None]) -> NoReturn:
+        """No task of the worker's outlasts `start`, since a tool may cancel and await them all."""
+        task = self._loop.create_task(start)
         task.add_done_callback(lambda _: self._loop.stop())
-        while not task.done():
+        while True:
+            if task.done() and not task.cancelled():
+                task.result()
             # A tool's task that raises one of these has it as its result, for whoever awaits it.
             with suppress(SystemExit, KeyboardInterrupt):
                 self._loop.run_forever()
             while self._waiting:
                 _settle(*self._waiting.popleft())
-        task.result()
 
     async def _call(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
         outcome = self._loop.create_future()

@@ -8,7 +8,7 @@ import subprocess
 import sys
 import threading
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from contextvars import Context, ContextVar
 from functools import partial
 from typing import Any, TypeVar
@@ -96,7 +96,7 @@ class Watched(Relay[T]):
 
 
 def install(slot: memoryview) -> None:
-    """Have the running loop, thread pools, `subprocess` and `os.fork` report to their scope."""
+    """Have the running loop, pools, `subprocess` and `os.fork` report to their scope."""
     CURRENT.set(None)
     _watch_tasks(slot)
     _watch_threads(slot)
@@ -119,6 +119,7 @@ def _watch_tasks(slot: memoryview) -> None:
 def _watch_threads(slot: memoryview) -> None:
     """The node is shown when pools are busy, since a crash may then not be the loop's."""
     counting, submit = threading.Lock(), ThreadPoolExecutor.submit
+    submit_to_process = ProcessPoolExecutor.submit
     pooled = WeakSet[Future[Any]]()
 
     def run(scope: Scope | None, work: Callable[[], T]) -> T:
@@ -134,8 +135,13 @@ def _watch_threads(slot: memoryview) -> None:
 
     def tracked(pool: ThreadPoolExecutor, function: Any, /, *args: Any, **kwargs: Any) -> Any:
         scope = CURRENT.get()
-        future = submit(pool, run, scope, partial(function, *args, **kwargs))
-        (scope or UNOWNED).track(future)
+        return track(submit(pool, run, scope, partial(function, *args, **kwargs)))
+
+    def tracked_in_process(pool: ProcessPoolExecutor, /, *args: Any, **kwargs: Any) -> Any:
+        return track(submit_to_process(pool, *args, **kwargs))
+
+    def track(future: Future[T]) -> Future[T]:
+        (CURRENT.get() or UNOWNED).track(future)
         pooled.add(future)
         return future
 
@@ -173,6 +179,7 @@ def _watch_threads(slot: memoryview) -> None:
     threading.Thread.start = start_thread  # type: ignore[method-assign, assignment]
     start, _thread.start_new_thread = _thread.start_new_thread, start_noted
     ThreadPoolExecutor.submit = tracked  # type: ignore[method-assign, assignment]
+    ProcessPoolExecutor.submit = tracked_in_process  # type: ignore[method-assign, assignment]
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREADS_MAX))
 
 

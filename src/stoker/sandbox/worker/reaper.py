@@ -1,0 +1,88 @@
+"""A worker's parent, which stands where `init` does for a plain program.
+
+It adopts and reaps the orphans of the worker's tools, so the worker has no children but those that
+its tools started. It runs none of the app's code and has no tether. So it outlives the worker,
+whatever ended that, and kills what is left.
+"""
+
+import contextlib
+import ctypes
+import os
+import posix
+import signal
+import sys
+import time
+from typing import NoReturn
+
+from stoker.sandbox.killing.tether import KERNEL_TETHERS, signal_on_event
+from stoker.sandbox.killing.trees import adopt_orphans, kill_children, resume_tree
+
+STOPPED_S = 1.0
+"""A process that a signal has stopped is resumed after this long, since calls wait for it."""
+_POLL_S = 0.02
+
+_fork = ctypes.PyDLL(None, use_errno=True).fork
+
+
+def fork_reaper() -> int:
+    """As `os.fork`, without the app's hooks, which may start threads that are for a worker."""
+    if (pid := int(_fork())) < 0:
+        raise OSError(number := ctypes.get_errno(), os.strerror(number))
+    return pid
+
+
+def fork_worker(fate: int, given: list[int]) -> None:
+    """In a new reaper. It returns only in the worker, which gets the descriptors."""
+    os.setpgid(0, 0)  # The forker's group dies with the node.
+    adopt_orphans()
+    on_child, reaper = signal.signal(signal.SIGCHLD, signal.SIG_DFL), os.getpid()
+    try:
+        worker = posix.fork()
+    except OSError as error:
+        refuse(fate, error)
+        os._exit(0)
+    if not worker:
+        signal.signal(signal.SIGCHLD, on_child or signal.SIG_DFL)
+        # Like a tether, this pipe signals when the worker dies. A paused node's reaper then wakes.
+        for end in os.pipe() if KERNEL_TETHERS else ():
+            signal_on_event(end, reaper, signal.SIGCONT)
+        return
+    for descriptor in given:
+        os.close(descriptor)
+    _outlive(worker, fate)
+
+
+def refuse(fate: int, error: OSError) -> None:
+    print(f"stoker: a tool worker cannot be forked: {error}", file=sys.stderr)
+    _report(fate, 1)
+
+
+def _outlive(worker: int, fate: int) -> NoReturn:
+    for number in (signal.SIGHUP, signal.SIGINT):
+        signal.signal(number, signal.SIG_IGN)
+    exit_code = _wait_for(worker)
+    kill_children()
+    _report(fate, exit_code)
+    os._exit(0)
+
+
+def _wait_for(worker: int) -> int:
+    resume_at = None
+    while True:
+        changes = os.WUNTRACED | os.WCONTINUED | (os.WNOHANG if resume_at else 0)
+        pid, status = os.waitpid(-1, changes)
+        if pid == worker:
+            if os.WIFEXITED(status) or os.WIFSIGNALED(status):
+                return os.waitstatus_to_exitcode(status)
+            resume_at = time.monotonic() + STOPPED_S if os.WIFSTOPPED(status) else None
+        elif resume_at and time.monotonic() > resume_at:
+            resume_at = None
+            resume_tree(worker)
+        elif not pid:
+            time.sleep(_POLL_S)
+
+
+def _report(fate: int, exit_code: int) -> None:
+    with contextlib.suppress(OSError):
+        os.write(fate, b"exit %d\n" % exit_code)
+    os.close(fate)

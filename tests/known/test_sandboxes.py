@@ -1,0 +1,29 @@
+"""Known faults of sandboxes. One that needs a freezer is in sandbox/test_paused_holder.py."""
+
+import pytest
+
+from tests.sandbox.rig import on, sandboxes, value
+
+APP = """
+import pathlib, stoker
+FILE = open(__file__)
+PRICE = pathlib.Path(__file__).with_name("price.txt").read_text()
+app = stoker.App("shop")
+
+@app.stateful
+class Till:
+    def price(self) -> str:
+        return PRICE
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="a node copies its release's code, but not its data files")
+async def test_an_import_that_each_worker_runs_reads_the_data_of_the_old_release(tmp_path):
+    (tmp_path / "shop.py").write_text(APP)
+    (tmp_path / "price.txt").write_text("old")
+    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
+        (tmp_path / "price.txt").write_text("new")
+        rig.bind()
+        calls = [rig.call("Till.price", target=on(1, object_id=str(n))) for n in range(8)]
+        said = {value(await call) for call in calls}
+    assert said == {"old"}
