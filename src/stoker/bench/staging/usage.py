@@ -42,13 +42,15 @@ class Meter:
     def _scan(self, roots: Mapping[int, str]) -> None:
         roles, commands = dict(roots), dict[int, list[str]]()
         found: dict[int, _Forks] = {}
+        originals: dict[int, int] = {}
         for process in psutil.Process().children(recursive=True):  # Parents come first.
             with contextlib.suppress(psutil.Error, OSError):
                 parent = process.ppid()
                 if role := roles.get(process.pid) or roles.get(parent):
                     roles[process.pid], commands[process.pid] = role, process.cmdline()
                     if commands[process.pid] == commands.get(parent):
-                        found.setdefault(parent, _Forks()).add(process)
+                        originals[process.pid] = original = originals.get(parent, parent)
+                        found.setdefault(original, _Forks()).add(process)
                     elif commands[process.pid]:  # A zombie has none.
                         self._live[process] = role
         self._forks |= {each: found[each.pid] for each in self._live if each.pid in found}
