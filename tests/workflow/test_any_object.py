@@ -97,6 +97,9 @@ def change(value, new, n):
     elif isinstance(value, dict):
         key = ["k", n % 3, Colour.RED, Key("k"), (1, "t")][n % 5]
         value.pop(key, None) if n % 7 == 0 else value.__setitem__(key, new)
+    elif type(value) is set:
+        # Until a set is first saved, text would take a place that depends on the process.
+        value.add(n)
     elif isinstance(value, set):
         value.add([f"s{n % 9}", Key(f"k{n % 4}"), None, (n % 3, "t")][n % 4])
     elif isinstance(value, Record) and n % 2:
