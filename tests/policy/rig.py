@@ -61,10 +61,10 @@ class Host:
         for instance in self.instances:
             self.dispatcher.instance_up(instance, 0.0)
 
-    def turn(self, woken="", idle_s=0.0):
+    def turn(self, woken="", idle_s=0.0, tenant="tenant", root="root"):
         self.sessions += 1
         session = woken or f"session {self.sessions}"
-        turn = TurnInfo(session, "tenant", "root", self.now, not woken, idle_s)
+        turn = TurnInfo(session, tenant, root, self.now, not woken, idle_s)
         self.dispatcher.turn_began(turn, self.now)
         return turn
 

@@ -13,3 +13,5 @@ SHORT_S = 2.0
 """A step of at most this long is short."""
 MOVES_MAX = 2
 """A job that has moved so often stays where it is."""
+TRICKLE_S = 10.0
+"""One held turn goes in this time at least, since the working ones may never end."""

@@ -133,7 +133,7 @@ class Admission:
         budget = max(_own_budget(directive, summary), AGENTS_MIN * share, 1.0)
         if gate.held and gate.wanting > budget * (1 + COPING_EXCESS):
             self._limited_s = now + REPAIR_S
-        gate.budget = budget if self._switches.gate and not directive.repairing else inf
+        gate.set_budget(budget if self._switches.gate and not directive.repairing else inf)
         gate.swamped = directive.strain >= 1.0
         door.rate = self._door_rate(budget, share, now)
         return summary

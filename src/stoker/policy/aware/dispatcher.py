@@ -64,6 +64,7 @@ class AwareDispatcher(StickyDispatcher):
     def turn_began(self, turn: TurnInfo, now: float) -> None:
         session = self._sessions.wake(turn.session, turn.idle_s * self._speed)
         turn.notes = TurnNotes(turn.began_s * self._speed, session, inherited=turn.began_s < now)
+        turn.notes.pools = self._sessions.pools(turn.tenant, turn.root)
         self._admission.turn_began(turn.first, turn.idle_s * self._speed)
 
     def turn_ended(self, turn: TurnInfo, finished: bool, now: float) -> None:
@@ -106,8 +107,9 @@ class AwareDispatcher(StickyDispatcher):
         agent: AgentNotes = step.agent.notes
         turn, stop, opening, crowded = agent.turn, None, False, False
         if turn.session is None:
-            turn.session = self._sessions.meet(step.transcript)
+            turn.session = self._sessions.meet(step.agent.turn.root, step.transcript)
         family = turn.session.family
+        turn.pools.add(step.pool)
         if agent.role is None:
             agent.role = family.role(step.agent.name)
             if step.instance is None and not (turn.inherited and step.agent.steps_done):
@@ -138,10 +140,10 @@ class AwareDispatcher(StickyDispatcher):
         elif (crowded or step.agent.turn in self._window.held) and self._window_holds(step, now):
             return False
         self._room.steps[kind_of(step)] += 1
-        if stop and step.instance is None and self._gate.holds(step, stop, now * self._speed):
+        if stop and step.instance is None and self._gate_holds(step, stop, now * self._speed):
             self._advise(agent.home, agent.chat, HELD_RANKS)
             return False
-        self._gate.passed(agent, opening)
+        self._gate.passed(step, opening)
         return True
 
     def place(self, step: StepInfo, now: float) -> str | None:
@@ -216,13 +218,18 @@ class AwareDispatcher(StickyDispatcher):
                 agent: AgentNotes = step.agent.notes
                 gated = len(turn_steps) == 1 and not self._is_welcome(step)
                 self._room.steps[kind_of(step)] += 1
-                if not (gated and self._gate.holds(step, _turn_stop(agent.turn), time)):
-                    self._gate.passed(agent, True)
+                if not (gated and self._gate_holds(step, _turn_stop(agent.turn), time)):
+                    self._gate.passed(step, True)
                     steps.append(step)
         return steps
 
     def _is_welcome(self, step: StepInfo) -> bool:
-        return not step.agent.turn.notes.long and self._room.has(kind_of(step))
+        turn: TurnNotes = step.agent.turn.notes
+        return (not turn.long or turn.pools <= self._room.spare) and self._room.has(kind_of(step))
+
+    def _gate_holds(self, step: StepInfo, stop: Stop, time: float) -> bool:
+        turn: TurnNotes = step.agent.turn.notes
+        return not turn.pools <= self._room.spare and self._gate.holds(step, stop, time)
 
     def _window_holds(self, step: StepInfo, now: float) -> bool:
         return self._switches.gate and self._window.holds(step, now * self._speed)

@@ -3,15 +3,19 @@
 The cheapest place to wait is a long turn's start: one step in hundreds is late, no context is lost,
 and a whole fan-out is put off. Stopping an agent in mid-course costs its context, which feeds the
 overload, and holding a short turn saves little and ruins it. Those wait for a larger excess.
+Only a tenant that asks for more than its share waits at all.
 """
 
 from __future__ import annotations
 
+from collections import OrderedDict
 from enum import Enum
 from math import inf
 
+from stoker.policy.aware import TRICKLE_S
 from stoker.policy.aware.estimates import Mean
 from stoker.policy.aware.progress import AgentNotes, TurnNotes
+from stoker.policy.aware.shares import Shares
 from stoker.policy.interface import StepInfo
 from stoker.policy.queues import KeyedHeap
 
@@ -33,9 +37,25 @@ class Stop(Enum):
         return self is Stop.LONG_TURN or self is Stop.SHORT_TURN
 
 
+class Trickle:
+    """Held steps in order of arrival. The oldest goes now and then, since room may never come."""
+
+    def __init__(self) -> None:
+        self.since_s: OrderedDict[StepInfo, float] = OrderedDict()
+        self._last_s = -inf
+
+    def take(self, now: float) -> StepInfo | None:
+        if self.since_s:
+            step = next(iter(self.since_s))
+            if now >= max(self.since_s[step], self._last_s) + TRICKLE_S:
+                self._last_s = now
+                return step
+        return None
+
+
 class Gate:
     def __init__(self) -> None:
-        self.budget = inf
+        self._budget = inf
         self.swamped = True
         """A pool is all but full. Short of that, holding a short turn only makes it late."""
         self.running = 0.0
@@ -48,6 +68,8 @@ class Gate:
         self._stretch = Mean(50)
         """How many times their slack turns have had to wait."""
         self._stalled: list[TurnNotes] = []
+        self._shares = Shares()
+        self._turns_in_line, self._agents_in_line = Trickle(), Trickle()
 
     @property
     def held(self) -> int:
@@ -60,7 +82,11 @@ class Gate:
 
     @property
     def excess(self) -> float:
-        return self.running / self.budget - 1
+        return self.running / self._budget - 1
+
+    def set_budget(self, budget: float) -> None:
+        self._budget = budget
+        self._shares.divide(budget)
 
     def holds(self, step: StepInfo, stop: Stop, now: float) -> bool:
         agent: AgentNotes = step.agent.notes
@@ -72,24 +98,31 @@ class Gate:
         slack_s = agent.slack_s(now)
         if slack_s <= 0 and self.excess < OVERDUE_EXCESS:
             return False
-        if stop.opens_turn and not turn.held:
+        opening = stop.opens_turn and not turn.held
+        agents = 1 + turn.fan_out if opening else 1.0
+        if self._shares.covers(step, agents):
+            return False
+        if opening:
             self._openings[step] = (now, slack_s, turn.fan_out)
             self._expected += turn.fan_out
             # In a lasting overload, each turn waits in proportion to its length.
             slack_s *= max(self._stretch.value, 1.0)
         (self._short_turns if stop is Stop.SHORT_TURN else self._held).put(step, now + slack_s)
+        (self._turns_in_line if opening else self._agents_in_line).since_s[step] = now
+        self._shares.hold(step, agents, now + slack_s)
         turn.held[step] = None
         return True
 
-    def passed(self, agent: AgentNotes, opening: bool) -> None:
+    def passed(self, step: StepInfo, opening: bool) -> None:
+        agent: AgentNotes = step.agent.notes
         turn = agent.turn
         if opening and not turn.running:
             turn.coming = turn.fan_out
-            self.running += turn.coming
+            self._count(step, turn.coming)
         agent.active += 1
         if agent.active == 1:
             turn.running += 1
-            self.running += 1
+            self._count(step, 1)
 
     def step_ended(self, step: StepInfo) -> None:
         agent: AgentNotes = step.agent.notes
@@ -98,12 +131,12 @@ class Gate:
             self._withdraw(step)
             return
         if turn.coming:
-            self.running -= turn.coming
+            self._count(step, -turn.coming)
             turn.coming = 0.0
         agent.active -= 1
         if not agent.active:
             turn.running -= 1
-            self.running -= 1
+            self._count(step, -1)
             if turn.held and not turn.running:
                 self._stalled.append(turn)
 
@@ -116,9 +149,18 @@ class Gate:
                 steps.append(self._let_go(next(iter(turn.held)), now))
         while len(steps) < RELEASES_MAX and (step := self._next(now)):
             steps.append(self._let_go(step, now))
+        for line in (self._turns_in_line, self._agents_in_line):
+            if step := line.take(now):
+                steps.append(self._let_go(step, now))
         return steps
 
+    def _count(self, step: StepInfo, agents: float) -> None:
+        self.running += agents
+        self._shares.count(step, agents)
+
     def _next(self, now: float) -> StepInfo | None:
+        if step := self._shares.next_covered():
+            return step
         if self._short_turns and (self.excess < Stop.SHORT_TURN.value or not self.swamped):
             return self._short_turns.peek()[1]
         if self._held:
@@ -132,13 +174,15 @@ class Gate:
         del turn.held[step]
         if not self._held.discard(step):
             self._short_turns.discard(step)
+        self._shares.withdraw(step)
         if opening := self._openings.pop(step, None):
             self._expected -= opening[2]
+        del (self._turns_in_line if opening else self._agents_in_line).since_s[step]
 
     def _let_go(self, step: StepInfo, now: float) -> StepInfo:
         opening = self._openings.get(step)
         if opening and opening[1] > 1.0 and step in self._held:
             self._stretch.add((now - opening[0]) / opening[1])
-        self.passed(step.agent.notes, opening is not None)
+        self.passed(step, opening is not None)
         self._withdraw(step)
         return step

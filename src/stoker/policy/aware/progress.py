@@ -19,7 +19,7 @@ FAMILIES_MAX = 64
 IDLE_SESSIONS_MAX = 65_536
 FAMILY_SESSIONS_MIN, FAMILY_WINDOW = 4, 100
 """An opening makes a family once so many of so many new sessions have it. Rarer ones learn
-together."""
+with others of their root agent."""
 ALLOWANCE = 0.15
 """The delay that a turn bears at no harm, over its floor."""
 OPTIMISM = 0.2
@@ -102,6 +102,8 @@ class TurnNotes:
     """It began before this host heard of it, so its agents may be in mid-course."""
     opened: bool = False
     """It took its first step on this host."""
+    pools: set[str] = field(default_factory=set)
+    """Those that its tenant's sessions of this root agent have used. They share the set."""
     agents: int = 0
     """Begun so far."""
     live: int = 0
@@ -169,17 +171,22 @@ class Sessions:
     """The families, and what was learnt of each session that is between turns."""
 
     def __init__(self) -> None:
-        self._general = Family()
+        self._general: OrderedDict[str, Family] = OrderedDict()
         self._families: OrderedDict[int, Family] = OrderedDict()
         self._openings: OrderedDict[int, tuple[int, int]] = OrderedDict()
         self._met = 0
+        self._pools: OrderedDict[tuple[str, str], set[str]] = OrderedDict()
         self._idle: OrderedDict[str, SessionNotes] = OrderedDict()
         self._idle_by_chat: OrderedDict[str, str] = OrderedDict()
 
-    def meet(self, transcript: Transcript | None) -> SessionNotes:
+    def pools(self, tenant: str, root: str) -> set[str]:
+        key = tenant, root
+        return remember(self._pools, key, self._pools.get(key, set()), IDLE_SESSIONS_MAX)
+
+    def meet(self, root: str, transcript: Transcript | None) -> SessionNotes:
         """A new session takes its first step."""
         if not transcript:
-            return SessionNotes(self._general)
+            return self._meet_rare(root)
         self._met += 1
         opening = transcript.digests[1]
         family = self._families.get(opening)
@@ -189,8 +196,12 @@ class Sessions:
                 first, seen = self._met, 0
             remember(self._openings, opening, (first, seen + 1), FAMILY_WINDOW)
             if seen + 1 < FAMILY_SESSIONS_MIN:
-                return SessionNotes(self._general)
+                return self._meet_rare(root)
         return SessionNotes(remember(self._families, opening, family or Family(), FAMILIES_MAX))
+
+    def _meet_rare(self, root: str) -> SessionNotes:
+        family = self._general.get(root) or Family()
+        return SessionNotes(remember(self._general, root, family, NAMES_MAX))
 
     def rest(self, name: str, turn: TurnNotes, now: float) -> None:
         session = turn.session

@@ -12,10 +12,12 @@ from stoker.policy.aware import SHORT_S
 from stoker.policy.aware.estimates import Average
 from stoker.policy.aware.places import prompt_load
 from stoker.policy.aware.waits import Waits
-from stoker.policy.fleet import Fleet
+from stoker.policy.fleet import Fleet, Member
 from stoker.policy.interface import StepInfo
 
 AVERAGING_S = 2.0
+SPARE = 0.5
+"""A pool is spare while its load is under this share both of its capacity and of another's load."""
 
 Kind = tuple[str, bool]
 """A pool, and whether the step is a tool that is known to be short. Such go first in a sandbox."""
@@ -25,12 +27,19 @@ def kind_of(step: StepInfo) -> Kind:
     return step.pool, type(step.notes) is Waits or 0 < step.notes.expected_s <= SHORT_S
 
 
+def _load(members: list[Member]) -> float:
+    used = sum(m.instance.slots * max(m.load.strain, m.load.cache_fill) for m in members)
+    return used / sum(member.instance.slots for member in members)
+
+
 class Room:
     def __init__(self, fleet: Fleet) -> None:
         self.steps: Counter[Kind] = Counter()
         """This host's, unless the window holds them."""
         self.backed_up = False
         """This host has had more steps out than its share of some pool's slots."""
+        self.spare: set[str] = set()
+        """The pools that are no cause of an overload. Holding work in them relieves nothing."""
         self._fleet = fleet
         self._usual: dict[Kind, Average] = {}
         self._steps_max: dict[Kind, float] = {}
@@ -41,6 +50,9 @@ class Room:
     def update(self, share: float, now: float) -> None:
         """A dip in a busy pool is no room, or every dip would let in another turn."""
         self._steps_max, self.backed_up = {}, False
+        loads = {pool: _load(members) for pool, members in self._fleet.pools.items() if members}
+        spare_below = SPARE * min(max(loads.values(), default=0.0), 1.0)
+        self.spare = {pool for pool, load in loads.items() if load < spare_below}
         for pool, members in self._fleet.pools.items():
             slots = sum(member.instance.slots for member in members)
             full = sum(member.instance.slots * member.load.strain for member in members) >= slots

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice
-from math import exp, log, sqrt
+from math import exp, inf, log, sqrt
 
 from stoker.policy.aware import MOVES_MAX, SHORT_S
 from stoker.policy.aware.estimates import Mean
@@ -23,6 +23,8 @@ BEARABLE_SLOTS, BEARABLE_QUEUE = 0.91, 0.43
 HEAD_START_S = 20.0
 STANDSTILL_S = 5.0
 """A session that has had no long job running for this long gets the next slot."""
+PASSED_OVER_S = 2.0
+"""When short jobs have taken every slot that came free for this long, a long one gets the next."""
 OFFERS_MAX = 3
 """A short job that finds no slot is offered to so many peers in turn, and again each tick."""
 PACE_SAMPLES = 400
@@ -76,7 +78,7 @@ class Pace:
 
 class Standstills:
     """The sessions whose long jobs all wait. Order by slack alone would pass some over for as long
-    as others keep coming. Only jobs that cannot move count: a bound session has no others."""
+    as others keep coming."""
 
     def __init__(self) -> None:
         self._waiting: dict[str, KeyedHeap[Job]] = {}
@@ -84,9 +86,8 @@ class Standstills:
         self._since: KeyedHeap[str] = KeyedHeap()
 
     def wait(self, job: Job, deadline_s: float, now: float) -> None:
-        if not job.movable:
-            self._waiting.setdefault(job.session, KeyedHeap()).put(job, deadline_s)
-            self._review(job.session, now)
+        self._waiting.setdefault(job.session, KeyedHeap()).put(job, deadline_s)
+        self._review(job.session, now)
 
     def leave(self, job: Job, now: float) -> None:
         if (jobs := self._waiting.get(job.session)) is not None:
@@ -128,6 +129,8 @@ class SandboxScheduler(BaseScheduler):
         """The long jobs that have only just come."""
         self._standstills = Standstills()
         self._long_running = 0
+        self._passed_over_s = inf
+        """When a short job first took a slot from the long ones, since one of those started."""
         self._pace = Pace()
         self._unplaced: list[Job] = []
 
@@ -135,6 +138,8 @@ class SandboxScheduler(BaseScheduler):
         deadline_s = job.arrived_s * self._speed + job.hint.priority * self._switches.priority
         free = self.instance.slots - self.running
         if self._is_long(job):
+            if not self._long:
+                self._passed_over_s = inf
             self._long.put(job, deadline_s)
             self._standstills.wait(job, deadline_s, now * self._speed)
             if not (free > 0 and self._reserve.spares(free)):
@@ -156,13 +161,17 @@ class SandboxScheduler(BaseScheduler):
     def next_job(self, now: float) -> Job | None:
         if (free := self.instance.slots - self.running) <= 0:
             return None
-        if self._wanting and (tool := self._next_tool(free)):
+        long_fits = bool(self._long) and self._reserve.spares(free)
+        long_first = long_fits and (now - self._passed_over_s) * self._speed >= PASSED_OVER_S
+        if not long_first and self._wanting and (tool := self._next_tool(free)):
             job = tool.queue.pop()
             tool.running += 1
+            if long_fits:
+                self._passed_over_s = min(self._passed_over_s, now)
             if not tool.queue:
                 del self._wanting[tool]
-        elif self._long and self._reserve.spares(free):
-            job = self._next_long(now)
+        elif long_fits:
+            job, self._passed_over_s = self._next_long(now), inf
             self._long_running += 1
             self._standstills.count_running(job, 1, now * self._speed)
         else:

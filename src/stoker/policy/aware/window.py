@@ -11,6 +11,7 @@ from collections import OrderedDict, defaultdict
 from collections.abc import Collection
 from math import inf, sqrt
 
+from stoker.policy.aware import TRICKLE_S
 from stoker.policy.aware.door import Door
 from stoker.policy.aware.estimates import Average
 from stoker.policy.aware.pauses import Pauses
@@ -28,8 +29,6 @@ THINKING_S = 10.0
 """On a small fleet it keeps its place for so long, if such sessions tend to go on."""
 CALM_GROWTH, PACED_GROWTH = 0.5, 0.15
 """Long turns that fan out start in step with the load, or all their agents' first steps queue."""
-TRICKLE_S = 10.0
-"""One held turn goes in this time at least, since the working ones may never end."""
 
 
 class Window:
