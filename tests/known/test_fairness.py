@@ -4,7 +4,67 @@ import asyncio
 
 import pytest
 
+from stoker.bench.harness import run_job
+from stoker.bench.runs import make_job
 from tests.policy.office import in_office
+
+LONG_CONTEXTS = """
+name = "long-contexts"
+seed = 1
+run = { warmup_s = 40, measure_s = 30, drain_s = 200 }
+sandboxes = { instances = 1, slots = 200 }
+cluster = { hosts = 1 }
+
+[[kinds]]
+name = "coding"
+share = 1
+system_tokens = 1000
+brief_tokens = 500
+task_tokens = 20_000
+agents = 2
+steps = 40
+loop = ["model", "tests"]
+output_tokens = 100
+tools.tests = { seconds = 3, result_tokens = 100 }
+"""
+TOO_MANY_CONTEXTS = """
+[load]
+sessions = 12
+turns = 1
+think_s = 5
+
+[models]
+instances = 1
+slots = 64
+block_tokens = 256
+cache_tokens = 250_000
+engine = "batched"
+step_ms = 5.5
+decode_ms_per_running = 0.095
+decode_ms_per_k_context = 0.0114
+prefill_ms_per_k = 9.3
+prefill_ms_per_k_per_k = 0.59
+"""
+A_FIFTH_LOST = """
+[load]
+sessions = 40
+turns = 1
+think_s = 5
+
+[models]
+instances = 5
+slots = 64
+block_tokens = 256
+cache_tokens = 1_000_000
+prefill_tokens_per_s = 20_000
+decode_ms_per_token = 10
+
+[[faults]]
+at_s = 50
+do = "drop-cache"
+target = "model"
+count = 0.2
+"""
 
 
 def known(reason):
@@ -63,10 +123,26 @@ async def test_a_modest_tenants_turn_passes_a_crowd_that_wakes(office):
 @in_office(slots=16)
 async def test_a_full_pool_does_not_shut_the_door_on_a_tenant_that_uses_another(office):
     await office.work(await office.admitted("user"), "model", 0.5, steps=5)
-    await office.work(await office.admitted("batch", 3), "tests", 4, agents=50)
+    await office.work(await office.admitted("batch", 36), "tests", 20, agents=8)
     await asyncio.sleep(25)
     for _ in range(30):
         if session := await office.open("user"):
             break
         await asyncio.sleep(1)
     assert session
+
+
+def short_steps(folder, scenario):
+    (path := folder / "scenario.toml").write_text(LONG_CONTEXTS + scenario)
+    job = make_job(str(path), [], sim=True)
+    return run_job(job, folder / "out", lambda line: None, False)["short_steps"]
+
+
+@known("more contexts are let work at once than the caches hold")
+def test_working_contexts_do_not_push_each_other_out_of_the_cache(tmp_path):
+    assert short_steps(tmp_path, TOO_MANY_CONTEXTS)["p99_warm"] <= 3
+
+
+@known("steps wait while the lost contexts are made again")
+def test_short_steps_stay_prompt_when_a_fifth_of_the_servers_lose_their_caches(tmp_path):
+    assert short_steps(tmp_path, A_FIFTH_LOST)["p99"] <= 3

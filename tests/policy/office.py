@@ -99,7 +99,7 @@ class Office:
         return sum(ended is not None for *_, ended in self.steps[tenant])
 
     def p99(self, tenant):
-        """Of its steps' times over their service times. Unfinished ones count as far as they are."""
+        """Of its steps' times over their service times. Unfinished ones count until now."""
         ratios = sorted(((end or self.now()) - at) / s for at, s, end in self.steps[tenant])
         return ratios[int(0.99 * len(ratios))]
 
