@@ -31,7 +31,7 @@ log = logging.getLogger(__name__)
 
 _CORES = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 WORKERS_A_TENANT = {Place.ORDINARY: 4, Place.DOUBTFUL: 4, Place.HEAVY: min(max(_CORES // 2, 2), 4)}
-"""A tenant gets a further heavy worker while those are busy, and others while they are stalled."""
+"""A tenant gets a further ordinary worker while those are stalled, and others while busy."""
 WORKERS_MAX = 32
 """Beyond this, tenants that would have workers of their own share them."""
 RESCUE_WORKERS = min(max(_CORES - 1, 1), 8)
@@ -137,7 +137,7 @@ class WorkerPool:
                 return self._add(owner, place)
             return min(free, key=lambda worker: (worker.busy, len(worker.jobs)))
         for worker in reversed(own):  # The older ones empty, and end.
-            if not (worker.busy if place is Place.HEAVY else worker.stalled):
+            if not (worker.stalled if place is Place.ORDINARY else worker.busy):
                 return worker
         if owner is None:
             return self._add(owner, place)
@@ -226,6 +226,9 @@ class WorkerPool:
                     # Its step goes on: one that is cut off could leave a shared table half full.
                     if (culprit := worker.culprit) is not None:
                         self.trust.add_incident(culprit.tenant, culprit.agent, worker.held_s)
+                        if self._is_needed(worker):
+                            worker.end()
+                            continue
                     waiting += (job for job in worker.jobs.values() if job is not culprit)
             self._rescue(waiting)
             if self._stranded or any(worker.busy for worker in self.workers):
@@ -233,6 +236,13 @@ class WorkerPool:
             else:
                 self._overdue.clear()
                 self._alarm = None
+
+    def _is_needed(self, worker: WorkerProcess) -> bool:
+        """Whether a stalled worker must make way, since its tenant may have no more of its kind.
+        Its culprit is then replayed in a heavy worker, and holds up only others like itself."""
+        kind = worker.tenant, Place.DOUBTFUL
+        alike = [each for each in self.workers if (each.tenant, each.place) == kind]
+        return worker in alike and len(alike) >= WORKERS_A_TENANT[Place.DOUBTFUL]
 
     async def _end_idle(self) -> None:
         while True:
