@@ -12,7 +12,9 @@ which adopts and reaps. The worker reaps nothing. Workers now also outlive their
 
 **Test.** `a_status_that_is_asked_for_late` and `waiting_for_any_child` in `sandbox/ordinary_app.py`.
 
-**Cost.** A second fork and a second process for each worker. After each call that has a worker to itself, the reaper's children are read from `/proc`.
+**Cost.** A second fork for each worker, and a second process with 0.8 MB of its own. After each call that has a worker to itself, the children of its reaper are
+read from `/proc`. In one run each on a busy shared machine, an empty call through the test rig took a median of 0.20 to 0.25 ms before the changes to
+workers that came with this one, and 0.37 ms after.
 
 **Ruled out by reasoning.** Reaping only between calls would hang a tool that waits for a daemon's id to vanish. Leaving all orphans to the forker
 would lose track of whose they are.
