@@ -24,3 +24,14 @@ from a fleet of many small tenants. So the bound is 10 s for each turn ahead in 
 
 **Cost.** Each step that starts or ends updates its tenant's count. The running agents can exceed the budget by the shares that were
 unused, until the larger tenants' agents end or are held.
+
+All of these are simulated, on seed 1, one run each, and include the changes to spare pools and to the sandbox's queue. Each pair is before and after.
+
+| Run | Short steps, p99 | Slowdown, p99 | Longest stall, s | Turns an hour |
+|---|---|---|---|---|
+| `peak --scale 0.02` | 1.94, 1.94 | 1.03, 1.03 | 18, 13 | 1,452, 1,452 |
+| `noisy-tenant --scale 0.01`, with 600 s of warm-up, 900 measured and 600 of drain. The first two columns are of the kind `coding` | 352, 5.5 | 5.3, 3.1 | 1,000, 35 | 240, 368 |
+| `peak --scale 0.01` with half as many sessions again, 700 s of warm-up, 700 measured and 300 of drain | 3.18, 3.40 | 2.2, 3.3 | 301, 123 | 843, 766 |
+
+The noisy tenant pays: its median slowdown went from 3.3 to 5.1. In the overloaded `peak`, the few runs of `tests` that turn out short went from 15x to 1,076x. The likely reason, which
+was not checked, is that turns within their shares take the count past the mark at which large tenants' agents are held before a long tool.
