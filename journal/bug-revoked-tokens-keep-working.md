@@ -11,6 +11,8 @@
 
 The last was a lead from reading, and the new test repeated it.
 
+The first fix looked for the hash in the file's raw text, so a token whose lines were commented out went on working. A second tester found that, and comments are now left out.
+
 Keeping the hosts up and answering 401 to all would let sessions go on while the file is bad. It needs a third state in every node, "closed, with no tokens", which no file can
 express. Stopping needs none, and loses nothing.
 

@@ -44,6 +44,24 @@ async def test_silent_handshakes_are_bounded_and_give_way(monkeypatch):
     assert most <= 20
 
 
+async def test_slow_handshakes_are_left_alone_while_there_is_room(monkeypatch):
+    monkeypatch.setattr(accepting, "HANDSHAKE_S", 0)
+    shaking, address = [], ("127.0.0.1", free_port())
+
+    async def shake_hands(client):
+        with client:
+            shaking.append(asyncio.current_task())
+            await asyncio.Event().wait()
+
+    with ExitStack() as stack:
+        acceptor = Acceptor(shake_hands, TimeShare(lambda: 0.0), lambda _: "", lambda: 2000)
+        await stack.enter_context(closing(acceptor)).listen(*address)
+        for count in range(1, 1100):
+            stack.enter_context(socket.create_connection(address))
+            await wait_for(lambda count=count: len(shaking) == count)
+        assert not any(task.done() for task in shaking)
+
+
 @pytest.mark.parametrize(("excess", "status"), [(0, b" 200 "), (1, b" 431 "), (9000, b" 431 ")])
 async def test_a_head_may_have_exactly_its_limit(rig, connect, excess, status):  # noqa: F811
     head = b"GET /health HTTP/1.1\r\nHost: localhost\r\n"

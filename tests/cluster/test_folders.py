@@ -87,10 +87,11 @@ async def test_a_token_takes_effect_and_lasts(run, ready, add, ended, until, com
     await until(closed, 120)
     assert await add(first, 1, after=0, token=token) == 2
     with_token = file.read_text()
+    commented = with_token.removeprefix(untouched).replace("\n", "\n# ")
     file.write_text("[" + with_token)
     await until(lambda: "keeps its tenants" in first.log.read_text())
     assert await closed()
-    for revoked in untouched, "[" + untouched:
+    for revoked in untouched, "[" + untouched, untouched + commented:
         file.write_text(revoked)
         await until(stopped)
         file.write_text(with_token)
@@ -343,3 +344,8 @@ async def test_a_change_of_tokens_applies_no_other_edit(run, ready, add, until, 
 
     await until(closed, 120)
     assert await add(first, 1, after=0, token=token) == 2
+
+
+async def test_up_finds_a_policy_beside_the_app(run, add, tmp_path):
+    (tmp_path / "mine.py").write_text("from stoker.policy.baselines import STICKY as policy\n")
+    assert await add(run("up", "d", "--policy", "mine:policy"), 1, after=0) == 2

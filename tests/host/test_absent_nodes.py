@@ -57,13 +57,16 @@ async def test_calls_wait_for_a_sandbox_with_their_version_and_the_status_says_s
     assert not c.counters()["retries_free"]
 
 
+@pytest.mark.parametrize("removed", ["instances-1", "host-1"])
 @simulated()
-async def test_a_removed_node_does_not_bring_the_old_version_back(c):
-    c.kill("instances-1")
+async def test_a_removed_node_does_not_bring_the_old_version_back(c, removed):
+    c.kill(removed)
     await deploy(c, but=None)
     await asyncio.sleep(70)
     await crash_hosts(c)
-    assert (await (await c.user.open("talker", {})).status()).version == "2"
+    for _ in range(3):
+        assert (await (await c.user.open("talker", {})).status()).version == "2"
+        await asyncio.sleep(1)
 
 
 @pytest.mark.parametrize("inherited", ["address", "instances"])
@@ -83,6 +86,7 @@ async def test_a_new_node_serves_with_what_a_removed_one_had(c, inherited):
 @simulated()
 async def test_during_a_deploy_new_sessions_run_the_version_that_it_replaces(c):
     first = c.app
+    c.kill("instances-1")
     await deploy(c, but=None)
     c.app = make_app(c.runs, "3", [first, c.app])
     await crash_hosts(c)
@@ -104,3 +108,29 @@ async def test_a_node_whose_name_has_been_started_again_stops(until):
         await asyncio.wait_for(frozen, 30)
     assert not successor.done()
     successor.cancel()
+
+
+@simulated()
+async def test_the_entries_of_nodes_that_are_still_starting_do_not_choose_the_version(c):
+    for name in list(c.running):
+        c.kill(name)
+    c.app = make_app(c.runs, "2", [c.app])
+    for name in "host-0", "host-1":
+        c.start(name)
+    assert (await (await c.user.open("talker", {})).status()).version == "2"
+
+
+@simulated()
+async def test_an_outdated_host_gives_way_although_the_other_has_restarted(c):
+    c.pause("host-1")
+    await deploy(c, but="host-1")
+    await asyncio.sleep(70)
+    for _ in range(4):
+        session = await c.user.open("talker", {})
+        c.resume("host-1")
+        await c.fault("kill", "host", ["host-0"], 5)
+        await asyncio.sleep(10)
+        assert (await session.status()).state == "waiting"
+        await session.close()
+        c.pause("host-1")
+        await asyncio.sleep(70)

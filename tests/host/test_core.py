@@ -11,7 +11,7 @@ from stoker.host.core.lifecycle import MOVES, InvalidMove, move
 from stoker.host.core.salts import Salts
 from stoker.host.core.state import NEW, OVER, SENT, SETTLED, Phase
 from stoker.host.core.timers import Timers
-from tests.host.rig import reach, simulated
+from tests.host.rig import Parrot, reach, simulated, turn
 
 
 def test_every_phase_is_reached_and_can_end():
@@ -54,20 +54,32 @@ def test_cancelled_timers_do_not_pile_up():
 
 def salts(**tenants):
     tenants = {name: TenantConfig(private_cache=private) for name, private in tenants.items()}
-    return Salts(ClusterConfig(app="app", tenants=tenants), ["gateway"])
+    return Salts(ClusterConfig(app="app", tenants=tenants))
 
 
-def test_raw_prompts_are_salted_once_there_are_two_tenants():
-    assert salts(a=False).of("a", "gateway") == ("", False)
+def test_prompts_are_salted_once_there_are_two_tenants():
+    assert salts(a=False).of("a") == ("", False)
     two = salts(a=False, b=False)
-    (a, optional), (b, _), (c, _) = (two.of(tenant, "gateway") for tenant in "abc")
+    (a, optional), (b, _), (c, _) = (two.of(tenant) for tenant in "abc")
     assert optional and len({a, b, c, ""}) == 4
-    assert two.of("a", "app") == ("", False)
 
 
-@pytest.mark.parametrize("version", ["app", "gateway"])
-def test_a_private_cache_is_never_optional(version):
-    salt, optional = salts(a=True, b=False).of("a", version)
+@simulated(tenants={name: TenantConfig(token_sha256=name * 64) for name in "ab"})
+async def test_an_agent_s_prompts_are_salted_too(c, monkeypatch):
+    seen, complete = [], Parrot.complete
+
+    def watching(engine, completion):
+        seen.append(completion.cache_salt)
+        return complete(engine, completion)
+
+    monkeypatch.setattr(Parrot, "complete", watching)
+    for tenant in "ab":
+        await turn(await c.client(tenant=tenant).open("talker"), "the offer")
+    assert len({*seen, ""}) == 3
+
+
+def test_a_private_cache_is_never_optional():
+    salt, optional = salts(a=True, b=False).of("a")
     assert salt and not optional
 
 

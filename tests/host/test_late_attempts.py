@@ -103,7 +103,8 @@ def test_after_a_takeover_the_only_attempt_s_failure_counts():
     play(app, story)
 
 
-def test_snapshots_that_were_replaced_do_not_fill_a_session(monkeypatch):
+@pytest.mark.parametrize("wait_s", [2.5, 200], ids=["after a takeover", "out of memory"])
+def test_snapshots_that_were_replaced_do_not_fill_a_session(monkeypatch, wait_s):
     for module in "core.proposals", "serving.service":
         monkeypatch.setattr(f"stoker.host.{module}.SESSION_BYTES_MAX", 300_000)
     app = stoker.App("rig")
@@ -133,7 +134,7 @@ def test_snapshots_that_were_replaced_do_not_fill_a_session(monkeypatch):
         return results
 
     async def story(c, session):
-        await asyncio.sleep(2.5)
+        await asyncio.sleep(wait_s)
         await crash_hosts(c)
         await session.send("fits too")
         assert await session.result() == ["fits", "fits too"]

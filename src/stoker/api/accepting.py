@@ -23,10 +23,8 @@ BACKLOG = 4096
 ACCEPTS_A_TURN = 64
 WAITING_MIN, WAITING_MAX = 8, 20_000
 """How many sockets may wait or be built. Between these, it is as many as there is room for."""
-HANDSHAKES_MAX = 1024
-"""Each holds a quarter of a megabyte."""
 HANDSHAKE_S = 1.0
-"""At either limit, a TLS handshake that has taken this long gives way to a new connection."""
+"""At that limit, a TLS handshake that has taken this long gives way to a new connection."""
 RETRY_S = 0.1
 
 _PEEKED_BYTES = 4096
@@ -120,8 +118,6 @@ class Acceptor:
         elif not tenant and (tenant := self._tenant_of(client)):
             self._queue(client, tenant)
         else:
-            if len(self._building) >= HANDSHAKES_MAX:
-                self._drop_a_stalled_handshake()
             task = asyncio.create_task(self._try_to_build(client))
             self._building[task] = self._loop.time()
             task.add_done_callback(self._on_built)

@@ -31,6 +31,7 @@ from stoker.engines.repairs import repair
 from stoker.engines.replies import Reply
 from stoker.protocol.outcomes import Result, Retry, Suspicion, failed
 
+CATCH_UP_S = 1.0
 DOUBTS_MAX = 2
 """How often a tool call that may be cut off is asked for again. If it still stops short, it is
 reported as `length`. It may be the model's own slip, which its agent must see to tell the model."""
@@ -78,7 +79,8 @@ class Call(asyncio.Future[Result]):
         self._check: asyncio.Task[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
         if completion.timeout_s is not None:
-            self._timer = self.get_loop().call_later(completion.timeout_s, self._time_out)
+            due_s = self.get_loop().time() + completion.timeout_s
+            self._timer = self.get_loop().call_at(due_s, self._fall_due, due_s)
         self._send(bool(completion.on_text) and adapter.may_stream(completion.options, now), now)
 
     def cancel(self, msg: Any = None) -> bool:
@@ -220,6 +222,11 @@ class Call(asyncio.Future[Result]):
         else:
             self._send_again(messages)
         return True
+
+    def _fall_due(self, due_s: float) -> None:
+        """A late timer means that this node stood still, so the reply may be here and unread."""
+        loop = self.get_loop()
+        self._timer = loop.call_later(min(loop.time() - due_s, CATCH_UP_S), self._time_out)
 
     def _time_out(self) -> None:
         late = TimeoutError(f"no reply within {self._completion.timeout_s:g} s")

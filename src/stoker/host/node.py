@@ -5,6 +5,7 @@ import secrets
 from collections.abc import Callable, Container, Coroutine
 from contextlib import suppress
 from functools import partial
+from math import inf
 from statistics import quantiles
 from typing import cast
 
@@ -63,11 +64,13 @@ class Host:
         self._publisher = ""
         self._published_s = 0.0
         self._poke_due = False
+        self._informed_s = inf
+        """By when it will have heard every node that runs."""
         self._heard_s: dict[str, float] = {}
         """When each member's incarnation was last known to be alive."""
 
         ours = builtin.versions() if builtin else {}
-        self._rt = rt = Runtime(ctx, program.versions() | ours, ours.keys(), workers)
+        self._rt = rt = Runtime(ctx, program.versions() | ours, workers)
         self._space = SpaceMonitor(ctx, lambda reasons: rt.handle(events.TenantsPaused(reasons)))
         self._door = Door(rt, self._space.quotas)
         self._holdings = Holdings(
@@ -77,6 +80,7 @@ class Host:
             ctx, self._holdings, self._forwarder.on_moved, tuple(program.versions())
         )
         rt.wall, rt.serving = self._ownership.wall, lambda: self._ownership.confirmed
+        self._ownership.informed = self._is_informed
         self._desk = FrontDesk(
             ctx,
             rt,
@@ -94,6 +98,7 @@ class Host:
                 self._running = True
                 await self._ctx.endpoint.listen(self._receive)
                 await self._prepare()
+                self._informed_s = self._rt.now() + SILENCE_S
                 self._spawn(self._rt.executor.run())
                 for committer in self._holdings.committers:
                     self._spawn(committer.run())
@@ -121,6 +126,7 @@ class Host:
     def ready(self) -> bool:
         ownership = self._ownership
         owned = all(head.owner in ownership.hosts for head in ownership.heads)
+        owned = owned and self._is_informed()
         return ownership.confirmed and owned and not ownership.cut_off and self._rt.executor.ready
 
     @property
@@ -243,19 +249,27 @@ class Host:
     def _newest_common_program(self) -> Program:
         """During a rolling deploy, new sessions wait for the last node to have the code. A node
         that has only just gone silent may come back as it was, so it still counts. One that this
-        host has never heard does not, but some sandbox must have enrolled with the version."""
+        host has never heard does not: its entry may be that of a process that is long gone."""
         since_s = self._rt.now() - RETURNING_S
-        heard = self._heard_s | dict.fromkeys(self._ownership.hosts, self._rt.now())
+        heard = self._heard_s | {self._ctx.incarnation: self._rt.now()}
         members = [member for member in self._directory.members.values() if member.versions]
         live = [m for m in members if heard.get(m.incarnation, since_s) > since_s]
-        sandboxes = [member for member in members if member.role == "instances"]
-        programs, newest = self._program.versions(), {m.versions[0] for m in live + sandboxes}
+        programs = self._program.versions()
+        newest = {self._program.version, *(member.versions[0] for member in live)}
         # A version that is only ever in `previous` is retired, wherever that list has it.
         for version in sorted(programs, key=lambda version: version not in newest):
-            served = not sandboxes or any(version in member.versions for member in sandboxes)
-            if served and all(version in member.versions for member in live):
+            if all(version in member.versions for member in live):
                 return programs[version]
         return self._program
+
+    def _is_informed(self) -> bool:
+        """Whether it knows which of the nodes that enrolled without its version still run."""
+        newest, own = self._program.version, self._ctx.node.name
+        return self._rt.now() > self._informed_s or all(
+            member.incarnation in self._heard_s
+            for member in self._directory.members.values()
+            if member.versions and newest not in member.versions and member.name != own
+        )
 
     def _draining(self) -> bool:
         return self._ctx.node.name in self._directory.draining
@@ -270,7 +284,7 @@ class Host:
             await asyncio.sleep(period_s)
             now = rt.now()
             stalled = now - slept_s > SILENCE_S / 2 or self._ownership.overdue
-            self._heard_s.update(dict.fromkeys(self._ownership.hosts, now))
+            self._heard_s.update(dict.fromkeys(self._ownership.beating(), now))
             if not self._ownership.confirmed:
                 for shard in rt.shards.values():
                     shard.interrupt_polls()

@@ -1,7 +1,7 @@
 """Drives the host's core: gives it events and the time, and performs its effects."""
 
 import asyncio
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Mapping
 from functools import partial
 from math import inf
 from typing import Any
@@ -36,10 +36,9 @@ class Runtime:
         self,
         ctx: NodeContext,
         programs: Mapping[str, Program],
-        raw_versions: Collection[str] = (),
         workers: WorkerSpec | None = None,
     ) -> None:
-        """`programs` is by version. See `Salts` for `raw_versions`."""
+        """`programs` is by version."""
         self.config = ctx.cluster
         self.counters = ctx.counters
         self.rng = ctx.rng
@@ -59,7 +58,7 @@ class Runtime:
         self.shards: dict[int, Shard] = {}
         self.timelines = Timelines()
         self.on_turn_finished: Callable[[Session, list[Span]], None] | None = None
-        self._core = HostCore(self.state, raw_versions)
+        self._core = HostCore(self.state)
         self._committed: list[tuple[ShardState, list[Item], list[int]]] = []
         """The records of a transaction, until `after_commit`."""
         self._flush_due = False

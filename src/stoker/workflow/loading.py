@@ -64,6 +64,12 @@ def _explain(error: Exception) -> str:
     return f"{type(error).__name__}: {error}{where}"
 
 
+def search_beside(spec: str) -> None:
+    """Let imports find the app's neighbours, as loading it would."""
+    source = spec.partition(":")[0]
+    _search(str(Path(source).resolve().parent) if source.endswith(".py") else os.getcwd())
+
+
 def _search(folder: str) -> None:
     """The app's own modules outrank installed ones, as a script's do, but not Python's."""
     installed = {*site.getsitepackages(), site.getusersitepackages()}

@@ -1,5 +1,6 @@
 """Notices a token that is added to a folder's file, or revoked, while `up` or `dev` runs."""
 
+import re
 from collections.abc import Callable
 from pathlib import Path
 
@@ -47,7 +48,8 @@ class TenantWatch:
             self._say(f"The nodes stay stopped, because {error}.")
             return False
         digests = (each.token_sha256.encode() for each in self.config.token_holders.values())
-        self.serving = all(digest in text for digest in digests)
+        live = re.sub(rb"#.*", b"", text)
+        self.serving = all(digest in live for digest in digests)
         if self.serving:
             self._say(f"The running cluster keeps its tenants, because {error}.")
         else:

@@ -25,7 +25,7 @@ from stoker.net.tcp import TcpEndpoint
 from stoker.observe.garbage import collect_garbage
 from stoker.policy.registry import load_policy
 from stoker.sandbox.node import open_sandboxes
-from stoker.workflow.loading import load_app
+from stoker.workflow.loading import load_app, search_beside
 
 log = logging.getLogger(__name__)
 
@@ -44,6 +44,7 @@ async def run_nodes(
         for ledger in ledgers:
             if isinstance(ledger, EtcdLedger):
                 tasks.create_task(ledger.fail_if_rewound())
+        search_beside(config.app)  # A policy may lie there, and not every node loads the app.
         warnings: dict[str, str] = {}
         cluster = await join(config, nodes, ledgers, warnings)
         hosts = []

@@ -2,7 +2,7 @@
 
 import logging
 from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from math import inf
 from typing import Any, cast
 
@@ -36,14 +36,13 @@ IDLE_SESSION_SHARE = 1 / 8
 class HostCore:
     """The shell may read `state`. It performs and removes the effects in `outbox`."""
 
-    def __init__(self, state: HostState, raw_versions: Collection[str] = ()) -> None:
-        """See `Salts` for `raw_versions`."""
+    def __init__(self, state: HostState) -> None:
         self.state = state
         self.outbox: Outbox = deque()
         self._handling = False
         self._wake_s = inf
 
-        outbox, salts = self.outbox, Salts(state.config, raw_versions)
+        outbox, salts = self.outbox, Salts(state.config)
         proposals, turns = Proposals(state, outbox), Turns(state, outbox)
         self._dispatch = dispatch = Dispatch(state, outbox, proposals)
         self._bindings = bindings = Bindings(state, outbox, proposals, dispatch)

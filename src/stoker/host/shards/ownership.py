@@ -61,8 +61,8 @@ class Beat(Struct, array_like=True):
     strained: bool = False
     versions: tuple[str, ...] = ()
     """Of the app, newest first."""
-    newest_needed: bool = False
-    """It has had live sessions of its newest version, which some host lacks."""
+    needed: tuple[str, ...] = ()
+    """Versions that some host has missed, and of which this one has had live sessions."""
 
 
 @dataclass(slots=True)
@@ -70,6 +70,8 @@ class _Watch:
     beat: Beat
     silent_s: float = 0.0
     dead: bool = False
+    proven: bool = False
+    """It has been seen to beat. Until then it may be a host that was removed long ago."""
 
 
 class Holder(Protocol):
@@ -106,7 +108,9 @@ class Ownership:
         self._holder = holder
         self._on_moved = on_moved
         self._versions = versions
-        self._newest_needed = False
+        self._needed: tuple[str, ...] = ()
+        self.informed: Callable[[], bool] = lambda: True
+        """Whether the host has heard enough of the other nodes to be given sessions."""
         self._values: list[bytes | None] = [None] * ctx.cluster.shards
         self._watches: dict[bytes, _Watch] = {}
         self._patience = Patience(SUSPECT_S)
@@ -169,7 +173,7 @@ class Ownership:
                 await self._beat()
                 if poked or self._heads_due():
                     await self._read_other_heads()
-                if self._clock.settled:
+                if self._clock.settled and self.informed():
                     await self._move_shards()
             except LedgerUnavailable as error:
                 # While members restart to make room, the cause is still that it was full.
@@ -191,7 +195,7 @@ class Ownership:
         behind = any(self._is_better(other, reach) for other in self.hosts.values())
         self._beats_behind = self._beats_behind + 1 if behind else 0
         trusted = self._clock.settled or not self._count
-        fit = able and trusted and self._beats_behind < BEATS_BEHIND_MAX
+        fit = able and trusted and self.informed() and self._beats_behind < BEATS_BEHIND_MAX
         proven = self._holder.proven_reach(self._now()) if able else {}
         beat = Beat(ctx.incarnation, ctx.endpoint.address, self._count, fit, self._home, proven)
         beat.cut_off, beat.recovering = self.cut_off, self._holder.recovering()
@@ -199,7 +203,7 @@ class Ownership:
         if self._count:
             self._strain.on_work(gap_s, cpu_s - self._beaten[1])
         beat.wall, beat.strained = ctx.wall(), self._strain.strained
-        beat.versions, beat.newest_needed = self._versions, self._is_newest_needed()
+        beat.versions, beat.needed = self._versions, self._needed_versions()
         put = Put(_BEATS + ctx.node.name.encode(), stored.encode(beat))
         reads = [Range.prefix(_BEATS), heads, Range.prefix(CLOCKS)]
         beats, found, clocks = (await ctx.ledgers[0].txn([], [put], reads)).reads
@@ -213,16 +217,23 @@ class Ownership:
         self._observe_clocks(clocks, asked_s)
         self._set_full(False)
 
-    def _is_newest_needed(self) -> bool:
+    def _needed_versions(self) -> tuple[str, ...]:
         """Hosts that are silent count too, since one may come back as it was."""
-        mine, others = self._versions, (watch.beat for watch in self._watches.values())
-        if not self._newest_needed and any(placement.outdated(b.versions, mine) for b in others):
-            self._newest_needed = self._holder.needs(mine[0])
-        return self._newest_needed
+        lists = sorted({watch.beat.versions for watch in self._watches.values()})
+        for newer in lists:
+            missed = any(placement.outdated(older, newer) for older in lists)
+            if missed and newer[0] not in self._needed and self._holder.needs(newer[0]):
+                self._needed += newer[:1]
+        return self._needed
+
+    def beating(self) -> list[str]:
+        """The incarnations of the hosts that are known to be alive."""
+        return [w.beat.incarnation for w in self._watches.values() if w.proven and not w.dead]
 
     def _is_fit(self, beat: Beat) -> bool:
         """A host that missed a deploy would park the sessions that have begun since."""
-        ahead = (other for other in self.hosts.values() if other.newest_needed and other.fit)
+        needed = {version for other in self.hosts.values() for version in other.needed}
+        ahead = (b for b in self.hosts.values() if b.fit and needed.intersection(b.versions[:1]))
         return beat.fit and not any(placement.outdated(beat.versions, b.versions) for b in ahead)
 
     def _set_full(self, full: bool) -> None:
@@ -290,7 +301,7 @@ class Ownership:
             elif watch.beat.count != beat.count:
                 if (watch.silent_s or watch.dead) and self._may_be_starved(beat):
                     self._patience.heard_after(inf if watch.dead else watch.silent_s, now)
-                watch.silent_s, watch.dead = 0.0, False
+                watch.silent_s, watch.dead, watch.proven = 0.0, False, True
             else:
                 watch.silent_s += elapsed_s
                 watch.dead = watch.dead or watch.silent_s > self._limit_s(beat, now)
