@@ -15,3 +15,10 @@ an `asynccontextmanager` is found a few references from its task.
 **Cost.** Only while a generator is suspended. CPU time for each entry, one run on a busy machine: 12 to 71 µs for steps inside an
 `asynccontextmanager`, and 30 to 183 µs for 5,000 tasks that each have one. With many tasks and calls the search is made only every few
 entries, and whenever no step is running.
+
+## What went wrong in the first fix
+
+A tester of the change broke out of a generator that was inside an `asynccontextmanager`. The agent failed with "asynchronous generator is
+already running", or the lease was released before the generator's own clean-up had ended. The loop had closed both generators at once,
+although the inner one was the outer one's to finish. It now closes only those that no other abandoned generator leads to, also at the
+agent's end. `test_a_generator_that_is_left_early_closes_the_ones_that_it_holds_itself` in `tests/workflow/test_wind_down.py` shows it.

@@ -41,3 +41,21 @@ message that comes back can be read after a later one.
 
 **Cost.** CPU time for each entry, driving one agent by hand, one run on a busy machine: a loop of receives and tool calls went from 15 to
 27 µs. Plain tool calls are unchanged, at 10 µs. Each entry looks at every open receive, so with 1,000 of them in one `gather` it takes 9 ms.
+
+## What went wrong in the first fix
+
+A tester of the change found two regressions and two gaps. The text above describes the first fix, and this corrects it.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A restart failed the session, or woke a listener as if a message had come | `restart` cancelled receives under tasks that still ran | They stay pending and are not served, and are cancelled after their tasks |
+| A message that only a callback had heard of came again after each restart | Three places asked whether it had been read, and only one counted callbacks | One test, `was_read`. Under rules 1 and 2, any callback that hears of a message keeps it from being handed on |
+| `gather(wait_for(receive(), 600), failing())` lost a message | The task that `gather` makes for `wait_for` was taken for the agent's own | It is one more relay, like `shield` |
+| A `gather` that was given up kept its message, which came late or never | It might have been awaited again | Once no variable leads to it, the message is queued again. The search does not go from a child to its `gather` |
+
+My first version also left the receives of a leftover task's clean-up unserved during a restart, and the random agents hung on 12 of 1,200
+seeds. They are served once the sweep has begun. The receive that `create_task` returns also lacked `cancelling` and `uncancel`.
+
+**Tests.** Those from `test_a_message_that_served_as_a_signal_is_not_handed_to_the_next_run` on, in `tests/workflow/test_receives.py`.
+
+**Cost.** A search of the agent's variables for each entry, while a `gather` that was given up has a message. Not measured.

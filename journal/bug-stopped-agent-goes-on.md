@@ -37,3 +37,26 @@ nobody has asked such an agent to stop.
 **Cost.** After its first wait, a `finally` finds earlier calls and tasks cancelled, unless they were shielded. A task that stays in an
 `except CancelledError` block for ever keeps its agent from ending, until `close`. CPU time for each entry, one run on a busy machine: 32 to
 45 µs with a task for each call, and 27 to 123 µs while 4,000 tasks clean up.
+
+## What went wrong in the first fix
+
+A tester of the change found four regressions in plain programs. The text above describes the first fix, and this corrects it.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Twenty tasks behind a `Semaphore(1)` all got their turn as the agent ended. A task in `gather(*jobs, return_exceptions=True)` woke, and announced that all had finished | Tasks were cancelled one at a time, and those whose turn had not come ran on in between | All tasks are held from the instant that the sweep begins. The loop sets a held task's next step aside until the task is cancelled, or clean-up waits for it |
+| A task in `except TimeoutError:` was never cancelled | A timeout is made from a `CancelledError`, and any such exception in the chain of contexts counted as clean-up | The chain counts only in a task that the loop knows to be cancelled, and a timeout's own cancellation is skipped |
+| `finally: await wait_for(destroy(machine), 30)` found `machine` cancelled | The search for what clean-up needs knew only bare awaits and `gather` | Every call of clean-up keeps its dependencies. A task or call is also kept if clean-up has put a callback on it, which every way of waiting does |
+
+Cancelling all tasks in one go, as `asyncio.run` does, was weighed again. It would break `finally: await flusher`, which works under rules 2,
+because the flusher would be cancelled before the clean-up could ask for it. Holding gives the same guarantee without that. My own first
+version held the task that closes a generator, and never let it go. It also let a task that awaited the same call as the clean-up take
+that call with it. Such a task now stays held until the call is over, and is cancelled then.
+
+`finally: await queue.join()` after a Stop cannot finish, since the workers are cancelled and nothing ties the queue to them. It was cut
+short in silence, and the session ended as cancelled. The session now fails, and says why. Letting the workers go on would start ordinary
+calls after a Stop, on a guess.
+
+**Tests.** Those from `test_tasks_that_queue_for_a_lock_get_no_turn_as_the_agent_ends` on, in `tests/workflow/test_wind_down.py`.
+
+**Cost.** One more Python call for each callback, not measured. Such a `queue.join()` did finish under rules 2.

@@ -219,3 +219,123 @@ def test_a_call_that_is_cancelled_before_it_leaves_gives_its_message_back():
     send(d, "with the timeout due")
     d.confirm_cancels()
     assert d.result == "with the timeout due"
+
+
+@pytest.mark.parametrize("rules", KNOWN_LOOP_RULES)
+@pytest.mark.parametrize("notice", [by_waiting, by_a_callback, by_a_group])
+@pytest.mark.parametrize("queued", [False, True])
+def test_a_message_that_served_as_a_signal_is_not_handed_to_the_next_run(rules, notice, queued):
+    async def main():
+        await notice()
+        stoker.restart()
+
+    d = Driver(main, b'{"$unread": ["signal"]}' if queued else b"{}", rules=rules)
+    send(d, *["signal"] * (not queued))
+    assert unread(d) == []
+
+
+@pytest.mark.parametrize("wait", [echo, lambda message: asyncio.wait([message])])
+@pytest.mark.parametrize("cleans_up", [False, True])
+def test_a_restart_does_not_wake_a_listener(wait, cleans_up):
+    woken = []
+
+    async def listen():
+        woken.append(await wait(stoker.receive(str)))
+
+    async def main():
+        try:
+            await asyncio.wait([asyncio.create_task(listen())], timeout=1)
+            stoker.restart()
+        finally:
+            if cleans_up:
+                await echo("clean-up")
+
+    d = Driver(main)
+    ring(d)
+    for index in waiting(d, Kind.TOOL):
+        d.answer(index)
+    assert unread(d) == [] and not woken
+
+
+def test_a_restart_s_clean_up_may_wait_for_a_listener():
+    async def main():
+        listener = asyncio.create_task(ask_the_user())
+        try:
+            stoker.restart()
+        finally:
+            assert await listener == "last"
+
+    d = Driver(main)
+    send(d, "last")
+    assert unread(d) == []
+
+
+@pytest.mark.parametrize("comes", ["before the failure", "after it", "to a later receive"])
+def test_a_receive_with_a_timeout_takes_nothing_for_a_gather_that_fails(comes):
+    async def main():
+        with contextlib.suppress(stoker.CallFailed):
+            await asyncio.gather(asyncio.wait_for(stoker.receive(str), 600), echo())
+        await echo("recover")
+        return await stoker.receive(str)
+
+    d = Driver(main)
+    send(d, *["first"] * (comes == "before the failure"))
+    d.fail(waiting(d, Kind.TOOL)[0])
+    send(d, *["first"] * (comes == "after it"))
+    d.answer(waiting(d, Kind.TOOL)[0])
+    send(d, *["first"] * (comes == "to a later receive"))
+    d.confirm_cancels()
+    assert d.result == "first"
+
+
+async def slow_task():
+    await echo()
+
+
+@pytest.mark.parametrize("slow", [echo, slow_task])
+@pytest.mark.parametrize("timed", [False, True])
+@pytest.mark.parametrize(
+    "give_up",
+    [
+        lambda both: asyncio.wait([both], timeout=1),
+        lambda both: asyncio.wait_for(asyncio.shield(both), 1),
+    ],
+)
+def test_a_gather_that_is_given_up_and_dropped_gives_its_message_back(slow, timed, give_up):
+    def message():
+        return asyncio.wait_for(stoker.receive(str), 600) if timed else stoker.receive(str)
+
+    async def main():
+        with contextlib.suppress(TimeoutError):
+            await give_up(asyncio.gather(message(), slow()))
+        return [await stoker.receive(str), await stoker.receive(str)]
+
+    d = Driver(main)
+    send(d, "first")
+    ring(d)
+    d.answer(waiting(d, Kind.TOOL)[0])
+    send(d, "second")
+    d.confirm_cancels()
+    assert d.result == ["first", "second"]
+
+
+def test_a_gather_that_is_given_up_but_held_keeps_its_message():
+    async def main():
+        both = asyncio.gather(stoker.receive(str), slow_task())
+        await asyncio.wait([both], timeout=1)
+        return [await stoker.receive(str), (await both)[0]]
+
+    d = Driver(main)
+    send(d, "first")
+    ring(d)
+    send(d, "second")
+    d.answer(waiting(d, Kind.TOOL)[0])
+    assert d.result == ["second", "first"]
+
+
+def test_a_receive_that_is_made_a_task_counts_its_cancellations():
+    async def main():
+        task = asyncio.create_task(stoker.receive())
+        return [task.cancelling(), task.cancel(), task.cancelling(), task.uncancel()]
+
+    assert Driver(main).result == [0, True, 1, 0]

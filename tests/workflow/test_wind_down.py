@@ -360,3 +360,206 @@ def test_what_clean_up_turns_to_first_is_not_cancelled(how):
     for index in out(d).values():
         d.answer(index, "destroy")
     assert finish(d) == ["destroy"] and d.run.ended.status is Status.CANCELLED
+
+
+def end(how, background):
+    """Start `background`, let the first call that is out go on running, and end the agent."""
+
+    async def main():
+        tasks = background()
+        await echo("go")
+        if how == "raise":
+            raise ValueError(tasks)
+        if how == "restart":
+            stoker.restart()
+
+    d = Driver(main)
+    d.stop() if how == "cancel" else d.answer(out(d)["go"])
+    return d
+
+
+def emitted(d):
+    return sum(kind is Kind.EMIT for _, kind, *_ in d.handed)
+
+
+ENDS = pytest.mark.parametrize("how", ["cancel", "raise", "return", "restart"])
+
+
+@ENDS
+def test_tasks_that_queue_for_a_lock_get_no_turn_as_the_agent_ends(how):
+    async def one(lock, number):
+        async with lock:
+            if number:
+                stoker.emit(number)
+            await echo(number)
+
+    def background():
+        lock = asyncio.Lock()
+        return [asyncio.create_task(one(lock, number)) for number in range(5)]
+
+    d = end(how, background)
+    assert finish(d) == [] and not emitted(d) and d.run.ended
+
+
+def test_a_lock_that_clean_up_releases_lets_no_task_in():
+    async def enter(lock):
+        async with lock:
+            stoker.emit("entered")
+
+    async def main():
+        async with (lock := asyncio.Lock()):
+            await asyncio.wait([asyncio.create_task(enter(lock))], timeout=1000)
+
+    d = Driver(main)
+    d.stop()
+    d.confirm_cancels()
+    assert not emitted(d) and d.run.ended.status is Status.CANCELLED
+
+
+@ENDS
+@pytest.mark.parametrize("job", [pipeline, careful])
+@pytest.mark.parametrize(
+    "wait", [asyncio.wait, lambda jobs: asyncio.gather(*jobs, return_exceptions=True)]
+)
+def test_a_task_is_not_woken_by_the_cancellation_of_those_that_it_waits_for(how, job, wait):
+    async def report(jobs):
+        await wait(jobs)
+        stoker.emit("all finished")
+        echo("publish")
+
+    d = end(how, lambda: asyncio.create_task(report([asyncio.create_task(job())])))
+    assert finish(d) == ["tidy 1", "tidy 2"] * (job is careful)
+    assert not emitted(d) and d.run.ended
+
+
+@ENDS
+@pytest.mark.parametrize("once_cancelled", [False, True])
+def test_a_task_that_handles_a_timeout_is_not_cleaning_up(how, once_cancelled):
+    async def fall_back():
+        if once_cancelled:
+            asyncio.current_task().cancel()
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.sleep(0)
+        try:
+            await asyncio.wait_for(asyncio.Event().wait(), 0)
+        except TimeoutError:
+            await pipeline()
+
+    d = end(how, lambda: asyncio.create_task(fall_back()))
+    assert finish(d) == [] and d.run.ended
+
+
+def test_clean_up_that_handles_a_timeout_is_still_clean_up():
+    async def main():
+        try:
+            stoker.restart()
+        finally:
+            try:
+                await asyncio.wait_for(asyncio.Event().wait(), 0)
+            except TimeoutError:
+                await pipeline()
+
+    d = Driver(main)
+    d.stop()
+    assert finish(d) == ["build", "deploy"]
+
+
+async def in_a_group(future):
+    async def wait():
+        await future
+
+    async with asyncio.TaskGroup() as group:
+        group.create_task(wait())
+
+
+@pytest.mark.parametrize("what", ["a dependency", "a call", "a task"])
+@pytest.mark.parametrize(
+    "wait",
+    [
+        lambda future: asyncio.wait_for(future, 30),
+        lambda future: asyncio.wait([future], timeout=30),
+        asyncio.shield,
+        in_a_group,
+    ],
+)
+def test_clean_up_keeps_what_it_waits_for_however_it_waits(what, wait):
+    async def main():
+        echo("unrelated")
+        made = asyncio.create_task(in_a_task("create")) if what == "a task" else echo("create")
+        try:
+            await echo("use")
+        finally:
+            await wait(echo(made) if what == "a dependency" else made)
+
+    d = Driver(main)
+    d.stop()
+    assert list(out(d)) == ["create"]
+    d.answer(out(d)["create"], "destroy")
+    assert finish(d) == ["destroy"] * (what == "a dependency")
+    assert d.run.ended.status is Status.CANCELLED
+
+
+def test_clean_up_that_waits_on_a_cancelled_task_s_work_fails_and_says_why():
+    async def work(queue):
+        await echo(await queue.get())
+        queue.task_done()
+
+    async def main():
+        queue = asyncio.Queue()
+        queue.put_nowait("item")
+        try:
+            await asyncio.wait([asyncio.create_task(work(queue))])
+        finally:
+            await queue.join()
+
+    d = Driver(main)
+    d.stop()
+    d.confirm_cancels()
+    assert "its clean-up waits for something that can never happen" in d.failure.message
+
+
+@pytest.mark.parametrize("at_the_end", [False, True])
+def test_a_generator_that_is_left_early_closes_the_ones_that_it_holds_itself(at_the_end):
+    @contextlib.asynccontextmanager
+    async def lease():
+        try:
+            yield
+        finally:
+            await echo("release")
+
+    async def pages():
+        async with lease():
+            try:
+                yield
+            finally:
+                await echo("flush")
+
+    async def main():
+        await anext(kept := pages())
+        if not at_the_end:
+            del kept
+            await stoker.receive()
+
+    d = Driver(main)
+    assert list(out(d)) == ["flush"]
+    assert finish(d) == ["flush", "release"]
+    assert d.run.ended.status is Status.OK if at_the_end else not d.run.ended
+
+
+@pytest.mark.parametrize("passed", [False, True])
+def test_a_task_does_not_take_with_it_a_call_that_clean_up_needs(passed):
+    async def use(machine):
+        stoker.emit(await machine)
+
+    async def main():
+        machine = echo("create")
+        try:
+            await asyncio.wait([asyncio.create_task(use(machine))])
+        finally:
+            await echo(machine if passed else await machine)
+
+    d = Driver(main)
+    d.stop()
+    d.answer(out(d)["create"], "destroy")
+    assert finish(d) == ["destroy"] and not emitted(d)
+    assert d.run.ended.status is Status.CANCELLED

@@ -30,6 +30,8 @@ from stoker.workflow.replay.waiters import (
     callbacks_of,
     has_told_the_agent,
     interest_of,
+    is_gather_s,
+    is_given_up,
     relays_of,
 )
 
@@ -38,7 +40,7 @@ _ALWAYS_SPARED = Stint(spared=True)
 
 
 class _Receipt(Receipt):
-    __slots__ = ("_claim", "_name")
+    __slots__ = ("_cancelling", "_claim", "_name")
     _claim: Claim | None
     """None once it has been read, has failed or has been cancelled."""
 
@@ -70,10 +72,25 @@ class _Receipt(Receipt):
     def get_name(self) -> str:
         return self._name
 
+    def get_coro(self) -> None:
+        """It has no code of its own."""
+
+    def get_stack(self, *, limit: int | None = None) -> list[Any]:
+        return []
+
+    def cancelling(self) -> int:
+        return getattr(self, "_cancelling", 0)
+
+    def uncancel(self) -> int:
+        self._cancelling = max(self.cancelling() - 1, 0)
+        return self._cancelling
+
     def cancel(self, msg: Any = None) -> bool:
         if (claim := self._claim) is not None:
             claim.inbox.withdraw(claim)
-        return super().cancel(msg)
+        cancelled = super().cancel(msg)
+        self._cancelling = self.cancelling() + cancelled
+        return cancelled
 
 
 class Claim(Work):
@@ -81,7 +98,7 @@ class Claim(Work):
 
     __slots__ = (
         "awaited", "codec", "fetched", "inbox", "listed", "made", "message", "passed", "relays",
-        "takers", "watchers",
+        "shut_out", "takers", "watchers",
     )  # fmt: skip
 
     future_type = _Receipt
@@ -95,6 +112,8 @@ class Claim(Work):
         self.awaited = self.fetched = self.listed = False
         self.passed = False
         """A later receive has had its turn, so an orphaned task no longer gets one."""
+        self.shut_out = bool(inbox.readers)
+        """The agent is restarting, and a message would be lost on it."""
         self.message: tuple[int, bytes] | None = None
         """The one that it has been lent, and its place in the order of arrival."""
         self.takers: list[Work] = []
@@ -108,13 +127,18 @@ class Claim(Work):
         return self.takers
 
     def was_read(self, fed: int) -> bool:
-        if self.future._read:
+        if self.future._read or any(map(has_told_the_agent, self.watchers)):
             return True
         return any(work.settled or 0 <= work.started < fed for work in self.live_takers())
 
     def is_relayed(self) -> bool:
-        """Only a `shield` or a `gather` has read it, and that has yet to get it to the agent."""
-        if self.future._read != 1 or len(self.relays) < 2 or self.live_takers():
+        """Only one of its relays has read it, and they have yet to get it to the agent."""
+        if len(self.relays) < 2 or self.live_takers():
+            return False
+        woke_a_task = any(
+            getattr(each, "__self__", None) is self.relays[0] for each in self.watchers
+        )
+        if self.future._read != 1 + woke_a_task:  # A task reads once more, as it wakes.
             return False
         return _succeeded(self.relays[0]) and not all(map(_succeeded, self.relays))
 
@@ -184,11 +208,17 @@ class Inbox(Boundary):
         self._book.reserve(claim, len(self._line))
         claim.future._claim = claim
         self.join(claim)
-        if self.readers and asyncio.current_task() not in self.readers:
-            claim.future.cancel()
         return claim.future
 
+    def reserve_for(self, *readers: asyncio.Task[Any] | None) -> None:
+        """Serve only the receives that these turn to from now on. With none, serve all again."""
+        self.readers = readers
+        for claim in self._line:
+            claim.shut_out = bool(readers)
+
     def join(self, claim: Claim) -> None:
+        if claim.shut_out and (not self.readers or asyncio.current_task() in self.readers):
+            claim.shut_out = False
         if not claim.listed:
             claim.listed = True
             insort(self._line, claim, key=attrgetter("call.index"))
@@ -214,12 +244,16 @@ class Inbox(Boundary):
         for claim in [claim for claim in self._line if claim.message is not None]:
             if claim.is_relayed():
                 self._review_relays(claim)
-            elif claim.was_read(self._book.fed) or any(map(has_told_the_agent, claim.watchers)):
+            elif claim.was_read(self._book.fed):
                 self._close(claim)
             elif not claim.awaited:
                 set_aside.append([claim.future])
-            elif claim.interest() is Interest.NONE:
+            elif (interest := claim.interest()) is Interest.NONE:
                 self._take_back(claim)
+            elif interest is Interest.DORMANT and self._is_lost([claim.future]):
+                assert claim.message is not None
+                insort(self._queue, claim.message)  # Its `gather` may end with a copy, unseen.
+                self._close(claim)
         if set_aside:
             for (future,) in out_of_reach(set_aside, self._loop.roots(), thorough=True):
                 self._take_back(future._claim)
@@ -234,7 +268,8 @@ class Inbox(Boundary):
 
     def fetch(self) -> None:
         """Have the host look for a message just as long as a receive lacks one."""
-        lacking = [claim for claim in self._line if claim.message is None][len(self._queue) :]
+        lacking = [claim for claim in self._line if claim.message is None and not claim.shut_out]
+        del lacking[: len(self._queue)]
         if self._next is None and lacking and not lacking[0].awaited:
             self._next = lacking[0]
         if self._fetch is not None and not self._fetch.future.done():
@@ -265,7 +300,7 @@ class Inbox(Boundary):
         """The receive that is due the next message."""
         passed: list[tuple[Claim, Interest]] = []
         for claim in self._line:
-            if claim.message is None:
+            if claim.message is None and not claim.shut_out:
                 interest = Interest.WAITING if claim is polled else claim.interest()
                 if interest is Interest.WAITING:
                     break
@@ -305,13 +340,18 @@ class Inbox(Boundary):
         return True
 
     def _review_relays(self, claim: Claim) -> None:
-        """If one has failed, the message is back unless the agent holds one that has a copy."""
+        """If one has failed or is given up, the message is back unless the agent holds a copy."""
         assert claim.message is not None
         holders = [claim.future, *takewhile(_succeeded, claim.relays)]
-        if claim.relays[len(holders) - 1].done():
-            if out_of_reach([holders], self._loop.roots(), thorough=True):
-                insort(self._queue, claim.message)
+        relay = claim.relays[len(holders) - 1]
+        if (relay.done() or is_given_up(relay)) and self._is_lost(holders):
+            insort(self._queue, claim.message)
             self._close(claim)
+        elif relay.done():
+            self._close(claim)
+
+    def _is_lost(self, holders: list[Any]) -> bool:
+        return bool(out_of_reach([holders], self._loop.roots(), True, dead_end=is_gather_s))
 
     def _take_back(self, claim: Claim) -> None:
         assert claim.message is not None

@@ -6,6 +6,7 @@ Any change to the order in which this runs things needs a new `calls.LOOP_RULES`
 from __future__ import annotations
 
 import asyncio
+import gc
 import inspect
 import logging
 import sys
@@ -219,13 +220,25 @@ class AgentLoop(asyncio.AbstractEventLoop):
 
     def close_abandoned_generators(self, others: list[Any]) -> bool:
         """Start closing those that neither its roots nor `others` lead to. False if none."""
-        kept = self._generators = [each for each in self._generators or () if each.ag_frame]
-        idle = [[each] for each in kept if each.ag_await is None]
+        idle = [[each] for each in self._open_generators() if each.ag_await is None]
         abandoned = idle and out_of_reach(idle, [*self.roots(), *others], thorough=True)
-        for (generator,) in abandoned:
-            kept.remove(generator)
+        return self._close_outermost([generator for (generator,) in abandoned])
+
+    def _open_generators(self) -> list[Any]:
+        self._generators = [each for each in self._generators or () if each.ag_frame]
+        return self._generators
+
+    def _close_outermost(self, generators: list[Any]) -> bool:
+        """One that another holds is that one's to finish. Of a ring, the oldest goes first."""
+        if not generators:
+            return False
+        held = gc.get_referents(*generators)
+        free = out_of_reach([[each] for each in generators], held, thorough=True)
+        for (generator,) in free or [generators[:1]]:
+            assert self._generators is not None
+            self._generators.remove(generator)
             self._close_generator(generator)
-        return bool(abandoned)
+        return True
 
     def _close_generator(self, generator: AsyncGenerator[Any, Any]) -> asyncio.Task[Any]:
         return self.spawn(_await(generator.aclose()))

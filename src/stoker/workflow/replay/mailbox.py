@@ -12,7 +12,8 @@ from stoker.workflow.encoding.codecs import Codec, fill
 from stoker.workflow.replay.book import Book
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.reach import Boundary
-from stoker.workflow.replay.receipts import Receipt
+from stoker.workflow.replay.receipts import Receipt, is_done
+from stoker.workflow.replay.waiters import callbacks_of
 
 UNREAD = "$unread"
 """Beside the arguments of a restart: messages that were committed, but that nobody took."""
@@ -92,10 +93,28 @@ class Emit(Work):
         return self.waiting > 0 or self.future._run.book.frozen
 
 
+class _OldReceipt(Receipt):
+    """Whatever hears that it is done may act on that, so its message must not be handed on."""
+
+    __slots__ = ()
+
+    def set_result(self, result: Any) -> None:
+        self._read += bool(callbacks_of(self))
+        super().set_result(result)
+
+    def add_done_callback(self, callback: Any, /, **options: Any) -> None:
+        self._read += is_done(self)
+        super().add_done_callback(callback, **options)
+
+    def exception(self) -> BaseException | None:
+        self._read += is_done(self)
+        return super().exception()
+
+
 class Receive(Work):
     __slots__ = ("_mailbox", "codec")
 
-    future_type = Receipt
+    future_type = _OldReceipt
     future: Receipt
 
     def __init__(self, mailbox: Mailbox, codec: Codec) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import gc
 import logging
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from types import CodeType, FrameType, FunctionType, ModuleType, TracebackType
 from typing import Any
 
@@ -27,7 +27,12 @@ _NOT_THE_AGENTS = (
 """These lead to the rest of the process, which differs from one replay to the next."""
 
 
-def out_of_reach(groups: list[list[Any]], roots: list[Any], thorough: bool) -> list[list[Any]]:
+def out_of_reach(
+    groups: list[list[Any]],
+    roots: list[Any],
+    thorough: bool,
+    dead_end: Callable[[Any], bool] | None = None,
+) -> list[list[Any]]:
     """The groups that no chain of references from `roots` leads into.
 
     Before loop rules 3 it was not `thorough`, and left out arrays and the agent's own classes.
@@ -49,6 +54,8 @@ def out_of_reach(groups: list[list[Any]], roots: list[Any], thorough: bool) -> l
             (large if type(item) in _CONTAINERS and len(item) > _LARGE else small).append(item)
         if not small:
             small, large = large, []
+        if dead_end is not None:
+            small = [item for item in small if not dead_end(item)]
         level = _referents(small, thorough)
     return list(missing.values())
 

@@ -26,5 +26,9 @@ def begin_stint(context: Context, spared: bool) -> Stint:
     return stint
 
 
+def stint_of(context: Context) -> Stint | None:
+    return context.get(_STINT)
+
+
 def is_spared(stint: Stint | None) -> bool:
     return stint is not None and stint.spared

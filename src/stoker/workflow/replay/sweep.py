@@ -1,6 +1,7 @@
 """Stops an agent's ordinary work at once, and lets its clean-up finish.
 
-Each task is cancelled once, the oldest first, so that it can pass that on to its own children. One
+All tasks are held in the same instant: none runs again until it is cancelled, or clean-up waits for
+it. Each is then cancelled once, the oldest first, so that it can pass that on to its children. One
 that is already handling a cancellation is left to do so. Any change needs a new `LOOP_RULES`.
 See journal/bug-stopped-agent-goes-on.md.
 """
@@ -15,9 +16,9 @@ from types import AsyncGeneratorType, CoroutineType, GeneratorType
 from typing import Any, cast
 
 from stoker.workflow.replay.futures import Future, Work
-from stoker.workflow.replay.loop import CANCELLATIONS, AgentLoop, NumberedTask
-from stoker.workflow.replay.stints import Stint, begin_stint, current_stint, is_spared
-from stoker.workflow.replay.waiters import is_shielded
+from stoker.workflow.replay.loop import CANCELLATIONS, AgentLoop, Callback, NumberedTask
+from stoker.workflow.replay.stints import Stint, begin_stint, current_stint, is_spared, stint_of
+from stoker.workflow.replay.waiters import Interest, interest_of, is_shielded, relays_of
 
 _AWAITED = {
     CoroutineType: "cr_await",
@@ -37,12 +38,15 @@ class Task(NumberedTask):
     __slots__ = (
         "_context_used",
         "_sweep",
+        "dismissed",
         "earlier_stint",
+        "held",
         "parent_stint",
         "shielded",
         "stint",
         "swept",
         "told",
+        "unwound",
     )
 
     def __init__(
@@ -59,13 +63,29 @@ class Task(NumberedTask):
         """It has had the one cancellation that the agent's end gives it."""
         self.swept = False
         """That did not come from its owner, who may yet send one too."""
+        self.unwound = False
+        """It has restarted the agent, or it closes a generator."""
         self.shielded = False
+        self.dismissed = False
+        """The clean-up that it was spared for is over."""
+        self.held: Callback | None = None
+        """Its next step, which it may not take yet."""
         super().__init__(coroutine, loop, name=name, context=self._context_used)
 
     @property
     def is_ward(self) -> bool:
         """Clean-up started it, or may be counting on it."""
         return not self.told and (self.shielded or is_spared(self.parent_stint))
+
+    @property
+    def may_run(self) -> bool:
+        """Although the sweep has begun."""
+        return self.told or self.is_ward or _handles_cancellation(self)
+
+    def release(self) -> None:
+        if (step := self.held) is not None:
+            self.held = None
+            cast(AgentLoop, self.get_loop())._ready.append(step)
 
     def renew(self, spared: bool) -> None:
         """What it has begun so far is ordinary work."""
@@ -80,6 +100,8 @@ class Task(NumberedTask):
 
     def unwind(self) -> None:
         """It is about to clean up, though nothing has cancelled it."""
+        self.unwound = True
+        self.release()
         if not (self.told or self.is_ward):
             self.renew(spared=self._sweep.begun)
             self.told, self.swept = self._sweep.begun, True
@@ -87,6 +109,7 @@ class Task(NumberedTask):
     def cancel(self, msg: Any = None) -> bool:
         if self.done():
             return False
+        self.release()
         running = asyncio.current_task(self.get_loop())
         if self.swept and running is not None:
             self.swept = False
@@ -102,17 +125,21 @@ class Task(NumberedTask):
 
 def is_unwinding(future: Any) -> bool:
     """It is a task that is handling a cancellation, or it waits for such a task."""
-    if not isinstance(future, asyncio.Task):
+    if future is None or asyncio.Future.done(future):
+        return False
+    if not isinstance(future, Task):
         return any(map(is_unwinding, getattr(future, "_children", ())))
     return _handles_cancellation(future) or is_unwinding(future._fut_waiter)  # type: ignore[attr-defined]
 
 
-def _handles_cancellation(task: asyncio.Task[Any]) -> bool:
+def _handles_cancellation(task: Task) -> bool:
+    cancelled = task.told or task.unwound or task.cancelling() > 0
     frame: Any = task.get_coro()
     while True:
         if (kind := type(frame)) in _AWAITED:
             # The last thing that a coroutine refers to is the exception that it is handling.
-            if _is_cancellation(gc.get_referents(frame)[-1]):
+            error = gc.get_referents(frame)[-1]
+            if isinstance(error, CANCELLATIONS) or (cancelled and _arose_in_clean_up(error)):
                 return True
             frame = getattr(frame, _AWAITED[kind])
         elif kind.__name__ in _WRAPPERS:
@@ -121,10 +148,12 @@ def _handles_cancellation(task: asyncio.Task[Any]) -> bool:
             return False
 
 
-def _is_cancellation(error: Any) -> bool:
+def _arose_in_clean_up(error: Any) -> bool:
     while isinstance(error, BaseException):
         if isinstance(error, CANCELLATIONS):
             return True
+        if isinstance(error, TimeoutError) and isinstance(error.__cause__, CANCELLATIONS):
+            error = error.__cause__  # A timeout is made from a cancellation of its own.
         error = error.__context__
     return False
 
@@ -162,19 +191,33 @@ class Sweep:
             if not task.done() and _handles_cancellation(task):
                 _shelter(task._fut_waiter)  # type: ignore[attr-defined]
         self.just_told.clear()
-        if not self._due:
-            tasks = cast(list[Task], list(loop.tasks))
-            if all(task.is_ward for task in tasks):  # The clean-up that they were for is over.
-                for task in tasks:
-                    task.stint.spared = task.shielded = False
-                    task.parent_stint = None
-            self._due = deque(task for task in tasks if not task.told)
+        if self._move_one_on():
+            return True
+        tasks = cast(list[Task], list(loop.tasks))
+        self._due = deque(task for task in tasks if not task.told)
+        if self._move_one_on():
+            return True
+        if tasks and all(task.is_ward for task in tasks):  # The clean-up that they served is over.
+            for task in tasks:
+                task.stint.spared = task.shielded = False
+                task.parent_stint, task.dismissed = None, True
+            self._due = deque(tasks)
+        return self._move_one_on()
+
+    def _move_one_on(self) -> bool:
         while self._due:
             task = self._due.popleft()
-            if not (task.done() or task.told or task.is_ward or is_unwinding(task)):
+            if task.done() or task.told:
+                continue
+            if not (task.is_ward or task.dismissed) and _is_awaited_by_clean_up(task):
+                _shelter(task)
+            if not (task.is_ward or is_unwinding(task) or _shares_a_call_with_clean_up(task)):
                 task.tell()
                 task.cancel()
                 task.swept, self._unchecked = True, 0
+                return True
+            if task.held is not None:
+                task.release()
                 return True
         return False
 
@@ -188,12 +231,42 @@ class Sweep:
         if 0 < first == next_index:
             return False
         doomed = [work for work in calls if work.call.index >= first and not is_spared(work.stint)]
+        if not doomed:
+            return False
+        needed = [hole for work in calls if is_spared(work.stint) for hole in work.holes]
+        awaited = (work.future for work in doomed if _is_awaited_by_clean_up(work.future))
+        _shelter(*(each for each in needed if each._work and not is_spared(each._work.stint)))
+        _shelter(*awaited)
+        doomed = [work for work in doomed if not is_spared(work.stint)]
         return sum(work.future.cancel() for work in reversed(doomed) if not work.settled) > 0
 
 
-def _shelter(future: Any) -> None:
-    """Let this, and what it needs, go on while there is clean-up that may be counting on it."""
-    futures, seen = [future], set()
+def _is_awaited_by_clean_up(future: asyncio.Future[Any]) -> bool:
+    """Every way of waiting leaves a callback, and a callback has the context that it came from."""
+    for each in (future, *relays_of(future)):
+        for callback, context in each._callbacks or ():
+            owner = getattr(callback, "__self__", None)
+            if isinstance(owner, Task):
+                cleans_up = owner.may_run
+            else:
+                cleans_up = is_spared(stint_of(context)) and not isinstance(owner, AgentLoop)
+            if cleans_up and interest_of([callback]) > Interest.DORMANT:
+                return True
+    return False
+
+
+def _shares_a_call_with_clean_up(task: Task) -> bool:
+    """Its cancellation would take that call with it, so it stays held until the call is over."""
+    call = task._fut_waiter  # type: ignore[attr-defined]
+    if not isinstance(call, Future) or call._work is None or asyncio.Future.done(call):
+        return False
+    takers = (each for each in call._work.dependents or () if not each.settled)
+    return any(is_spared(each.stint) for each in takers) or _is_awaited_by_clean_up(call)
+
+
+def _shelter(*wanted: Any) -> None:
+    """Let these, and what they need, go on while there is clean-up that may count on them."""
+    futures, seen = list(wanted), set()
     for each in futures:
         if each in seen:
             continue

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 from collections.abc import AsyncGenerator
 from contextvars import Context
+from types import MethodType
 from typing import Any, cast
 
 from stoker.errors import StokerError
@@ -18,6 +19,10 @@ from stoker.workflow.replay.sweep import Sweep, Task, is_unwinding
 
 _SEARCHED_AN_ENTRY = 8
 _CANCELLED = Status.CANCELLED, b"null", ()
+_STUCK_CLEAN_UP = (
+    "the agent was cancelled, and its clean-up waits for something that can never happen. Its "
+    "tasks were cancelled with it: to keep one, have the clean-up's first `await` wait for it"
+)
 
 
 class SweptRun(Run):
@@ -44,6 +49,17 @@ class SweptRun(Run):
 
     def _new_task(self, coroutine: Any, name: str, context: Context | None) -> asyncio.Task[Any]:
         return Task(coroutine, self, self._sweep, name, context)
+
+    def call_soon(self, callback: Any, *args: Any, context: Any = None) -> Any:  # type: ignore[override]
+        handle = super().call_soon(callback, *args, context=context)
+        if self._sweep.begun and type(callback) is not MethodType:  # Such as `task.cancel`.
+            task = getattr(callback, "__self__", None)
+            if isinstance(task, Task) and not (task.may_run or self.book.frozen):
+                task.held = self._ready.pop()
+        return handle
+
+    def close_generators(self) -> bool:
+        return self._close_outermost(self._open_generators())
 
     def _close_generator(self, generator: AsyncGenerator[Any, Any]) -> asyncio.Task[Any]:
         task = cast(Task, super()._close_generator(generator))
@@ -124,9 +140,7 @@ class SweptRun(Run):
             if caller is not self._main:
                 self._main.cancel()
             if "." not in self.origin.agent:
-                inbox = cast(Inbox, self.mailbox)
-                inbox.readers = self._main, caller
-                self._cancel_receives()
+                cast(Inbox, self.mailbox).reserve_for(self._main, caller)
         elif asyncio.current_task() is not self._main and not is_unwinding(self._main):
             self._main.cancel()
 
@@ -143,6 +157,8 @@ class SweptRun(Run):
         self._sweep_due, self._stopping = False, max(self._stopping, 1)
         self._spare_others_calls()
         self._sweep.begin(self, self._unsettled())
+        if self._mailbox is not None:  # Only the receives of clean-up will be left to serve.
+            self._mailbox.reserve_for()
 
     def _sweep_calls(self) -> bool:
         """After a return, calls run to their end. A wait for a person does not."""
@@ -162,6 +178,9 @@ class SweptRun(Run):
                 self._fail(error)
             return True
         if self.tasks:
+            if self._mailbox and self._mailbox.readers and self._needs_a_listener():
+                self._mailbox.reserve_for()
+                return True
             stuck = not self.book.open and self.next_timer() is None
             if stuck and not (self._mailbox and self._mailbox.recall_orphans()):
                 self._break_deadlock()
@@ -174,10 +193,16 @@ class SweptRun(Run):
             self._cancel_calls()
         return True
 
+    def _needs_a_listener(self) -> bool:
+        """A restart's clean-up is not over, and nothing but a message could bring it on."""
+        if self.next_timer() is not None:
+            return False
+        return all(work.started < 0 for work in self.book.open.values())
+
     def _break_deadlock(self) -> None:
         if self._outcome is None and self._asked_to_stop:
-            self._outcome = _CANCELLED
-        if self._outcome is None:
+            self._fail(StokerError(_STUCK_CLEAN_UP))
+        elif self._outcome is None:
             self._fail(StokerError("the agent waits for something that can never happen"))
         elif not self._sweep.begun:
             self._begin_sweep()

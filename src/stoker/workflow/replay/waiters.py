@@ -7,6 +7,7 @@ import asyncio
 from collections.abc import Iterable
 from enum import IntEnum
 from functools import partial
+from types import FunctionType
 from typing import Any
 
 from stoker.workflow.replay.loop import AgentLoop, NumberedTask, _Future
@@ -43,6 +44,21 @@ def from_asyncio(callback: Any) -> bool:
     return getattr(callback, "__globals__", None) is vars(asyncio.tasks)
 
 
+def is_gather_s(item: Any) -> bool:
+    """By this callback a child leads to its `gather`, but not in a way that an agent can take."""
+    return type(item) is FunctionType and from_asyncio(item) and item.__name__ == "_done_callback"
+
+
+def _wait_for_task(callback: Any) -> Any:
+    """The task that this wakes, if it runs nothing but `wait_for`, and so only hands a value on."""
+    if type(callback) is partial and from_asyncio(callback.func) and callback.args:
+        callback = next(iter(callbacks_of(callback.args[0])), None)  # Python 3.11 has a go-between.
+    task = getattr(callback, "__self__", None)
+    if not isinstance(task, NumberedTask):
+        return None
+    return task if getattr(task.get_coro(), "cr_code", None) is asyncio.wait_for.__code__ else None
+
+
 def is_shielded(future: asyncio.Future[Any]) -> bool:
     return any(
         from_asyncio(callback) and callback.__name__ == "_inner_done_callback"
@@ -58,10 +74,14 @@ def has_told_the_agent(callback: Any) -> bool:
 
 
 def relays_of(future: asyncio.Future[Any]) -> list[asyncio.Future[Any]]:
-    """The futures of `shield` and `gather` that its value alone will pass through, in order."""
+    """The futures of `shield`, `gather` and `wait_for` that its value alone will pass through."""
     relays = []
-    while len(watchers := callbacks_of(future)) == 1 and from_asyncio(watchers[0]):
-        if (outer := _closure_of(watchers[0]).get("outer")) is None:
+    while len(watchers := callbacks_of(future)) == 1:
+        (watcher,) = watchers
+        outer = _wait_for_task(watcher)
+        if outer is None and from_asyncio(watcher):
+            outer = _closure_of(watcher).get("outer")
+        if outer is None or outer in relays:
             break
         relays.append(future := outer)
     return relays
@@ -73,6 +93,10 @@ def interest_of(callbacks: Iterable[Any], past_a_task: bool = False) -> Interest
 
 
 def _interest(callback: Any, past_a_task: bool) -> Interest:
+    if not past_a_task and (timed := _wait_for_task(callback)) is not None:
+        if (watchers := callbacks_of(timed)) and all(map(is_gather_s, watchers)):
+            return max(interest_of(watchers, past_a_task=True), Interest.DORMANT)
+        return max(_interest_in(timed, past_a_task=True), Interest.ORPHANED)
     if not past_a_task and isinstance(task := getattr(callback, "__self__", None), NumberedTask):
         return max(_interest_in(task, past_a_task=True), Interest.ORPHANED)
     if (group := _group_of(callback)) is not None:
@@ -88,6 +112,10 @@ def _interest(callback: Any, past_a_task: bool) -> Interest:
     if outer is None or outer.done():
         return Interest.NONE
     return _interest_in(outer, past_a_task)
+
+
+def is_given_up(future: asyncio.Future[Any]) -> bool:
+    return _interest_in(future, past_a_task=False) is Interest.DORMANT
 
 
 def _interest_in(future: asyncio.Future[Any], past_a_task: bool) -> Interest:
