@@ -55,6 +55,8 @@ A tester of the change found two regressions and two gaps. The text above descri
 
 My first version also left the receives of a leftover task's clean-up unserved during a restart, and the random agents hung on 12 of 1,200
 seeds. They are served once the sweep has begun. The receive that `create_task` returns also lacked `cancelling` and `uncancel`.
+The new tests then showed that Python 3.13's `TaskGroup`, like its `gather`, leaves no callback on a receive whose message is already here,
+so that message came again. Both are now told that it is pending.
 
 **Tests.** Those from `test_a_message_that_served_as_a_signal_is_not_handed_to_the_next_run` on, in `tests/workflow/test_receives.py`.
 

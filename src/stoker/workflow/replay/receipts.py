@@ -11,6 +11,7 @@ from stoker.workflow.replay.futures import Future
 
 is_done = asyncio.Future.done
 """Unlike `Receipt.done`, this only looks."""
+_SKIP_WHAT_IS_DONE = asyncio.gather.__code__, asyncio.TaskGroup.create_task.__code__
 
 
 class Receipt(Future[Any]):
@@ -40,7 +41,7 @@ class Receipt(Future[Any]):
 
     def done(self) -> bool:
         caller = sys._getframe(1)
-        if caller.f_code is asyncio.gather.__code__ and self._may_change():
+        if caller.f_code in _SKIP_WHAT_IS_DONE and self._may_change():
             return False  # From Python 3.12 it would leave no callback to show that it waits.
         self._poll()
         if not is_done(self):
