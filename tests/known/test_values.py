@@ -1,6 +1,8 @@
 """Values that still change on their way."""
 
+import asyncio
 from datetime import date, datetime
+from typing import Any
 from zoneinfo import ZoneInfo
 
 import pydantic
@@ -8,8 +10,9 @@ import pytest
 
 import stoker
 from stoker.workflow.encoding.clients import read_output
-from tests.workflow.doors import as_argument, by_send, received, structure
+from tests.workflow.doors import answer, as_argument, by_send, received, structure, tool_of
 from tests.workflow.driver import Driver
+from tests.workflow.test_ordinary_values import counted
 
 
 class Patch(pydantic.BaseModel):
@@ -47,3 +50,21 @@ def test_a_default_that_changes_slowly_is_the_same_in_a_replay():
     live = received(Note, b"{}")
     today[0] = date(2031, 1, 2)
     assert received(Note, b"{}") == live
+
+
+@pytest.mark.xfail(strict=True, reason="a client's JSON does not say whether it was a dict")
+def test_a_clients_dict_stays_plain_in_a_union_with_a_model():
+    assert by_send(Patch | dict[str, Any], {"name": "a"}) == {"name": "a"}
+
+
+@pytest.mark.xfail(strict=True, reason="each such argument is checked whole, all in one step")
+def test_the_calls_that_take_a_future_inside_an_argument_share_the_work_of_checking_it():
+    doc, made = counted()
+    tool = tool_of(tuple[doc, int], doc)
+
+    async def main():
+        source = tool()
+        await asyncio.gather(*[tool((source, n)) for n in range(50)])
+
+    answer(Driver(main), 0, b"{}")
+    assert len(made) < 10

@@ -250,21 +250,26 @@ def _unpack(log: _Log, values: list[bytes]) -> None:
 class _Addition:
     """An `add` that could fail. Until the agent knows that it has, later calls fail with it."""
 
-    __slots__ = ("edit", "witnesses")
+    __slots__ = ("calls", "edit", "sources")
 
     def __init__(self, edit: Future[Any], sources: list[Future[Any]]) -> None:
         self.edit = edit
-        self.witnesses = sources
-        """The futures that it waits for, and the calls that wait for it."""
+        self.sources = sources
+        """The futures that it waits for."""
+        self.calls: list[Future[Any]] = []
+        """Those that wait for it. One that ended for a reason of its own has told of nothing."""
 
     def matters(self) -> bool:
         if not self.edit.done():
             return True
-        return self.edit._exception is not None and not any(map(_is_known_bad, self.witnesses))
+        if (failure := self.edit._exception) is None:
+            return False
+        told = [call for call in self.calls if repr(call._exception) == repr(failure)]
+        return not any(map(_is_known_bad, self.sources + told))
 
 
 def _is_known_bad(future: Future[Any]) -> bool:
-    return future.cancelled() or (future._exception is not None and not future._log_traceback)
+    return future.cancelled() or (future._exception is not None and getattr(future, "_seen", False))
 
 
 class Chat(Owned):
@@ -319,7 +324,7 @@ class Chat(Owned):
         holes += self._needed_edits()
         future = self._submit(work, holes)
         for addition in self._additions:
-            addition.witnesses.append(future)
+            addition.calls.append(future)
         return future
 
     def _needed_edits(self) -> list[Future[Any]]:
@@ -371,7 +376,9 @@ class Chat(Owned):
         if not self._lane and self._added is None and not self._needed_edits():
             return Chat(self._model, self._log.read(self._run).prefix(self._log.count))
         copy = Chat(self._model, Transcript())
-        copy._added = copy._edit(partial(_unpack, copy._log), [self._as_argument()])
+        packed = self._edit(partial(_pack, self._model, self._log, self._run), [])
+        copy._added = copy._edit(partial(_unpack, copy._log), [packed])
+        copy._additions = [each for each in self._additions if each.matters()]
         return copy
 
     def _as_argument(self) -> Future[Any]:

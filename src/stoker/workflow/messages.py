@@ -56,7 +56,7 @@ class ToolCall(Struct):
 
 
 class Reply(Struct):
-    message: dict[str, Any]
+    message: Message
     """The assistant's message, as the OpenAI API gives it."""
     finish_reason: str
     """`stop` or `tool_calls` if it is whole. `length` or `content_filter` if it was cut short."""

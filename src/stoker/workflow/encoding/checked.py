@@ -32,16 +32,17 @@ def write_plain(value: Any, what: str, holes: list[Any] | None = None) -> bytes:
         return data
     if any(map(is_chat, owned)):
         raise BadRequest(f"{what} holds a chat, which only an agent can take: use its `history()`")
-    return defer(value, data, owned, holes, what, lambda whole, _: write_plain(whole, what))
+    return defer(value, data, owned, holes, what, lambda whole, _: write_plain(whole, what), None)
 
 
 class CheckedCodec:
     """Errors are `BadRequest` or `TooLarge`, and begin with `what`."""
 
-    __slots__ = ("_reader", "kind")
+    __slots__ = ("_reader", "_terms", "kind")
 
     def __init__(self, kind: Any) -> None:
         self.kind, self._reader = kind, Reader(kind)
+        self._terms = Terms.RULES if self._reader.has_rules else Terms.NONE
 
     def schema(self) -> dict[str, Any]:
         return self._reader.schema()
@@ -72,9 +73,8 @@ class CheckedCodec:
         if holes is not None and owned:
             if self.kind is Any and any(map(is_chat, owned)):
                 raise BadRequest(f"{what} holds a chat, so annotate it with stoker.Chat")
-            return defer(
-                value, data, owned, holes, what, partial(self._encode, what, terms, settled)
-            )
+            encode = partial(self._encode, what, terms, settled)
+            return defer(value, data, owned, holes, what, encode, (self, terms, settled))
         if terms is not Terms.BARE:
             data = _with_notes(data, take_notes(value) if writer.noteworthy else (), what)
         with _uncollected(data):
@@ -98,16 +98,26 @@ class CheckedCodec:
         try:
             return data, *self._compare(value, data, what, terms, loose)
         except BadRequest:
-            if self._reader.has_pydantic and Terms.BARE not in terms:
+            if self._reader.has_pydantic:
                 with suppress(BadRequest):
-                    data = write_noted(value, what, literal=True)
-                    return data, *self._compare(value, data, what, terms, loose)
+                    if Terms.BARE not in terms:
+                        data = write_noted(value, what, literal=True)
+                    return data, *self._compare(value, data, what, terms, loose, [_LITERAL])
             raise
 
     def _compare(
-        self, value: Any, data: bytes, what: str, terms: Terms, loose: Collection[int]
+        self,
+        value: Any,
+        data: bytes,
+        what: str,
+        terms: Terms,
+        loose: Collection[int],
+        implied: Iterable[Note] = (),
     ) -> tuple[Any, bool]:
-        back = self._read(*((data, []) if Terms.BARE in terms else _unwrap(data, what)), what, True)
+        """`implied` stands for the notes of a bare value, which has none."""
+        data, notes = (data, [*implied]) if Terms.BARE in terms else _unwrap(data, what)
+        back = self._read(data, notes, what, sealed=True)
+        terms |= self._terms
         kind = self.kind if self._reader.has_pydantic else None
         try:
             return back, Comparison(kind, loose).check(value, back, terms).converted
@@ -129,7 +139,9 @@ class CheckedCodec:
     def _read(self, data: bytes, notes: list[Note], what: str, sealed: bool) -> Any:
         try:
             value = self._reader.read(data, Manner(sealed, _LITERAL in notes))
-            return apply_notes(value, notes) if notes else value
+            if not notes:
+                return value
+            return apply_notes(value, notes, parse(data) if self._reader.may_rearrange else None)
         except (Exception, SystemExit) as error:  # A type's own validators may raise anything.
             raise BadRequest(f"{what} does not fit its type: {error}") from None
 
@@ -176,7 +188,7 @@ class CheckedCodec:
         If it must be `steady`, then it has to be read alike in each replay."""
         try:
             with _uncollected(data):
-                return self._take(data, notes, what, terms | Terms.FOREIGN, steady)
+                return self._take(data, notes, what, terms | self._terms | Terms.FOREIGN, steady)
         except Changed as change:
             if self._reader.has_pydantic and _LITERAL not in notes:
                 # Another member of a union may take it whole.

@@ -63,10 +63,13 @@ class Terms(IntFlag):
     """It travels without notes."""
     OWN_CODE = auto()
     """The record that holds it may leave some of it out."""
+    RULES = auto()
+    """Its annotation has rules that may change it, or drop items, but no keys."""
 
 
 # Operations on a flag are slow, and these are made for every part of a value.
-_EXACT, _FOREIGN, _PARTIAL, _LOOSE, _BARE, _OWN_CODE = (int(each) for each in Terms)
+_EXACT, _FOREIGN, _PARTIAL, _LOOSE, _BARE, _OWN_CODE, _RULES = (int(each) for each in Terms)
+_VALIDATED = _OWN_CODE | _RULES
 
 
 class Comparison:
@@ -110,7 +113,9 @@ class Comparison:
         elif records.field_names(kind) is not None or _is_opaque(kind):
             self._object(sent, back, terms, place)
         elif not _is_same_leaf(sent, back, terms):
-            raise _another_value(place, sent)
+            if not terms & _VALIDATED:
+                raise _another_value(place, sent)
+            self._altered(sent, terms, place)
 
     def _scalar(self, sent: Any, back: Any, terms: int, place: _Place) -> None:
         if type(sent) is Number:
@@ -223,12 +228,14 @@ class Comparison:
         ours, theirs = sent, back
         if isinstance(back, SETS):
             ours, theirs = _pair_sets(sent, back)
-            if len(ours) > len(theirs) and not terms & _OWN_CODE:
+            if len(ours) > len(theirs) and not terms & _VALIDATED:
                 raise Changed("two items of a set would become one")
         if len(ours) != len(theirs):
-            if len(ours) > len(theirs) and not terms & (_EXACT | _PARTIAL | _OWN_CODE):
+            if len(ours) > len(theirs) and not terms & (_EXACT | _PARTIAL | _VALIDATED):
                 raise Changed(f"{len(ours)} items would come back as {len(theirs)}")
             return self._altered(sent, terms, place)
+        if terms & _VALIDATED and not terms & _EXACT and (moved := _as_moved(ours, theirs)):
+            ours, self.converted = moved, True
         for position, (one, other) in enumerate(zip(ours, theirs, strict=True)):
             if not _is_same_scalar(one, other):
                 self._walk(one, other, terms, (place, back, position))
@@ -267,7 +274,8 @@ class Comparison:
         )
         if (read is None or read.issuperset(sent)) and is_same_data(sent, has):
             return
-        inner = terms & ~(_EXACT | _OWN_CODE) | (_OWN_CODE if records.runs_own_code(kind) else 0)
+        inner = terms & ~(_EXACT | _VALIDATED) | (_OWN_CODE if records.runs_own_code(kind) else 0)
+        inner |= _RULES if records.has_changing_fields(kind) else 0
         for key, item in sent.items():
             if read is not None and key not in read:
                 if not terms & _PARTIAL:
@@ -279,6 +287,19 @@ class Comparison:
 def _is_same_scalar(one: Any, other: Any) -> bool:
     """A quick test for most parts. It leaves out 0, since -0.0 equals it."""
     return type(one) in _JSON and type(one) is type(other) and one == other and one != 0
+
+
+def _as_moved(sent: Any, back: Any) -> list[Any]:
+    """The items that were sent, in their new order, if a validator has only rearranged them."""
+    if all(type(item) in _JSON for item in sent):
+        return []
+    ours, theirs = [*map(_set_order, sent)], [*map(_set_order, back)]
+    if ours == theirs or sorted(ours) != sorted(theirs):
+        return []
+    waiting: dict[Any, deque[Any]] = {}
+    for key, item in zip(ours, sent, strict=True):
+        waiting.setdefault(key, deque()).append(item)
+    return [waiting[key].popleft() for key in theirs]
 
 
 def _as_read(key: Any, new_key: Any) -> Any:

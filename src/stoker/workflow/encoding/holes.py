@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Hashable
 from typing import Any
 
 from stoker.errors import BadRequest
@@ -19,11 +19,13 @@ class Outcome(bytes):
     """A new copy of the value."""
     mutable: bool
     """Each reader needs a copy of its own."""
+    written: dict[Hashable, bytes | None]
+    """What it has been encoded as, for each kind of consumer. None stands for these very bytes."""
 
 
 def outcome(data: bytes, read: Callable[[], Any], mutable: bool) -> Outcome:
     made = Outcome(data)
-    made.read, made.mutable = read, mutable
+    made.read, made.mutable, made.written = read, mutable, {}
     return made
 
 
@@ -68,8 +70,10 @@ def defer(
     holes: list[Any],
     what: str,
     encode: Callable[[Any, Collection[int]], bytes],
+    manner: Hashable,
 ) -> Template:
-    """`encode` gets the value as it is now with its futures' values in it, and their ids."""
+    """`encode` gets the value as it is now with its futures' values in it, and their ids.
+    Two of the same `manner` give the same JSON."""
     gaps = {id(each): _Gap(position) for position, each in enumerate(owned)}
     try:
         holes += [each._as_argument() for each in owned]
@@ -78,6 +82,15 @@ def defer(
         raise BadRequest(f"{what} cannot be encoded: {error}") from None
 
     def complete(given: list[bytes]) -> bytes:
+        if type(frozen) is not _Gap or not isinstance(source := given[0], Outcome):
+            return assemble(given)
+        # All the calls that take a future are filled in one step, so they share the work.
+        if manner not in source.written:
+            made = assemble(given)
+            source.written[manner] = None if made == source else made
+        return source.written[manner] or bytes(source)
+
+    def assemble(given: list[bytes]) -> bytes:
         found = [each.read() if isinstance(each, Outcome) else parse(each) for each in given]
         try:
             whole = records.copied(frozen, lambda p: found[p.position] if type(p) is _Gap else p)

@@ -6,20 +6,23 @@ JSON has been validated, and none can change a field or an instant, so a client 
 
 from __future__ import annotations
 
+import copy
 from collections.abc import Iterator
 from datetime import datetime, time, timezone
 from typing import Any
 from zoneinfo import ZoneInfo
 
 import msgspec
-from msgspec import Raw, Struct
+from msgspec import Raw, Struct, structs
 
+from stoker.errors import StokerError
 from stoker.workflow.encoding import records
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.records import SEQUENCES, SETS
-from stoker.workflow.encoding.writing import BYTES, SIMPLE, in_order, key_texts
+from stoker.workflow.encoding.writing import BYTES, SIMPLE, Writer, in_order, key_texts, parse
 
 _OPENING = b'{"$stoker":'
+_MANY_NOTES = 100
 
 
 class Note(Struct, omit_defaults=True, forbid_unknown_fields=True):
@@ -35,6 +38,10 @@ class Note(Struct, omit_defaults=True, forbid_unknown_fields=True):
     """It was bytes, and must not be read as anything else."""
     literal: bool = False
     """Throughout the value, text and dicts stay as they are in a union that allows them."""
+    key: bool = False
+    """It is about the last key of `at`, and not that key's value."""
+    run: tuple[int, int] | None = None
+    """A step of `at` that is a position, and how many positions from there on have this note."""
 
 
 class _Envelope(Struct, forbid_unknown_fields=True):
@@ -45,14 +52,59 @@ class _Envelope(Struct, forbid_unknown_fields=True):
 def wrap(data: bytes, notes: list[Note]) -> bytes:
     if not notes and not data.startswith(_OPENING):
         return data
-    return msgspec.json.encode(_Envelope(notes, Raw(data)))
+    return msgspec.json.encode(_Envelope(_in_runs(notes, data), Raw(data)))
 
 
 def unwrap(data: bytes | Raw) -> tuple[bytes, list[Note]]:
     if not (data := bytes(data)).startswith(_OPENING):
         return data, []
     envelope = msgspec.json.decode(data, type=_Envelope)
-    return bytes(envelope.value), envelope.notes
+    if not _are_few(envelope.notes, envelope.value):
+        raise msgspec.ValidationError("its notes are about more parts than it has")
+    return bytes(envelope.value), [each for note in envelope.notes for each in _spread(note)]
+
+
+def _in_runs(notes: list[Note], data: bytes) -> list[Note]:
+    """A long list whose items are alike needs just one note."""
+    if len(notes) < _MANY_NOTES:
+        return notes
+    runs: list[Note] = []
+    latest: dict[bytes, Note] = {}
+    for note in notes:
+        at = note.at
+        step = max((n for n, each in enumerate(at) if _is_position(each)), default=None)
+        if step is None:
+            runs.append(note)
+            continue
+        alike = msgspec.json.encode([step, structs.replace(note, at=at[:step] + at[step + 1 :])])
+        first = latest.get(alike)
+        count = first.run[1] if first and first.run else 1
+        if first and int(first.at[step]) + count == int(at[step]):
+            first.run = step, count + 1
+        else:
+            runs.append(copy.copy(note))
+            latest[alike] = runs[-1]
+    return runs if _are_few(runs, data) else notes
+
+
+def _is_position(step: str) -> bool:
+    return step.isdecimal() and len(step) < 10 and str(int(step)) == step
+
+
+def _are_few(notes: list[Note], data: bytes | Raw) -> bool:
+    """A client's small message must not stand for any number of notes."""
+    steps = sum(max(note.run[1], 0) * (1 + len(note.at)) for note in notes if note.run)
+    return steps <= len(data)
+
+
+def _spread(note: Note) -> list[Note]:
+    if note.run is None:
+        return [note]
+    (step, count), at = note.run, note.at
+    if not 0 <= step < len(at) or not _is_position(at[step]):
+        raise msgspec.ValidationError("a note's run must begin at a position")
+    places = ((*at[:step], str(int(at[step]) + n), *at[step + 1 :]) for n in range(count))
+    return [structs.replace(note, at=place, run=None) for place in places]
 
 
 def parts_of(value: Any) -> dict[str, Any]:
@@ -90,8 +142,13 @@ def take_notes(value: Any, binary: bool = False, at: tuple[str, ...] = ()) -> It
     else:
         if is_model(value.__class__) and (unset := records.unset_fields(value)):
             yield Note(at, unset)
-        binary = binary and not records.is_pydantic(type(value))
-        for step, part in parts_of(value).items():
+        kind = type(value)
+        binary = binary and (not records.is_pydantic(kind) or records.needs_base64(kind))
+        parts = parts_of(value)
+        for step, key in zip(parts, value, strict=True) if isinstance(value, dict) else ():
+            if isinstance(key, datetime | time):
+                yield from (structs.replace(n, key=True) for n in take_notes(key, at=(*at, step)))
+        for step, part in parts.items():
             if type(part) not in SIMPLE and type(part) is not float:
                 yield from take_notes(part, binary, (*at, step))
 
@@ -101,23 +158,91 @@ def label_of(zone: timezone) -> str:
     return "" if name == timezone(zone.utcoffset(None)).tzname(None) else name
 
 
-def apply_notes(value: Any, notes: list[Note], depth: int = 0) -> Any:
-    """Records are changed in place. A part that was read as plain JSON takes no notes."""
+def apply_notes(value: Any, notes: list[Note], plain: Any = None, depth: int = 0) -> Any:
+    """Records are changed in place. A part that was read as plain JSON takes no notes. With the
+    `plain` JSON that it was read from, notes follow the items that a validator has moved."""
     below: dict[str, list[Note]] = {}
+    keys: dict[str, Note] = {}
     for note in notes:
-        if len(note.at) > depth:
+        if note.key and len(note.at) == depth + 1:
+            keys[note.at[depth]] = note
+        elif len(note.at) > depth:
             below.setdefault(note.at[depth], []).append(note)
         else:
             value = _apply(value, note)
+    if keys and isinstance(value, dict):
+        value = _with_noted_keys(value, keys)
     if not below or not (parts := parts_of(value)):
         return value
     names = records.json_names(value.__class__)
-    for step, inner in below.items():
-        if (name := step if step in parts else names.get(step, step)) in parts:
-            parts[name] = apply_notes(parts[name], inner, depth + 1)
+    if records.is_root_model(type(value)):
+        plain = {"root": plain}
+    if type(plain) is list and isinstance(value, SEQUENCES + SETS):
+        for name, source in zip(parts, _sources(plain, [*parts.values()]), strict=True):
+            if inner := below.get(str(source)):
+                parts[name] = apply_notes(parts[name], inner, plain[source], depth + 1)
+    else:
+        sent = {names.get(k, k): v for k, v in plain.items()} if type(plain) is dict else {}
+        for step, inner in below.items():
+            if (name := step if step in parts else names.get(step, step)) in parts:
+                parts[name] = apply_notes(parts[name], inner, sent.get(name), depth + 1)
     if isinstance(value, (dict, *SEQUENCES, *SETS)):
         return records.with_items(value, parts.values())
     return records.set_fields(value, parts)
+
+
+def _with_noted_keys(value: dict[Any, Any], notes: dict[str, Note]) -> dict[Any, Any]:
+    twin = copy.copy(value)
+    twin.clear()
+    for step, (key, item) in zip(parts_of(value), value.items(), strict=True):
+        twin[_apply(key, notes[step]) if step in notes else key] = item
+    if len(twin) < len(value):
+        raise ValueError("two keys of a dict would be the same time in their zone")
+    return twin
+
+
+def _sources(sent: list[Any], items: list[Any]) -> list[int]:
+    """The position at which each item was sent. Raises `ValueError` if that cannot be told."""
+    read = [_as_json(item) for item in items]
+    waiting: dict[bytes, list[int]] = {}
+    for position in reversed(range(len(sent))):
+        waiting.setdefault(_text(sent[position]), []).append(position)
+    found = [same.pop() if (same := waiting.get(_text(item))) else None for item in read]
+    if None not in found:
+        return [position for position in found if position is not None]
+    # Some were changed, so they are known by the parts that they share with just one that was sent.
+    owners: dict[bytes, int | None] = {}
+    for position, item in enumerate(sent):
+        for part in _part_texts(item):
+            owners[part] = None if part in owners else position
+    kin = [{owners.get(part) for part in _part_texts(item)} - {None} for item in read]
+    if len(read) >= len(sent) and all(each <= {position} for position, each in enumerate(kin)):
+        return list(range(len(read)))
+    sources = [position for each in kin if len(each) == 1 for position in each]
+    if len(set(sources)) < len(read):
+        raise ValueError(
+            "a validator both moves and changes the items of a list, so their unset fields and "
+            "time zones cannot be told apart: send plain JSON, or move them in the agent"
+        )
+    return [position for position in sources if position is not None]
+
+
+def _as_json(item: Any) -> Any:
+    try:
+        return parse(Writer().write(item, "it"))
+    except StokerError:  # A validator may make anything.
+        return None
+
+
+def _text(plain: Any) -> bytes:
+    return msgspec.json.encode(plain, order="sorted")
+
+
+def _part_texts(plain: Any) -> list[bytes]:
+    parts = (
+        plain.items() if type(plain) is dict else enumerate(plain) if type(plain) is list else ()
+    )
+    return [_text(part) for part in parts] or [_text(plain)]
 
 
 def _apply(value: Any, note: Note) -> Any:

@@ -25,7 +25,7 @@ from msgspec import NODEFAULT, UNSET, Struct, structs
 from stoker.workflow.encoding import records
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.records import UNIONS, types_within
-from stoker.workflow.encoding.values import Owned, assign
+from stoker.workflow.encoding.values import Owned, assign, is_open_dict
 from stoker.workflow.encoding.writing import BINARY, LONG_NEGATIVE, Sealed, parse
 
 _PYDANTIC = ("pydantic", "pydantic_core", "annotated_types")
@@ -50,6 +50,8 @@ class Reader:
         within = list(types_within(kind))
         self.has_pydantic = any(map(_is_pydantics, within))
         self.has_owned = any(isinstance(each, type) and issubclass(each, Owned) for each in within)
+        self.has_rules = records.has_changing_rules(kind)
+        self.may_rearrange = self.has_rules or any(map(records.may_rearrange, within))
         if not self.has_pydantic:
             msgspec.json.Decoder(kind)
         self._shadow = _shadow(kind)
@@ -87,7 +89,7 @@ def _describe(shadow: Any, definitions: _Schema) -> _Schema:
             return kind.part.describe(definitions) or {"description": "any"}
         if is_model(kind):
             return _without_definitions(kind.model_json_schema(), definitions)
-        if _is_open_dict(kind):
+        if is_open_dict(kind):
             return {"type": "object"}
         return {"type": "string"} if issubclass(kind, PurePath) else {"description": "any"}
 
@@ -112,16 +114,11 @@ def _hook(kind: Any, plain: Any) -> Any:
         return sealed
     if isinstance(kind, type) and issubclass(kind, PurePath):
         return kind(plain)
-    if _is_open_dict(kind) and isinstance(plain, dict):
+    if is_open_dict(kind) and isinstance(plain, dict):
         return kind(plain)
     if kind is object:
         return plain
     raise TypeError(f"JSON cannot be read as {kind!r}")
-
-
-def _is_open_dict(kind: Any) -> bool:
-    """A class such as `Message`, which adds no state to a dict."""
-    return isinstance(kind, type) and kind.__base__ is dict and vars(kind).get("__slots__") == ()
 
 
 @records.remembered
@@ -192,7 +189,7 @@ def _shadow(kind: Any) -> Any:
     if origin in UNIONS:
         others = [each for each in args if each is not type(None)]
         return _shadow(others[0]) | None if len(others) == 1 else _stand_in(_Mixed(alias))
-    if _is_pydantics(kind):
+    if _is_pydantics(kind) and not records.needs_base64(kind):
         return _stand_in(_Mixed(alias))  # Only an alias can refer to itself.
     if origin is Annotated:
         return Annotated[_shadow(args[0]), *args[1:]]
@@ -255,6 +252,9 @@ class _Record(_Built):
         """What its constructor takes, and whether each is required."""
         if records.is_typed_dict(cls := self._class):
             return {name: name in cls.__required_keys__ for name in self._types}
+        if records.is_pydantic(cls):
+            fields = records.pydantic_fields(cls).items()
+            return {name: f.is_required() for name, f in fields if f.init is not False}
         return {name: p.default is p.empty for name, p in inspect.signature(cls).parameters.items()}
 
     @cached_property
@@ -263,7 +263,7 @@ class _Record(_Built):
         if issubclass(cls, Struct):
             shared = "array_like", "tag", "tag_field", "forbid_unknown_fields"
             options = {name: getattr(cls.__struct_config__, name) for name in shared}
-        keys = records.json_names(cls) or self._types
+        keys = self._types if records.is_pydantic(cls) else records.json_names(cls) or self._types
         fields = [
             (f"f{n}", _shadow(kind), msgspec.field(name=key, default=self._default(name)))
             for n, (key, (name, kind)) in enumerate(zip(keys, self._types.items(), strict=True))
@@ -276,7 +276,10 @@ class _Record(_Built):
     def _construct(self, struct: Struct) -> Any:
         pairs = zip(self._types, structs.astuple(struct), strict=True)
         given = {name: value for name, value in pairs if value is not UNSET}
-        record = self._class(**{k: v for k, v in given.items() if k in self._parameters})
+        fields = records.pydantic_fields(self._class)
+        aliases = {name: field.alias for name, field in fields.items() if field.alias}
+        taken = {aliases.get(k, k): v for k, v in given.items() if k in self._parameters}
+        record = self._class(**taken)
         for name in given.keys() - self._parameters.keys():
             assign(record, name, given[name])
         return record
@@ -286,6 +289,15 @@ class _Record(_Built):
             definitions[name] = {}
             super().describe(definitions)
         return {"$ref": f"#/$defs/{name}"}
+
+
+def _adapter(kind: Any, config: dict[str, Any]) -> Any:
+    """Pydantic's own regular expressions cannot look ahead or behind, but Python's can."""
+    make = import_module("pydantic").TypeAdapter
+    try:
+        return make(kind, config=config)
+    except import_module("pydantic_core").SchemaError:
+        return make(kind, config=config | {"regex_engine": "python-re"})
 
 
 class _Mixed:
@@ -303,9 +315,11 @@ class _Mixed:
         try:
             if any(isinstance(each, msgspec.Meta) for some in metadata for each in some):
                 raise TypeError("Pydantic would ignore msgspec's rules")
+            if any(map(records.needs_base64, types_within(kind))):
+                raise TypeError("Pydantic would read base64 as text")
             # A class cannot be given a config, but a tuple of one can. Models keep their own.
             config = {"val_json_bytes": "base64", "ser_json_bytes": "base64"}
-            self._adapter = pydantic.TypeAdapter(tuple[kind], config=config)
+            self._adapter = _adapter(tuple[kind], config)
         except (TypeError, pydantic.PydanticUserError):
             kind = records.unaliased(kind)
             origin, args = typing.get_origin(kind), typing.get_args(kind)
@@ -313,7 +327,7 @@ class _Mixed:
                 rules = [each for each in args[1:] if _is_rule(each)]
                 others = [each for each in args[1:] if not _is_rule(each)]
                 inner = Annotated[args[0], *others] if others else args[0]
-                check = pydantic.TypeAdapter(Annotated[Any, *rules]).validate_python
+                check = _adapter(Annotated[Any, *rules], {}).validate_python
                 self._members = [_Built(inner, check)]
             elif origin in UNIONS:
                 self._members = [_Built(each, lambda value: value) for each in args]

@@ -19,6 +19,8 @@ from stoker.workflow.encoding.values import assign
 SEQUENCES = (list, tuple, deque)
 SETS = (set, frozenset)
 UNIONS = (typing.Union, UnionType)
+BYTES = (bytes, bytearray, memoryview)
+_TEXT_RULES = ("to_lower", "to_upper", "strip_whitespace")
 _WRAPPERS = (typing.Required, typing.NotRequired, typing.Final)
 
 T = TypeVar("T")
@@ -88,6 +90,8 @@ def json_names(kind: type) -> dict[str, str]:
 @remembered
 def keys_read(kind: Any) -> frozenset[str] | None:
     """The keys of its JSON that a record takes notice of. None if it has chosen for itself."""
+    if needs_base64(kind):
+        return frozenset(field_names(kind) or ())
     if issubclass(kind, Struct):
         return frozenset({*json_names(kind), kind.__struct_config__.tag_field or ""})
     config = pydantic_config(kind)
@@ -122,6 +126,60 @@ def runs_own_code(kind: type) -> bool:
         return True
     hooks = hasattr(kind, "__post_init__") or hasattr(kind, "__attrs_post_init__")
     return hooks or bool(getattr(kind, "__pydantic_post_init__", None))
+
+
+def has_changing_rules(kind: Any) -> bool:
+    """Whether an `Annotated` rule within it, outside Pydantic's classes, may change a value."""
+    metadata = (getattr(each, "__metadata__", ()) for each in types_within(kind))
+    return any(_changes(rule) for rules in metadata for rule in rules)
+
+
+def _changes(rule: Any) -> bool:
+    if type(rule).__module__ == "pydantic.functional_validators":
+        return True
+    return any(getattr(rule, name, None) is True for name in _TEXT_RULES)
+
+
+@remembered
+def has_changing_fields(kind: type) -> bool:
+    """As `has_changing_rules`, for a record's own fields."""
+    if any(pydantic_config(kind).get(f"str_{name}") for name in _TEXT_RULES):
+        return True
+    if any(_changes(rule) for field in pydantic_fields(kind).values() for rule in field.metadata):
+        return True
+    return any(map(has_changing_rules, field_types(kind).values()))
+
+
+def may_rearrange(kind: Any) -> bool:
+    """Whether reading this class runs code that could move the items of a list within it."""
+    kind = typing.get_origin(kind) or kind
+    if not isinstance(kind, type):
+        return False
+    schema = repr(getattr(kind, "__pydantic_core_schema__", ""))
+    signs = "'function-", "'post_init': '", "'post_init': True", "'custom_init': True"
+    return (
+        runs_own_code(kind) or hasattr(kind, "__attrs_attrs__") or any(s in schema for s in signs)
+    )
+
+
+def needs_base64(kind: Any) -> bool:
+    """Whether it is a Pydantic dataclass with bytes in it. Outside a model those are base64, as
+    in any dataclass, though Pydantic would write and read them as text."""
+    kind = typing.get_origin(kind) or kind
+    return is_pydantic(kind) and _holds_bytes(kind)
+
+
+@remembered
+def _holds_bytes(kind: type) -> bool:
+    classes = [] if is_model(kind) else [kind]
+    for cls in classes:
+        for field in pydantic_fields(cls).values():
+            for each in types_within(field.annotation):
+                if each in BYTES:
+                    return True
+                if is_pydantic(each) and not is_model(each) and each not in classes:
+                    classes.append(each)
+    return False
 
 
 def fields_of(record: Any) -> dict[str, Any]:

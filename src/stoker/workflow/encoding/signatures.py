@@ -13,7 +13,7 @@ import msgspec
 from stoker.errors import BadRequest, ConfigError
 from stoker.workflow.encoding.codecs import Codec, codec_for, is_checked, is_first_agent
 from stoker.workflow.encoding.holes import fill_each, template
-from stoker.workflow.encoding.records import field_names
+from stoker.workflow.encoding.records import copied, field_names
 from stoker.workflow.encoding.values import check_size
 
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
@@ -124,10 +124,7 @@ class Signature:
             for name, (codec, _, what) in self._given(fields)
         }
         missing = {k: v for k, v in self._mutable_defaults.items() if k not in values}
-        try:
-            return values | copy.deepcopy(missing)
-        except TypeError as error:
-            raise ConfigError(f"a default of {self.name} cannot be copied: {error}") from None
+        return values | _own_copy(missing)
 
     def check(self, data: bytes) -> None:
         """Raises `BadRequest` unless the agent would get these arguments as a client wrote them."""
@@ -139,6 +136,21 @@ class Signature:
         definitions = {k: v for s in properties.values() for k, v in s.pop("$defs", {}).items()}
         schema = {"type": "object", "properties": properties, "required": self._required}
         return schema | {"$defs": definitions} if definitions else schema
+
+
+def _own_copy(defaults: dict[str, Any]) -> dict[str, Any]:
+    """A part that cannot be copied, such as a read-only view or a lock, is meant to be shared."""
+    try:
+        return copy.deepcopy(defaults)
+    except Exception:  # A class may refuse with any error.
+        return dict(copied(defaults, _copy_or_share))
+
+
+def _copy_or_share(part: Any) -> Any:
+    try:
+        return copy.deepcopy(part) if _is_mutable(part) else part
+    except Exception:
+        return part
 
 
 def _is_mutable(default: Any) -> bool:

@@ -92,9 +92,16 @@ def _from_plain(kind: Any, plain: Any) -> Any:
         return kind._from_plain(plain)
     if isinstance(kind, type) and issubclass(kind, PurePath):
         return kind(plain)
+    if is_open_dict(kind) and isinstance(plain, dict):
+        return kind(plain)
     if kind is object:
         return plain
     raise TypeError(f"JSON cannot be read as {kind!r}")
+
+
+def is_open_dict(kind: Any) -> bool:
+    """A class such as `Message`, which adds no state to a dict."""
+    return isinstance(kind, type) and kind.__base__ is dict and vars(kind).get("__slots__") == ()
 
 
 def check_size(data: bytes, what: str) -> bytes:
@@ -365,6 +372,8 @@ class Codec:
         nested: dict[str, Any] = {}
 
         def hook(kind: Any) -> dict[str, Any]:
+            if is_open_dict(kind):
+                return {"type": "object"}
             if not is_model(kind):
                 return {"type": "string"} if issubclass(kind, PurePath) else {"description": "any"}
             schema = dict(kind.model_json_schema())

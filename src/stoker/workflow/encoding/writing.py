@@ -35,7 +35,7 @@ BINARY = "$base64"
 MERGED_KEYS = "two keys of a dict would be the same text in JSON"
 LONG_NEGATIVE = re.compile(rb"-\d{4300}")
 """msgspec counts the sign among an integer's 4,300 digits."""
-BYTES = (bytes, bytearray, memoryview)
+BYTES = records.BYTES
 SIMPLE = frozenset({str, int, bool, type(None)})
 
 _TEXT = frozenset({str})
@@ -127,6 +127,7 @@ class Writer:
         if kind is float:
             return _finite(value)
         if isinstance(value, dict):
+            self.noteworthy |= not _TEXT.issuperset(map(type, value))
             return dict(zip(key_texts(value), self._each(value.values()), strict=True))
         if isinstance(value, SEQUENCES):
             return self._each(value)
@@ -134,7 +135,7 @@ class Writer:
             return sorted(self._each(value), key=_encode)
         if records.field_names(kind) is None or isinstance(value, Enum):
             return self._leaf(value)
-        if records.is_pydantic(kind):
+        if records.is_pydantic(kind) and not records.needs_base64(kind):
             self.noteworthy = True
             return self._dump(value)
         fields = {}

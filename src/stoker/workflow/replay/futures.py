@@ -6,6 +6,7 @@ import asyncio
 from collections.abc import Generator, Sequence
 from functools import lru_cache
 from typing import Any, Protocol, TypeVar
+from weakref import WeakKeyDictionary
 
 from xxhash import xxh3_64_intdigest
 
@@ -44,7 +45,10 @@ class Owner(Protocol):
 class Future(Numbered, Owned, asyncio.Future[T]):
     """The outcome of a call. Await it, cancel it, or pass it to another call."""
 
-    __slots__ = ("_consumers", "_data", "_index", "_needs", "_serial", "_work", "timing")
+    __slots__ = (
+        "_awaited", "_consumers", "_copies", "_data", "_index", "_needs", "_seen", "_serial",
+        "_work", "timing",
+    )  # fmt: skip
 
     timing: Timing | None
     """Where the step's time went, once it is done."""
@@ -55,6 +59,12 @@ class Future(Numbered, Owned, asyncio.Future[T]):
     _work: Work | None
     _data: bytes
     """The value as JSON, safe from whatever the agent does to the decoded one."""
+    _copies: WeakKeyDictionary[asyncio.Task[Any], T]
+    """What `result` has given to each task."""
+    _awaited: bool
+    """`result` is being called for an `await`."""
+    _seen: bool
+    """Its outcome has been asked for. Unlike `_log_traceback`, the runtime never changes it."""
 
     @property
     def _run(self) -> Owner:
@@ -89,14 +99,33 @@ class Future(Numbered, Owned, asyncio.Future[T]):
         return self
 
     def result(self) -> T:
-        """Each reader gets a copy of its own, so that all see the value as it was committed."""
+        """Each task gets one copy of its own, so that asking again costs nothing."""
+        self._seen = asyncio.Future.done(self)
         value, data = super().result(), getattr(self, "_data", None)
-        return data.read() if isinstance(data, Outcome) and data.mutable else value
+        if not isinstance(data, Outcome) or not data.mutable:
+            return value
+        task = asyncio.current_task(self.get_loop())
+        if task is None or getattr(self, "_awaited", False):
+            return data.read()  # type: ignore[no-any-return]
+        if not hasattr(self, "_copies"):
+            self._copies = WeakKeyDictionary()
+        if task not in self._copies:
+            self._copies[task] = data.read()
+        return self._copies[task]
+
+    def exception(self) -> BaseException | None:
+        self._seen = asyncio.Future.done(self)
+        return super().exception()
 
     def __await__(self) -> Generator[Any, None, T]:
+        """Each gives a new copy, of the value as it was committed."""
         if not asyncio.Future.done(self):
             yield from super().__await__()
-        return self.result()
+        self._awaited = True
+        try:
+            return self.result()
+        finally:
+            self._awaited = False
 
     __iter__ = __await__
 
