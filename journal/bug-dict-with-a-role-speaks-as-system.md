@@ -14,3 +14,8 @@ its history as dicts would then have got a wrong prompt with no error.
 **Test.** `test_only_a_message_has_a_role_of_its_own` in `tests/workflow/test_doors.py`.
 
 **Cost.** Programs that write system, assistant or tool messages as dicts must wrap them.
+
+**What the first fix got wrong.** A tester followed its upgrade step, `list[stoker.Message]`, and live sessions failed, since only the reader
+of rules 3 knew the class. The earlier reader now does too, which changes nothing that it could read before. `Reply.message` was still
+annotated as a dict, so a reply that crossed a call lost its `Message`. Tests: `test_a_session_of_any_rules_reads_messages` and
+`test_a_reply_keeps_its_message`, in `tests/workflow/test_ordinary_values.py`.

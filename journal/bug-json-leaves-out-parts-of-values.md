@@ -23,3 +23,15 @@ My first walk for notes followed excluded fields, and never ended on a child's l
 
 **Left.** A session's result and its events are plain JSON for any HTTP client, so `result(T)` gives every field as set, and an offset for a zone.
 Carrying notes there needs a new field in the HTTP API.
+
+**What the first fix got wrong.** A tester found three faults in the notes. Their tests are in `tests/workflow/test_ordinary_values.py`.
+
+- Notes were applied by position after validation, so a validator that sorted a list of patches made them wipe the wrong fields. If a type
+  runs code of its own, each item is now matched to the one that was sent: by its JSON, or else by the parts that it shares with just one.
+  A list that is moved and changed beyond that is refused. It costs one more writing of such a list. A validator that moves items and also
+  changes every part that tells them apart cannot be seen. Leaving the unset keys out before validation would have let Pydantic keep track,
+  but a default factory would then run again, and a union would lose its tag (`test_notes_follow_the_items_that_a_validator_moves`).
+- One note for each item took 7 MB of times over the limit of 16 MiB. Neighbours that are alike now share a note. That alone turned the
+  refusal into a parked agent, as one `await` decoded the value three times, so the first `await` now takes the copy that was made on
+  delivery (`test_items_that_are_alike_share_their_notes`). The values of a dict still have a note each.
+- A dict's keys had no notes, so one with a `ZoneInfo` was refused (`test_a_key_keeps_its_zone`).

@@ -18,3 +18,11 @@ so they are read twice and refused if the two differ. Depth has a fixed limit, s
 
 **Left.** Two readings cannot show a default that changes slowly, such as `date.today`. The fix is to journal a message with its defaults
 filled in, but a queued message is committed before its type is known.
+
+**What the first fix got wrong.** A tester parked two ordinary agents with it. One gave an 80 KB future to 1,000 calls: each call decoded,
+wrote and compared the whole value, all in the step that delivered it. Calls that take a future as a whole argument of one type now share
+that work. The other read `future.result()[name]` in a loop, and each reading decoded everything. A task now gets one copy from `result()`.
+My first try let `await` go around `result`, which would have hidden from a receive that its message was read. Tests:
+`test_the_calls_that_take_a_future_share_the_work_of_checking_it` and `test_a_task_gets_one_copy_from_result`, in
+`tests/workflow/test_ordinary_values.py`. A future inside a larger argument is still checked once for each call, since the validators
+around it must see it, and each `await` still decodes.

@@ -35,3 +35,9 @@ park an agent that it did not park before. Some programs are newly refused: see 
 
 **Left.** Text given for `bytes` is read as base64. That is how a model's tool call and an HTTP client spell bytes, and neither
 `**call.args` nor the wire says where a string came from.
+
+**What the first fix got wrong.** A tester found plain data refused because its type's validator removed repeats, lower-cased a set, moved a
+time to UTC or sorted models. Only decorated validators counted as a type's own code. `Annotated` rules and text settings now count too,
+but may not lose a dict's key. A first agent could not return the dict of `Model | dict`, since a result has no notes to say that it was
+one. Its client gets plain JSON, so it is now checked as if it had. Tests: `test_a_types_rules_may_change_plain_data` and
+`test_a_first_agent_may_return_the_dict_of_a_union`, in `tests/workflow/test_ordinary_values.py`.

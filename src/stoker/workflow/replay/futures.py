@@ -46,8 +46,8 @@ class Future(Numbered, Owned, asyncio.Future[T]):
     """The outcome of a call. Await it, cancel it, or pass it to another call."""
 
     __slots__ = (
-        "_awaited", "_consumers", "_copies", "_data", "_index", "_needs", "_seen", "_serial",
-        "_work", "timing",
+        "_awaited", "_consumers", "_copies", "_data", "_given", "_index", "_needs", "_seen",
+        "_serial", "_work", "timing",
     )  # fmt: skip
 
     timing: Timing | None
@@ -63,6 +63,8 @@ class Future(Numbered, Owned, asyncio.Future[T]):
     """What `result` has given to each task."""
     _awaited: bool
     """`result` is being called for an `await`."""
+    _given: bool
+    """The first `await` has taken the copy that was made on delivery."""
     _seen: bool
     """Its outcome has been asked for. Unlike `_log_traceback`, the runtime never changes it."""
 
@@ -104,8 +106,12 @@ class Future(Numbered, Owned, asyncio.Future[T]):
         value, data = super().result(), getattr(self, "_data", None)
         if not isinstance(data, Outcome) or not data.mutable:
             return value
+        awaited = getattr(self, "_awaited", False)
+        if awaited and not hasattr(self, "_given"):
+            self._given = True
+            return value
         task = asyncio.current_task(self.get_loop())
-        if task is None or getattr(self, "_awaited", False):
+        if task is None or awaited:
             return data.read()  # type: ignore[no-any-return]
         if not hasattr(self, "_copies"):
             self._copies = WeakKeyDictionary()
