@@ -12,6 +12,6 @@ A generation expires after 1,024 deletions in its shard, so a long wait at the d
 
 `stoker start` made two calls of `open`, with unrelated generations, to print that it was in line. It makes one now, and the client's own warning tells of a wait of 5 s or more.
 
-**Cost.** One more read for each retry at the door. `open` raises `Gone` if another client opens and deletes the id during the call, or if the shard commits 1,024 deletions within one pause at the door. **Tests:** the first four in `tests/client/test_copies.py`.
+**Cost.** One more read for each retry at the door. `open` raises `Gone` if another client opens and deletes the id during the call, or if the shard commits 1,024 deletions within one pause at the door (since mended: see `bug-waiting-open-gets-gone.md`). **Tests:** the first four in `tests/client/test_copies.py`.
 
 The fix shifted the simulator's schedules, and its sabotage that forgets tombstones was no longer seen to open a session twice. It had been seen on one seed of 48: a second opening had the first one's keys, so it looked like the first. The sabotage now tells openings apart, as its neighbour did, and is caught on 6 of the same 24 seeds.

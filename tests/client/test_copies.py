@@ -1,12 +1,14 @@
 """Any request may have been sent twice, and the copy that got no answer may land at any time."""
 
 import asyncio
+from contextlib import nullcontext
 
 import pytest
 
 from stoker.client import AsyncClient
 from stoker.cluster.configuration.layout import free_port
 from stoker.errors import BadRequest, Conflict, Gone, Refused, Unauthorized, Unavailable
+from stoker.host.serving.door import Door
 from stoker.host.shards import tombstones
 from stoker.protocol import requests as rq
 from stoker.protocol.sharding import shard_of
@@ -83,6 +85,27 @@ async def test_a_wait_at_the_door_outlasts_the_memory_of_deletions(rig, monkeypa
     async with AsyncClient(scripted(rig, rq.Open, *[refuse_as_others_come_and_go] * 8)) as client:
         session = await client.open("same", {"value": 1}, id="s")
         assert (await session.result(), session.refusals) == (1, 8)
+
+
+@pytest.mark.parametrize("ran", [False, True])
+async def test_one_pause_at_the_door_outlasts_the_memory_of_deletions(rig, monkeypatch, ran):
+    def full(*_):
+        raise Refused("full", 0.01)
+
+    async def refuse_and_make_room(request):
+        with monkeypatch.context() as patch, pytest.raises(Refused) as refusal:
+            patch.setattr(Door, "admit", full)
+            await rig.host.ask(request)
+        for id in ["s"] * ran + [neighbour] * 6:
+            await (await rig.client.open("same", id=id)).delete()
+        raise refusal.value
+
+    monkeypatch.setattr(tombstones, "TOMBSTONES_MAX", 4)
+    neighbour = next(id for id in map(str, range(99)) if shard_of(id, 4) == shard_of("s", 4))
+    async with AsyncClient(scripted(rig, rq.Open, *[refuse_and_make_room] * 3)) as client:
+        with pytest.raises(Gone) if ran else nullcontext():
+            await client.open("same", id="s")
+    assert len(await rig.client.list()) == (not ran)
 
 
 CHANGES = [

@@ -49,8 +49,8 @@ def run(scenario):
                 result = await super().complete(completion)
             finally:
                 calls["running"] -= 1
-            if text == "huge":
-                reply = {"role": "assistant", "content": "x" * (VALUE_BYTES_MAX - 50)}
+            if size := {"huge": VALUE_BYTES_MAX - 50, "long": 6000}.get(text):
+                reply = {"role": "assistant", "content": "x" * size}
                 return msgspec.structs.replace(result, value=msgspec.json.encode(reply))
             return result
 
@@ -169,6 +169,82 @@ def test_a_full_session_reads_aborts_and_then_answers_what_it_held(monkeypatch, 
         assert not others.done()
         long.cancel()
         assert [each.message["content"] for each in await others] == [f"1:{n}" for n in range(12)]
+
+    run(scenario)
+
+
+def shrink(monkeypatch, session_bytes=1 << 20):
+    monkeypatch.setattr("stoker.host.core.proposals.SESSION_BYTES_MAX", session_bytes)
+    monkeypatch.setattr("stoker.host.serving.service.SESSION_BYTES_MAX", session_bytes)
+    monkeypatch.setattr(agent, "HISTORY_BYTES", session_bytes // 8)
+    monkeypatch.setattr(intake, "STORED_BYTES_MAX", session_bytes * 3 // 4)
+
+
+def padded(text, n=0):
+    return {"messages": [{"role": "system", "content": f"{n:10000}"}, *say(text)["messages"]]}
+
+
+@pytest.mark.parametrize("long_calls", [0, 1])
+def test_requests_leave_room_for_replies_and_aborts(monkeypatch, long_calls):
+    shrink(monkeypatch)
+
+    async def scenario(c):
+        long = await hang(c, count=long_calls)
+        others = asyncio.gather(*(c.ask(padded("x", n)) for n in range(300)))
+        await asyncio.sleep(20)
+        for task in long:
+            task.cancel()
+        assert {each.message["content"] for each in await others} == {"2:x"}
+        assert await c.answer("next") == "1:next"
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("ahead", [80, 200], ids=["held by the agent", "not yet stored"])
+def test_a_timeout_counts_while_a_request_waits_for_room(monkeypatch, ahead):
+    shrink(monkeypatch)
+
+    async def scenario(c):
+        (long,) = await hang(c)
+        others = asyncio.gather(*(c.ask(padded("x", n)) for n in range(ahead)))
+        await asyncio.sleep(10)
+        failure = await c.ask(say("hang") | {"timeout": 2}, patience_s=3)
+        assert failure and failure.kind == "Timeout"
+        long.cancel()
+        await others
+        await asyncio.sleep(1)
+        assert not c.calls["running"]
+
+    run(scenario)
+
+
+def test_a_session_with_no_room_holds_up_no_long_request_of_another(monkeypatch):
+    shrink(monkeypatch)
+    monkeypatch.setattr("stoker.gateway.relay.PART_BYTES", 6000)
+
+    async def scenario(c):
+        (long,) = await hang(c)
+        others = asyncio.gather(*(c.ask(padded("x", n)) for n in range(100)))
+        await asyncio.sleep(20)
+        assert await c.ask(padded("x"), session="other", patience_s=5)
+        long.cancel()
+        assert {each.message["content"] for each in await others} == {"2:x"}
+
+    run(scenario)
+
+
+@pytest.mark.parametrize(("key", "patience_s"), [("", 21), ("k", 21), ("k", 18)])
+def test_a_timeout_does_not_start_again_when_a_held_call_begins(monkeypatch, key, patience_s):
+    monkeypatch.setattr(intake, "CALLS_MAX", 1)
+
+    async def scenario(c):
+        (first,) = await hang(c)
+        second = asyncio.create_task(c.ask(say("hang") | {"timeout": 20}, key, "s", patience_s))
+        await asyncio.sleep(15)
+        first.cancel()
+        await asyncio.sleep(6.5)
+        assert getattr(await second, "kind", None) == ("Timeout" if patience_s > 20 else None)
+        assert not c.calls["running"]
 
     run(scenario)
 

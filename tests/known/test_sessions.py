@@ -7,7 +7,10 @@ import pytest
 
 from stoker import sim
 from stoker.config import InstanceConfig, LedgerConfig
+from stoker.errors import Gone, Refused
 from stoker.gateway import agent, intake
+from stoker.host.serving.door import Door
+from stoker.host.shards import tombstones
 from stoker.protocol import requests as rq
 from stoker.protocol.sharding import shard_of
 from tests.gateway import test_busy_sessions as gateway
@@ -88,3 +91,35 @@ def test_the_calls_of_a_host_that_never_returns_are_aborted():
         assert not c.calls["running"]
 
     gateway.run(scenario)
+
+
+@known("a fixed share of a session is kept for replies, however many calls are under way")
+def test_a_crowded_gateway_session_outlives_large_replies(monkeypatch):
+    gateway.shrink(monkeypatch)
+
+    async def scenario(c):
+        calls = (c.ask(gateway.padded("long", n)) for n in range(80))
+        await asyncio.gather(*calls, return_exceptions=True)
+        assert not (await c.user.session(gateway.ID).status()).stopped
+
+    gateway.run(scenario)
+
+
+@known("only the memory of a shard's owner keeps the generations of those in line from expiring")
+@simulated()
+async def test_an_open_waits_in_line_through_a_takeover_and_many_deletions(c, monkeypatch):
+    def refuse_once(*_):
+        monkeypatch.setattr(Door, "admit", lambda *_: 0.0)
+        raise Refused("full", 60)
+
+    monkeypatch.setattr(tombstones, "TOMBSTONES_MAX", 2)
+    monkeypatch.setattr(Door, "admit", refuse_once)
+    opening = asyncio.create_task(c.user.open("once", id="s"))
+    await asyncio.sleep(1)
+    await crash_hosts(c)
+    shards = c.config.shards
+    other = next(id for id in map(str, range(99)) if shard_of(id, shards) == shard_of("s", shards))
+    for _ in range(4):
+        await (await c.user.open("once", id=other)).delete()
+    (outcome,) = await asyncio.gather(opening, return_exceptions=True)
+    assert not isinstance(outcome, Gone)

@@ -18,6 +18,7 @@ from stoker.gateway.orders import (
     Notice,
     Repeated,
     Request,
+    timed_out,
 )
 from stoker.gateway.threads import Thread
 from stoker.workflow.failures import CallFailed
@@ -112,6 +113,9 @@ class Calls:
         call.waiting.remove(abort.id)
         self._hosts.pop(abort.id, None)
         key, now = call.first.key, self._loop.time()
+        if abort.timeout_s:
+            timer = self._loop.call_later(abort.left_s, self._time_out, call, abort.timeout_s)
+            call.timers.append(timer)
         if not key:
             call.future.cancel()
         elif call.due_s is None and not call.waiting:
@@ -144,7 +148,8 @@ class Calls:
 
     def _time_out(self, call: _Call, timeout_s: float) -> None:
         if call.future.cancel():
-            self._fail(call, "Timeout", f"no reply within the `timeout` of {timeout_s:g} s")
+            for id in call.waiting:
+                self._tell(timed_out(id, timeout_s))
 
     def _fail(self, call: _Call, kind: str, message: str) -> None:
         for id in call.waiting:

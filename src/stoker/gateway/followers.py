@@ -3,7 +3,7 @@
 import asyncio
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 
 import msgspec
 
@@ -47,6 +47,8 @@ class Follower:
         self.waiters: dict[str, Waiter] = {}
         self.texts: dict[str, str] = {}
         """Provisional text, by future."""
+        self.uploading = asyncio.Lock()
+        """Held for a long request. Many half-stored ones would not fit the agent's history."""
         self._sessions = sessions
         self._request = ReadEvents(
             session.id, session.tenant, session.events, POLL_S, generation=session.generation
@@ -121,12 +123,16 @@ class Follower:
             waiter.news.set()
 
 
-async def patiently(sessions: Sessions, request: Request) -> Reply:
-    """Every request is safe to repeat, and an unchanged client may not know to."""
+async def patiently(
+    sessions: Sessions, request: Request, turn: asyncio.Lock | None = None
+) -> Reply:
+    """Every request is safe to repeat, and an unchanged client may not know to. `turn` is held
+    only during a try, so a session that has no room holds up no other."""
     loop, give_up_s, retry_s = asyncio.get_running_loop(), None, _RETRY_S
     while True:
         try:
-            return await sessions.ask(request)
+            async with turn or nullcontext():
+                return await sessions.ask(request)
         except Unavailable:
             give_up_s = give_up_s or loop.time() + OUTAGE_S
             if loop.time() >= give_up_s:

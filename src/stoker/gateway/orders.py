@@ -75,6 +75,9 @@ class Abort(Struct, tag=True, omit_defaults=True):
 
     id: str
     grace_s: float = 0.0
+    timeout_s: float = 0.0
+    left_s: float = 0.0
+    """Of the request's `timeout_s`, if it has one. Only its host knows how long it has waited."""
 
 
 class HostStarted(Struct, tag=True):
@@ -127,6 +130,10 @@ class Failed(Struct, tag=True):
 
 Order = Request | Part | Ask | Abort | HostStarted
 Notice = Missing | Began | Answered | Repeated | Failed
+
+
+def timed_out(id: str, timeout_s: float) -> Failed:
+    return Failed(id, "Timeout", f"no reply within the `timeout` of {timeout_s:g} s")
 
 
 def digest_of(data: bytes) -> str:

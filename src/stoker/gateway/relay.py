@@ -4,8 +4,8 @@ import asyncio
 import codecs
 import sys
 from collections import OrderedDict, defaultdict
-from collections.abc import Coroutine, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncIterator, Coroutine, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 from contextvars import Context
 from itertools import chain, islice
 from typing import NamedTuple, Protocol
@@ -29,6 +29,7 @@ from stoker.gateway.orders import (
     Part,
     Repeated,
     Request,
+    timed_out,
 )
 from stoker.limits import MIB
 from stoker.protocol import requests as rq
@@ -36,6 +37,9 @@ from stoker.protocol import requests as rq
 QUIET_S = 300.0
 GRACE_S = 120.0
 """A call with a key goes on for at least this long after its client has left."""
+TIMEOUT_SLACK_S = 0.5
+"""The agent times a call from its start, and a host from its arrival, with this much more. So a
+call that began at once has been aborted by the time that its client hears of it."""
 PART_BYTES = MIB
 LONG_BYTES = 128 << 10
 """A longer request is freed as soon as the agent has it, which costs an event."""
@@ -61,6 +65,10 @@ class Outcome(NamedTuple):
     at: float
 
 
+class _Overdue(Exception):
+    """The request's `timeout` has passed, and the agent has not said so."""
+
+
 class Relay:
     def __init__(
         self, sessions: rq.Sessions, speed: float, shards: int, shared: bool = False, host: str = ""
@@ -75,8 +83,7 @@ class Relay:
         self._followers: dict[tuple[str, str], Follower] = {}
         """By session and generation."""
         self._uploading = defaultdict[str, asyncio.Lock](asyncio.Lock)
-        """A tenant's long requests are stored one at a time. Many at once would slow every commit,
-        and many half-stored ones would not fit an agent's history."""
+        """A tenant's long requests are stored one part at a time. Many would slow every commit."""
         self._tickets: OrderedDict[str, str] = OrderedDict()
         """Kept for refused clients, who do not know to bring one back."""
         self._chores: set[asyncio.Task[None]] = set()
@@ -124,17 +131,24 @@ class Relay:
         exchange: Exchange,
     ) -> Outcome:
         """Everything names the session's generation, so nothing reaches a later one."""
+        now, timeout_s = asyncio.get_running_loop().time, chat.timeout_s or 0.0
+        due_s = now() + timeout_s + TIMEOUT_SLACK_S if timeout_s else None
         with self._following(session) as follower:
             ended = False
             try:
                 with follower.waiting(id, chat.stream, exchange.on_began) as waiter:
-                    notice, at = await self._deliver(follower, waiter, who, id, chat, exchange)
+                    notice, at = await self._deliver(
+                        follower, waiter, who, id, chat, exchange, due_s
+                    )
                 ended = True
+            except _Overdue:
+                notice, at = timed_out(id, timeout_s), 0.0
             finally:
                 if not who.key and not who.session:
                     self._later(rq.Close(session.id, who.tenant, generation=session.generation))
                 elif not ended:
-                    abort = Abort(id, self._grace_s if who.key else 0.0)
+                    left_s = max(due_s - now(), 0.0) if due_s else 0.0
+                    abort = Abort(id, self._grace_s if who.key else 0.0, timeout_s, left_s)
                     self._later(_send(session, f"{id}-abort", abort))
         if isinstance(notice, Repeated):
             page = await self._read(session.id, who.tenant, notice.seq - 1, session.generation)
@@ -150,6 +164,7 @@ class Relay:
         id: str,
         chat: ChatRequest,
         exchange: Exchange,
+        due_s: float | None,
     ) -> tuple[Notice, float]:
         """Leave out what the agent is likely to have, and send more each time that it lacks it."""
         whole = not who.session or not chat.earlier_count
@@ -158,8 +173,9 @@ class Relay:
         while True:
             if lacks.base and chat.earlier:
                 await exchange.check_earlier()
-            await self._submit(follower.session, attempt, *_compose(who, chat, lacks))
-            notice, at = await _next(follower, waiter, exchange)
+            async with _until(due_s):
+                await self._submit(follower, attempt, *_compose(who, chat, lacks))
+            notice, at = await _next(follower, waiter, exchange, due_s)
             if not isinstance(notice, Missing):
                 return notice, at
             lacks.base |= notice.base
@@ -168,23 +184,24 @@ class Relay:
             attempt += 1
 
     async def _submit(
-        self, session: rq.SessionStatus, attempt: int, request: Request, texts: list[bytes]
+        self, follower: Follower, attempt: int, request: Request, texts: list[bytes]
     ) -> None:
         """Each message id is used for one body only, however often it is sent."""
-        request.host = self._host
+        session, request.host = follower.session, self._host
 
-        async def send(suffix: str, order: Order) -> None:
+        async def send(suffix: str, order: Order, turn: asyncio.Lock | None = None) -> None:
             id = f"{request.id}-{attempt}{suffix}"
-            await patiently(self._sessions, _send(session, id, order))
+            await patiently(self._sessions, _send(session, id, order), turn)
 
         if sum(map(len, texts)) <= PART_BYTES:
             request.text = b"".join(texts).decode()
             await send("", request)
             return
         pieces = (t[at : at + PART_BYTES] for t in texts for at in range(0, len(t), PART_BYTES))
-        async with self._uploading[session.tenant]:
+        async with follower.uploading:
             for text in codecs.iterdecode(pieces, "utf-8"):
-                await send(f"-{request.part_count}", Part(request.id, text))
+                part = Part(request.id, text)
+                await send(f"-{request.part_count}", part, self._uploading[session.tenant])
                 request.part_count += 1
             await send("", request)
 
@@ -288,10 +305,27 @@ def _compose(who: Identity, chat: ChatRequest, lacks: Missing) -> tuple[Request,
 def _send(session: rq.SessionStatus, id: str, order: Order) -> rq.Send:
     stream = isinstance(order, Request) and order.stream
     value = msgspec.json.encode(order)
-    return rq.Send(session.id, session.tenant, id, value, stream, generation=session.generation)
+    deferrable = isinstance(order, Request | Part)
+    return rq.Send(
+        session.id, session.tenant, id, value, stream, deferrable, generation=session.generation
+    )
 
 
-async def _next(follower: Follower, waiter: Waiter, exchange: Exchange) -> tuple[Notice, float]:
+@asynccontextmanager
+async def _until(due_s: float | None) -> AsyncIterator[None]:
+    try:
+        async with asyncio.timeout_at(due_s) as limit:
+            yield
+    except TimeoutError:
+        if limit.expired():
+            raise _Overdue from None
+        raise
+
+
+async def _next(
+    follower: Follower, waiter: Waiter, exchange: Exchange, due_s: float | None
+) -> tuple[Notice, float]:
+    """Only the waiting is cut off at `due_s`, never a write to the client."""
     now = asyncio.get_running_loop().time
     beat_s = now() + HEARTBEAT_S if waiter.streams else None
     while True:
@@ -303,7 +337,7 @@ async def _next(follower: Follower, waiter: Waiter, exchange: Exchange) -> tuple
         if waiter.streams and (text := follower.texts.get(waiter.future or "")):
             await exchange.on_text(text)
         with suppress(TimeoutError):
-            async with asyncio.timeout_at(beat_s):
+            async with _until(due_s), asyncio.timeout_at(beat_s):
                 await waiter.news.wait()
         if beat_s is not None and now() >= beat_s and not waiter.notices:
             await exchange.on_text(None)

@@ -58,6 +58,9 @@ class Send(SessionRequest):
     message_id: str
     value: bytes
     stream: bool = False
+    deferrable: bool = False
+    """The agent sheds its history once its calls have ended. While the session is nearly full of
+    messages, this one is `Unavailable`, which leaves room for those calls' results."""
 
 
 class Cancel(SessionRequest):

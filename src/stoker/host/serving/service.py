@@ -6,9 +6,18 @@ commit that was made after the request came has landed.
 
 import asyncio
 from collections.abc import Callable
-from itertools import islice
+from itertools import chain, islice
 
-from stoker.errors import Conflict, Gone, NotFound, Stale, StokerError, TooLarge, Unavailable
+from stoker.errors import (
+    Conflict,
+    Gone,
+    NotFound,
+    Refused,
+    Stale,
+    StokerError,
+    TooLarge,
+    Unavailable,
+)
 from stoker.host.core import events
 from stoker.host.core.state import Session
 from stoker.host.runtime import Runtime
@@ -19,7 +28,7 @@ from stoker.host.shards.shard import BARRIER, ENDINGS, Shard
 from stoker.host.shards.steward import Steward
 from stoker.host.shards.tombstones import generation_of, uid_of
 from stoker.host.storage.history import message_digest
-from stoker.host.storage.records import Opened, Row
+from stoker.host.storage.records import ROOT, Opened, Row
 from stoker.limits import INBOX_MESSAGES_MAX, MIB, SESSION_BYTES_MAX, VALUE_BYTES_MAX
 from stoker.protocol import requests as rq
 from stoker.workflow.calls import LOOP_RULES, Program
@@ -215,7 +224,12 @@ class Service:
                 if session := await self._find(steward, request.session, load=True):
                     break  # A copy of this request got there first.
                 _require_unused(steward.shard, request)
-            if moment_s := self._door.admit(request.session, tenant, request.ticket, waited_s):
+            try:
+                moment_s = self._door.admit(request.session, tenant, request.ticket, waited_s)
+            except Refused:
+                steward.shard.tombstones.watch(request.session)  # Room is made by deleting.
+                raise
+            if moment_s:
                 await asyncio.sleep(moment_s)
                 waited_s += moment_s
                 session = await self._find(steward, request.session, load=True)
@@ -250,7 +264,7 @@ class Service:
             rt.handle(events.Listen(session))
         if _is_repeat(session, request.message_id, digest):
             return
-        self._check_room(session, value)
+        self._check_room(session, request)
         rt.handle(events.Wake(session))
         await self._await_replay(shard, session, REPLAY_WAIT_S)
         if not session.root_replayed:
@@ -260,12 +274,15 @@ class Service:
             await rt.executor.check_message(receiver.owner, receiver.call.index, value)
             _require_resident(shard, session)
         if not _is_repeat(session, request.message_id, digest):
-            self._check_room(session, value)
+            self._check_room(session, request)
             rt.handle(events.Post(session, request.message_id, value, digest))
 
-    def _check_room(self, session: Session, value: bytes) -> None:
+    def _check_room(self, session: Session, request: rq.Send) -> None:
+        value = request.value
         if session.finishing:
             raise Conflict(f"session {session.id!r} has ended")
+        if request.deferrable and _is_crowded(session, len(value)):
+            raise Unavailable(f"session {session.id!r} has no room until its calls under way end")
         if session.unclaimed_messages >= INBOX_MESSAGES_MAX:
             if session.history.opened.agent == rq.GATEWAY_AGENT:  # which reads them all in time
                 raise Unavailable(f"session {session.id!r} has yet to take its earlier requests")
@@ -365,6 +382,16 @@ def _require_unused(shard: Shard, request: rq.Open) -> None:
             f"session {request.session!r} may have run and been deleted since this request was "
             "first sent, so it was not opened. To run it again, open it anew"
         )
+
+
+def _is_crowded(session: Session, more: int) -> bool:
+    """Whether the room that is left should be kept for results. That is so only if messages take
+    enough of the session for its agent to shed them, or no room would ever be made."""
+    history, pending = session.history, session.unsettled_bytes
+    if not session.exceeds(SESSION_BYTES_MAX * 13 // 16, pending + more):
+        return False
+    read = (entry.value for entry in history.journals.get(ROOT, ()) if entry.timing is None)
+    return pending + sum(map(len, chain(history.inbox, read))) >= SESSION_BYTES_MAX // 4
 
 
 def _is_repeat(session: Session, message_id: str, digest: int) -> bool:

@@ -7,6 +7,7 @@ only while the id is known not to have been deleted since that count, so it open
 The ledger keeps the last `TOMBSTONES_MAX` under `deleted/SHARD/SLOT`. No clock enters any of this.
 """
 
+from collections import OrderedDict
 from collections.abc import Iterable
 from random import Random
 from typing import ClassVar
@@ -18,6 +19,7 @@ from stoker.ledger.interface import Items, Put, Range
 from stoker.protocol import stored
 
 TOMBSTONES_MAX = 1024
+WATCHED_MAX = 16_384
 _RANDOM_DIGITS = 10
 
 
@@ -55,6 +57,8 @@ class Tombstones:
         self._kept: dict[int, Tombstone] = {}
         self._latest: dict[int, int] = {}
         """The number of each id's last tombstone, by its digest."""
+        self._watched: OrderedDict[int, int] = OrderedDict()
+        """By an id's digest, a count after which no tombstone that named it has been forgotten."""
 
     def inherit(self, found: Items) -> None:
         tombstones = [stored.decode(value, Tombstone) for _, value in found]
@@ -73,6 +77,7 @@ class Tombstones:
         self._latest |= dict.fromkeys(tombstone.digests, self.count)
         if oldest := self._kept.pop(self.count - TOMBSTONES_MAX, None):
             for digest in oldest.digests:
+                self._watched.pop(digest, None)
                 if self._latest.get(digest) == oldest.number:
                     del self._latest[digest]
 
@@ -84,7 +89,18 @@ class Tombstones:
         """Whether a tombstone names the id: any, or one that is later than a generation."""
         return self._latest.get(_digest(id), 0) > _count_in(since)
 
+    def watch(self, id: str) -> None:
+        """Keep this id's generations from expiring, however many other ids are deleted."""
+        digest = _digest(id)
+        self._watched[digest] = self._known_since(digest)
+        self._watched.move_to_end(digest)
+        if len(self._watched) > WATCHED_MAX:
+            self._watched.popitem(last=False)
+
+    def _known_since(self, digest: int) -> int:
+        return self._watched.get(digest, self.count - len(self._kept))
+
     def is_unused(self, id: str, generation: str) -> bool:
         """Whether it is certain that the id has not been deleted since the generation was made."""
-        remembered = self.count - len(self._kept) <= _count_in(generation) <= self.count
+        remembered = self._known_since(_digest(id)) <= _count_in(generation) <= self.count
         return remembered and not self.was_deleted(id, generation)
