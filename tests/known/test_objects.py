@@ -2,6 +2,7 @@
 
 import pytest
 
+from stoker.protocol import stored
 from tests.sandbox.rig import on, sandboxes, value
 from tests.workflow.processes import nodes, write
 from tests.workflow.test_objects import source
@@ -18,7 +19,24 @@ def with_and_without_a_restore(folder, code, between=lambda: None):
     return (None, None) if refused else (steady, moved)
 
 
+def first_use(top, made, use):
+    return source(f"{top}\nIT = None", "", f"global IT\nif IT is None: IT = {made}\n{use}")
+
+
 LOST = {
+    "a subclass of a resource": first_use(
+        "import threading\nclass Job(threading.Thread):\n    n = 0",
+        "Job()",
+        "IT.n += 1; return IT.n",
+    ),
+    "a module that is loaded by hand": first_use(
+        "import types", "types.ModuleType('plugin')", "vars(IT)[x] = 1; return 'a' in vars(IT)"
+    ),
+    "a resource in a cached property": source(
+        "import threading",
+        "it = functools.cached_property(lambda self: threading.Thread(name='new'))",
+        "if x == 'a': self.it.name = x\nreturn self.it.name",
+    ),
     "a library's function": source(
         "import mimetypes",
         "",
@@ -52,16 +70,57 @@ def test_text_that_was_read_from_a_file_on_first_use_stays_the_same(tmp_path):
     assert moved == steady
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the table is looked for")
+def test_a_row_of_a_table_that_is_loaded_on_first_use_stays_in_it(tmp_path):
+    use = "if x == 'a': self.row = IT['7']\nreturn self.row is IT['7']"
+    code = first_use("", "{str(n): {'stock': 5} for n in range(3000)}", use)
+    steady, moved = with_and_without_a_restore(tmp_path, code)
+    assert moved == steady
+
+
+def answer(folder, code, state=None):
+    write(folder, main=code)
+    with nodes(1) as [node]:
+        return node.run(folder, ["a"], state)[0][0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a log record cannot be saved")
+def test_a_global_handler_may_keep_log_records(tmp_path):
+    top = (
+        "import logging\nRECENT = []\nclass Recent(logging.Handler):\n"
+        "    def emit(self, record): RECENT.append(record)\nlogging.root.addHandler(Recent())"
+    )
+    assert answer(tmp_path, source(top, "", "logging.error(x); return x")) == "a"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trial stops before it loads")
+def test_an_upgrade_keeps_the_variables_that_init_loaded_after_an_effect(tmp_path):
+    init = "def __init__(self): open('log', 'w'); mock.patch.dict(os.environ, A_KEY='k').start()"
+    code = source("from unittest import mock", init, "return os.getenv('A_KEY')")
+    assert answer(tmp_path, code, stored.encode({":init-1": True})) == "k"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like format 1")
+def test_an_upgrade_gives_restore_its_own_bytes_whatever_they_are(tmp_path):
+    body = (
+        "def __init__(self): self.n = 0\ndef snapshot(self): return b''\n"
+        "def restore(self, saved): self.n = 21"
+    )
+    assert answer(tmp_path, source("", body, "return self.n"), stored.encode({"n": "21"})) == 21
+
+
 SHARED = """
-import asyncio, stoker, time
+import asyncio, io, stoker, time
 app = stoker.App("a")
-NOTES = []
+NOTES, OUT = [], io.StringIO()
 def note(): time.sleep(0.2); NOTES.append("secret")
 
 @app.stateful(shared=True)
 class It:
     async def write(self) -> None: await asyncio.to_thread(note)
     async def read(self) -> list: return NOTES
+    async def print(self) -> None: OUT.write('secret')
+    async def printed(self) -> str: return OUT.getvalue()
 """
 
 
@@ -73,3 +132,13 @@ async def test_a_shared_object_s_threads_can_leave_nothing_in_a_global(tmp_path)
         await rig.call("It.write", {}, target=on(1))
         seen = await rig.call("It.read", {}, target=on(1, object_id="other"))
     assert value(seen) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is refused, but not undone")
+async def test_a_shared_object_can_leave_nothing_in_a_library_s_object(tmp_path):
+    (path := tmp_path / "notes_app.py").write_text(SHARED)
+    async with sandboxes(app=str(path)) as rig:
+        rig.bind()
+        await rig.call("It.print", {}, target=on(1))
+        seen = await rig.call("It.printed", {}, target=on(1, object_id="other"))
+    assert value(seen) == ""

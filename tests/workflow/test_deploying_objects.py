@@ -357,3 +357,104 @@ class It:
     state = stored.encode({"lines": ["list", 1], "user:7": 7} | unset)
     assert node.run(tmp_path, [1], state, admin=False)[0] == [{"lines": [1], "user:7": 7}]
     assert (tmp_path / "log").read_text() == "kept"
+
+
+DENIED = """
+import sqlite3
+DB = sqlite3.connect("db", isolation_level=None)
+DB.execute("create table if not exists denied as select 'rm' as word")
+def ask(query):
+    try: return DB.execute(query).fetchall()
+    except sqlite3.Error: return []
+"""
+
+
+def test_a_trial_reads_a_database_that_the_import_opened(deploy):
+    main = DENIED + with_init("self.added = ask('select * from denied')  # new")
+    assert deploy(main)[1] == [["rm"]]
+
+
+@pytest.mark.parametrize(
+    ("top", "init"),
+    [
+        (DENIED, "self.added = ask('delete from denied returning word')"),
+        (
+            "R, W = os.pipe(); os.write(W, b'x')\ndef ask():\n"
+            "    try: return len(os.read(R, 1))\n    except OSError: return 0",
+            "self.added = ask()",
+        ),
+    ],
+)
+def test_a_fallback_for_an_error_that_only_the_trial_has_is_never_kept(deploy, top, init):
+    _, refusal, rolled_back = deploy(top + with_init(f"{init}  # new"), "ono")
+    assert "uses a file or a connection that was already open" in refusal and rolled_back == "none"
+
+
+def test_a_trial_has_a_loop_if_the_construction_had_one(deploy):
+    init = "import asyncio; asyncio.get_running_loop()\nself.added = len(names)  # new"
+    assert deploy(with_init(init), names=["al"])[1] == 1
+
+
+def inbox(init, use):
+    return f"""
+BOXES, ALL = {{}}, []
+class It:
+    def __init__(self):
+        self.n = 0
+        {init}  # new
+    def use(self, x):
+        {use}
+        return getattr(self, "box", None)
+"""
+
+
+def test_a_new_attribute_stays_one_with_its_entry_in_a_global(deploy):
+    main = inbox("self.box = BOXES.setdefault('a', [])", "x and BOXES['a'].append(x)")
+    assert deploy(main, "onn") == [None, [1], [1, 2]]
+
+
+@pytest.mark.parametrize(
+    ("init", "use"),
+    [
+        ("self.box = BOXES.setdefault('a', [])", "BOXES.setdefault('a', []).append(x)"),
+        ("self.box = []; ALL.append(self.box)", "pass"),
+    ],
+)
+def test_a_new_attribute_that_would_part_from_a_global_is_refused(deploy, init, use):
+    _, refusal, rolled_back = deploy(inbox(init, use), "ono")
+    assert "also keeps a part of one in" in refusal and rolled_back is None
+
+
+@pytest.mark.parametrize(("value", "found"), [("'gone'", "NEW"), ("enum.auto()", "BadRequest")])
+def test_a_member_is_found_by_its_text_but_not_by_its_number(deploy, value, found):
+    main = f"""
+import enum
+class State(enum.Enum):
+    OLD = {value}  # old
+    NEW = {value}  # new
+class It:
+    def use(self, x):
+        self.state = State.OLD  # old
+        return self.state.name
+"""
+    assert deploy(main)[1].startswith(found)
+
+
+@pytest.mark.parametrize("handler", ["self.ring", "ring"])
+def test_an_upgrade_keeps_the_signal_handler_that_init_set(node, tmp_path, handler):
+    main = f"""
+import signal
+RUNG = []
+def ring(*_): RUNG.append("a")
+class It:
+    def __init__(self):
+        self.name = "new"
+        signal.signal(signal.SIGUSR1, {handler})
+    def ring(self, *_): RUNG.append(self.name)
+    def use(self, x):
+        signal.raise_signal(signal.SIGUSR1)
+        return RUNG
+"""
+    write(tmp_path, main=main)
+    answers, state = node.run(tmp_path, [1], stored.encode({"name": "a", ":init-1": True}))
+    assert answers == [["a"]] and node.run(tmp_path, [2], state)[0] == [["a", "a"]]

@@ -8,7 +8,8 @@ import pytest
 from tests.sandbox.rig import failure, on, sandboxes, value
 
 APP = """
-import asyncio, os, random, tempfile, threading
+import asyncio, enum, logging, os, random, sys, tempfile, threading
+from unittest import mock
 import stoker
 app = stoker.App("variables")
 calls, _lock, _ready, _units = 0, None, False, None
@@ -18,6 +19,20 @@ def noter():
     return lambda *more: notes.extend(more) or list(notes)
 
 note = noter()
+_client = None
+
+class Right(enum.Flag):
+    READ = 1
+    WRITE = 2
+
+class Sink(logging.Handler): ...
+
+SINK = Sink()
+
+def connect(token):
+    global _client
+    if _client is None:
+        _client = threading.Thread(name=token)
 
 class Base:
     lines = []
@@ -45,7 +60,17 @@ class Shared:
         if how == "directory": os.chdir("/")
         if how == "generator": random.seed(7)
         if how == "task": await asyncio.gather(self._note())
+        if how == "library's task": await asyncio.create_task(asyncio.wait_for(self._note(), None))
+        if how == "client": connect(how)
+        if how == "secret": mock.patch.dict(os.environ, A_TOKEN="sk-0123456789").start()
+        if how == "path": sys.path.insert(0, "/secret")
         await asyncio.sleep(0.01)
+
+    async def revoke(self) -> int: return (Right(3) & ~Right.WRITE).value
+
+    async def close(self) -> int:
+        SINK.close()
+        return 1
 
     async def _note(self): note("secret")
 
@@ -59,7 +84,8 @@ class Shared:
         import colorsys
         with _lock:
             seeded = random.getstate() == random.Random(7).getstate()
-        return [calls, note(), os.getenv("PROJECT"), os.getcwd(), seeded, _units]
+        more = [_client is None, os.getenv("A_TOKEN"), sys.path]
+        return [*more, calls, note(), os.getenv("PROJECT"), os.getcwd(), seeded, _units]
 
 @app.stateful
 class Plain:
@@ -102,6 +128,23 @@ async def test_a_shared_object_can_leave_nothing_for_its_neighbours(app):
             assert "other objects of Shared share it" in failure(leak).message
             look = await rig.call("Shared.look", {}, target=on(1, object_id=f"after {how}"))
             assert value(look) == before
+
+
+@pytest.mark.parametrize("how", ["library's task", "client", "secret", "path"])
+async def test_nor_can_it_leave_anything_by_way_of_a_library(app, how):
+    async with sandboxes(app=app) as rig:
+        rig.bind()
+        before = value(await rig.call("Shared.look", {}, target=on(1)))
+        leak = await rig.call("Shared.leak", {"how": how}, target=on(1, object_id="leak"))
+        assert "other objects of Shared share it" in failure(leak).message
+        assert value(await rig.call("Shared.look", {}, target=on(1, object_id="next"))) == before
+
+
+@pytest.mark.parametrize("method", ["revoke", "close"])
+async def test_what_python_notes_for_itself_is_no_change(app, method):
+    async with sandboxes(app=app) as rig:
+        rig.bind()
+        assert value(await rig.call(f"Shared.{method}", {}, target=on(1))) == 1
 
 
 async def test_a_class_of_plain_methods_never_meets_the_loop_and_is_finalized(app):

@@ -319,3 +319,38 @@ def test_a_client_s_text_that_quotes_a_secret_is_never_rewritten(node, tmp_path,
 def test_a_snapshot_of_a_later_release_is_refused():
     with pytest.raises(Exception, match="upgrade Stoker"):
         stored.decode(b"\x03stoker:graph:2\x00")
+
+
+UNRELATED = {
+    "global": "IT = None\ndef other():\n    global IT\n    if not IT: IT = [1]",
+    "attribute": "class Other:\n    def other(self): self.IT = 1",
+    "class attribute": "class Other:\n    IT = None\n    def other(self): Other.IT = 1",
+    "function": "import time\ndef read(): return time.time()",
+}
+
+
+@pytest.mark.parametrize("name", UNRELATED)
+def test_the_same_name_in_unrelated_code_does_not_spoil_a_first_use_block(node, tmp_path, name):
+    use = "global IT\nif IT is None: IT = open('token').read()\nreturn IT"
+    write(tmp_path, main=source("import other\nIT = None", "", use), other=UNRELATED[name])
+    (tmp_path / "token").write_text("sk-first-0123456789")
+    answers, state = node.run(tmp_path, ["a"])
+    assert answers == ["sk-first-0123456789"] and b"0123456789" not in state
+
+
+def test_another_module_that_assigns_the_very_variable_still_counts(node, tmp_path):
+    use = "global IT\nif IT is None: IT = open('text').read()\nreturn IT"
+    other = "def other():\n    import main\n    main.IT = 'mine'"
+    write(tmp_path, main=source("import other\nIT = None", "", use), other=other)
+    (tmp_path / "text").write_text("the first text")
+    assert b"the first text" in node.run(tmp_path, ["a"])[1]
+
+
+@pytest.mark.parametrize("at_import", [True, False])
+def test_a_logger_is_kept_only_if_a_new_process_has_its_handlers(node, tmp_path, at_import):
+    add = "logging.getLogger('audit').addHandler(logging.FileHandler('log'))"
+    init = f"def __init__(self): self.log = logging.getLogger('audit'); {add * (not at_import)}"
+    use = "self.log.error(x); return open('log').read().split()"
+    write(tmp_path, main=source(f"import logging\n{add * at_import}", init, use))
+    last = restoring(node, tmp_path)[-1]
+    assert last == [*"abc"] if at_import else "a handler that the import did not add" in last

@@ -44,6 +44,7 @@ class Commons:
         except Unsavable:
             data = [change for change in changes if not gains_only_resources(self._image, change)]
         data = [change for change in data if not self._resources.is_loaded(change)]
+        data += filter(self._resources.is_one_callers, changes)
         for change in data:
             change.undo()
         if changes:

@@ -8,11 +8,13 @@ from __future__ import annotations
 
 import inspect
 import os
+import signal
 import sys
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager
+from enum import Enum
 from functools import partial
-from types import CodeType, FrameType, FunctionType
+from types import CodeType, FrameType, FunctionType, MethodType
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
@@ -22,10 +24,12 @@ from stoker.errors import BadRequest
 from stoker.workflow.objects.graph import layouts, paths
 from stoker.workflow.objects.graph.layouts import ABSENT, SCALARS
 from stoker.workflow.objects.graph.reader import Reader
-from stoker.workflow.objects.graph.stored import SELF, Construction, Graph, Path
+from stoker.workflow.objects.graph.stored import SELF, Construction, Graph, Path, pairs
 from stoker.workflow.objects.graph.writer import Unsavable, Writer
 from stoker.workflow.objects.image import Image
+from stoker.workflow.objects.kinds import can_be_copied
 from stoker.workflow.objects.places import Data, defaults
+from stoker.workflow.objects.resources import INSIDE, changes_in
 from stoker.workflow.objects.setups import all_names, codes
 from stoker.workflow.objects.source import definitions, may_be_deleted, source_of
 from stoker.workflow.objects.trial import Report, trial
@@ -44,8 +48,9 @@ class Plan(NamedTuple):
 
 
 class Constructor:
-    def __init__(self, image: Image, prepare: Callable[[Any], None]) -> None:
+    def __init__(self, image: Image, prepare: Callable[[Any], None], on_a_loop: bool) -> None:
         """`prepare` is given each new object before its `__init__` runs."""
+        self._on_a_loop = on_a_loop
         self._image, self._cls, self._prepare = image, image.cls, prepare
         self._digests: dict[tuple[str, ...], int] = {}
 
@@ -166,7 +171,9 @@ class Constructor:
         def is_new(name: str) -> bool:
             return name not in held and name not in record.made and may_be_new(name)
 
-        report = trial(partial(self._try, arguments, held, is_new))
+        report = trial(partial(self._try, arguments, held, is_new), self._on_a_loop)
+        if report.refusal:
+            raise BadRequest(report.refusal)
         environment = self._loaded(record.environment, report)
         constants = self._constants(record, is_new, arguments, report) if report.stopped else {}
         made = [*record.made, *report.made, *constants]
@@ -176,6 +183,8 @@ class Constructor:
         )
 
     def _try(self, arguments: Arguments, held: Collection[str], is_new: Any) -> Report:
+        image = self._image  # The process that asked has the same places, in the same order.
+        known = {place: at for at, place in enumerate(image.watched) if image.everywhere}
         instance, record = self.construct(arguments)
         _KEPT.append(instance)
         attributes = layouts.attributes(instance)
@@ -186,7 +195,35 @@ class Constructor:
                 writer.add(name, attributes[name], name)
         except Unsavable as error:
             return Report(f"gives `{error.title}` a value that cannot be saved: {error.why}")
+        entries: list[Any] = []
+        old = {id(instance), *anchors}
+        for change in changes_in(self._image):
+            place, others = change.place, [change.value]
+            if place in known and change.key is INSIDE and type(place.value) is dict:
+                first = dict(pairs(place.items))
+                others = [rest := dict(place.value)]
+                for key, value in place.value.items():
+                    is_added = type(key) in (str, int) and key not in first
+                    if is_added and self._is_a_new_part(value, writer) and id(value) not in old:
+                        entries.append([known[place], key, rest.pop(key)])
+            parts = () if place.library else _parts(others, old)
+            if any(self._is_a_new_part(part, writer) for part in parts):
+                return Report(refusal=self._tied_to(change.title))
+        writer.add(_ENTRIES, entries, "a global")
         return Report(made=record.made, functions=record.functions, added=writer.finish())
+
+    def _is_a_new_part(self, value: Any, writer: Writer) -> bool:
+        """Whether it can change, and is in a new attribute. Two copies of it would drift apart."""
+        cls, layout = type(value), layouts.layout_of(type(value))
+        if not writer.holds(value) or id(value) in self._image.places or issubclass(cls, Enum):
+            return False
+        return bool(layout and layout.fill) and can_be_copied(cls, self._image.package)
+
+    def _tied_to(self, title: str) -> str:
+        return (
+            f"a live {self._cls.__name__} cannot be given its new attributes: `__init__` also "
+            f"keeps a part of one in {title}. Give the class a default, and set it in a method"
+        )
 
     def _constants(
         self, record: Construction, is_new: Any, arguments: Arguments, report: Report
@@ -212,7 +249,16 @@ class Constructor:
             _KEPT.append(self.make(arguments))
             return Report()
 
-        return trial(work, without)
+        return trial(work, self._on_a_loop, without)
+
+    def set_handlers(self, report: Report, instance: Any) -> None:
+        """Those that are the object's methods, or functions of a module."""
+        for number, (module, name, owner) in report.handlers.items():
+            found = paths.look_up(sys.modules.get(module), name)
+            is_ignored = signal.getsignal(number) is signal.SIG_IGN  # A method has done that since.
+            is_ours = inspect.isfunction(found) and owner in (None, self._cls.__qualname__)
+            if is_ours and not is_ignored:
+                signal.signal(number, MethodType(found, instance) if owner else found)
 
     def _loaded(self, names: Collection[str], report: Report) -> dict[bytes, bytes]:
         found = {key: v for key, v in report.environment.items() if os.fsdecode(key) in names}
@@ -226,12 +272,26 @@ class Constructor:
 
     def apply(self, plan: Plan, instance: Any) -> None:
         added = Reader(self._image, plan.added, str, instance).read() if plan.added else {}
+        for at, key, value in added.pop(_ENTRIES, ()):
+            if (place := self._image.watched[at]).value.setdefault(key, value) is not value:
+                raise BadRequest(self._tied_to(place.title((key,))))
         for name, value in (plan.constants | added).items():
             layouts.set_attribute(instance, name, value)
 
 
+_ENTRIES = "<entries>"
+"""Beside the new attributes: where `__init__` has put parts of them in the app's dicts."""
 _KEPT: list[Any] = []
 """The object of a trial, whose finalizer must not run."""
+
+
+def _parts(waiting: list[Any], without: set[int]) -> Iterator[Any]:
+    met = set(without)
+    for item in waiting:
+        if type(item) not in SCALARS and id(item) not in met:
+            met.add(id(item))
+            yield item
+            waiting += paths.present_parts(item)
 
 
 def _anchors(attributes: dict[str, Any]) -> dict[int, Path]:

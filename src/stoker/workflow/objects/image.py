@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import gc
 import inspect
+import logging
 import os
 import random
 import sys
@@ -29,6 +30,7 @@ from stoker.workflow.objects.graph.layouts import SCALARS, layout_of, space_of
 from stoker.workflow.objects.graph.stored import CLASS, HOME
 from stoker.workflow.objects.kinds import (
     Kind,
+    extends_a_handle,
     is_a_model,
     is_bookkeeping,
     is_the_apps,
@@ -67,6 +69,9 @@ class Image:
         self.changes = setups.Changes(set(), set())
         self.routes: dict[str, tuple[Place, Any]] = {}
         """For each module of the app that the class's module reaches: the last step there."""
+        loggers = logging.root, *logging.root.manager.loggerDict.values()
+        self.log_handlers = [each for one in loggers for each in getattr(one, "handlers", ())]
+        """Those that a new process has too."""
         self._foreign: list[Foreign] = []
         self._set_freely: set[str] = set()
         self._assigned_in: dict[str, set[str]] = {}
@@ -341,8 +346,21 @@ class Image:
             variables, inside = place.differences(), place.differs_inside()
             if variables and type(place) is Class:
                 variables = {k: v for k, v in variables.items() if self._is_data(place, k, v)}
+            elif variables and type(place) is Data:
+                variables = {k: v for k, v in variables.items() if not self._is_private(place, k)}
             if variables or inside:
                 yield place, variables, inside
+
+    def _is_private(self, place: Place, name: Any) -> bool:
+        """Whether it is a library's own, in an object of the app's subclass of a resource."""
+        cls = type(place.value)
+        if str(name)[:1] != "_" or not extends_a_handle(cls, self.package):
+            return False
+        if name in self.changes.assigned or inspect.getattr_static(cls, name[1:], None):
+            return False
+        bases = tuple(f"{base.__qualname__}." for base in cls.__mro__)
+        methods = (each for each in self.functions if each.__qualname__.startswith(bases))
+        return not any(name in setups.all_names(each.__code__) for each in methods)
 
     def _is_data(self, place: Place, name: str, value: Any) -> bool:
         """Python and libraries make notes of their own in classes."""

@@ -124,11 +124,11 @@ def is_a_model(value: Any, package: str) -> bool:
 
 
 def is_a_resource(value: Any, package: str) -> bool:
-    return kind_of(value, package) is Kind.RESOURCE or _extends_a_handle(type(value), package)
+    return kind_of(value, package) is Kind.RESOURCE or extends_a_handle(type(value), package)
 
 
 @per_class
-def _extends_a_handle(cls: Any, package: str) -> bool:
+def extends_a_handle(cls: Any, package: str) -> bool:
     bases = (base for base in cls.__mro__ if not is_the_apps(base.__module__, package))
     is_data = is_a_record(cls) or issubclass(cls, _DATA)
     return not is_data and any(map(_is_a_class_of_handles, bases))
@@ -149,7 +149,7 @@ def is_transparent(cls: Any, package: str) -> bool:
 def can_be_copied(cls: Any, package: str) -> bool:
     """Whether its items and attributes are all that there is to one of its objects."""
     layout = layout_of(cls)
-    if layout is None or _extends_a_handle(cls, package) or issubclass(cls, QUEUES + EVENTS):
+    if layout is None or extends_a_handle(cls, package) or issubclass(cls, QUEUES + EVENTS):
         return False
     if is_transparent(cls, package) or cls is object or layout.build:
         return True

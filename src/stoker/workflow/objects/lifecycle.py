@@ -61,12 +61,13 @@ class Lifecycle:
         self._outside = Outside(image) if image.everywhere else None
         self._sharing = None if alone else Sharing(image, on_a_worker=_off_loop is not None)
         prepare = self._sharing.give_copies if self._sharing else lambda _: None
-        self._constructor = Constructor(image, prepare)
         self._records: dict[int, Construction] = {}
         """By each object's id, which later objects use again. Most have equal ones."""
         self._caches = [] if self._saves_itself else _caches_of(cls)
         kinds = set(map(inspect.iscoroutinefunction, _public_methods(cls)))
         self._has_plain_methods, self._has_async_methods = False in kinds, True in kinds
+        self._made_on_a_loop = self._has_async_methods or not (alone and _off_loop)
+        self._constructor = Constructor(image, prepare, self._made_on_a_loop)
 
     async def open(self, state: bytes | None, arguments: Arguments) -> Any:
         """The object as of `state`, or a new one for None."""
@@ -212,7 +213,7 @@ class Lifecycle:
         outside = self._outside
         if self._alone and outside is None:
             self._image = Image(self._cls, everywhere=True)
-            self._constructor = Constructor(self._image, lambda _: None)
+            self._constructor = Constructor(self._image, lambda _: None, self._made_on_a_loop)
             (outside := Outside(self._image)).begin_call({})
         try:
             instance, plan = restore(saved, arguments, outside)
@@ -241,10 +242,13 @@ class Lifecycle:
         self, old: format2.Old, arguments: Arguments, outside: Outside | None
     ) -> tuple[Any, Plan]:
         plan = self._constructor.plan_unrecorded(old.attributes, old.unset, arguments)
-        if outside and old.needs_init:
-            outside.settings.load(self._constructor.try_loading(arguments).environment)
+        report = self._constructor.try_loading(arguments) if outside and old.needs_init else None
+        if outside and report:
+            outside.settings.load(report.environment)
         attributes = format2.restore(old, self._cls, outside)
         instance = layouts.allocate(self._cls)
+        if report:
+            self._constructor.set_handlers(report, instance)
         for name, value in attributes.items():
             layouts.set_attribute(instance, name, value)
         if self._sharing:

@@ -244,7 +244,10 @@ class Data(Place):
             return {}
         value = self.value
         found = dict(vars(value)) if isinstance(value, threading.local) else {}
-        return found | layouts.attributes(value) | {CLASS_KEY: type(value)}
+        found |= layouts.attributes(value)
+        if issubclass(type(value), Enum):
+            found.pop("_inverted_", None)  # Python keeps the answer to `~` there.
+        return found | {CLASS_KEY: type(value)}
 
     def write(self, key: Any, value: Any) -> None:
         if key == CLASS_KEY:

@@ -291,6 +291,14 @@ class Resources:
         load = self._load_of(change, set())
         return load is not None and not (load.setup.has_chance or load.setup.reads_self)
 
+    def is_one_callers(self, change: Change) -> bool:
+        """Whether a block has made it from what one object or one call had."""
+        return any(
+            change[:2] in self._variables(setup, setup.guard)
+            for setup in self._setups
+            if (setup.reads_arguments or setup.reads_self) and not _is_unset(change.value)
+        )
+
     def _take_loaded(self, change: Change, state: set[str]) -> bool:
         if (load := self._load_of(change, state)) is None:
             return False

@@ -218,7 +218,7 @@ class ChangedSettings:
     def __init__(self, package: str, secrets: Secrets, only_data: bool = False) -> None:
         """With `only_data` it watches those through which objects could pass data on."""
         self._package, self._secrets = package, secrets
-        names = (_ENVIRONMENT, "working directory") if only_data else SETTINGS
+        names = (_ENVIRONMENT, "working directory", "module path") if only_data else SETTINGS
         self._watched = {name: (SETTINGS[name], SETTINGS[name].read()) for name in names}
         for context in copy_context().values():  # One that a call makes ends with that call.
             if type(context) is decimal.Context:
@@ -323,6 +323,7 @@ class ChangedSettings:
         """Returns the name of one that had changed."""
         found = ""
         self._unknown.clear()
+        self._loaded.clear()
         for name, change in self.save().items():
             setting, first = self._watched[name]
             if name == _ENVIRONMENT:

@@ -3,12 +3,15 @@
 from __future__ import annotations
 
 import dis
+import inspect
 import re
 from collections.abc import Collection, Iterable, Iterator
 from functools import cache
 from itertools import dropwhile, pairwise
 from types import CodeType, FunctionType
 from typing import NamedTuple
+
+from stoker.workflow.objects import scopes
 
 _LOADS = ("LOAD_GLOBAL", "LOAD_DEREF", "LOAD_ATTR")
 _SKIPS_IF_SET = ("IF_TRUE", "IF_NOT_NONE", "IF_TRUE_OR_POP")
@@ -49,6 +52,8 @@ class Setup(NamedTuple):
     acts_outside: bool
     """It calls or sets something, takes no argument, returns nothing and leaves `self` alone."""
     reads_self: bool
+    reads_arguments: bool
+    """It reads a local variable, and its function has an argument that could be in that."""
     code: CodeType
     offsets: range
     """Of the block's instructions in `code`."""
@@ -75,31 +80,44 @@ def all_names(code: CodeType) -> list[str]:
 
 
 def find(functions: list[FunctionType], guards: Collection[str]) -> list[Setup]:
-    listings = {
-        code: list(dis.get_instructions(code))
+    owners = {
+        (code, id(function.__globals__)): function  # Equal code in two modules compares equal.
         for function in functions
         for code in codes(function.__code__)
         if any(name in guards for name in code.co_names + code.co_freevars)
     }
+    listings = [(code, f, list(dis.get_instructions(code))) for (code, _), f in owners.items()]
+    uses = [scopes.variables(function, steps) for _, function, steps in listings]
     setups = []
-    for code, steps in listings.items():
+    for code, function, steps in listings:
         for guard, block in _blocks(steps, guards):
             names = _names(block)
-            called = [each.__code__ for each in functions if each.__name__ in names]
+            callees = [each for each in functions if scopes.may_call(function, names, each)]
+            called = [each.__code__ for each in callees]
             names.update(*map(all_names, called))
-            others = [each for other, each in listings.items() if other not in (code, *called)]
-            others.append([s for s in steps if not block[0].offset <= s.offset <= block[-1].offset])
+            own = scopes.variables(function, block)
+            for each in callees:
+                for inner in codes(each.__code__):
+                    own |= scopes.variables(each, dis.get_instructions(inner))
+            others = [
+                (listing, shared)
+                for (other, _, listing), used in zip(listings, uses, strict=True)
+                if all(other is not each for each in (code, *called))
+                if (shared := {name for name, _ in own & used})
+            ]
+            rest = [s for s in steps if not block[0].offset <= s.offset <= block[-1].offset]
+            changed = _changed(rest).union(*(_changed(each) & shared for each, shared in others))
             takes_input = _takes_input(code, block)
-            makes = () if takes_input else names.difference(*map(_changed, others))
+            makes = () if takes_input else names - changed
             bodies = [block, *(list(dis.get_instructions(each)) for each in called)]
             outside = not takes_input and _only_acts(block, guard)
             outside = outside and not any(_changes_self(body, guard) for body in bodies)
-            outside = outside and not any(guard in _names(each) for each in others[:-1])
+            outside = outside and not any(guard in shared for _, shared in others)
             offsets = range(block[0].offset, block[-1].offset + 1)
             stores = frozenset().union(*map(_changed, bodies))
             found = frozenset(names), frozenset(makes), stores
-            reads_self = any(map(_loads_self, block))
-            setups.append(Setup(guard, *found, outside, reads_self, code, offsets))
+            reads = any(map(_loads_self, block)), takes_input and _has_arguments(code)
+            setups.append(Setup(guard, *found, outside, *reads, code, offsets))
     return setups
 
 
@@ -205,6 +223,11 @@ def _blocks(
 
 def _is_part_of_a_test(step: dis.Instruction) -> bool:
     return step.opname in ("TO_BOOL", "COPY", "EXTENDED_ARG")
+
+
+def _has_arguments(code: CodeType) -> bool:
+    named, *starred = inspect.getargs(code)
+    return bool({*named, *starred} - {"self", "cls", None})
 
 
 def _takes_input(code: CodeType, block: list[dis.Instruction]) -> bool:

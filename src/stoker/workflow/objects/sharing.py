@@ -36,7 +36,6 @@ class Sharing:
     def __init__(self, image: Image, on_a_worker: bool) -> None:
         """A process that is no worker, such as a test's, has globals of its own to change."""
         self._image, self._on_a_worker = image, on_a_worker
-        self.is_the_apps = image.is_the_apps
         self._strays = 0
         """How many changes were made outside the steps of any call, as by a task or a thread."""
         self._stray = ""
@@ -175,7 +174,7 @@ class Sharing:
 
 @cache
 def _watch_tasks(loop: asyncio.AbstractEventLoop) -> None:
-    """A task that runs the app's code for a call is checked like the call, and fails like it."""
+    """A call's task is checked like it, and fails like it. A library's may run the app's code."""
     plain: Any = loop.get_task_factory()
 
     async def watched(sharing: Sharing, inner: Any) -> Any:
@@ -183,7 +182,7 @@ def _watch_tasks(loop: asyncio.AbstractEventLoop) -> None:
 
     def create_task(loop: asyncio.AbstractEventLoop, inner: Any, **options: Any) -> Any:
         sharing, frame = _WATCHER.get(), getattr(inner, "cr_frame", None)
-        if not (sharing and frame and sharing.is_the_apps(frame.f_globals.get("__name__"))):
+        if not (sharing and frame) or frame.f_globals.get("__name__", "").startswith("stoker."):
             return plain(loop, inner, **options)
         task = plain(loop, watched(sharing, inner), **options)
         task.add_done_callback(lambda _: inner.close())  # It may be cancelled before it starts.

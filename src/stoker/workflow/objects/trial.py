@@ -3,16 +3,20 @@
 from __future__ import annotations
 
 import asyncio
+import errno
 import gc
 import os
 import posix
 import resource
+import signal
+import stat
 import sys
 import warnings
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from contextvars import Context
-from typing import NoReturn
+from types import FrameType
+from typing import Any, NoReturn
 
 import msgspec
 from msgspec import Struct
@@ -20,19 +24,27 @@ from msgspec import Struct
 from stoker.workflow.objects import effects
 from stoker.workflow.objects.graph.stored import Graph
 
+_OF_A_SPOILED_DESCRIPTOR = (errno.EBADF, errno.EISDIR, errno.ENOTSOCK)
+_OF_A_DATABASE = frozenset({"OperationalError", "InterfaceError"})
+"""The names that every driver gives to the errors of a connection."""
+
 
 class Report(Struct):
     stopped: str = ""
     """Why the code did not get to its end."""
     environment: dict[bytes, bytes] = {}
     """What it had put there by then."""
+    handlers: dict[int, tuple[str, str, str | None]] = {}
+    """Those it had set for signals: each one's module and name, and the class of its object."""
+    refusal: str = ""
+    """Why its attributes cannot be used."""
     made: list[str] = []
     functions: list[str] = []
     added: Graph | None = None
 
 
-def trial(work: Callable[[], Report], without: Collection[str] = ()) -> Report:
-    """`without` are variables that its environment lacks."""
+def trial(work: Callable[[], Report], on_a_loop: bool, without: Collection[str] = ()) -> Report:
+    """Its loop never runs what it is given. `without` are variables that its environment lacks."""
     reading, writing = os.pipe()
     with warnings.catch_warnings(action="ignore"):  # Python warns if there are other threads.
         # The worker must not take it for a process that the call has left behind.
@@ -41,7 +53,7 @@ def trial(work: Callable[[], Report], without: Collection[str] = ()) -> Report:
         try:
             for name in without:
                 del os.environ[name]
-            _try(work, writing)
+            _try(work, on_a_loop, writing)
         finally:
             os._exit(1)
     os.close(writing)
@@ -55,29 +67,61 @@ def trial(work: Callable[[], Report], without: Collection[str] = ()) -> Report:
         return Report("ends its process")
 
 
-def _try(work: Callable[[], Report], pipe: int) -> NoReturn:
-    before = dict(os.environb)
+def _try(work: Callable[[], Report], on_a_loop: bool, pipe: int) -> NoReturn:
+    before, handlers = dict(os.environb), _handlers()
 
     def finish(report: Report) -> NoReturn:
         report.environment = {k: v for k, v in os.environb.items() if before.get(k) != v}
+        report.handlers = {n: f for n, f in _handlers().items() if handlers.get(n) != f}
         with open(pipe, "wb") as file:
             file.write(msgspec.msgpack.encode(report))
         os._exit(0)
+
+    def watch(frame: FrameType, event: str, argument: Any) -> Any:
+        """The code may catch the error, and go on to make what a new object would not have."""
+        frame.f_trace_lines = False
+        if event == "exception" and _is_of_the_trials_making(argument[1]):
+            finish(Report("uses a file or a connection that was already open"))
+        return watch
 
     gc.disable()  # The finalizers of the parent's garbage are the parent's to run.
     _spoil_descriptors(pipe)
     resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
     sys.dont_write_bytecode = True
-    asyncio._set_running_loop(None)
+    asyncio._set_running_loop(asyncio.SelectorEventLoop() if on_a_loop else None)
     effects.listen(lambda what: finish(Report(what)))
+    sys.settrace(watch)
     try:
         finish(work())
     except BaseException as error:
         finish(Report(f"raises {type(error).__name__}: {error}"))
 
 
+def _is_of_the_trials_making(error: BaseException) -> bool:
+    if isinstance(error, OSError):
+        return error.errno in _OF_A_SPOILED_DESCRIPTOR and error.filename is None
+    return any(cls.__name__ in _OF_A_DATABASE for cls in type(error).__mro__)
+
+
+def _handlers() -> dict[int, tuple[str, str, str | None]]:
+    found = {}
+    for number in signal.valid_signals():
+        handler: Any = signal.getsignal(number)
+        if hasattr(handler, "__code__"):
+            owner = type(handler.__self__).__qualname__ if hasattr(handler, "__self__") else None
+            found[int(number)] = handler.__module__, handler.__qualname__, owner
+    return found
+
+
 def _spoil_descriptors(kept: int) -> None:
-    """Each stays taken, but can be neither read nor written. Output goes nowhere."""
+    """Each stays taken, but none can be written, and only a file read. Output goes nowhere."""
     folder, nowhere = os.open("/", os.O_RDONLY), os.open(os.devnull, os.O_RDWR)
     for descriptor in set(map(int, os.listdir("/dev/fd"))) - {kept, folder, nowhere}:
-        os.dup2(nowhere if descriptor <= 2 else folder, descriptor)
+        stand_in = nowhere if descriptor <= 2 else folder
+        with suppress(OSError):
+            if descriptor > 2 and stat.S_ISREG(os.fstat(descriptor).st_mode):
+                stand_in = os.open(f"/proc/self/fd/{descriptor}", os.O_RDONLY)
+                os.lseek(stand_in, os.lseek(descriptor, 0, os.SEEK_CUR), os.SEEK_SET)
+        os.dup2(stand_in, descriptor)
+        if stand_in not in (folder, nowhere):
+            os.close(stand_in)

@@ -104,7 +104,9 @@ class Reader:
             case stored.MEMBER if issubclass(items[0], Flag):
                 return items[0](items[1])
             case stored.MEMBER:
-                return items[0].__members__.get(items[1], ABSENT)
+                members, marks = items[0].__members__, [*filter(None, items[2:])]
+                renamed = (each for each in members.values() if stored.mark_of(each) in marks)
+                return members[items[1]] if items[1] in members else next(renamed, ABSENT)
             case stored.GENERIC:
                 return items[0][tuple(items[1:]) if len(items) != 2 else items[1]]
             case stored.LONG:

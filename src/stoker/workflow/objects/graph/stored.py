@@ -5,10 +5,12 @@ A value is a scalar, which stands for itself, or a list that holds the number of
 
 from __future__ import annotations
 
+from enum import Enum
 from typing import Any
 
 import msgspec
 from msgspec import Struct
+from xxhash import xxh3_64
 
 from stoker.errors import BadRequest
 
@@ -126,3 +128,9 @@ def decode(data: bytes) -> Snapshot | None:
 
 def pairs(by_turns: list[Any]) -> list[tuple[Any, Any]]:
     return list(zip(by_turns[::2], by_turns[1::2], strict=True))
+
+
+def mark_of(member: Enum) -> str | None:
+    """By this it is found once renamed. A number will not do, since `auto` gives those again."""
+    value = member._value_
+    return xxh3_64(ascii(value).encode()).hexdigest() if type(value) is str else None

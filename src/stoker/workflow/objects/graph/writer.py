@@ -193,8 +193,9 @@ class Writer:
                 attributes=self._values(lost.attributes),
             )
         if issubclass(cls, Enum):
-            key = value._value_ if issubclass(cls, Flag) else value._name_
-            return Node(stored.MEMBER, self._values([cls, key]))
+            if issubclass(cls, Flag):
+                return Node(stored.MEMBER, self._values([cls, value._value_]))
+            return Node(stored.MEMBER, self._values([cls, value._name_, stored.mark_of(value)]))
         if node := self._by_name(value):
             return node
         layout = layouts.layout_of(cls)
@@ -238,6 +239,9 @@ class Writer:
     def _by_other_means(self, value: Any, copyable: bool) -> Node | None:
         cls = type(value)
         if issubclass(cls, logging.Logger) and logging.getLogger(value.name) is value:
+            if any(each not in self._image.log_handlers for each in value.handlers):
+                why = "it holds a logger with a handler that the import did not add"
+                raise Unsavable(self._title, value, why)
             return Node(layouts.LOGGER.name, [value.name])
         if issubclass(cls, tzinfo) and not copyable:
             return Node(layouts.ZONE.name, self._values(layouts.ZONE.items(value)))
