@@ -142,3 +142,23 @@ async def test_a_shared_object_can_leave_nothing_in_a_library_s_object(tmp_path)
         await rig.call("It.print", {}, target=on(1))
         seen = await rig.call("It.printed", {}, target=on(1, object_id="other"))
     assert value(seen) == ""
+
+
+FOLDERS = """
+import stoker, tempfile
+app = stoker.App("a")
+FOLDER = tempfile.mkdtemp(dir={parent!r})
+
+@app.tool
+def folder() -> str: return FOLDER
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is made before the fork")
+async def test_tenants_do_not_share_a_temporary_folder_that_the_import_makes(tmp_path):
+    (path := tmp_path / "folders_app.py").write_text(FOLDERS.format(parent=str(tmp_path)))
+    async with sandboxes(app=str(path)) as rig:
+        for tenant in "ab":
+            rig.bind(session=tenant)
+        found = [await rig.call("folder", {}, tenant=each, session=each) for each in "ab"]
+    assert value(found[0]) != value(found[1])
