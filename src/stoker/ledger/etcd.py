@@ -23,6 +23,7 @@ from stoker.ledger.interface import (
     Write,
     check_txn,
 )
+from stoker.ledger.second_opinion import is_alone_behind
 from stoker.ledger.steering import Steering
 from stoker.ledger.supervisor import reports
 from stoker.ledger.vetting import Vetting
@@ -43,6 +44,7 @@ of etcd's linearizable reads. In 3.4, one that meets an election holds up all of
 for 6 s, and before 3.4.42, 3.5.28 and 3.6.9 one can be stale after a leader was paused."""
 QUOTA_KEY = b"ledger/quota"
 """The quota that the leader runs with. A node's own configuration may be older."""
+_STRAYED = "its data differs from the other members'"
 _REWOUND = (
     "the ledger has gone back in time or become another cluster's, as after a restore, "
     "so this process must restart"
@@ -86,6 +88,8 @@ class EtcdLedger:
         self.revision = 0
         """The highest that any answer has shown."""
         self._rewound = asyncio.Event()
+        self._inquiry: asyncio.Task[None] | None = None
+        """Into a member that shows less than was confirmed. All calls wait for its outcome."""
 
     @property
     def channel(self) -> Channel:
@@ -103,9 +107,39 @@ class EtcdLedger:
         if not await reports.is_checked(member, self._tls, _ASKING_S):
             return f"its supervisor at {member.supervisor} has not vouched for its data"
         if await self._history.is_contradicted(read):
-            self._rewound.set()
-            return _REWOUND
+            await self._doubt(member)
+            return _REWOUND if self._rewound.is_set() else _STRAYED
         return ""
+
+    async def _doubt(self, suspect: LedgerMember) -> None:
+        """The ledger counts as rewound, unless another member shows that only this one is wrong."""
+
+        async def inquire() -> None:
+            if await is_alone_behind(
+                suspect, self._config, self._tls, self._history, self._cluster_id, self.revision
+            ):
+                self._ask_to_check()
+            else:
+                self._rewound.set()
+
+        if not self._rewound.is_set() and (not self._inquiry or self._inquiry.done()):
+            self._inquiry = asyncio.create_task(inquire())
+        await self._await_inquiry()
+
+    async def _await_inquiry(self) -> None:
+        while self._inquiry and not self._inquiry.done():
+            await asyncio.shield(self._inquiry)
+
+    def _ask_to_check(self) -> None:
+        if not self._alert or self._alert.done():
+            self._alert = asyncio.create_task(reports.ask_to_check(self._config, self._tls))
+
+    def pass_over(self, cause: str = _STRAYED) -> EtcdError:
+        """Move on from the member in use, whose data is wrong. Returns the error to raise."""
+        address = self.channel.address
+        self._steering.failed(self._steering.member, timed_out=False)
+        self._ask_to_check()
+        return EtcdError(address, cause)
 
     async def txn(
         self, guards: Sequence[Guard], writes: Sequence[Write], reads: Sequence[Range] = ()
@@ -141,11 +175,7 @@ class EtcdLedger:
         try:
             return [(kv.key, unseal(kv.key, kv.value)) for kv in page.kvs]
         except Damaged as error:
-            address = self.channel.address
-            self._steering.failed(self._steering.member, timed_out=False)
-            if not self._alert or self._alert.done():
-                self._alert = asyncio.create_task(reports.ask_to_check(self._config, self._tls))
-            raise EtcdError(address, str(error)) from None
+            raise self.pass_over(str(error)) from None
 
     async def read(self, ranges: Sequence[Range]) -> list[Items]:
         found: list[Items] = [[] for _ in ranges]
@@ -154,13 +184,18 @@ class EtcdLedger:
         return found
 
     async def pages(
-        self, ranges: Sequence[Range], revision: int = 0, attempts: int = _READ_ATTEMPTS
+        self,
+        ranges: Sequence[Range],
+        revision: int = 0,
+        attempts: int = _READ_ATTEMPTS,
+        anchor: Put | None = None,
     ) -> AsyncIterator[tuple[int, Items]]:
         """Pieces of the ranges, each with its range's index. Revision 0 is always the newest.
 
         An empty transaction learns the ledger's revision, and then any member that has reached it
         can answer alone. etcd limits a page by keys, not bytes, so the limit follows the sizes seen
-        so far.
+        so far. An `anchor` is the write that made the revision, and only a member that agrees is
+        read from.
         """
         unread = deque(enumerate(ranges))
         page_keys, failures, current = _PAGE_KEYS_FIRST, 0, revision > 0
@@ -171,7 +206,10 @@ class EtcdLedger:
                     async with self._reading:
                         await self._exchange(_transaction([], [], []), 0)
                     current = True
-                pages = await self._page([r for _, r in batch], page_keys // len(batch), revision)
+                spans = [span for _, span in batch] + ([Range.key(anchor.key)] if anchor else [])
+                pages = await self._page(spans, page_keys // len(batch), revision)
+                if anchor and not shows(pages.pop(), anchor, revision):
+                    raise self.pass_over()
                 found = [self._items(page) for page in pages]
             except EtcdError as error:
                 failures += 1
@@ -212,8 +250,7 @@ class EtcdLedger:
         return reply
 
     async def _exchange(self, request: pb.TxnRequest, size: int) -> pb.TxnResponse:
-        if self._rewound.is_set():
-            raise LedgerUnavailable(_REWOUND)
+        await self._refuse_if_rewound()
         steering, clock = self._steering, asyncio.get_running_loop().time
         member, started, floor = steering.member, clock(), 0 if self._unchecked else self.revision
         try:
@@ -232,9 +269,14 @@ class EtcdLedger:
         if header.revision < floor and not logged:
             steering.failed(member, timed_out=False)
             raise EtcdError(self.channels[member].address, "it has fallen behind")
-        if floor and (header.cluster_id != self._cluster_id or header.revision < floor):
+        if floor and header.cluster_id != self._cluster_id:
             self._rewound.set()
-            raise LedgerUnavailable(_REWOUND)
+        elif header.revision < floor:
+            steering.failed(member, timed_out=False)
+            await self._doubt(self._config.members[member])
+        await self._refuse_if_rewound()
+        if header.revision < floor:
+            raise EtcdError(self.channels[member].address, _STRAYED)
         self.revision = max(self.revision, header.revision)
         if logged and not self._unchecked:
             self._history.note(header)
@@ -244,6 +286,11 @@ class EtcdLedger:
         if not settled and rested and idle:
             self._survey = asyncio.create_task(self._follow_leader(header.raft_term))
         return reply
+
+    async def _refuse_if_rewound(self) -> None:
+        await self._await_inquiry()
+        if self._rewound.is_set():
+            raise LedgerUnavailable(_REWOUND)
 
     async def fail_if_rewound(self) -> None:
         """Raise if the ledger ever shows less than it has confirmed. All calls fail after that."""
@@ -287,11 +334,17 @@ class EtcdLedger:
         return Health(members, self._quota_bytes)
 
     async def close(self) -> None:
+        await self._await_inquiry()
         for task in filter(None, (self._survey, self._alert)):
             # It is brief, and uvloop logs an error if it is cancelled as a TLS handshake ends.
             await asyncio.wait([task])
         for channel in self.channels:
             await channel.close()
+
+
+def shows(found: pb.RangeResponse, write: Put, revision: int) -> bool:
+    """Whether a member made this write at this revision."""
+    return [(kv.value, kv.mod_revision) for kv in found.kvs] == [(seal(*write), revision)]
 
 
 def _end(span: Range) -> bytes:

@@ -1,12 +1,16 @@
 """Reads a whole ledger as it was at one moment."""
 
+import asyncio
+import secrets
 from collections.abc import AsyncIterator, Iterable
 from functools import partial
 from itertools import pairwise
 
-from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.channel import Channel
+from stoker.ledger.etcd import EtcdLedger, shows
 from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Put, Range
 from stoker.ledger.retry import patiently
+from stoker.ledger.wire import etcd_pb2 as pb
 from stoker.protocol import stored
 
 OWN_PREFIX = b"ledger/"
@@ -16,6 +20,7 @@ HOLD_KEY = OWN_PREFIX + b"hold"
 it, so none deletes it: it lapses by itself."""
 DATA = (Range(b"\0", OWN_PREFIX), Range(Range.prefix(OWN_PREFIX).end, b"\xff"))
 """All the other keys."""
+_TIMEOUT_S = 2.0
 
 
 async def snapshot(ledger: Ledger, cuts: Iterable[bytes] = ()) -> AsyncIterator[Items]:
@@ -28,22 +33,47 @@ async def snapshot(ledger: Ledger, cuts: Iterable[bytes] = ()) -> AsyncIterator[
         for items in await ledger.read(DATA):
             yield items
         return
-    hold = partial(_hold, ledger)
-    revision = await patiently(hold)
+    revision, anchor = await patiently(partial(_moment, ledger))
     for span in _pieces(set(cuts)):
-        async for _, items in ledger.pages([span], revision, attempts=30):
+        async for _, items in ledger.pages([span], revision, attempts=30, anchor=anchor):
             yield items
-            await patiently(hold)
+            await patiently(partial(_hold, ledger))
 
 
-async def _hold(ledger: Ledger) -> int:
-    """Returns the newest revision. A full ledger takes no hold, but makes few revisions either."""
+async def _moment(ledger: EtcdLedger) -> tuple[int, Put | None]:
+    """What `_hold` returns, once a majority agrees. A damaged member counts revisions differently,
+    so its number would name another moment on the others."""
+    revision, anchor = await _hold(ledger)
+
+    async def agrees(channel: Channel) -> bool:
+        header = await channel.commit_nothing(_TIMEOUT_S)
+        if anchor is None:
+            return header.revision == revision
+        request = pb.RangeRequest(key=anchor.key, revision=revision, serializable=True)
+        found = await channel.call("KV/Range", request, pb.RangeResponse, _TIMEOUT_S)
+        return shows(found, anchor, revision)
+
+    listing = await ledger.channel.call(
+        "Cluster/MemberList", pb.Empty(), pb.MemberListResponse, _TIMEOUT_S
+    )
+    said = await asyncio.gather(*map(agrees, ledger.channels), return_exceptions=True)
+    if 2 * said.count(True) > sum(not member.is_learner for member in listing.members):
+        return revision, anchor
+    if anchor and False in said:
+        raise ledger.pass_over()
+    raise LedgerUnavailable("too few of the ledger's members confirm its newest revision")
+
+
+async def _hold(ledger: Ledger) -> tuple[int, Put | None]:
+    """Returns the newest revision, and the write that made it. A full ledger takes no hold, but
+    makes few revisions either."""
+    hold = Put(HOLD_KEY, stored.encode(secrets.token_bytes(8)))
     try:
-        return (await ledger.txn([], [Put(HOLD_KEY, stored.encode(True))])).revision
+        return (await ledger.txn([], [hold])).revision, hold
     except LedgerUnavailable as error:
         if not error.full:
             raise
-        return (await ledger.txn([], [])).revision
+        return (await ledger.txn([], [])).revision, None
 
 
 def _pieces(cuts: set[bytes]) -> list[Range]:

@@ -93,6 +93,8 @@ class Barrier(NamedTuple):
     seat: Seat | None
     recorded_index: int
     founding: str = ""
+    unseated: frozenset[str] = frozenset()
+    """The members of the file that the cluster does not have."""
 
 
 class Start(Enum):

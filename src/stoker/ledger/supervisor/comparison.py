@@ -6,17 +6,17 @@ who is wrong, or failing that the majority does.
 """
 
 import asyncio
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Mapping, Sequence
 from enum import Enum, auto
 
-from stoker.ledger.channel import Channel, EtcdError
+from stoker.ledger.channel import Channel
 from stoker.ledger.checksums import Damaged, unseal
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.wire import etcd_pb2 as pb
 
 _TIMEOUT_S = 10.0
+_CATCH_UP_S = 0.2
 _SLOWEST_BYTES_PER_S = 20e6
 _PAGE_BYTES = 16 << 20
 _PAGE_KEYS_MAX = 1024
@@ -46,13 +46,21 @@ async def examine(ledger: EtcdLedger, own: Channel) -> tuple[Verdict, bool]:
     peers = [channel for channel in voters if channel is not own]
     peers.sort(key=lambda each: voters[each].leader == voters[each].header.member_id)
     for asked in (peers[: majority - 1], peers):
-        groups = await _compare(own, asked, timeout_s)
+        try:
+            groups, complete = await _compare(own, asked, timeout_s)
+        except LedgerUnavailable:
+            if await _skips_entries(own, {each: voters[each] for each in peers}, majority):
+                return Verdict.WRONG, True
+            raise
         if len(groups[0]) >= majority and len(groups) == 1:
             return Verdict.SOUND, False
     if len(groups) == 1:
         raise LedgerUnavailable("too few members answer to compare data with")
     damaged = await asyncio.gather(*(_fails_checksums(group[0]) for group in groups))
-    return judge([len(group) for group in groups], damaged, majority), True
+    verdict = judge([len(group) for group in groups], damaged, majority)
+    if verdict is Verdict.DISPUTED and not complete:
+        raise LedgerUnavailable("the members could not hash the same revisions")
+    return verdict, True
 
 
 def judge(sizes: Sequence[int], damaged: Sequence[bool], majority: int) -> Verdict:
@@ -65,8 +73,35 @@ def judge(sizes: Sequence[int], damaged: Sequence[bool], majority: int) -> Verdi
     return Verdict.WRONG if any(sizes[n] >= majority for n in right) else Verdict.DISPUTED
 
 
-async def _compare(own: Channel, peers: Sequence[Channel], timeout_s: float) -> list[Group]:
-    """The members that are in touch with a majority, with `own` at the head of the first group."""
+async def _skips_entries(
+    own: Channel, earlier: Mapping[Channel, pb.StatusResponse], majority: int
+) -> bool:
+    """Whether a member has passed the entries that took a majority to a revision, and is not at it.
+
+    One whose file claims to have applied entries already does that, and answers no commit. A status
+    is not read at one moment, so each number comes from a later one than the last.
+    """
+    if len(earlier) < majority:
+        return False
+    reached = sorted(status.header.revision for status in earlier.values())[-majority]
+    if (status := await own.status()) is None or status.header.revision >= reached:
+        return False
+    later = [each for each in await asyncio.gather(*(it.status() for it in earlier)) if each]
+    if len(later) < len(earlier):
+        return False
+    await asyncio.sleep(_CATCH_UP_S)
+    passed, status = await own.status(), await own.status()
+    if passed is None or status is None:
+        return False
+    index = max(each.raft_index for each in later)
+    return passed.raft_applied_index >= index and status.header.revision < reached
+
+
+async def _compare(
+    own: Channel, peers: Sequence[Channel], timeout_s: float
+) -> tuple[list[Group], bool]:
+    """The members that are in touch with a majority, with `own` at the head of the first group.
+    Also says whether all of them could be compared. The rest are left out."""
     before = await _revisions([own, *peers])
     after = await _revisions(list(before))
     if own not in after:
@@ -80,7 +115,8 @@ async def _compare(own: Channel, peers: Sequence[Channel], timeout_s: float) -> 
         else:
             abreast.append([channel])
     hashed = (_by_hash(group, max(before[it] for it in group), timeout_s) for group in abreast)
-    return [group for groups in await asyncio.gather(*hashed) for group in groups]
+    found = [group for groups in await asyncio.gather(*hashed) for group in groups]
+    return found, sum(map(len, found)) == len(after)
 
 
 async def _revisions(channels: Sequence[Channel]) -> dict[Channel, int]:
@@ -90,22 +126,31 @@ async def _revisions(channels: Sequence[Channel]) -> dict[Channel, int]:
 
 
 async def _by_hash(members: Group, revision: int, timeout_s: float) -> list[Group]:
-    """A full ledger stands still at its compacted revision, which can be named only as 0."""
-    if len(members) == 1:
-        return [members]
+    """Of the members that can hash the same revisions as the first.
+
+    A full ledger stands still at its compacted revision, which can be named only as 0.
+    """
+    best = {0: members[:1]}
     for at in (revision, 0):
+        if sum(map(len, best.values())) == len(members):
+            break
         request = pb.HashRequest(revision=at)
         calls = (
             it.call("Maintenance/HashKV", request, pb.HashResponse, timeout_s) for it in members
         )
-        with suppress(EtcdError):
-            replies = await asyncio.gather(*calls)
-            if len({(it.compact_revision, at or it.header.revision) for it in replies}) == 1:
-                groups: dict[int, Group] = {}
-                for channel, reply in zip(members, replies, strict=True):
-                    groups.setdefault(reply.hash, []).append(channel)
-                return list(groups.values())
-    raise LedgerUnavailable("the members could not hash the same revisions")
+        replies = await asyncio.gather(*calls, return_exceptions=True)
+        if not isinstance(first := replies[0], pb.HashResponse):
+            continue
+        span = first.compact_revision, at or first.header.revision
+        groups: dict[int, Group] = {}
+        for channel, it in zip(members, replies, strict=True):
+            if isinstance(it, pb.HashResponse) and span == (
+                it.compact_revision,
+                at or it.header.revision,
+            ):
+                groups.setdefault(it.hash, []).append(channel)
+        best = max(best, groups, key=lambda each: sum(map(len, each.values())))
+    return list(best.values())
 
 
 async def _fails_checksums(channel: Channel) -> bool:

@@ -100,7 +100,8 @@ class Membership:
         founding = await channel.look_up(_FOUNDING_KEY, "", _TIMEOUT_S)
         mine = _at(self._peer_url, listing)
         seat = Seat(mine.id, mine.is_learner, bool(mine.client_urls)) if mine else None
-        return Barrier(listing.header.cluster_id, seat, recorded, founding)
+        unseated = frozenset(name for at, name in self._names.items() if not _at(at, listing))
+        return Barrier(listing.header.cluster_id, seat, recorded, founding, unseated)
 
     async def check_joinable(self, version: Version) -> None:
         """Raise unless this member could copy the ledger now, and should."""

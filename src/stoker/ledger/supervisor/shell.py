@@ -185,8 +185,12 @@ class Supervisor:
         if verdict is not Start.RESUME and me.log and not me.unfit:
             verdicts = [after_barrier(me, each) for each in await membership.second_opinions()]
             verdict = Start.RESUME if Start.RESUME in verdicts else verdict
-        if isinstance(verdict, Start) and verdict is not Start.FOUND:
-            await self._witnesses.dismiss(self._member.name)
+        if verdict is Start.RESUME:
+            await self._witnesses.dismiss(self._member.name, barrier.unseated)
+        elif verdict in (Start.REJOIN, Start.TAKE_SEAT):
+            # It votes under a new id, so what a token says of the old one stays true.
+            with contextlib.suppress(LedgerUnavailable):
+                await self._witnesses.dismiss(self._member.name)
         return verdict
 
     async def _decide_without_majority(self) -> Start | Wait:
@@ -264,12 +268,12 @@ class Supervisor:
     async def _run_etcd(self, version: Version, command: list[str], membership: Membership) -> bool:
         """Returns whether it ever answered."""
         self._run = run = Run(self._setting, membership, self._log, self._patience_s)
-        self._vouching = False
+        proven, self._vouching = self._vouching, False
         try:
             code = await run.until_exit(version, command)
         finally:
             self._run = self._fingerprint = None
-            await self._tell_witnesses(run)
+            await self._tell_witnesses(run, proven)
         self._waiting = f"its etcd exited with code {code}"
         log.error("etcd exited", extra={"code": code})
         now = asyncio.get_running_loop().time()
@@ -281,8 +285,9 @@ class Supervisor:
         self._patience_s = min(2 * self._patience_s, _PATIENCE_MAX_S) if run.hung else _PATIENCE_S
         return run.served
 
-    async def _tell_witnesses(self, run: Run) -> None:
-        if run.checked and run.digest and run.log:
+    async def _tell_witnesses(self, run: Run, proven: bool) -> None:
+        """A log forgets nothing if it has caught up since the start, or was `proven` at it."""
+        if (run.checked or proven) and run.digest and run.log:
             with contextlib.suppress(OSError):
                 left = await asyncio.to_thread(self._folder.read_log)
                 if left and left.index >= run.log.index:

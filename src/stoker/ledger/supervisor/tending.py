@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from typing import NamedTuple
 
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig
@@ -32,6 +32,7 @@ UPKEEP_S = 1.0
 _STOP_GRACE_S = 1.5
 _CHECK_EVERY_S = 600.0
 _CHECK_GAP_S = 2.0
+_ALERT_GAP_S = 30.0
 _SLOWEST_LOAD_BYTES_PER_S = 20e6
 
 
@@ -89,6 +90,7 @@ class Run:
             self._await_exit(etcd),
             self._tend(version, upkeep),
             self._keep_checking(),
+            self._keep_abreast(),
             self._watch(),
             self._shred(),
             upkeep.keep_compacting(),
@@ -183,9 +185,7 @@ class Run:
 
     async def _keep_checking(self) -> None:
         """At the start, when anyone sees damage, and now and then while the member follows."""
-        # Its long calls get connections of their own, which no other call's timeout closes.
-        ledger = EtcdLedger(self._ledger, self._tls, unchecked=True)
-        try:
+        async with self._own_connections() as ledger:
             while True:
                 await self._check_due()
                 try:
@@ -196,6 +196,29 @@ class Run:
                     await asyncio.sleep(_CHECK_GAP_S if self.checked or self.wrong else POLL_S)
                 else:
                     await asyncio.sleep(_CHECK_GAP_S)
+
+    async def _keep_abreast(self) -> None:
+        """A damaged guard fails on one member alone, which then skips writes that the others make.
+        It shows in a revision that is too low after a commit."""
+        async with self._own_connections() as ledger:
+            own = ledger.channels[self._ledger.members.index(self._member)]
+            while len(ledger.channels) > 1:
+                await asyncio.sleep(UPKEEP_S)
+                if not self.checked:
+                    continue
+                statuses = await ledger.statuses()
+                newest = max((each.header.revision for each in statuses if each), default=0)
+                with contextlib.suppress(LedgerUnavailable):
+                    if (await own.commit_nothing()).revision < newest:
+                        await reports.ask_to_check(self._ledger, self._tls)
+                        await asyncio.sleep(_ALERT_GAP_S)
+
+    @contextlib.asynccontextmanager
+    async def _own_connections(self) -> AsyncIterator[EtcdLedger]:
+        """A call's timeout may close its connection, and so end another chore's long call."""
+        ledger = EtcdLedger(self._ledger, self._tls, unchecked=True)
+        try:
+            yield ledger
         finally:
             for channel in ledger.channels:
                 await channel.close()

@@ -6,15 +6,16 @@ proof must not go back in time with the disk, so it is kept in other supervisors
 - When etcd exits, its supervisor gives a token, which includes a digest of the log, to as many
   running members as make a majority with it. Its disk names those *witnesses*.
 - It may start if all of them hand that token back, which they do only once.
-- Before it starts in any other way, it takes its tokens back from enough members to include one of
-  any set of witnesses. So a token never outlives the stop that it was made at.
+- Before it resumes in any other way, it takes its tokens back from enough members to include one of
+  any set of witnesses. So a token never outlives the stop that it was made at. A member that the
+  cluster has removed need not answer, unless the disk names it.
 - A start with no majority counts on exactly a majority running, so it takes back everyone's.
 """
 
 import asyncio
 import contextlib
 import secrets
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Set
 
 import msgspec
 from msgspec import Struct
@@ -54,9 +55,7 @@ class Witnesses:
 
     def at_hand(self, gathered: Mapping[str, Report | None]) -> Stop | None:
         """The member's last stop, if all of its witnesses run."""
-        try:
-            stop = msgspec.json.decode(self._file.read_bytes(), type=Stop)
-        except (OSError, ValueError, msgspec.DecodeError):
+        if (stop := self._last_stop()) is None:
             return None
         running = {name for name in self._peers if (each := gathered[name]) and each.running}
         return stop if len(running.intersection(stop.witnesses)) == self._needed > 0 else None
@@ -70,12 +69,22 @@ class Witnesses:
             self._file.unlink(missing_ok=True)
         return set(tokens) == {stop.nonce + digest}
 
-    async def dismiss(self, whose: str) -> None:
+    async def dismiss(self, whose: str, unseated: Set[str] = frozenset()) -> None:
         """Take back a member's tokens, or those of `EVERYONE`. Raises `LedgerUnavailable`."""
         tokens = await self._take(self._peers, whose)
         silent = [name for name, token in zip(self._peers, tokens, strict=True) if token is None]
+        named = stop.witnesses if (stop := self._last_stop()) else []
+        silent = [name for name in silent if name in named or name not in unseated]
         if silent and len(silent) >= self._needed:
             raise LedgerUnavailable(f"the supervisor of {', '.join(silent)} does not answer")
+        with contextlib.suppress(OSError):
+            self._file.unlink()
+
+    def _last_stop(self) -> Stop | None:
+        try:
+            return msgspec.json.decode(self._file.read_bytes(), type=Stop)
+        except (OSError, ValueError, msgspec.DecodeError):
+            return None
 
     async def _take(self, witnesses: Iterable[str], whose: str) -> list[str | None]:
         asked = (reports.take_token(self._peers[name], self._tls, whose) for name in witnesses)
