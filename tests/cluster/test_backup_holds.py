@@ -39,12 +39,12 @@ async def test_a_backup_leaves_the_hold_that_another_may_need(ledger, tmp_path):
 async def test_a_backup_starts_again_if_its_moment_is_compacted(ledger, tmp_path):
     pages, compacted = ledger.pages, []
 
-    async def compacting_once(ranges, revision=0, attempts=3):
+    async def compacting_once(ranges, revision=0, **options):
         if revision and not compacted:
             compacted.append((await ledger.txn([], [Put(b"m", b"")])).revision)
             request = pb.CompactionRequest(revision=compacted[0], physical=True)
             await ledger.channel.call("KV/Compact", request, pb.Ack, 30)
-        async for page in pages(ranges, revision, attempts):
+        async for page in pages(ranges, revision, **options):
             yield page
 
     ledger.pages = compacting_once
