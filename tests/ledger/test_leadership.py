@@ -1,12 +1,17 @@
 """A leader whose disk is slow hands the lead to a member whose disk is not."""
 
+import asyncio
+import signal
 from contextlib import aclosing
 
 import pytest
 
 from stoker.cluster.members import find_member
-from stoker.ledger.supervisor.leadership import Leadership, faster_disks
+from stoker.ledger.supervisor.folder import Folder
+from stoker.ledger.supervisor.leadership import SLOW_S, Leadership, faster_disks
 from stoker.ledger.supervisor.membership import Membership
+from stoker.ledger.supervisor.tending import Run, Setting
+from stoker.ledger.wire import etcd_pb2 as pb
 
 
 @pytest.mark.parametrize(
@@ -44,3 +49,19 @@ async def test_the_lead_moves_once_the_leaders_syncs_stay_slow(trio, monkeypatch
             return await trio.ledger_leader() not in (None, slow.name)
 
         await until(moved)
+
+
+async def test_a_commit_that_times_out_counts_as_a_slow_one(trio, monkeypatch, until):
+    config, slow = find_member(trio.config, await until(trio.ledger_leader))
+    readings = asyncio.Queue()
+    monkeypatch.setattr(Leadership, "step", lambda self, *reading: readings.put(reading))
+    async with aclosing(Membership(config, slow, None)) as membership:
+        run = Run(Setting(config, slow, Folder(trio.data / slow.name), None), membership, None, 10)
+        run._status = pb.StatusResponse(header=pb.Header(member_id=1), leader=1)
+        trio.signal(slow.name, signal.SIGSTOP)
+        timing = asyncio.create_task(run._time_commits())
+        leading, commit_s = await asyncio.wait_for(readings.get(), 60)
+        timing.cancel()
+        await asyncio.wait([timing])
+        run._open_log.close()
+    assert leading and commit_s > SLOW_S

@@ -91,6 +91,7 @@ class Run:
             self._tend(version, upkeep),
             self._keep_checking(),
             self._keep_abreast(),
+            self._time_commits(),
             self._watch(),
             self._shred(),
             upkeep.keep_compacting(),
@@ -122,7 +123,7 @@ class Run:
         self._over.set()
 
     async def _tend(self, version: Version, upkeep: Upkeep) -> None:
-        membership, clock = self._membership, asyncio.get_running_loop().time
+        membership = self._membership
         while True:
             # etcd answers only once it has committed its own arrival.
             if (status := await membership.own.status()) is None:
@@ -149,9 +150,7 @@ class Run:
                     await membership.own.commit_nothing()
                     self._folder.drop_override()
                 await upkeep.step(status)
-                began = clock()
                 await membership.record(index)
-                await self._leadership.step(status.leader == header.member_id, clock() - began)
             except LedgerUnavailable as error:
                 log.debug("upkeep failed", extra={"cause": str(error)})
             if await upkeep.needs_restart(self._ledger.members.index(self._member)):
@@ -212,6 +211,21 @@ class Run:
                     if (await own.commit_nothing()).revision < newest:
                         await reports.ask_to_check(self._ledger, self._tls)
                         await asyncio.sleep(_ALERT_GAP_S)
+
+    async def _time_commits(self) -> None:
+        """Apart from the upkeep, whose commits time out when the leader is slow."""
+        clock = asyncio.get_running_loop().time
+        async with self._own_connections() as ledger:
+            own = ledger.channels[self._ledger.members.index(self._member)]
+            while len(ledger.channels) > 1:
+                await asyncio.sleep(UPKEEP_S)
+                leading = bool((it := self._status) and it.leader == it.header.member_id)
+                began = clock()
+                with contextlib.suppress(LedgerUnavailable):
+                    if leading:
+                        await own.commit_nothing()
+                with contextlib.suppress(LedgerUnavailable):
+                    await self._leadership.step(leading, clock() - began)
 
     @contextlib.asynccontextmanager
     async def _own_connections(self) -> AsyncIterator[EtcdLedger]:
