@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import resource
 import socket
 import weakref
 from contextlib import ExitStack, closing
@@ -56,8 +57,12 @@ async def test_slow_handshakes_are_left_alone_while_there_is_room(monkeypatch):
     with ExitStack() as stack:
         acceptor = Acceptor(shake_hands, TimeShare(lambda: 0.0), lambda _: "", lambda: 2000)
         await stack.enter_context(closing(acceptor)).listen(*address)
-        for count in range(1, 1100):
-            stack.enter_context(socket.create_connection(address))
+        files = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max(files[0], 4096), files[1]))
+        stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, files)
+        for count in range(100, 1300, 100):
+            for _ in range(100):
+                stack.enter_context(socket.create_connection(address))
             await wait_for(lambda count=count: len(shaking) == count)
         assert not any(task.done() for task in shaking)
 
