@@ -11,3 +11,5 @@
 A child must not close or even collect what it inherits. The epoll instance is shared, so closing a transport in the child takes the socket out of the parent's selector too. A list of references is not enough, because modules are cleared at exit. The objects get one reference that is never dropped.
 
 **Cost.** A child keeps its parent's idle sockets open. **Tests:** `tests/client/test_lifetime.py`.
+
+**The first fix was incomplete,** as a tester of the client found. It closed the old loop's connections one host at a time, and awaited each. Calls that were gathered in the new loop ran meanwhile, and used the next host's dead connections. Every link now lets go of its connections before the first await. Test: `test_many_calls_may_be_the_first_in_a_new_loop`.

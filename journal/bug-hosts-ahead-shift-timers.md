@@ -13,3 +13,5 @@
 **Cost.** To let time pass in a test, move the members' clocks too. After a cold start a host may wait up to 2 s for the members to write their time.
 
 **Test:** `test_hosts_that_start_on_other_time_than_the_members_ring_timers_on_time` in `tests/host/test_wrong_clocks.py`.
+
+**The fix had a bug of its own,** which a second tester of sessions found. With three hosts an hour ahead of three members the vote is tied. When one host stopped, the others took the members' time; it came back, kept its own in the tie, and rang their timers an hour early. A beat now also says which time its host uses, and a host that has not settled begins with that. I first thought of giving every tie to the members, but members that share a machine would then drag three right hosts with them. Test: `test_a_host_that_returns_to_a_tied_vote_takes_the_time_that_the_others_use`.

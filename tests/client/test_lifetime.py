@@ -98,3 +98,14 @@ def test_a_wait_of_no_time_finds_what_is_there(rig):
         session.result()
         assert client.session(session.id).result(timeout_s=0) == 1
         assert client.session(session.id).next_event(timeout_s=0).value == "one"
+
+
+def test_many_calls_may_be_the_first_in_a_new_loop(rig):
+    client = AsyncClient([rig.url, rig.url.replace("127.0.0.1", "localhost")] * 2)
+
+    async def batch():
+        await asyncio.gather(*(client.list() for _ in range(40)))
+
+    for _ in range(4):
+        asyncio.run(batch())
+    asyncio.run(client.close())

@@ -194,3 +194,16 @@ def test_old_or_slow_readings_are_not_taken_for_skew():
 
 def test_a_jump_does_not_show_before_it_is_put_to_the_vote():
     assert ClusterClock("a", now=0, wall=1000).time(0.1, 1000 + DAY) == 1000.1
+
+
+@simulated(hosts=3, shards=6)
+async def test_a_host_that_returns_to_a_tied_vote_takes_the_time_that_the_others_use(c):
+    await wind_clocks(c, ledger_0=-3600, ledger_1=-3600, ledger_2=-3600)
+    await asyncio.sleep(10)
+    c.kill("host-2")
+    await asyncio.sleep(20)
+    for _ in range(12):
+        await c.user.open("sleeper", {"seconds": 600})
+    c.start("host-2")
+    await asyncio.sleep(100)
+    assert not c.runs["began awake"]

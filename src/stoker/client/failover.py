@@ -236,8 +236,8 @@ class Failover:
         self._loop, self._pid = loop, os.getpid()
         self._hosts = [Host(host.link) for host in self._hosts]
         self._retries, self._watcher = _Retries(), None
-        for host in self._hosts:
-            await host.link.close()
+        for closing in [host.link.close() for host in self._hosts]:
+            await closing
 
     def _watch(self) -> None:
         if self._closed:

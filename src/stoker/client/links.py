@@ -1,6 +1,6 @@
 """One try of one request at one host: over HTTP, or straight at a `Sessions`."""
 
-from collections.abc import AsyncGenerator, Iterator
+from collections.abc import AsyncGenerator, Awaitable, Iterator
 from contextlib import contextmanager
 from ssl import SSLContext
 from typing import Any, NamedTuple, Protocol, TypeVar
@@ -55,7 +55,8 @@ class Link(Protocol):
     async def probe(self) -> bool:
         """Whether the host is ready for requests. Any answer shows that it is alive."""
 
-    async def close(self) -> None: ...
+    def close(self) -> Awaitable[None]:
+        """Lets go of its connections at once, so a request made meanwhile gets new ones."""
 
 
 class DirectLink:
@@ -286,6 +287,9 @@ class HttpLink:
                 await response.read()
         return response.status == 200
 
-    async def close(self) -> None:
-        for pool in self.start_afresh().values():
+    async def _close(self, pools: dict[str, aiohttp.ClientSession]) -> None:
+        for pool in pools.values():
             await pool.close()
+
+    def close(self) -> Awaitable[None]:
+        return self._close(self.start_afresh())

@@ -40,6 +40,8 @@ class Reading(NamedTuple):
     is_host: bool
     serial: int = 0
     """Tells a new reading from an old one even if the clock stands still."""
+    shift_s: float | None = None
+    """How far the time that a settled host uses is ahead of its wall clock."""
 
 
 @dataclass(slots=True)
@@ -54,7 +56,8 @@ class ClusterClock:
     """The wall clocks of the hosts and the ledger's members vote, and their median wins.
 
     A host that is outvoted counts on from the time that it had, or takes that of the host nearest
-    the median. If none of those agrees with the median, it takes the members' time.
+    the median. If none of those agrees with the median, it takes the members' time. A new host
+    begins with the time that the others use, so that a tie leaves them all with one time.
     """
 
     def __init__(self, name: str, now: float, wall: float) -> None:
@@ -75,6 +78,10 @@ class ClusterClock:
         expected = self._origin + now
         return wall if -TOLERANCE_S < wall - expected < TOLERANCE_S else expected
 
+    @property
+    def shift_s(self) -> float | None:
+        return self._origin - self._own if self.settled else None
+
     def observe(
         self, readings: Mapping[str, Reading], asked_s: float, now: float, wall: float
     ) -> None:
@@ -89,6 +96,10 @@ class ClusterClock:
             for name, other in self._others.items()
             if now - other.sampled_s < FORGET_S
         }
+        shifts = {name: r.shift_s for name, r in readings.items() if r.shift_s is not None}
+        in_use = (origins[name] + shifts[name] for name in shifts if name in origins)
+        if not self.settled:
+            self._origin = next(in_use, self._origin)
         median = self._median(sorted(origins.values()))
         hosts = [self._name, *(name for name, reading in readings.items() if reading.is_host)]
         choices = [self._origin, *(origins[name] for name in hosts if name in origins)]
@@ -96,7 +107,10 @@ class ClusterClock:
         if abs(best - median) > TOLERANCE_S:
             best = median
         self._origin = own if abs(own - median) < abs(best - median) + TOLERANCE_S else best
-        agreed = all(abs(readings[name].wall - wall) < TOLERANCE_S for name in hosts[1:])
+        agreed = all(
+            abs(readings[name].wall + shifts.get(name, 0) - wall) < TOLERANCE_S
+            for name in hosts[1:]
+        )
         differing = sum(abs(reading.wall - wall) > TOLERANCE_S for reading in readings.values())
         agreed = agreed and 2 * differing <= len(readings) + 1
         self.settled = self.settled or agreed or now - self._first_s > SETTLE_S

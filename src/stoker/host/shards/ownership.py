@@ -63,6 +63,8 @@ class Beat(Struct, array_like=True):
     """Of the app, newest first."""
     needed: tuple[str, ...] = ()
     """Versions that some host has missed, and of which this one has had live sessions."""
+    shift_s: float | None = None
+    """How far the time that it uses is ahead of `wall`, once that is settled."""
 
 
 @dataclass(slots=True)
@@ -204,6 +206,7 @@ class Ownership:
             self._strain.on_work(gap_s, cpu_s - self._beaten[1])
         beat.wall, beat.strained = ctx.wall(), self._strain.strained
         beat.versions, beat.needed = self._versions, self._needed_versions()
+        beat.shift_s = self._clock.shift_s
         put = Put(_BEATS + ctx.node.name.encode(), stored.encode(beat))
         reads = [Range.prefix(_BEATS), heads, Range.prefix(CLOCKS)]
         beats, found, clocks = (await ctx.ledgers[0].txn([], [put], reads)).reads
@@ -253,7 +256,8 @@ class Ownership:
         }
         for key, watch in self._watches.items():
             if not watch.dead and (beat := watch.beat).incarnation != self._ctx.incarnation:
-                readings[key[len(_BEATS) :].decode()] = Reading(beat.wall, True, beat.count)
+                name = key[len(_BEATS) :].decode()
+                readings[name] = Reading(beat.wall, True, beat.count, beat.shift_s)
         self._clock.observe(readings, asked_s, self._now(), self._ctx.wall())
         self._warn("clocks", self._clock.warning)
 
