@@ -21,8 +21,7 @@ My first walk for notes followed excluded fields, and never ended on a child's l
 
 **Cost.** A change of format for rules 3. A model with unset fields takes about 30 bytes more, and the key `$stoker` is reserved.
 
-**Left.** A session's result and its events are plain JSON for any HTTP client, so `result(T)` gives every field as set, and an offset for a zone.
-Carrying notes there needs a new field in the HTTP API.
+A session's result and its events got their notes later: see `bug-results-and-events-lose-their-notes.md`.
 
 **What the first fix got wrong.** A tester found three faults in the notes. Their tests are in `tests/workflow/test_ordinary_values.py`.
 

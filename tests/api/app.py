@@ -2,7 +2,10 @@
 
 import asyncio
 from dataclasses import dataclass
+from datetime import datetime
 from typing import Any
+
+import pydantic
 
 import stoker
 
@@ -14,6 +17,11 @@ writer = app.model("writer")
 class Point:
     x: int
     y: int
+
+
+class Booking(pydantic.BaseModel):
+    at: datetime
+    room: str = "any"
 
 
 @app.tool
@@ -31,6 +39,12 @@ async def same(value: Any = None) -> Any:
 async def mirror(point: Point) -> Point:
     stoker.emit(point)
     return Point(point.y, point.x)
+
+
+@app.agent
+async def confirm(bookings: list[Booking]) -> list[Booking]:
+    stoker.emit(bookings)
+    return bookings
 
 
 @app.agent

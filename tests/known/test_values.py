@@ -1,33 +1,20 @@
 """Values that still change on their way."""
 
 import asyncio
-from datetime import date, datetime
+from datetime import date
 from typing import Any
-from zoneinfo import ZoneInfo
 
 import pydantic
 import pytest
 
 import stoker
-from stoker.workflow.encoding.clients import read_output
-from tests.workflow.doors import answer, as_argument, by_send, received, structure, tool_of
+from tests.workflow.doors import answer, as_argument, by_send, received, tool_of
 from tests.workflow.driver import Driver
 from tests.workflow.test_ordinary_values import counted
 
 
 class Patch(pydantic.BaseModel):
     name: str = ""
-
-
-@pytest.mark.xfail(strict=True, reason="a client reads plain JSON, which has no place for these")
-@pytest.mark.parametrize("value", [Patch(), datetime(2031, 1, 1, tzinfo=ZoneInfo("Europe/Paris"))])
-def test_a_sessions_result_keeps_its_unset_fields_and_its_zone(value):
-    async def main():
-        return value
-
-    main.__annotations__["return"] = type(value)
-    back = read_output(type(value), Driver(main).run.ended.value, "the result")
-    assert structure(back) == structure(value)
 
 
 @pytest.mark.xfail(strict=True, reason="text is also how a model or a client spells bytes in JSON")

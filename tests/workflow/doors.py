@@ -12,7 +12,8 @@ import pydantic
 
 import stoker
 from stoker.protocol.outcomes import Entry, Status
-from stoker.workflow.encoding.clients import write_arguments, write_message
+from stoker.protocol.outputs import split_output
+from stoker.workflow.encoding.clients import read_output, write_arguments, write_message
 from stoker.workflow.encoding.signatures import Signature
 from stoker.workflow.handles import Tool
 from tests.workflow.driver import Driver, echo
@@ -126,10 +127,24 @@ def emitted(value, **options):
     async def main():
         await stoker.emit(value)
 
-    return going(Driver(main, **options)).out[0].args
+    return split_output(going(Driver(main, **options)).out[0].args)[0]
+
+
+def read_by_a_client(kind, output):
+    json, notes = split_output(output)
+    return read_output(kind, json, "it", notes)
+
+
+def as_a_sessions_result(kind, value):
+    async def main():
+        return value
+
+    main.__annotations__ = {"return": kind}
+    return read_by_a_client(kind, going(Driver(main)).run.ended.value)
 
 
 INSIDE = [as_argument, as_result, beside_a_future, through_a_future, as_a_childs_argument]
+INSIDE += [as_a_sessions_result]
 CLIENTS = [by_open, by_send]
 
 

@@ -6,6 +6,7 @@ import msgspec
 
 import stoker
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Failure, Status
+from stoker.protocol.outputs import split_output
 from stoker.workflow.calls import LOOP_RULES, Start
 
 app = stoker.App("test")
@@ -86,7 +87,7 @@ class Driver:
     @property
     def result(self):
         assert self.run.ended.status is Status.OK, self.run.ended
-        return msgspec.json.decode(self.run.ended.value)
+        return msgspec.json.decode(split_output(self.run.ended.value)[0])
 
     @property
     def failure(self):

@@ -258,3 +258,30 @@ def test_a_copy_goes_on_once_the_agent_knows_that_an_add_failed():
     assert d.prompt(2) == ["first", "next"]
     d.say(2, "a")
     assert d.result == ["Boom", "a"]
+
+
+class Task(BaseModel):
+    title: str
+    due: datetime
+    priority: int = 1
+
+    @pydantic.field_validator("title")
+    @classmethod
+    def tidy(cls, title):
+        return title.strip()
+
+
+DUE = [datetime(2031, 3, day, 9, tzinfo=PARIS) for day in (1, 2)]
+
+
+@pytest.mark.parametrize("door", INSIDE + CLIENTS)
+@pytest.mark.parametrize("first", [{"title": "a", "priority": 1}, {"title": "call"}])
+def test_items_that_become_more_alike_have_not_moved(door, first):
+    sent = [first | {"due": DUE[0]}, {"title": "call ", "due": DUE[1]}]
+    assert structure(door(list[Task], sent)) == structure([Task(**each) for each in sent])
+
+
+def test_an_item_is_not_taken_for_a_dropped_one_that_spelt_out_its_default():
+    kind = Annotated[list[Task], AfterValidator(lambda tasks: tasks[1:])]
+    sent = [{"title": "a", "due": DUE[0], "priority": 1}, {"title": "b", "due": DUE[1]}]
+    assert structure(as_argument(kind, sent)) == structure([Task(**sent[1])])

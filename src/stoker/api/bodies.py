@@ -9,16 +9,16 @@ from itertools import chain
 from typing import Annotated
 
 import msgspec
-from msgspec import Meta, Raw, Struct, field
+from msgspec import UNSET, Meta, Raw, Struct, UnsetType, field
 
 from stoker.api.checks import check_unambiguous, compacted, decode_body
 from stoker.errors import BadRequest
 from stoker.observe.account import Account, account_for
 from stoker.protocol import requests
 from stoker.protocol.outcomes import Failure
+from stoker.protocol.outputs import NOTES_MARK, split_output
 from stoker.protocol.requests import ClusterStats, Drained, Generation, Provisional, State
 
-_NULL = Raw(b"null")
 _HOLE = b"\0"
 """JSON never holds this byte."""
 _DETACHED_BYTES_MIN = 1024
@@ -33,7 +33,8 @@ class Opening(Struct, forbid_unknown_fields=True, omit_defaults=True):
 
 
 class Status(Struct, gc=False):
-    """A session. `turn_s` is the age of the turn under way, or the length of the last one."""
+    """A session. `turn_s` is the age of the turn under way, or the length of the last one.
+    `notes` say what the JSON of `result` cannot, such as a time's zone."""
 
     id: str
     tenant: str
@@ -49,6 +50,7 @@ class Status(Struct, gc=False):
     result: Raw
     error: Failure | None
     generation: str = ""
+    notes: Raw | UnsetType = UNSET
 
     @property
     def stopped(self) -> bool:
@@ -57,11 +59,13 @@ class Status(Struct, gc=False):
 
 
 class Emitted(Struct, gc=False):
-    """A value that the session emitted. Sequence numbers start at 1 and have no gaps."""
+    """A value that the session emitted. Sequence numbers start at 1 and have no gaps.
+    `notes` say what its JSON cannot, such as a time's zone."""
 
     seq: int
     at: float
     value: Raw
+    notes: Raw | UnsetType = UNSET
 
 
 class EventPage(Struct, gc=False):
@@ -131,8 +135,9 @@ def detach_values(reply: requests.Reply) -> list[bytes]:
     def detach(value: bytes) -> bytes:
         if len(value) < _DETACHED_BYTES_MIN:
             return value
-        values.append(on_one_line(value))
-        return _HOLE
+        parts = [on_one_line(part) for part in split_output(value) if part]
+        values.extend(parts)
+        return NOTES_MARK.join(_HOLE for _ in parts)
 
     if isinstance(reply, requests.Events):
         for event in reply.events:
@@ -154,17 +159,22 @@ def on_one_line(json: bytes) -> bytes:
     return json.replace(b"\n", b" ").replace(b"\r", b" ")
 
 
+def _present_output(output: bytes) -> tuple[Raw, Raw | UnsetType]:
+    json, notes = split_output(output)
+    return Raw(json), Raw(notes) if notes else UNSET
+
+
 def present_status(status: requests.SessionStatus) -> Status:
-    result = _NULL if status.result is None else Raw(status.result)
+    result, notes = _present_output(b"null" if status.result is None else status.result)
     return Status(
         status.id, status.tenant, status.agent, status.version, status.state, status.created_at,
         status.updated_at, status.turns, status.events, status.turn_s, status.pending, result,
-        status.error, status.generation,
+        status.error, status.generation, notes,
     )  # fmt: skip
 
 
 def present_events(reply: requests.Events) -> list[Emitted]:
-    return [Emitted(event.seq, event.at, Raw(event.value)) for event in reply.events]
+    return [Emitted(event.seq, event.at, *_present_output(event.value)) for event in reply.events]
 
 
 def present(reply: requests.Reply) -> Body:

@@ -11,7 +11,7 @@ from random import Random, SystemRandom
 from ssl import SSLContext
 from typing import TYPE_CHECKING, Any, Generic, Literal, Self, TypeVar, cast
 
-from msgspec import Raw
+from msgspec import Raw, UnsetType
 from msgspec.structs import replace
 
 from stoker.api.bodies import Body, Emitted, EventPage, SessionPage, Status, Timeline
@@ -288,7 +288,7 @@ class AsyncSession:
         while True:
             status = await self._ask(requests.Describe(self.id, self.tenant, next(waits)), Status)
             if status.state == "done":
-                return _decode("the result", status.result, returns)
+                return _decode("the result", status.result, status.notes, returns)
             if status.stopped:
                 raise SessionFailed(status)
 
@@ -372,7 +372,7 @@ class AsyncSession:
                     raise SessionFailed(item)
 
     def _deliver(self, emitted: Emitted, returns: type[T]) -> Event[T]:
-        value = _decode(f"event {emitted.seq}", emitted.value, returns)
+        value = _decode(f"event {emitted.seq}", emitted.value, emitted.notes, returns)
         self.cursor = emitted.seq
         return Event(emitted.seq, emitted.at, value)
 
@@ -402,5 +402,5 @@ def _waits_within(timeout_s: float) -> Iterator[float]:
             raise TimeoutError
 
 
-def _decode(what: str, data: Raw, returns: type[T]) -> T:
-    return cast(T, read_output(returns, data, what))
+def _decode(what: str, data: Raw, notes: Raw | UnsetType, returns: type[T]) -> T:
+    return cast(T, read_output(returns, data, what, notes or b""))

@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import gc
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from enum import Enum, auto
 from functools import partial
 from typing import Any
 
@@ -13,7 +14,7 @@ import msgspec
 from stoker.errors import BadRequest
 from stoker.workflow.encoding.comparing import Changed, Comparison, Number, Terms
 from stoker.workflow.encoding.holes import defer, is_chat, outcome
-from stoker.workflow.encoding.notes import Note, apply_notes, take_notes, unwrap, wrap
+from stoker.workflow.encoding.notes import Note, apply_notes, as_output, take_notes, unwrap, wrap
 from stoker.workflow.encoding.reading import Manner, Reader
 from stoker.workflow.encoding.values import Owned, check_size
 from stoker.workflow.encoding.writing import SIMPLE, Writer, is_same_data, parse
@@ -24,15 +25,34 @@ _NOTHING = nullcontext()
 _LITERAL = Note(literal=True)
 
 
+class _Use(Enum):
+    ARGUMENT = auto()
+    RESULT = auto()
+    OUTPUT = auto()
+    """A session's result."""
+
+
 def write_plain(value: Any, what: str, holes: list[Any] | None = None) -> bytes:
-    """For a reader that has no type: an event, a prompt or an option."""
+    """For a model: a prompt or an option."""
+    return _write_untyped(what, True, value, (), holes)
+
+
+def write_event(value: Any, what: str, holes: list[Any] | None = None) -> bytes:
+    """Plain JSON, with notes for a client that reads it as a type."""
+    return _write_untyped(what, False, value, (), holes)
+
+
+def _write_untyped(
+    what: str, bare: bool, value: Any, loose: Collection[int], holes: list[Any] | None = None
+) -> bytes:
     owned: list[Owned] = []
-    data = Writer(None if holes is None else owned, bare=True).write(value, what)
+    writer = Writer(None if holes is None else owned, bare=bare, outward=True)
+    data = writer.write(value, what)
     if holes is None or not owned:
-        return data
+        return data if bare else as_output(_with_notes(data, writer, value, what))
     if any(map(is_chat, owned)):
         raise BadRequest(f"{what} holds a chat, which only an agent can take: use its `history()`")
-    return defer(value, data, owned, holes, what, lambda whole, _: write_plain(whole, what), None)
+    return defer(value, data, owned, holes, what, partial(_write_untyped, what, bare), bare)
 
 
 class CheckedCodec:
@@ -49,41 +69,43 @@ class CheckedCodec:
 
     def encode(self, value: Any, what: str, holes: list[Any] | None = None) -> bytes:
         """Refuses a value that would not come back the same."""
-        return self._encode(what, Terms.NONE, False, value, (), holes)
+        return self._encode(what, _Use.ARGUMENT, value, (), holes)
 
-    def encode_result(self, value: Any, what: str, holes: list[Any] | None, bare: bool) -> bytes:
+    def encode_result(self, value: Any, what: str, holes: list[Any] | None, final: bool) -> bytes:
         """As `encode`, with the defaults filled in, so that all its readers see the same ones.
-        A `bare` result is for a client, so it is plain JSON."""
-        return self._encode(what, Terms.BARE if bare else Terms.NONE, True, value, (), holes)
+        A `final` result is its session's."""
+        return self._encode(what, _Use.OUTPUT if final else _Use.RESULT, value, (), holes)
 
     def _encode(
         self,
         what: str,
-        terms: Terms,
-        settled: bool,
+        use: _Use,
         value: Any,
         loose: Collection[int],
         holes: list[Any] | None = None,
     ) -> bytes:
         owned: list[Owned] = []
-        writer = Writer(None if holes is None else owned, bare=terms is Terms.BARE)
+        outward = use is _Use.OUTPUT
+        writer = Writer(None if holes is None else owned, outward=outward)
         data = writer.write(value, what)
         if type(value) in SIMPLE and self.kind in (type(value), Any):
             return data
         if holes is not None and owned:
             if self.kind is Any and any(map(is_chat, owned)):
                 raise BadRequest(f"{what} holds a chat, so annotate it with stoker.Chat")
-            encode = partial(self._encode, what, terms, settled)
-            return defer(value, data, owned, holes, what, encode, (self, terms, settled))
-        if terms is not Terms.BARE:
-            data = _with_notes(data, take_notes(value) if writer.noteworthy else (), what)
+            encode = partial(self._encode, what, use)
+            return defer(value, data, owned, holes, what, encode, (self, use))
+        data = _with_notes(data, writer, value, what)
         with _uncollected(data):
-            data, back, converted = self._try_out(value, data, what, terms, loose)
-        if settled and converted:
-            with suppress(BadRequest):  # Its validators may not take what they have made.
-                again = write_plain(back, what) if terms is Terms.BARE else write_noted(back, what)
-                return self._try_out(back, again, what, terms | Terms.EXACT, ())[0]
-            self._require_steady(data, back, what)
+            data, back, converted = self._try_out(value, data, what, Terms.NONE, loose, outward)
+        if converted and use is not _Use.ARGUMENT:
+            data = self._settled(data, back, what, outward)
+        return as_output(data) if outward else data
+
+    def _settled(self, data: bytes, value: Any, what: str, outward: bool) -> bytes:
+        with suppress(BadRequest):  # Its validators may not take what they have made.
+            return self._try_out(value, write_noted(value, what), what, Terms.EXACT, (), outward)[0]
+        self._require_steady(data, value, what)
         return data
 
     def needs_literal(self, value: Any, what: str, terms: Terms) -> bool:
@@ -92,31 +114,35 @@ class CheckedCodec:
         return self._try_out(value, data, what, terms, ())[0] is not data
 
     def _try_out(
-        self, value: Any, data: bytes, what: str, terms: Terms, loose: Collection[int]
-    ) -> tuple[bytes, Any, bool]:
-        """The JSON to send, what that is read as, and whether any plain data took another type."""
-        try:
-            return data, *self._compare(value, data, what, terms, loose)
-        except BadRequest:
-            if self._reader.has_pydantic:
-                with suppress(BadRequest):
-                    if Terms.BARE not in terms:
-                        data = write_noted(value, what, literal=True)
-                    return data, *self._compare(value, data, what, terms, loose, [_LITERAL])
-            raise
-
-    def _compare(
         self,
         value: Any,
         data: bytes,
         what: str,
         terms: Terms,
         loose: Collection[int],
-        implied: Iterable[Note] = (),
+        outward: bool = False,
+    ) -> tuple[bytes, Any, bool]:
+        """The JSON to send, what that is read as, and whether any plain data took another type.
+        An `outward` value keeps its spelling if it can, since a client may ignore its notes."""
+        try:
+            return data, *self._compare(value, data, what, terms, loose)
+        except BadRequest:
+            if not self._reader.has_pydantic:
+                raise
+            if outward:
+                with suppress(BadRequest):
+                    json, notes = _unwrap(data, what)
+                    data = check_size(wrap(json, [_LITERAL, *notes]), what)
+                    return data, *self._compare(value, data, what, terms, loose)
+            with suppress(BadRequest):
+                data = write_noted(value, what, literal=True)
+                return data, *self._compare(value, data, what, terms, loose)
+            raise
+
+    def _compare(
+        self, value: Any, data: bytes, what: str, terms: Terms, loose: Collection[int]
     ) -> tuple[Any, bool]:
-        """`implied` stands for the notes of a bare value, which has none."""
-        data, notes = (data, [*implied]) if Terms.BARE in terms else _unwrap(data, what)
-        back = self._read(data, notes, what, sealed=True)
+        back = self._read(*_unwrap(data, what), what, sealed=True)
         terms |= self._terms
         kind = self.kind if self._reader.has_pydantic else None
         try:
@@ -230,13 +256,14 @@ class CheckedCodec:
 def write_noted(value: Any, what: str, literal: bool = False, binary: bool = False) -> bytes:
     """`literal` and `binary` are as in a `Note`."""
     writer = Writer(literal=literal)
-    data = writer.write(value, what)
-    notes = take_notes(value, binary) if writer.noteworthy else ()
-    return _with_notes(data, [_LITERAL, *notes] if literal else notes, what)
+    return _with_notes(writer.write(value, what), writer, value, what, binary)
 
 
-def _with_notes(data: bytes, notes: Iterable[Note], what: str) -> bytes:
-    return check_size(wrap(data, list(notes)), what)
+def _with_notes(data: bytes, writer: Writer, value: Any, what: str, binary: bool = False) -> bytes:
+    notes = [_LITERAL] if writer.literal else []
+    if writer.noteworthy:
+        notes += take_notes(value, binary)
+    return check_size(wrap(data, notes), what)
 
 
 def _uncollected(data: bytes | msgspec.Raw) -> AbstractContextManager[None]:

@@ -10,6 +10,7 @@ from stoker.workflow.encoding import records
 from stoker.workflow.encoding.checked import write_noted
 from stoker.workflow.encoding.codecs import checked_codec
 from stoker.workflow.encoding.comparing import Terms
+from stoker.workflow.encoding.notes import read_notes
 from stoker.workflow.encoding.values import check_size
 from stoker.workflow.encoding.writing import SIMPLE
 
@@ -36,9 +37,10 @@ def write_arguments(args: Mapping[str, Any] | None) -> bytes:
         raise BadRequest(f"the arguments cannot be encoded: {error}") from None
 
 
-def read_output(kind: Any, data: Any, what: str) -> Any:
+def read_output(kind: Any, data: Any, what: str, notes: Any = b"") -> Any:
     """An event or a result. The reader may ask for only some of its fields."""
-    return checked_codec(kind).take(bytes(data), [], what, Terms.PARTIAL)[0]
+    noted = [] if kind is Any else read_notes(notes, data)
+    return checked_codec(kind).take(bytes(data), noted, what, Terms.PARTIAL)[0]
 
 
 def _needs_literal(record: Any, what: str) -> bool:

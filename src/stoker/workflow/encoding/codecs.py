@@ -10,12 +10,12 @@ from typing import Any, Never, NoReturn
 import msgspec
 
 from stoker.workflow.encoding import values
-from stoker.workflow.encoding.checked import CheckedCodec, write_plain
+from stoker.workflow.encoding.checked import CheckedCodec, write_event, write_plain
 from stoker.workflow.encoding.holes import fill
 from stoker.workflow.encoding.notes import unwrap
 from stoker.workflow.rules import current_rules
 
-__all__ = ["Codec", "codec_for", "fill", "is_checked", "to_json"]
+__all__ = ["Codec", "codec_for", "fill", "is_checked", "to_event", "to_json"]
 
 
 class EarlierCodec:
@@ -27,7 +27,7 @@ class EarlierCodec:
         self._codec = codec
         self.encode, self.decode, self.schema = codec.encode, codec.decode, codec.schema
 
-    def encode_result(self, value: Any, what: str, holes: list[Any] | None, bare: bool) -> bytes:
+    def encode_result(self, value: Any, what: str, holes: list[Any] | None, final: bool) -> bytes:
         return self.encode(value, what, holes)
 
     def accept(self, data: bytes, what: str) -> tuple[Any, bytes]:
@@ -73,6 +73,10 @@ def _checked(kind: Any, spelling: str) -> CheckedCodec:
 def to_json(value: Any, what: str, holes: list[Any] | None = None) -> bytes:
     """Plain JSON. With `holes`, each future in it is appended to that, and is left to `fill`."""
     return (write_plain if is_checked() else values.to_json)(value, what, holes)
+
+
+def to_event(value: Any, holes: list[Any]) -> bytes:
+    return (write_event if is_checked() else values.to_json)(value, "the event", holes)
 
 
 def is_first_agent() -> bool:

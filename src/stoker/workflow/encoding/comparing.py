@@ -59,8 +59,6 @@ class Terms(IntFlag):
     """The reader may leave out keys that its type lacks."""
     LOOSE = auto()
     """It may become whatever its JSON fits, as long as nothing of it is lost."""
-    BARE = auto()
-    """It travels without notes."""
     OWN_CODE = auto()
     """The record that holds it may leave some of it out."""
     RULES = auto()
@@ -68,7 +66,7 @@ class Terms(IntFlag):
 
 
 # Operations on a flag are slow, and these are made for every part of a value.
-_EXACT, _FOREIGN, _PARTIAL, _LOOSE, _BARE, _OWN_CODE, _RULES = (int(each) for each in Terms)
+_EXACT, _FOREIGN, _PARTIAL, _LOOSE, _OWN_CODE, _RULES = (int(each) for each in Terms)
 _VALIDATED = _OWN_CODE | _RULES
 
 
@@ -112,7 +110,7 @@ class Comparison:
             self._other_type(sent, back, terms, place)
         elif records.field_names(kind) is not None or _is_opaque(kind):
             self._object(sent, back, terms, place)
-        elif not _is_same_leaf(sent, back, terms):
+        elif not _is_same_leaf(sent, back):
             if not terms & _VALIDATED:
                 raise _another_value(place, sent)
             self._altered(sent, terms, place)
@@ -195,8 +193,7 @@ class Comparison:
                     raise _another_value((place, back, name), sent)
                 if not _is_same_scalar(had[name], has[name]):
                     self._walk(had[name], has[name], terms | _EXACT, (place, back, name))
-        noted = is_model(sent.__class__) and not terms & _BARE
-        if noted and not back.model_fields_set.isdisjoint(records.unset_fields(sent)):
+        if is_model(sent.__class__) and back.model_fields_set & {*records.unset_fields(sent)}:
             raise Changed(f"the unset fields of a {type(sent).__name__} would come back as set")
 
     def _container(self, sent: Any, back: Any, terms: int, place: _Place) -> None:
@@ -359,7 +356,7 @@ def _may_mean(sent: Any, back: Any) -> bool:
     return sent is not None and not isinstance(back, _CONTAINERS)
 
 
-def _is_same_leaf(sent: Any, back: Any, terms: int) -> bool:
+def _is_same_leaf(sent: Any, back: Any) -> bool:
     if isinstance(sent, Decimal):
         return str(sent) == str(back)
     if isinstance(sent, datetime | time):
@@ -367,7 +364,7 @@ def _is_same_leaf(sent: Any, back: Any, terms: int) -> bool:
             return False
         if sent.utcoffset() != back.utcoffset() or (sent.tzinfo is None) != (back.tzinfo is None):
             return False
-        return bool(terms & _BARE) or (_zone(sent), sent.fold) == (_zone(back), back.fold)
+        return (_zone(sent), sent.fold) == (_zone(back), back.fold)
     if callable(sent):
         return True
     equal = sent == back

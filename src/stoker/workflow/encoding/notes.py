@@ -2,11 +2,13 @@
 
 A value with notes travels as `{"$stoker": [NOTE, ...], "value": JSON}`. Notes are applied after the
 JSON has been validated, and none can change a field or an instant, so a client may send them too.
+An event or a session's result has them behind its JSON instead, where a client may ignore them.
 """
 
 from __future__ import annotations
 
 import copy
+from collections import Counter
 from collections.abc import Iterator
 from datetime import datetime, time, timezone
 from typing import Any
@@ -16,6 +18,7 @@ import msgspec
 from msgspec import Raw, Struct, structs
 
 from stoker.errors import StokerError
+from stoker.protocol.outputs import NOTES_MARK, split_output
 from stoker.workflow.encoding import records
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.records import SEQUENCES, SETS
@@ -59,9 +62,32 @@ def unwrap(data: bytes | Raw) -> tuple[bytes, list[Note]]:
     if not (data := bytes(data)).startswith(_OPENING):
         return data, []
     envelope = msgspec.json.decode(data, type=_Envelope)
-    if not _are_few(envelope.notes, envelope.value):
+    return bytes(envelope.value), _spread_all(envelope.notes, envelope.value)
+
+
+def read_notes(notes: bytes | Raw, data: bytes | Raw) -> list[Note]:
+    """Those of an event or a result, whose JSON is `data`."""
+    return _spread_all(msgspec.json.decode(notes, type=list[Note]), data) if len(notes) else []
+
+
+def _spread_all(notes: list[Note], data: bytes | Raw) -> list[Note]:
+    if not _are_few(notes, data):
         raise msgspec.ValidationError("its notes are about more parts than it has")
-    return bytes(envelope.value), [each for note in envelope.notes for each in _spread(note)]
+    return [each for note in notes for each in _spread(note)]
+
+
+def as_output(data: bytes) -> bytes:
+    """Moves the notes of what `wrap` made to behind its JSON."""
+    if not data.startswith(_OPENING):
+        return data
+    envelope = msgspec.json.decode(data, type=_Envelope)
+    return b"".join((envelope.value, NOTES_MARK, msgspec.json.encode(envelope.notes)))
+
+
+def from_output(output: bytes) -> bytes:
+    """Undoes `as_output`."""
+    json, notes = split_output(output)
+    return b'%b%b,"value":%b}' % (_OPENING, notes, json) if notes else json
 
 
 def _in_runs(notes: list[Note], data: bytes) -> list[Note]:
@@ -210,12 +236,7 @@ def _sources(sent: list[Any], items: list[Any]) -> list[int]:
     found = [same.pop() if (same := waiting.get(_text(item))) else None for item in read]
     if None not in found:
         return [position for position in found if position is not None]
-    # Some were changed, so they are known by the parts that they share with just one that was sent.
-    owners: dict[bytes, int | None] = {}
-    for position, item in enumerate(sent):
-        for part in _part_texts(item):
-            owners[part] = None if part in owners else position
-    kin = [{owners.get(part) for part in _part_texts(item)} - {None} for item in read]
+    kin = _kin([*map(_part_texts, sent)], [*map(_part_texts, read)])
     if len(read) >= len(sent) and all(each <= {position} for position, each in enumerate(kin)):
         return list(range(len(read)))
     sources = [position for each in kin if len(each) == 1 for position in each]
@@ -224,7 +245,18 @@ def _sources(sent: list[Any], items: list[Any]) -> list[int]:
             "a validator both moves and changes the items of a list, so their unset fields and "
             "time zones cannot be told apart: send plain JSON, or move them in the agent"
         )
-    return [position for position in sources if position is not None]
+    return sources
+
+
+def _kin(sent: list[set[bytes]], read: list[set[bytes]]) -> list[set[int]]:
+    """Where each item that was changed may have come from, going by the parts that just one item
+    has on each side. A default that it was given may be such a part of another item, so an item
+    that it holds whole comes first."""
+    counts = Counter(part for item in (*sent, *read) for part in item)
+    owners = {part: at for at, item in enumerate(sent) for part in item if counts[part] == 2}
+    found = [{owners[part] for part in item if part in owners} for item in read]
+    pairs = zip(found, read, strict=True)
+    return [{at for at in some if sent[at] <= item} or some for some, item in pairs]
 
 
 def _as_json(item: Any) -> Any:
@@ -238,11 +270,11 @@ def _text(plain: Any) -> bytes:
     return msgspec.json.encode(plain, order="sorted")
 
 
-def _part_texts(plain: Any) -> list[bytes]:
+def _part_texts(plain: Any) -> set[bytes]:
     parts = (
         plain.items() if type(plain) is dict else enumerate(plain) if type(plain) is list else ()
     )
-    return [_text(part) for part in parts] or [_text(plain)]
+    return {_text(part) for part in parts} or {_text(plain)}
 
 
 def _apply(value: Any, note: Note) -> Any:

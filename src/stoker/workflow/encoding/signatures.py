@@ -13,6 +13,7 @@ import msgspec
 from stoker.errors import BadRequest, ConfigError
 from stoker.workflow.encoding.codecs import Codec, codec_for, is_checked, is_first_agent
 from stoker.workflow.encoding.holes import fill_each, template
+from stoker.workflow.encoding.notes import from_output
 from stoker.workflow.encoding.records import copied, field_names
 from stoker.workflow.encoding.values import check_size
 
@@ -32,13 +33,16 @@ def split_object(data: bytes, name: str) -> dict[str, msgspec.Raw]:
 class Result:
     """The codec of what a function returns."""
 
-    __slots__ = ("_codec", "accept", "decode")
+    __slots__ = ("_codec", "accept")
 
     def __init__(self, codec: Codec) -> None:
-        self._codec, self.decode, self.accept = codec, codec.decode, codec.accept
+        self._codec, self.accept = codec, codec.accept
+
+    def decode(self, data: bytes, what: str) -> Any:
+        return self._codec.decode(from_output(data), what)
 
     def encode(self, value: Any, what: str, holes: list[Any] | None = None) -> bytes:
-        return self._codec.encode_result(value, what, holes, bare=is_first_agent())
+        return self._codec.encode_result(value, what, holes, final=is_first_agent())
 
 
 class Signature:

@@ -96,13 +96,18 @@ def in_order(items: Iterable[Any]) -> list[Any]:
 
 class Writer:
     """With `owned`, each future or chat is appended to it, and leaves a `HOLE`. With `literal`,
-    all bytes are marked as such, and unset fields are left out. With `bare`, no notes will be
-    sent beside the JSON."""
+    all bytes are marked as such, and unset fields are left out. With `outward`, it is not for an
+    agent. With `bare`, it is for a model, which gets no notes."""
 
     def __init__(
-        self, owned: list[Owned] | None = None, literal: bool = False, bare: bool = False
+        self,
+        owned: list[Owned] | None = None,
+        literal: bool = False,
+        bare: bool = False,
+        outward: bool = False,
     ) -> None:
-        self._owned, self._literal, self._bare = owned, literal, bare
+        self._owned, self.literal, self._bare = owned, literal, bare
+        self._outward = outward or bare
         self.noteworthy = False
         """It has met something of which JSON may not say everything."""
 
@@ -153,7 +158,7 @@ class Writer:
             return self.plain(value.value)
         if isinstance(value, BYTES):
             self.noteworthy = True
-            return {BINARY: base64.b64encode(value).decode()} if self._literal else value
+            return {BINARY: base64.b64encode(value).decode()} if self.literal else value
         if isinstance(value, datetime | time):
             self._check_offset(value)
         if isinstance(value, _LEAVES):
@@ -165,7 +170,7 @@ class Writer:
             return msgspec.json.decode(value, type=Raw)
         if not isinstance(value, Owned):
             raise TypeError(f"a {name} is not JSON, a dataclass or a Pydantic model")
-        if isinstance(value, Sealed) and not self._bare:
+        if isinstance(value, Sealed) and not self._outward:
             return value.plain
         if self._owned is None:
             raise TypeError(f"a {name} belongs to its agent; await it or leave it out")
@@ -185,7 +190,7 @@ class Writer:
             raise ValueError(f"{value} is not a whole number of minutes from UTC: convert it")
 
     def _dump(self, model: Any) -> Any:
-        if not self._literal:
+        if not self.literal:
             try:
                 return self._tidy(model, _json_of(model))
             except ValueError as error:
@@ -198,7 +203,7 @@ class Writer:
         if not isinstance(part, BYTES):
             return part
         with suppress(UnicodeDecodeError):
-            if not self._literal:
+            if not self.literal:
                 bytes(part).decode()
                 return part
         return _Base64(base64.b64encode(part))
@@ -217,7 +222,7 @@ class Writer:
             for key, item in plain.items():
                 if type(part := fields.get(names.get(key) or key)) not in SIMPLE:
                     plain[key] = self._tidy(part, item)
-            if self._literal:  # Pydantic does not validate a default, which need not be valid.
+            if self.literal:  # Pydantic does not validate a default, which need not be valid.
                 left = {k for k in plain if records.has_plain_default(value, names.get(k) or k)}
                 return {key: item for key, item in plain.items() if key not in left}
             return plain
