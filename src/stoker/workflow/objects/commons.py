@@ -13,6 +13,9 @@ from stoker.workflow.objects.resources import Change, Resources, changes_in, gai
 from stoker.workflow.objects.secrets import Secrets
 from stoker.workflow.objects.settings import ChangedSettings
 
+CANNOT_SHARE = 113
+"""The exit code of a shared worker in which an object has changed what others share."""
+
 
 class Commons:
     """It is told of each step: a stretch of one call in which no other can run."""
