@@ -1,5 +1,6 @@
 """A sandbox runs the code that it started with, whole, whatever is copied over it."""
 
+import os
 import shutil
 import sys
 from pathlib import Path
@@ -82,39 +83,244 @@ async def test_new_workers_run_the_old_release(deploy, fault, tmp_path):
             assert value(said) == [1] * 5
 
 
+BY_PATH = (
+    "(spec := importlib.util.spec_from_file_location('it', '{0}/late.py'))"
+    ".loader.exec_module(it := importlib.util.module_from_spec(spec)) or it.EDITION"
+)
+BY_A_NEW_FOLDER = "sys.path.insert(0, '{0}/package') or __import__('inner').EDITION"
+
+
 @pytest.mark.parametrize(
-    "how",
+    ("edited", "how"),
     [
-        "importlib.reload(sys.modules['early']).EDITION",
-        "runpy.run_path('{}/late.py')['EDITION']",
-        "sys.path.insert(0, '{}/package') or __import__('inner').EDITION",
-        "importlib.invalidate_caches() or __import__('generated').EDITION",
+        (MODULES, "importlib.reload(sys.modules['early']).EDITION"),
+        (MODULES, "runpy.run_path('{}/late.py')['EDITION']"),
+        (MODULES[1:], BY_PATH),
+        (MODULES[1:], BY_A_NEW_FOLDER),
+        (MODULES, "importlib.invalidate_caches() or __import__('generated').EDITION"),
     ],
 )
-async def test_a_tool_can_run_code_that_has_been_edited_for_it(how, tmp_path):
+async def test_a_tool_can_run_code_that_has_been_edited_for_it(edited, how, tmp_path):
     release(tmp_path, 1)
     async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
-        for name in (*MODULES, "generated.py"):
+        for name in (*edited, "generated.py"):
             write(tmp_path / name, "EDITION = 22")
         assert value(await evaluate(rig, how.format(tmp_path))) == 22
 
 
-async def test_a_library_is_never_half_upgraded(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "how",
+    [
+        BY_PATH,
+        BY_A_NEW_FOLDER,
+        "os.system('touch {0}/late.py') or __import__('late').EDITION",
+        "int(__import__('inspect').getsource(early).split()[-1])",
+    ],
+)
+async def test_a_release_is_not_taken_for_a_tool_s_work(how, tmp_path):
+    release(tmp_path, 1)
+    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
+        release(tmp_path, 22)
+        assert value(await evaluate(rig, how.format(tmp_path))) == 1
+
+
+WRITES = [
+    "open('{0}/late.py', 'w').write('EDITION = 333')",
+    "(open('{0}/draft', 'w').write('EDITION = 333'), os.replace('{0}/draft', '{0}/late.py'))",
+]
+
+
+@pytest.mark.parametrize("writes", WRITES)
+async def test_what_a_tool_has_written_is_not_part_of_the_release(writes, tmp_path):
+    release(tmp_path / "real", 1)
+    (current := tmp_path / "current").symlink_to(tmp_path / "real")
+    async with sandboxes(app=str(current / "shop.py")) as rig:
+        value(await evaluate(rig, writes.format(current)))
+        write(current / "early.py", "EDITION = 22")
+        await lose_every_process(rig)
+        said = await evaluate(rig, "early.EDITION, __import__('late').EDITION")
+        assert value(said) == [1, 333]
+
+
+async def test_nor_is_what_a_program_of_the_same_call_has_written(tmp_path):
+    release(tmp_path, 1)
+    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
+        how = f"os.system('echo EDITION = 333 > {tmp_path}/late.py') or __import__('late').EDITION"
+        assert value(await evaluate(rig, how)) == 333
+
+
+@pytest.mark.parametrize("how", ["open({!r}, 'w').write('N = 22')", "os.system('echo N=22 > {}')"])
+async def test_an_import_can_generate_its_own_modules(how, tmp_path):
+    write(made := tmp_path / "made.py", "N = 1")
+    release(tmp_path, 1, f"import os\n{how.format(str(made))}\nimport made")
+    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
+        assert value(await evaluate(rig, "connection.made.N")) == 22
+
+
+FOUND_BY_A_HOOK = """
+import importlib.util, sys
+class Finder:
+    def find_spec(name, path, target=None):
+        if name == "elsewhere":
+            return importlib.util.spec_from_file_location(name, "{}/elsewhere/__init__.py")
+sys.meta_path.append(Finder)
+import elsewhere
+"""
+
+
+@pytest.mark.parametrize("setup", ["import sys; sys.path.insert(0, '{}')", FOUND_BY_A_HOOK])
+async def test_code_outside_the_app_s_folder_is_kept_too(setup, tmp_path):
+    write(tmp_path / "lib/elsewhere/__init__.py", "")
+    write(module := tmp_path / "lib/elsewhere/lazy.py", "EDITION = 1")
+    release(tmp_path / "app", 1, setup.format(tmp_path / "lib"))
+    async with sandboxes(app=str(tmp_path / "app/shop.py")) as rig:
+        write(module, "EDITION = 22")
+        assert value(await evaluate(rig, "__import__('elsewhere.lazy').lazy.EDITION")) == 1
+
+
+async def test_a_package_keeps_the_modules_that_it_had(tmp_path):
+    release(tmp_path, 1, "import package, pkgutil")
+    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
+        (tmp_path / "package/inner.py").unlink()
+        for name in ("package/added.py", "late/__init__.py"):
+            write(tmp_path / name, "EDITION = 22")
+        value(await evaluate(rig, f"open('{tmp_path}/package/own.py', 'w').close()"))
+        listed = "[m.name for m in connection.pkgutil.iter_modules(connection.package.__path__)]"
+        assert value(await evaluate(rig, listed)) == ["inner", "own"]
+        assert value(await evaluate(rig, "__import__('late').EDITION")) == 1
+
+
+DOUBLING_HOOK = """
+import sys
+from importlib.machinery import FileFinder, SourceFileLoader
+class Doubling(SourceFileLoader):
+    def exec_module(self, module):
+        super().exec_module(module)
+        module.EDITION *= 2
+sys.path_hooks.insert(0, FileFinder.path_hook((Doubling, [".py"])))
+import package
+"""
+
+
+@pytest.mark.parametrize("deploy", ["none", "copied over", "deleted"])
+async def test_an_app_s_own_loader_is_used(deploy, tmp_path):
+    release(folder := tmp_path / "app", 1, DOUBLING_HOOK)
+    async with sandboxes(app=str(folder / "shop.py")) as rig:
+        if deploy != "none":
+            shutil.rmtree(folder) if deploy == "deleted" else release(folder, 22)
+        assert value(await evaluate(rig, "__import__('package.inner').inner.EDITION")) == 2
+
+
+@pytest.fixture
+def installed(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONUSERBASE", str(tmp_path / "user"))
-    installed = tmp_path / "user/lib/python{}.{}/site-packages".format(*sys.version_info)
-    monkeypatch.setenv("PYTHONPATH", str(installed))
-    names = ["library/__init__.py", "library/lazy.py"]
+    folder = tmp_path / "user/lib/python{}.{}/site-packages".format(*sys.version_info)
+    monkeypatch.setenv("PYTHONPATH", str(folder))
+    return folder
+
+
+async def test_a_library_is_never_half_upgraded(tmp_path, installed):
+    names = ["library/__init__.py", "library/lazy.py", "space/core.py"]
     for name in names:
         write(installed / name, "EDITION = 1")
-    release(tmp_path / "app", 1, "import library")
+    release(tmp_path / "app", 1, "import library, space.core")
     async with sandboxes(app=str(tmp_path / "app/shop.py")) as rig:
-        for name in (*names, "added.py"):
+        for name in (*names, "added.py", "space/more/__init__.py"):
             write(installed / name, "EDITION = 22")
         await lose_every_process(rig)
-        assert value(await evaluate(rig, "__import__('library').EDITION")) == 1
-        assert value(await evaluate(rig, "__import__('added').EDITION")) == 22
-        refused = failure(await evaluate(rig, "__import__('library.lazy').lazy.EDITION"))
-        assert "Restart the node" in refused.message
+        for name, edition in {
+            "library": 1,
+            "library.lazy": 1,
+            "added": 22,
+            "space.more": 22,
+        }.items():
+            said = await evaluate(rig, f"importlib.import_module({name!r}).EDITION")
+            assert value(said) == edition
+
+
+async def test_a_library_whose_files_have_only_new_metadata_is_imported(tmp_path, installed):
+    write(installed / "library/__init__.py", "")
+    write(installed / "library/lazy.py", "from . import _core")
+    compiled = shutil.copy(sys.modules["msgspec._core"].__file__, installed / "library")
+    release(tmp_path / "app", 1, "import library")
+    async with sandboxes(app=str(tmp_path / "app/shop.py")) as rig:
+        for path in (installed / "library/lazy.py", Path(compiled)):
+            os.utime(path)
+        assert value(await evaluate(rig, "__import__('library.lazy').__name__")) == "library"
+
+
+async def test_a_tool_that_limits_the_size_of_its_files_can_import(tmp_path, installed):
+    write(installed / "library.py", "EDITION = 1")
+    release(tmp_path / "app", 1, "from resource import RLIMIT_FSIZE, setrlimit")
+    async with sandboxes(app=str(tmp_path / "app/shop.py")) as rig:
+        how = (
+            "connection.setrlimit(connection.RLIMIT_FSIZE, (9, 9)) or __import__('library').EDITION"
+        )
+        assert value(await evaluate(rig, how)) == 1
+
+
+@pytest.mark.parametrize("named", ["shop", "{}/shop.py"])
+async def test_a_forker_is_replaced_once_the_working_directory_is_gone(
+    named, tmp_path, monkeypatch
+):
+    release(folder := tmp_path / "app", 1)
+    monkeypatch.chdir(folder)
+    async with sandboxes(app=named.format(folder)) as rig:
+        shutil.rmtree(folder)
+        await lose_every_process(rig)
+        assert value(await evaluate(rig, "__import__('late').EDITION")) == 1
+
+
+STARTER = """
+import subprocess, stoker
+app = stoker.App("starter")
+@app.tool(shared=True)
+async def echo() -> str:
+    return subprocess.check_output(["echo", "-n", "hi"], text=True)
+@app.stateful
+class Shell:
+    def echo(self) -> str:
+        return subprocess.check_output(["echo", "-n", "hi"], text=True)
+"""
+
+
+async def test_tools_start_programs_once_the_node_s_interpreter_is_gone(tmp_path, monkeypatch):
+    environment = Path(sys.prefix)
+    (link := tmp_path / "environment").symlink_to(environment)
+    monkeypatch.setattr(
+        sys, "executable", str(link / Path(sys.executable).relative_to(environment))
+    )
+    write(app := tmp_path / "app/starter.py", STARTER)
+    async with sandboxes(app=str(app)) as rig:
+        rig.bind()
+        assert value(await rig.call("Shell.echo", target=on(1))) == "hi"
+        await rig.until_no_worker_is_starting()
+        link.unlink()
+        assert value(await rig.call("echo")) == "hi"
+        assert value(await rig.call("Shell.echo", target=on(1, object_id="next"))) == "hi"
+
+
+OWN_HANDLER = """
+import logging
+class Shipper(logging.StreamHandler):
+    def __init__(self):
+        {}.__init__(self)
+    def emit(self, record):
+        self.sent = self.format(record)
+class Fields(logging.Formatter):
+    def format(self, record):
+        return dict(said=record.getMessage())
+(shipper := Shipper()).setFormatter(Fields())
+(log := logging.Logger("own")).addHandler(shipper)
+"""
+
+
+@pytest.mark.parametrize("base", ["logging.Handler", "logging.StreamHandler"])
+async def test_a_handler_may_format_to_a_dict_and_have_no_stream(base, tmp_path):
+    release(tmp_path, 1, OWN_HANDLER.format(base))
+    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
+        said = await evaluate(rig, "connection.log.error('hi') or connection.shipper.sent")
+        assert value(said) == {"said": "hi"}
 
 
 async def test_compiled_code_that_has_been_replaced_is_refused(tmp_path):
@@ -122,7 +328,8 @@ async def test_compiled_code_that_has_been_replaced_is_refused(tmp_path):
     release(tmp_path, 1)
     shutil.copy(compiled, tmp_path / "package")
     async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
-        shutil.copy(compiled, tmp_path / "package")
+        with (tmp_path / "package" / compiled.name).open("ab") as file:
+            file.write(b"another build")
         refused = failure(await evaluate(rig, "__import__('package._core').__name__"))
         assert "Restart the node" in refused.message
 

@@ -18,11 +18,15 @@ from stoker.workflow.app import App
 _LIBRARIES = (sysconfig.get_path("stdlib"), *site.getsitepackages(), str(Path(__file__).parents[1]))
 
 
-def load_app(spec: str) -> App:
-    """Load `path/to/file.py` or `package.module`, with `:name` if it holds several apps."""
+def load_app(spec: str, folder: str = "") -> App:
+    """Load `path/to/file.py` or `package.module`, with `:name` if it holds several apps.
+
+    A module is also looked for in `folder`, or else in the working directory.
+    """
     source, _, attribute = spec.partition(":")
     try:
-        module = _import_file(Path(source)) if source.endswith(".py") else _import_module(source)
+        is_file = source.endswith(".py")
+        module = _import_file(Path(source)) if is_file else _import_module(source, folder)
     except ConfigError:
         raise
     except Exception as error:
@@ -78,10 +82,10 @@ def _search(folder: str) -> None:
         sys.path.insert(first, folder)
 
 
-def _import_module(name: str) -> ModuleType:
+def _import_module(name: str, folder: str) -> ModuleType:
     if not all(part.isidentifier() for part in name.split(".")):
         raise ConfigError(f"{name!r} is not an app: name it as FILE.py or PACKAGE.MODULE")
-    _search(os.getcwd())
+    _search(folder or os.getcwd())
     return importlib.import_module(name)
 
 

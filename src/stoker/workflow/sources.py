@@ -3,244 +3,194 @@
 Most modules are imported before the workers are forked. This is for the rest: an import inside a
 function, the part of the app's import that each worker runs, and a forker that has to start again.
 
-The app's own source is copied before it is first loaded. An installed library can be too large for
-that, so each of its modules is copied when it is first imported. What has changed before it could
-be copied, and compiled code that has changed, is refused.
+Python's finders and loaders, and the app's, work as ever. Only the files that they see are changed:
+where the node has a copy, they see that, unless one of the node's own tools has written the file.
 """
 
-import fcntl
+import inspect
+import io
+import json
+import linecache
 import os
-import site
-import struct
+import pkgutil
+import stat
 import sys
-import sysconfig
-import threading
-import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Iterator
+from contextlib import suppress
+from importlib import _bootstrap_external
 from importlib.machinery import ExtensionFileLoader, FileFinder, ModuleSpec, SourceFileLoader
-from importlib.util import spec_from_file_location
+from importlib.util import decode_source
 from pathlib import Path
-from types import CodeType, ModuleType
+from typing import Any
+from urllib.parse import unquote, urlsplit
 
-_SIZES = struct.Struct("QQ")
-"""Of a key and its value, which follow."""
-
-
-class _Store:
-    """A file that many processes share, in which the first value of each key stands."""
-
-    def __init__(self, descriptor: int) -> None:
-        os.set_inheritable(descriptor, False)
-        self._file, self._identity = descriptor, os.fstat(descriptor)
-        self._places: dict[str, tuple[int, int]] = {}
-        """The size and offset of each key's value."""
-        self._end = 0
-        self._renew_lock()
-        os.register_at_fork(after_in_child=self._renew_lock)
-
-    def _renew_lock(self) -> None:
-        self._lock = threading.RLock()
-
-    @property
-    def open(self) -> bool:
-        """A tool's fork may have closed every descriptor, and used this one's number again."""
-        try:
-            return os.path.samestat(os.fstat(self._file), self._identity)
-        except OSError:
-            return False
-
-    def get(self, key: str) -> bytes | None:
-        if key not in self._places:
-            with self._locked():
-                if key not in self._places:
-                    return None
-        return os.pread(self._file, *self._places[key])
-
-    def first(self, key: str, make: Callable[[], bytes]) -> bytes:
-        if (found := self.get(key)) is not None:
-            return found
-        name, value = os.fsencode(key), make()
-        with self._locked():
-            if place := self._places.get(key):
-                return os.pread(self._file, *place)
-            os.ftruncate(self._file, self._end)  # A worker may have died as it wrote.
-            os.pwrite(self._file, _SIZES.pack(len(name), len(value)) + name + value, self._end)
-        return value
-
-    @contextmanager
-    def _locked(self) -> Iterator[None]:
-        with self._lock:
-            fcntl.lockf(self._file, fcntl.LOCK_EX)
-            try:
-                self._read_on()
-                yield
-            finally:
-                fcntl.lockf(self._file, fcntl.LOCK_UN)
-
-    def _read_on(self) -> None:
-        size = os.fstat(self._file).st_size
-        while (at := self._end + _SIZES.size) <= size:
-            key_size, value_size = _SIZES.unpack(os.pread(self._file, _SIZES.size, self._end))
-            if at + key_size + value_size > size:
-                return
-            key = os.fsdecode(os.pread(self._file, key_size, at))
-            self._places[key] = value_size, at + key_size
-            self._end = at + key_size + value_size
+from stoker.workflow.app import App
+from stoker.workflow.copies import (
+    SITES,
+    Copies,
+    is_installed,
+    is_standard,
+    loaded_modules,
+    read_code,
+)
+from stoker.workflow.edits import Edits
+from stoker.workflow.filestore import FileStore
+from stoker.workflow.loading import load_app
 
 
 class Sources:
-    """`descriptor` is of a file that the node keeps for as long as it lives. It starts empty.
+    """`descriptor` is of a file that the node keeps for as long as it lives. It starts empty."""
 
-    Keys are the paths of files, for their source, and of folders with a slash at the end, to say
-    that they held source.
-    """
-
-    def __init__(self, descriptor: int) -> None:
-        self._store = _Store(descriptor)
-        self._began_ns = int(self._store.first("began", lambda: b"%d" % time.time_ns()))
-        self._installed = tuple(
-            os.path.join(each, "") for each in (*site.getsitepackages(), site.getusersitepackages())
-        )
-        self._standard = os.path.join(sysconfig.get_path("stdlib"), "")
-        self._roots: set[str] | None = None
-        """If set, only what is imported by name from these folders is given as it first was."""
-
-    def spare_what_tools_write(self) -> None:
-        """From now on, read from disk what is loaded by its path, is reloaded, or is found in a
-        folder that is not yet searched. Those are the ways to run code that has been edited."""
-        self._roots = set(sys.path)
-
-    def _is_a_tools(self, folder: str, name: str, reloading: bool) -> bool:
-        if self._roots is None or folder.startswith(self._installed):
-            return False
-        for _ in range(name.count(".")):
-            folder = os.path.dirname(folder)
-        return reloading or folder not in self._roots
+    def __init__(self, descriptor: int, for_tools: bool = False) -> None:
+        self.store = FileStore(descriptor)
+        self._copies = Copies(self.store)
+        self._edits = Edits(self.store, self._copies) if for_tools else None
+        self.folder = os.fsdecode(self.store.get("cwd") or self.store.first("cwd", os.getcwdb()))
+        """The working directory that the node started in, which may be gone."""
+        self._change_what_finders_see()
+        self._change_what_loaders_see()
+        self._change_what_tracebacks_see()
 
     def pin(self, spec: str) -> str:
-        """Call it before `load_app`, and give that the result, in which no link can be moved."""
+        """Copy the app's code. Give `load` the result, in which no link can be moved."""
+        self._copy_what_is_in_reach()
+        for project in _editable_projects():
+            self._copies.take_folder(project)
         source, colon, name = spec.partition(":")
         if source.endswith(".py"):
-            real = os.fsencode(os.path.realpath(source))
-            source = os.fsdecode(self._store.first(f"app {source}", lambda: real))
-            self._copy_once(os.path.dirname(source))
+            key = f"app {source}"
+            real = self.store.get(key) or self.store.first(key, os.fsencode(Path(source).resolve()))
+            source = os.fsdecode(real)
+            self._copies.take_folder(os.path.dirname(source))
         else:
-            self._copy_once(os.getcwd())
-            for folder in self._installed:
-                self._copy_once(folder + source.partition(".")[0])
-        for folder in sys.path:
-            if os.path.isabs(folder) and not self._is_library(os.path.join(folder, "")):
-                self._copy_once(folder)
+            self._copies.take_folder(self.folder)
         return source + colon + name
 
-    def _is_library(self, path: str) -> bool:
-        return path.startswith((self._standard, *self._installed))
+    def load(self, spec: str) -> App:
+        app = load_app(spec, self.folder)
+        self._copy_what_is_in_reach()
+        return app
 
-    def _copy_once(self, root: str) -> None:
-        self._store.first(f"copied {root}", lambda: self._copy(root))
+    def tools_begin(self) -> None:
+        if self._edits:
+            self._edits.app_is_loaded()
 
-    def _copy(self, root: str) -> bytes:
-        """It gives up below two folders in a row with no source, so as not to walk through data."""
-        folders, seen = [(root, True)], set()
-        for folder, look_on in folders:
-            with suppress(OSError):
-                entries = list(os.scandir(folder))
-                files = [each.path for each in entries if each.name.endswith(".py")]
-                is_a_venv = folder != root and any(each.name == "pyvenv.cfg" for each in entries)
-                if (real := os.path.realpath(folder)) in seen or is_a_venv:
-                    continue
-                seen.add(real)
-                for path in files:
-                    with suppress(OSError):
-                        self._store.first(path, Path(path).read_bytes)
-                holder = folder
-                while files and len(holder) >= len(root) and holder != os.sep:
-                    self._store.first(os.path.join(holder, ""), bytes)
-                    holder = os.path.dirname(holder)
-                if files or look_on:
-                    inner = (each for each in entries if each.name.isidentifier() and each.is_dir())
-                    folders += ((each.path, bool(files)) for each in inner)
-        return b""
+    def _copy_what_is_in_reach(self) -> None:
+        for entry in sys.path:
+            folder = os.path.join(self.folder, entry, "")
+            if entry and not (is_installed(folder) or is_standard(folder)):
+                self._copies.take_folder(folder)
+        for name, path in loaded_modules():
+            self._copies.take_with_package(path, name)
 
-    def install(self) -> None:
-        find, get_code = FileFinder.find_spec, SourceFileLoader.get_code
+    def _is_a_tools(self, path: str, module: str = "") -> bool:
+        return self._edits is not None and self._edits.made(path, module)
 
-        def find_first(
-            finder: FileFinder, name: str, target: ModuleType | None = None
-        ) -> ModuleSpec | None:
-            found = find(finder, name, target)
-            if self._is_a_tools(finder.path, name, target is not None) or not self._store.open:
-                return found
-            return self._find(finder.path, name, found)
+    def _kept(self, path: str, module: str) -> tuple[bytes | None, bool]:
+        """The copy that stands for this module's file, if any, and whether the file differs."""
+        if is_standard(path):
+            return None, False
+        if module and (is_installed(path) or not (self._edits and self._edits.in_tools)):
+            self._copies.take_with_package(path, module)
+        kept = self._copies.code(path)
+        differs = kept is not None and kept != read_code(path)
+        return (None, False) if differs and self._is_a_tools(path, module) else (kept, differs)
 
-        def get_first_code(loader: SourceFileLoader, name: str) -> CodeType | None:
-            path = loader.get_filename(name)
-            pinned = self._roots is None or "pinned" in vars(loader)
-            if not (pinned and self._store.open) or self._is_standard(path):
-                return get_code(loader, name)
-            first = self._store.first(path, Path(path).read_bytes)
-            with suppress(OSError, SyntaxError, ValueError):
-                if loader.get_data(path) == first:  # Then its cached bytecode will do.
-                    code = get_code(loader, name)
-                    if loader.get_data(path) == first:
-                        return code
-            return loader.source_to_code(first, path)
+    def _names(self, folder: str, on_disk: set[str]) -> set[str]:
+        """A new file is there too, unless it would take the place of a module that the node has."""
+        kept = self._copies.names_in(folder) or set()
+        modules = {name.partition(".")[0] for name in kept}
+        rivals = {name for name in on_disk - kept if name.partition(".")[0] in modules}
+        hidden = {name for name in rivals if not self._is_a_tools(os.path.join(folder, name))}
+        return (on_disk - hidden) | kept
 
-        sys.path_hooks.append(self._open_deleted)
-        FileFinder.find_spec = find_first  # type: ignore[assignment, method-assign]
-        SourceFileLoader.get_code = get_first_code  # type: ignore[assignment, method-assign]
+    def _change_what_finders_see(self) -> None:
+        machinery: Any = _bootstrap_external
+        plain_stat, fill = machinery._path_stat, machinery.FileFinder._fill_cache
+        modules: Any = pkgutil
+        plain_list = modules.iter_importer_modules.dispatch(FileFinder)
 
-    def _open_deleted(self, folder: str) -> FileFinder:
-        """Python asks this about a folder that it cannot search."""
-        if not self._store.open or self._store.get(os.path.join(folder, "")) is None:
-            raise ImportError("no such folder", path=folder)
-        return FileFinder(folder)
+        def path_stat(path: str) -> Any:
+            try:
+                return plain_stat(path)
+            except (FileNotFoundError, NotADirectoryError):
+                is_folder = self._copies.names_in(path := os.fspath(path)) is not None
+                if not (is_folder or self._copies.code(path) is not None) or self._is_a_tools(path):
+                    raise
+            mode = stat.S_IFDIR if is_folder else stat.S_IFREG
+            return os.stat_result((mode | 0o700, *[0] * 9))
 
-    def _is_standard(self, path: str) -> bool:
-        return path.startswith(self._standard) and not path.startswith(self._installed)
+        def fill_cache(finder: Any) -> None:
+            fill(finder)
+            finder._path_cache = self._names(finder.path, finder._path_cache)
 
-    def _find(self, folder: str, name: str, found: ModuleSpec | None) -> ModuleSpec | None:
-        """`found` is what the folder has now."""
-        stem = os.path.join(folder, name.rpartition(".")[2])
-        if self._is_standard(stem):
-            return found
-        if not (found and isinstance(found.loader, ExtensionFileLoader)):
-            for path in (os.path.join(stem, "__init__.py"), f"{stem}.py"):
-                if self._store.get(path) is not None:
-                    self._store.first(_package_key(name), bytes)
-                    return _pinned(name, path)
-        if found is None and self._store.get(os.path.join(stem, "")) is not None:
-            found = ModuleSpec(name, None)
-            found.submodule_search_locations = [stem]
-        if found is None or found.origin is None:
-            return found
-        is_source = isinstance(found.loader, SourceFileLoader)
-        if stem.startswith(self._installed) or not is_source:
-            self._insist_on_age(name, found.origin)
-        # Any other source is new since the node started, so a tool may be rewriting it.
-        is_a_librarys = is_source and stem.startswith(self._installed)
-        return _pinned(name, found.origin) if is_a_librarys else found
+        def list_modules(finder: FileFinder, prefix: str = "") -> Iterator[tuple[str, bool]]:
+            """What a release has added or removed does not show."""
+            found = dict(plain_list(finder))
+            if (kept := self._copies.names_in(finder.path)) is not None:
+                had = {inspect.getmodulename(name) or name for name in kept} - {"__init__"}
+                for name in had ^ found.keys():
+                    spec = finder.find_spec(name) if "." not in name else None
+                    if spec and spec.origin and (name in had or self._is_a_tools(spec.origin)):
+                        found[name] = spec.submodule_search_locations is not None
+                    else:
+                        found.pop(name, None)
+            return ((prefix + name, found[name]) for name in sorted(found))
 
-    def _insist_on_age(self, name: str, path: str) -> None:
-        """A module that is newer than the node is refused, unless its package was new when met."""
-        is_new = os.stat(path).st_ctime_ns > self._began_ns
-        was_new = self._store.first(_package_key(name), lambda: bytes(is_new))
-        if is_new and not was_new:
-            raise ImportError(
-                f"{path} has changed since this node started, and would not match the code that "
-                "it has loaded. Restart the node",
-                name=name,
-                path=path,
-            )
+        machinery._path_stat, machinery.FileFinder._fill_cache = path_stat, fill_cache
+        modules.iter_importer_modules.register(FileFinder, list_modules)
+        for finder in sys.path_importer_cache.values():
+            if isinstance(finder, FileFinder):
+                finder.invalidate_caches()
+
+    def _change_what_loaders_see(self) -> None:
+        source: Any = SourceFileLoader
+        compiled: Any = ExtensionFileLoader
+        plain_stats, plain_data, create = source.path_stats, source.get_data, compiled.create_module
+
+        def path_stats(loader: SourceFileLoader, path: str) -> Any:
+            stats = plain_stats(loader, path)
+            if self._kept(os.fspath(path), loader.name)[1]:
+                raise OSError("its cached bytecode may be the new file's")
+            return stats
+
+        def get_data(loader: SourceFileLoader, path: str) -> Any:
+            kept = self._kept(os.fspath(path), loader.name)[0] if path == loader.path else None
+            return plain_data(loader, path) if kept is None else kept
+
+        def create_module(loader: ExtensionFileLoader, spec: ModuleSpec) -> Any:
+            if self._kept(path := os.fspath(loader.path), spec.name)[1]:
+                raise ImportError(
+                    f"{path} has changed since this node started, and would not match the code "
+                    "that it has loaded. Restart the node",
+                    name=spec.name,
+                    path=path,
+                )
+            return create(loader, spec)
+
+        source.path_stats, source.get_data = path_stats, get_data
+        compiled.create_module = create_module
+
+    def _change_what_tracebacks_see(self) -> None:
+        """`inspect` reads source in the same way, and so does the saving of objects."""
+        plain = linecache.updatecache
+
+        def update(filename: str, module_globals: dict[str, Any] | None = None) -> list[str]:
+            kept, differs = self._kept(filename, "") if isinstance(filename, str) else (None, False)
+            if kept is None or not differs:
+                return plain(filename, module_globals)
+            lines = io.StringIO(decode_source(kept)).readlines()
+            linecache.cache[filename] = len(kept), None, lines, filename
+            return lines
+
+        linecache.updatecache = update
 
 
-def _package_key(module: str) -> str:
-    """Its value is empty unless the package is newer than the node."""
-    return f"package {module.partition('.')[0]}"
-
-
-def _pinned(name: str, path: str) -> ModuleSpec | None:
-    loader = SourceFileLoader(name, path)
-    vars(loader)["pinned"] = True
-    return spec_from_file_location(name, path, loader=loader)
+def _editable_projects() -> Iterator[str]:
+    """An installer may have them found by a hook, and not through `sys.path`."""
+    for folder in SITES:
+        for record in Path(folder).glob("*.dist-info/direct_url.json"):
+            with suppress(OSError, ValueError, KeyError):
+                origin = json.loads(record.read_bytes())
+                if origin["dir_info"]["editable"]:
+                    yield unquote(urlsplit(origin["url"]).path)

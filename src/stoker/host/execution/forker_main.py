@@ -27,18 +27,16 @@ from stoker.host.execution.worker import Apps, Worker
 from stoker.ledger.leash import die_with
 from stoker.observe import logs
 from stoker.workflow.calls import Program
-from stoker.workflow.loading import load_app
 from stoker.workflow.sources import Sources
 
 
 def _load(specs: list[str], sources: Sources) -> Apps:
     specs = [sources.pin(spec) for spec in specs]
-    sources.install()
     programs: dict[str, Program] = {}
     problem = "its files have changed"
     for spec in specs:
         try:
-            programs |= load_app(spec).versions()
+            programs |= sources.load(spec).versions()
         except StokerError as error:
             problem = wire.text(error)
     return Apps(programs, problem)

@@ -73,7 +73,7 @@ def spawn(process: "subprocess.Popen[Any]", call: int, args: Any, options: Any) 
 @contextlib.contextmanager
 def _new_group() -> Iterator[int]:
     """Its leader lives only until a child has joined, since a leader may not call `setsid`."""
-    leader = _posix_spawn(sys.executable, [sys.executable, "-ISc", ""], {}, setpgroup=0)
+    leader = _posix_spawn(gate.PYTHON, [gate.PYTHON, "-ISc", ""], {}, setpgroup=0)
     try:
         os.kill(leader, signal.SIGSTOP)
         if _lease:

@@ -17,6 +17,7 @@ import socket
 import sys
 import time
 import traceback
+from functools import partial
 from typing import Any, NoReturn
 
 from stoker.observe.logs import redact
@@ -39,13 +40,13 @@ class _Forker:
     link: Link
     """Set in a worker."""
 
-    def __init__(self, node: socket.socket, sources: int) -> None:
+    def __init__(self, node: socket.socket, sources: Sources) -> None:
         self._node, self._sources = node, sources
         self._reapers: set[int] = set()
         self._stopped: dict[int, float] = {}
         self._generators = Generators()
         self._command = [sys.executable, *sys.orig_argv[1:]]
-        self._environment, self._folder = dict(os.environ), os.getcwd()
+        self._environment = dict(os.environ)
 
     def start_again(self, place: str, hazard: str) -> NoReturn:
         """A new program has none of the threads, and is left none of the processes and files."""
@@ -59,11 +60,12 @@ class _Forker:
         for child in children_of(os.getpid()):
             with contextlib.suppress(ChildProcessError):
                 os.waitpid(child, 0)
-        kept = (0, 1, 2, self._node.fileno(), self._sources)
+        kept = (0, 1, 2, self._node.fileno(), self._sources.store.descriptor)
         for descriptor in descriptors():
             with contextlib.suppress(OSError):
                 os.set_inheritable(descriptor, descriptor in kept)
-        os.chdir(self._folder)
+        with contextlib.suppress(FileNotFoundError):
+            os.chdir(self._sources.folder)
         os.execve(sys.executable, [*self._command[:-1], place], self._environment)
 
     def fork(self) -> None:
@@ -109,6 +111,7 @@ class _Forker:
         request, received, _, _ = socket.recv_fds(self._node, 1, 5)
         if not request:
             os._exit(0)
+        self._sources.store.refresh()  # Or each worker would read all that others have added.
         try:
             pid = fork_reaper()
         except OSError as error:
@@ -167,7 +170,9 @@ def _redact_logs() -> None:
 
     def redacted(handler: "logging.StreamHandler[Any]", record: logging.LogRecord) -> str:
         line = plain(handler, record)
-        return redact(line) if handler.stream in (sys.__stdout__, sys.__stderr__) else line
+        stream = getattr(handler, "stream", None)  # A subclass may have none, or format to a dict.
+        is_the_nodes = stream is sys.__stdout__ or stream is sys.__stderr__
+        return redact(line) if is_the_nodes and isinstance(line, str) else line
 
     logging.StreamHandler.format = redacted  # type: ignore[method-assign, assignment]
 
@@ -180,16 +185,15 @@ def main() -> None:
     adopt_orphans()
     children.watch()
     _redact_logs()
-    sys.path.append(os.getcwd())  # Last, so that nothing in it can replace another module.
-    sources = Sources(int(sources_fd))
-    spec = sources.pin(spec)
-    sources.install()
-    forker = _Forker(node, int(sources_fd))
+    sources = Sources(int(sources_fd), for_tools=True)
+    sys.path.append(sources.folder)  # Last, so that nothing in it can replace another module.
+    load = partial(sources.load, sources.pin(spec))
+    forker = _Forker(node, sources)
     if place == END and sys.platform != "linux":
         place = START  # Hazards cannot be looked for there.
     try:
-        app = Preloader(place, forker.fork, forker.start_again).load(spec)
-        sources.spare_what_tools_write()
+        app = Preloader(place, forker.fork, forker.start_again).load(load)
+        sources.tools_begin()
         serve(app, float(beat_s), forker.link)
     except BaseException:
         traceback.print_exc()

@@ -20,7 +20,9 @@ from typing import Any
 
 from stoker.sandbox.killing.lease import Lease
 
-_GATE = [sys.executable, "-IS", str(Path(__file__).with_name("gate_main.py"))]
+PYTHON = os.path.realpath(vars(sys)["_base_executable"])
+"""Not the virtual environment's, which may be deleted with its release."""
+_GATE = [PYTHON, "-ISc", Path(__file__).with_name("gate_main.py").read_text()]
 
 # Places among the arguments of `_posixsubprocess.fork_exec`.
 _ARGS, _PATHS, _KEPT, _ENVIRONMENT, _ERRORS, _RESTORE_SIGNALS, _PREEXEC = 0, 1, 3, 5, 13, 14, 21

@@ -19,7 +19,6 @@ from stoker.errors import ConfigError
 from stoker.sandbox.pipe import ToWorker
 from stoker.sandbox.worker.hazards import Hazards
 from stoker.workflow.app import App
-from stoker.workflow.loading import load_app
 
 START, END = "start", "end"
 """Places to fork. Any other names an import statement."""
@@ -37,15 +36,15 @@ class Preloader:
         self._last_safe = START
         self._look_at = 0.0
 
-    def load(self, spec: str) -> App | ConfigError:
+    def load(self, load_app: Callable[[], App]) -> App | ConfigError:
         """Returns in each worker."""
         if self._place == START:
             self._fork()
-            return _load(spec)
+            return _load(load_app)
         self._hazards = Hazards()
         self._look_at = time.monotonic() + _LOOK_GAP_S
         with _after_each_import(self._imported):
-            app = _load(spec)
+            app = _load(load_app)
         if not self._forked:
             if isinstance(app, App):
                 _warm_up(app)
@@ -79,9 +78,9 @@ def _warm_up(app: App) -> None:
                 routine.prepare()
 
 
-def _load(spec: str) -> App | ConfigError:
+def _load(load_app: Callable[[], App]) -> App | ConfigError:
     try:
-        return load_app(spec)
+        return load_app()
     except ConfigError as error:
         return error
 

@@ -1,0 +1,107 @@
+"""A node's copies of code, each as the node first met it."""
+
+import os
+import site
+import sys
+import sysconfig
+from collections.abc import Iterator
+from contextlib import suppress
+from importlib.machinery import EXTENSION_SUFFIXES
+from types import ModuleType
+
+from stoker.workflow.filestore import FileStore
+
+CODE_SUFFIXES = (".py", *EXTENSION_SUFFIXES)
+SITES = (*site.getsitepackages(), site.getusersitepackages())
+_INSTALLED = tuple(os.path.join(each, "") for each in SITES)
+_STANDARD = os.path.join(sysconfig.get_path("stdlib"), "")
+_HEAD_BYTES = 4096
+"""The start of a compiled file has the places of its parts, and the digest of its build."""
+
+
+def is_installed(path: str) -> bool:
+    return path.startswith(_INSTALLED)
+
+
+def is_standard(path: str) -> bool:
+    return path.startswith(_STANDARD) and not is_installed(path)
+
+
+def read_code(path: str) -> bytes | None:
+    """Source is read whole. Of compiled code, only enough to tell it from another build."""
+    with suppress(OSError), open(path, "rb") as file:
+        if not path.endswith(tuple(EXTENSION_SUFFIXES)):
+            return file.read()
+        return b"%d " % os.fstat(file.fileno()).st_size + file.read(_HEAD_BYTES)
+    return None
+
+
+def loaded_modules() -> Iterator[tuple[str, str]]:
+    """The name and file of each module. A lazy module is not woken."""
+    for name, module in list(sys.modules.items()):
+        if issubclass(type(module), ModuleType):
+            path = object.__getattribute__(module, "__dict__").get("__file__")
+            if isinstance(path, str) and os.path.isabs(path) and not is_standard(path):
+                yield name, path
+
+
+class Copies:
+    """In the store, a file's path is the key of its code. A folder's, with a slash at the end, is
+    that of the names in it that are code or hold some."""
+
+    def __init__(self, store: FileStore) -> None:
+        self._store = store
+
+    def code(self, path: str) -> bytes | None:
+        return self._store.get(os.path.normpath(path))
+
+    def names_in(self, folder: str) -> set[str] | None:
+        listed = self._store.get(os.path.join(os.path.normpath(folder), ""))
+        return None if listed is None else set(os.fsdecode(listed).split("/"))
+
+    def has_folder(self, real_path: str) -> bool:
+        return f"folder {real_path}" in self._store
+
+    def take_with_package(self, path: str, module: str) -> None:
+        """Copy a module's file, and the whole of the package that it is part of."""
+        if is_standard(path) or (key := os.path.normpath(path)) in self._store:
+            return
+        folder = os.path.dirname(path)
+        package = folder if "." in module else None
+        while os.path.isfile(os.path.join(folder, "__init__.py")) and folder != os.sep:
+            if folder in SITES:  # A careless distribution can leave such a file there.
+                break
+            package, folder = folder, os.path.dirname(folder)
+        if package:
+            self.take_folder(package)
+        if key not in self._store and (code := read_code(path)) is not None:
+            self._store.add({key: code})
+
+    def take_folder(self, root: str) -> None:
+        """It gives up below two folders in a row with no code, so as not to walk through data."""
+        if (done := f"copied {os.path.normpath(root)}") in self._store:
+            return
+        names: dict[str, set[str]] = {}
+        folders, seen = [(root := root.rstrip(os.sep) or os.sep, True)], set()
+        values = {}
+        for folder, look_on in folders:
+            with suppress(OSError):
+                entries = list(os.scandir(folder))
+                is_a_venv = folder != root and any(each.name == "pyvenv.cfg" for each in entries)
+                if (real := os.path.realpath(folder)) in seen or is_a_venv:
+                    continue
+                seen.add(real)
+                files = [e.path for e in entries if e.name.endswith(CODE_SUFFIXES) and e.is_file()]
+                for path in files:
+                    if (code := read_code(path)) is not None:
+                        values[os.path.normpath(path)] = code
+                        while path != root:
+                            path, name = os.path.split(path)
+                            names.setdefault(path, set()).add(name)
+                if files or look_on:
+                    inner = (each for each in entries if each.name.isidentifier() and each.is_dir())
+                    folders += ((each.path, bool(files)) for each in inner)
+        for folder, held in names.items():
+            values[os.path.join(os.path.normpath(folder), "")] = os.fsencode("/".join(held))
+            values[f"folder {os.path.realpath(folder)}"] = b""
+        self._store.add({**values, done: b""})
