@@ -23,5 +23,7 @@ when its bytecode is cached. Not measured.
 folder that is gone. That took a path hook. Replaced compiled code got through at first, because its package, being pinned, had never been
 noted as older than the node.
 
+The way of pinning was later replaced: see bug-pinning-replaces-loaders.md.
+
 **Still open.** Data files, and programs that a tool starts, are read from disk (`known/test_sandboxes.py`). Pinning every file that an import
 opens would also pin its databases and rotated credentials, so it was not tried.

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.sandbox.rig import on, sandboxes, value
+from tests.sandbox.test_deploys import evaluate, release
 
 APP = """
 import pathlib, stoker
@@ -27,3 +28,11 @@ async def test_an_import_that_each_worker_runs_reads_the_data_of_the_old_release
         calls = [rig.call("Till.price", target=on(1, object_id=str(n))) for n in range(8)]
         said = {value(await call) for call in calls}
     assert said == {"old"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a release")
+async def test_a_call_imports_what_a_program_of_an_earlier_call_has_written(tmp_path):
+    release(tmp_path, 1)
+    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
+        await evaluate(rig, f"os.system('echo EDITION = 22 > {tmp_path}/late.py')")
+        assert value(await evaluate(rig, "__import__('late').EDITION")) == 22
