@@ -35,4 +35,5 @@ async def test_a_call_imports_what_a_program_of_an_earlier_call_has_written(tmp_
     release(tmp_path, 1)
     async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
         await evaluate(rig, f"os.system('echo EDITION = 22 > {tmp_path}/late.py')")
-        assert value(await evaluate(rig, "__import__('late').EDITION")) == 22
+        said = value(await evaluate(rig, "__import__('late').EDITION"))
+    assert said == 22
