@@ -33,6 +33,7 @@ from stoker.sandbox.pool.crew import CORES, SPARES, STARTING_MAX, Crew, SharedCr
 from stoker.sandbox.pool.forker import Forker
 from stoker.sandbox.pool.process import Worker
 from stoker.sandbox.pool.room import Room
+from stoker.workflow.objects.commons import CANNOT_SHARE
 
 GRACE_S = 2.0
 """A worker has this long to end a stopped call, or to drop an object, before it is killed."""
@@ -404,6 +405,8 @@ class WorkerPool:
             self._fuse_changed()
         if not worker.ready:
             self._died_loading(worker, exit_code)
+        elif exit_code == CANNOT_SHARE and worker.shared and worker.stateful:
+            self._set_apart(worker)
         elif not worker.killed:
             self._ctx.counters["sandbox_worker_crashes"] += 1
             culprit = self._suspects.culprit(worker, exit_code)
@@ -427,6 +430,15 @@ class WorkerPool:
             else:
                 self._events.ended(job, worker_lost())
         self._replenish_all()
+
+    def _set_apart(self, dead: Worker) -> None:
+        """It ended so that no object could read another's data. Its calls run again for free."""
+        for code in [code_of(dead.on_loop)] if dead.on_loop else dead.objects.values():
+            self._suspects.unstoppable.add(code)
+            self._ctx.warnings[f"shared {code}"] = (
+                f"A global or a setting changed in the shared worker of {code}, which now gets "
+                "workers of its own. The node's log names it."
+            )
 
     def _died_loading(self, worker: Worker, exit_code: int) -> None:
         if worker.killed and not self._broken:
