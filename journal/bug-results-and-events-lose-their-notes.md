@@ -16,7 +16,7 @@ I did not store the envelope. The API cannot tell under which rules an event was
 have been unwrapped, and the host would have had to parse each value that it serves. My first `notes` field defaulted to an empty
 `msgspec.Raw`, which broke `/openapi.json`, since a default must be written into the schema.
 
-**Tests.** `tests/client/test_notes.py`, and the door `as_a_sessions_result` in `tests/workflow/doors.py`, which the seeded tests also use.
+**Tests.** `tests/client/test_notes.py`, and the doors `as_a_sessions_result` and `as_an_event` in `tests/workflow/doors.py`, which the seeded tests also use.
 
 **Cost.** A change of format for rules 3, and a new optional field in the API, which older clients ignore. Notes count towards the 16 MiB.
 A `dateutil` or `pytz` zone in a result or an event is now refused.

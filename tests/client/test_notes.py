@@ -21,9 +21,12 @@ def bookings(count):
 
 
 @pytest.mark.parametrize("count", [2, 3000])
-async def test_a_result_keeps_its_zones_and_its_unset_fields(client, count):  # noqa: F811
+async def test_results_and_events_keep_their_zones_and_unset_fields(client, count):  # noqa: F811
     session = await client.open("confirm", {"bookings": (sent := bookings(count))})
     assert structure(await session.result(list[Booking])) == structure(sent)
+    assert structure((await session.next_event(list[Booking])).value) == structure(sent)
+    (streamed,) = [each.value async for each in session.events(list[Booking], after=0)]
+    assert structure(streamed) == structure(sent)
 
 
 async def test_a_client_that_ignores_notes_gets_plain_json():

@@ -1,14 +1,13 @@
 """Values that still change on their way."""
 
 import asyncio
-from datetime import date
 from typing import Any
 
 import pydantic
 import pytest
 
 import stoker
-from tests.workflow.doors import answer, as_argument, by_send, received, tool_of
+from tests.workflow.doors import answer, as_argument, by_send, tool_of
 from tests.workflow.driver import Driver
 from tests.workflow.test_ordinary_values import counted
 
@@ -27,31 +26,19 @@ def test_text_for_a_bytes_parameter_is_not_taken_for_base64(door):
     assert arrived == b"password"
 
 
-@pytest.mark.xfail(strict=True, reason="the journal holds the message, and not its defaults")
-def test_a_default_that_changes_slowly_is_the_same_in_a_replay():
-    today = [date(2031, 1, 1)]
-
-    class Note(pydantic.BaseModel):
-        day: date = pydantic.Field(default_factory=lambda: today[0])
-
-    live = received(Note, b"{}")
-    today[0] = date(2031, 1, 2)
-    assert received(Note, b"{}") == live
-
-
 @pytest.mark.xfail(strict=True, reason="a client's JSON does not say whether it was a dict")
 def test_a_clients_dict_stays_plain_in_a_union_with_a_model():
     assert by_send(Patch | dict[str, Any], {"name": "a"}) == {"name": "a"}
 
 
-@pytest.mark.xfail(strict=True, reason="each such argument is checked whole, all in one step")
-def test_the_calls_that_take_a_future_inside_an_argument_share_the_work_of_checking_it():
+@pytest.mark.xfail(strict=True, reason="a model is checked whole, for all calls in one step")
+def test_the_calls_that_take_a_future_for_a_models_field_share_the_work_of_checking_it():
     doc, made = counted()
-    tool = tool_of(tuple[doc, int], doc)
+    tool = tool_of(pydantic.create_model("Query", doc=(doc, ...), number=(int, ...)), doc)
 
     async def main():
         source = tool()
-        await asyncio.gather(*[tool((source, n)) for n in range(50)])
+        await asyncio.gather(*[tool({"doc": source, "number": n}) for n in range(50)])
 
     answer(Driver(main), 0, b"{}")
     assert len(made) < 10

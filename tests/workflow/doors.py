@@ -135,6 +135,13 @@ def read_by_a_client(kind, output):
     return read_output(kind, json, "it", notes)
 
 
+def as_an_event(kind, value):
+    async def main():
+        await stoker.emit(value)
+
+    return read_by_a_client(kind, going(Driver(main)).out[0].args)
+
+
 def as_a_sessions_result(kind, value):
     async def main():
         return value

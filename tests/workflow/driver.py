@@ -79,7 +79,7 @@ class Driver:
         self.feed(Entry("0", CANCEL_INDEX, 0, Status.CANCELLED, b"null", self.now))
 
     def args(self, index):
-        return msgspec.json.decode(self.out[index].args)
+        return msgspec.json.decode(split_output(self.out[index].args)[0])
 
     def prompt(self, index):
         return [msgspec.json.decode(m)["content"] for m in self.out[index].chat.transcript.messages]

@@ -26,11 +26,12 @@ from pydantic import BaseModel, Field, PositiveInt
 import stoker
 from stoker.protocol.outcomes import Timing
 from stoker.workflow.encoding.clients import read_output, write_message
-from stoker.workflow.encoding.codecs import codec_for
+from stoker.workflow.encoding.codecs import codec_for, to_json
 from tests.workflow.doors import (
     CLIENTS,
     INSIDE,
     answer,
+    as_an_event,
     as_argument,
     as_result,
     by_http,
@@ -383,7 +384,8 @@ def test_an_event_keeps_its_order_and_is_always_json():
     assert emitted(ranked()) == b'{"c":3,"a":1,"b":2}'
     assert emitted(ranked(), rules=2) == b'{"a":1,"b":2,"c":3}'
     with pytest.raises(stoker.BadRequest, match="no offset"):
-        emitted(time(9, tzinfo=PARIS))
+        to_json(time(9, tzinfo=PARIS), "a prompt")
+    assert as_an_event(time, time(9, tzinfo=PARIS)).tzinfo is PARIS
 
 
 @pytest.mark.parametrize("depth", [100, 5000])

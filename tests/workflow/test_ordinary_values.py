@@ -4,6 +4,7 @@ import asyncio
 import threading
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta, timezone
+from pathlib import Path
 from types import MappingProxyType
 from typing import Annotated, Any
 from zoneinfo import ZoneInfo
@@ -285,3 +286,26 @@ def test_an_item_is_not_taken_for_a_dropped_one_that_spelt_out_its_default():
     kind = Annotated[list[Task], AfterValidator(lambda tasks: tasks[1:])]
     sent = [{"title": "a", "due": DUE[0], "priority": 1}, {"title": "b", "due": DUE[1]}]
     assert structure(as_argument(kind, sent)) == structure([Task(**sent[1])])
+
+
+@pytest.mark.parametrize("door", CLIENTS)
+def test_a_list_that_becomes_a_set_keeps_each_times_zone(door):
+    times = [DUE[1].replace(tzinfo=ZoneInfo("Europe/Rome")), DUE[0]]
+    assert structure(door(set[datetime], times)) == structure(set(times))
+
+
+def test_a_tree_with_a_validator_is_not_written_again_at_each_level():
+    written = []
+
+    class Node(BaseModel):
+        link: Path | None = None
+        name: Annotated[str, pydantic.PlainSerializer(lambda name: written.append(1) or name)]
+        kids: list["Node"] = []
+
+    tree = Node(name="leaf")
+    for _ in range(20):
+        tree = Node(name="folder", kids=[tree])
+    data = codec_for(Node).encode(tree, "it")
+    written.clear()
+    assert structure(codec_for(Node).decode(data, "it")) == structure(tree)
+    assert len(written) <= 21

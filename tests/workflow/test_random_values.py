@@ -19,7 +19,7 @@ import pytest
 
 import stoker
 from stoker.workflow.encoding.clients import read_output
-from tests.workflow.doors import CLIENTS, INSIDE, emitted, structure, tool_of
+from tests.workflow.doors import CLIENTS, INSIDE, as_an_event, emitted, structure, tool_of
 
 PARIS = ZoneInfo("Europe/Paris")
 Colour = enum.Enum("Colour", {"RED": "red", "BLUE": "blue"})
@@ -158,7 +158,7 @@ def samples(seeds, odd):
             yield seed, kind, value
 
 
-@pytest.mark.parametrize("door", INSIDE + CLIENTS)
+@pytest.mark.parametrize("door", [*INSIDE, *CLIENTS, as_an_event])
 def test_an_ordinary_value_arrives_whole(door):
     count = 0
     for seed, kind, value in samples(range(300), odd=False):

@@ -13,6 +13,7 @@ from typing import Any
 import msgspec
 
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Result, Retry, Status, Timing, failed
+from stoker.protocol.outputs import split_output
 from stoker.testing.clock import SkippingLoop
 from stoker.testing.scripts import ModelRequest, ScriptedModels
 from stoker.workflow.app import App
@@ -112,7 +113,7 @@ class Player:
             self.children[call.index] = Player(stage, start, on_end)
             stage.soon(self.children[call.index].begin)
         elif call.kind is Kind.EMIT:
-            stage.events.append(msgspec.json.decode(call.args))
+            stage.events.append(msgspec.json.decode(split_output(call.args)[0]))
             stage.soon(self.commit, call.index, Result(Status.OK, b"null", Timing()))
         elif call.kind is not Kind.RECEIVE:
             # The step outlives the run that made it.

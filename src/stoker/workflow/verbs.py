@@ -10,7 +10,7 @@ from typing import Any, NoReturn, TypeVar, overload
 from uuid import UUID
 
 from stoker.errors import StokerError
-from stoker.workflow.encoding.codecs import codec_for, to_json
+from stoker.workflow.encoding.codecs import codec_for, to_event
 from stoker.workflow.replay.futures import Future
 from stoker.workflow.replay.mailbox import Emit
 from stoker.workflow.replay.run import current
@@ -40,7 +40,7 @@ def emit(value: Any) -> Future[None]:
     """Send the client an event. Events keep their order, and there is no need to await one."""
     run = current("stoker.emit()")
     holes: list[Future[Any]] = []
-    return run.book.submit(Emit(run.emits, to_json(value, "the event", holes), holes))
+    return run.book.submit(Emit(run.emits, to_event(value, holes), holes))
 
 
 @overload

@@ -6,18 +6,37 @@ import gc
 from collections.abc import Collection, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from enum import Enum, auto
-from functools import partial
-from typing import Any
+from functools import lru_cache, partial
+from typing import Any, Never, NoReturn
 
 import msgspec
 
 from stoker.errors import BadRequest
-from stoker.workflow.encoding.comparing import Changed, Comparison, Number, Terms
-from stoker.workflow.encoding.holes import defer, is_chat, outcome
-from stoker.workflow.encoding.notes import Note, apply_notes, as_output, take_notes, unwrap, wrap
+from stoker.workflow.encoding import values
+from stoker.workflow.encoding.comparing import Changed, Comparison, Number, Terms, Unsteady
+from stoker.workflow.encoding.holes import Gap, defer, encode_future, is_chat, once, outcome
+from stoker.workflow.encoding.notes import (
+    Note,
+    apply_notes,
+    as_output,
+    close_envelope,
+    has_noted_sets,
+    open_envelope,
+    take_notes,
+    unwrap,
+    wrap,
+)
 from stoker.workflow.encoding.reading import Manner, Reader
+from stoker.workflow.encoding.splicing import split
 from stoker.workflow.encoding.values import Owned, check_size
-from stoker.workflow.encoding.writing import SIMPLE, Writer, is_same_data, parse
+from stoker.workflow.encoding.writing import (
+    SIMPLE,
+    Writer,
+    check_depth,
+    is_same_data,
+    is_written_as,
+    parse,
+)
 
 _LARGE_BYTES = 1 << 18
 _IMMUTABLE = SIMPLE | {float, bytes}
@@ -52,16 +71,25 @@ def _write_untyped(
         return data if bare else as_output(_with_notes(data, writer, value, what))
     if any(map(is_chat, owned)):
         raise BadRequest(f"{what} holds a chat, which only an agent can take: use its `history()`")
-    return defer(value, data, owned, holes, what, partial(_write_untyped, what, bare), bare)
+    encode = partial(_write_untyped, what, bare)
+
+    def splice(frozen: Any, data: bytes, given: list[bytes]) -> bytes | None:
+        if not bare or not split(Any, frozen):
+            return None
+        pieces = [encode_future(each, encode, bare) for each in given]
+        return check_depth(values.fill(data, pieces, what), what)
+
+    return defer(value, data, owned, holes, what, encode, bare, splice)
 
 
 class CheckedCodec:
     """Errors are `BadRequest` or `TooLarge`, and begin with `what`."""
 
-    __slots__ = ("_reader", "_terms", "kind")
+    __slots__ = ("_has_sets", "_reader", "_terms", "kind")
 
     def __init__(self, kind: Any) -> None:
         self.kind, self._reader = kind, Reader(kind)
+        self._has_sets = has_noted_sets(kind)
         self._terms = Terms.RULES if self._reader.has_rules else Terms.NONE
 
     def schema(self) -> dict[str, Any]:
@@ -94,13 +122,38 @@ class CheckedCodec:
             if self.kind is Any and any(map(is_chat, owned)):
                 raise BadRequest(f"{what} holds a chat, so annotate it with stoker.Chat")
             encode = partial(self._encode, what, use)
-            return defer(value, data, owned, holes, what, encode, (self, use))
+            splice = partial(self._splice, what) if use is _Use.ARGUMENT else None
+            return defer(value, data, owned, holes, what, encode, (self, use), splice)
         data = _with_notes(data, writer, value, what)
         with _uncollected(data):
             data, back, converted = self._try_out(value, data, what, Terms.NONE, loose, outward)
         if converted and use is not _Use.ARGUMENT:
             data = self._settled(data, back, what, outward)
         return as_output(data) if outward else data
+
+    def _splice(self, what: str, frozen: Any, data: bytes, given: list[bytes]) -> bytes | None:
+        """Checks an argument part by part, if that is as good as checking it whole."""
+        pieces, runs = [], []
+        for at, kind, value in (parts := split(self.kind, frozen)):
+            codec = checked_codec(kind)
+            if type(value) is Gap:
+                source = given[value.position]
+                json, notes = once(source, (codec, at), partial(codec._place, source, at, what))
+                pieces.append(json or source)
+            else:
+                notes = open_envelope(codec.encode(value, what), at)[1]
+            runs += notes
+        if not parts or any(note.literal for note in runs):
+            return None
+        whole = close_envelope(values.fill(data, pieces, what), runs)
+        return whole and check_size(whole, what)
+
+    def _place(self, source: bytes, at: tuple[str, ...], what: str) -> tuple[bytes, list[Note]]:
+        """A future's JSON and notes, as the part `at` of an argument. The JSON is left empty if it
+        is `source` itself, so that it is not kept twice."""
+        encode = partial(self._encode, what, _Use.ARGUMENT)
+        json, notes = open_envelope(encode_future(source, encode, (self, _Use.ARGUMENT)), at)
+        return b"" if check_depth(json, what, len(at)) == source else json, notes
 
     def _settled(self, data: bytes, value: Any, what: str, outward: bool) -> bytes:
         with suppress(BadRequest):  # Its validators may not take what they have made.
@@ -167,7 +220,10 @@ class CheckedCodec:
             value = self._reader.read(data, Manner(sealed, _LITERAL in notes))
             if not notes:
                 return value
-            return apply_notes(value, notes, parse(data) if self._reader.may_rearrange else None)
+            moved = self._has_sets or (
+                self._reader.may_rearrange and not is_written_as(value, data)
+            )
+            return apply_notes(value, notes, parse(data) if moved else None)
         except (Exception, SystemExit) as error:  # A type's own validators may raise anything.
             raise BadRequest(f"{what} does not fit its type: {error}") from None
 
@@ -183,48 +239,40 @@ class CheckedCodec:
 
     def receive(self, message: bytes, what: str) -> tuple[Any, bytes]:
         """A client's message, and what its future holds."""
-        value, exact = self.take(*_unwrap(message, what), what, steady=True)
+        value, exact = self.take(*_unwrap(message, what), what, Terms.REPLAYED)
         return self._held(value, message, exact, what)
 
     def read_reply(self, text: bytes, what: str) -> tuple[Any, bytes]:
         """A model's reply, which may have fields that its type lacks."""
-        value, exact = self.take(text, [], what, Terms.PARTIAL, steady=True)
+        value, exact = self.take(text, [], what, Terms.PARTIAL | Terms.REPLAYED)
         return self._held(value, exact, exact, what)
 
     def read_argument(self, data: bytes | msgspec.Raw, what: str, checked: bool) -> Any:
         """An agent's argument. Unless it has been `checked`, it is a client's, and new."""
         data, notes = _unwrap(data, what)
         try:
-            return self.take(data, notes, what, steady=True)[0]
+            return self.take(data, notes, what, Terms.REPLAYED)[0]
         except BadRequest:
             if not checked:
                 raise
         # Another agent wrote it, and its model's serializer may have added keys.
-        return self.take(data, notes, what, Terms.PARTIAL | Terms.OWN_CODE, steady=True)[0]
+        return self.take(data, notes, what, Terms.PARTIAL | Terms.OWN_CODE | Terms.REPLAYED)[0]
 
-    def take(
-        self,
-        data: bytes,
-        notes: list[Note],
-        what: str,
-        terms: Terms = Terms.NONE,
-        steady: bool = False,
-    ) -> tuple[Any, bytes]:
-        """For JSON that no `encode` has checked: its value, and JSON that `decode` reads as that.
-        If it must be `steady`, then it has to be read alike in each replay."""
+    def take(self, data: bytes, notes: list[Note], what: str, terms: Terms) -> tuple[Any, bytes]:
+        """For JSON that no `encode` has checked: its value, and JSON that `decode` reads so."""
         try:
             with _uncollected(data):
-                return self._take(data, notes, what, terms | self._terms | Terms.FOREIGN, steady)
+                return self._take(data, notes, what, terms | self._terms | Terms.FOREIGN)
+        except Unsteady as change:
+            raise _unsteady(what, change) from None
         except Changed as change:
             if self._reader.has_pydantic and _LITERAL not in notes:
                 # Another member of a union may take it whole.
                 with suppress(BadRequest):
-                    return self.take(data, [_LITERAL, *notes], what, terms, steady)
+                    return self.take(data, [_LITERAL, *notes], what, terms)
             raise BadRequest(f"{what} would be changed by its type: {change}") from None
 
-    def _take(
-        self, data: bytes, notes: list[Note], what: str, terms: Terms, steady: bool
-    ) -> tuple[Any, bytes]:
+    def _take(self, data: bytes, notes: list[Note], what: str, terms: Terms) -> tuple[Any, bytes]:
         value = self._read(data, notes, what, sealed=False)
         if self.kind is Any or self.kind is str:
             return value, wrap(data, notes)
@@ -239,7 +287,7 @@ class CheckedCodec:
                 Comparison().check(spelt, value, terms)
         except (ValueError, RecursionError, msgspec.DecodeError) as error:
             raise BadRequest(f"{what} is not JSON that can be kept: {error}") from None
-        if steady:
+        if Terms.REPLAYED in terms:
             self._require_steady(wrap(data, notes), value, what)
         return value, wrap(data, notes)
 
@@ -247,10 +295,24 @@ class CheckedCodec:
         try:
             Comparison().check(value, self.read_sealed(data, what), Terms.EXACT)
         except Changed as change:
-            raise BadRequest(
-                f"{what} is not the same each time it is read, so it could not be replayed: "
-                f"{change}. Give that a value, or a default that does not change"
-            ) from None
+            raise _unsteady(what, change) from None
+
+
+def checked_codec(kind: Any) -> CheckedCodec:
+    return _checked(kind, "" if isinstance(kind, type) else repr(kind))
+
+
+@lru_cache(maxsize=4096)
+def _checked(kind: Any, spelling: str) -> CheckedCodec:
+    """`A | B` equals `B | A`, but Pydantic prefers the first member, and lists it first."""
+    return CheckedCodec({object: Any, NoReturn: None, Never: None}.get(kind, kind))
+
+
+def _unsteady(what: str, change: Changed) -> BadRequest:
+    return BadRequest(
+        f"{what} is not the same each time it is read, so it could not be replayed: "
+        f"{change}. Give that a value, or a default that does not change"
+    )
 
 
 def write_noted(value: Any, what: str, literal: bool = False, binary: bool = False) -> bytes:

@@ -5,17 +5,17 @@ from __future__ import annotations
 import asyncio
 from contextlib import suppress
 from functools import lru_cache
-from typing import Any, Never, NoReturn
+from typing import Any
 
 import msgspec
 
 from stoker.workflow.encoding import values
-from stoker.workflow.encoding.checked import CheckedCodec, write_event, write_plain
+from stoker.workflow.encoding.checked import CheckedCodec, checked_codec, write_event, write_plain
 from stoker.workflow.encoding.holes import fill
 from stoker.workflow.encoding.notes import unwrap
 from stoker.workflow.rules import current_rules
 
-__all__ = ["Codec", "codec_for", "fill", "is_checked", "to_event", "to_json"]
+__all__ = ["Codec", "checked_codec", "codec_for", "fill", "is_checked", "to_event", "to_json"]
 
 
 class EarlierCodec:
@@ -58,16 +58,6 @@ def codec_for(kind: Any) -> Codec:
 
 
 _earlier = lru_cache(maxsize=4096)(EarlierCodec)
-
-
-def checked_codec(kind: Any) -> CheckedCodec:
-    return _checked(kind, "" if isinstance(kind, type) else repr(kind))
-
-
-@lru_cache(maxsize=4096)
-def _checked(kind: Any, spelling: str) -> CheckedCodec:
-    """`A | B` equals `B | A`, but Pydantic prefers the first member, and lists it first."""
-    return CheckedCodec({object: Any, NoReturn: None, Never: None}.get(kind, kind))
 
 
 def to_json(value: Any, what: str, holes: list[Any] | None = None) -> bytes:

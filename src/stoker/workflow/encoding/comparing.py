@@ -19,6 +19,7 @@ from zoneinfo import ZoneInfo
 from msgspec import Raw
 
 from stoker.workflow.encoding import records
+from stoker.workflow.encoding.defaults import unsteady_fields
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.notes import label_of, parts_of
 from stoker.workflow.encoding.records import SEQUENCES, SETS
@@ -35,6 +36,10 @@ _Place = tuple[Any, Any, Any] | None
 
 class Changed(Exception):
     """Its message says how."""
+
+
+class Unsteady(Changed):
+    """It could be read as another value in a replay."""
 
 
 class Number:
@@ -63,10 +68,12 @@ class Terms(IntFlag):
     """The record that holds it may leave some of it out."""
     RULES = auto()
     """Its annotation has rules that may change it, or drop items, but no keys."""
+    REPLAYED = auto()
+    """Each replay reads it again, so it must not be given a default that could change."""
 
 
 # Operations on a flag are slow, and these are made for every part of a value.
-_EXACT, _FOREIGN, _PARTIAL, _LOOSE, _OWN_CODE, _RULES = (int(each) for each in Terms)
+_EXACT, _FOREIGN, _PARTIAL, _LOOSE, _OWN_CODE, _RULES, _REPLAYED = (int(each) for each in Terms)
 _VALIDATED = _OWN_CODE | _RULES
 
 
@@ -213,6 +220,8 @@ class Comparison:
             return self._record(sent, back, terms, place)
         if getattr(getattr(back, "__struct_config__", None), "array_like", False):
             tagged = back.__struct_config__.tag is not None
+            if terms & _REPLAYED:
+                _require_given(back, back.__struct_fields__[: len(sent) - tagged])
             sent, back = list(sent)[tagged:], list(records.fields_of(back).values())
             terms &= ~_EXACT
         if isinstance(sent, dict) or not isinstance(back, SEQUENCES + SETS):
@@ -271,6 +280,8 @@ class Comparison:
         )
         if (read is None or read.issuperset(sent)) and is_same_data(sent, has):
             return
+        if terms & _REPLAYED:
+            _require_given(back, [names.get(key, key) for key in sent])
         inner = terms & ~(_EXACT | _VALIDATED) | (_OWN_CODE if records.runs_own_code(kind) else 0)
         inner |= _RULES if records.has_changing_fields(kind) else 0
         for key, item in sent.items():
@@ -279,6 +290,16 @@ class Comparison:
                     raise Changed(f"a {kind.__name__} has no field {str(key)[:80]!r}")
             elif (name := names.get(key, key)) in has and not _is_same_scalar(item, has[name]):
                 self._walk(item, has[name], inner, (place, back, name))
+
+
+def _require_given(record: Any, given: Iterable[str]) -> None:
+    if unsteady := unsteady_fields(record.__class__):
+        left_out = unsteady.difference(given, getattr(record, "model_fields_set", ()))
+        if left_out:
+            raise Unsteady(
+                f"the default of `{min(left_out)}` of a {type(record).__name__} depends on "
+                "the time, on chance or on the machine"
+            )
 
 
 def _is_same_scalar(one: Any, other: Any) -> bool:

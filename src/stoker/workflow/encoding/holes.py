@@ -4,12 +4,16 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Callable, Collection, Hashable
-from typing import Any
+from typing import Any, TypeVar
 
 from stoker.errors import BadRequest
 from stoker.workflow.encoding import records, values
 from stoker.workflow.encoding.values import HOLE, Owned
 from stoker.workflow.encoding.writing import parse
+
+T = TypeVar("T")
+Encode = Callable[[Any, Collection[int]], bytes]
+"""Gets a value, and the ids of those of its parts that came from futures."""
 
 
 class Outcome(bytes):
@@ -19,13 +23,13 @@ class Outcome(bytes):
     """A new copy of the value."""
     mutable: bool
     """Each reader needs a copy of its own."""
-    written: dict[Hashable, bytes | None]
-    """What it has been encoded as, for each kind of consumer. None stands for these very bytes."""
+    shared: dict[Hashable, Any]
+    """What has been worked out from it, for each kind of consumer."""
 
 
 def outcome(data: bytes, read: Callable[[], Any], mutable: bool) -> Outcome:
     made = Outcome(data)
-    made.read, made.mutable, made.written = read, mutable, {}
+    made.read, made.mutable, made.shared = read, mutable, {}
     return made
 
 
@@ -56,11 +60,34 @@ def fill_each(parts: list[bytes], given: list[bytes], what: str) -> list[bytes]:
     return filled
 
 
-class _Gap:
+class Gap:
     __slots__ = ("position",)
 
     def __init__(self, position: int) -> None:
         self.position = position
+
+
+def once(source: bytes, key: Hashable, make: Callable[[], T]) -> T:
+    """All the calls that take a future are filled in one step, so they share the work on it."""
+    if not isinstance(source, Outcome):
+        return make()
+    if key not in source.shared:
+        source.shared[key] = make()
+    return source.shared[key]  # type: ignore[no-any-return]
+
+
+def encode_future(source: bytes, encode: Encode, manner: Hashable) -> bytes:
+    """Two of the same `manner` give the same JSON."""
+
+    def make() -> bytes | None:
+        made = encode(value := _value_of(source), {id(value)})
+        return None if made == source else made
+
+    return once(source, manner, make) or bytes(source)
+
+
+def _value_of(source: bytes) -> Any:
+    return source.read() if isinstance(source, Outcome) else parse(source)
 
 
 def defer(
@@ -69,12 +96,13 @@ def defer(
     owned: list[Owned],
     holes: list[Any],
     what: str,
-    encode: Callable[[Any, Collection[int]], bytes],
+    encode: Encode,
     manner: Hashable,
+    splice: Callable[[Any, bytes, list[bytes]], bytes | None] | None = None,
 ) -> Template:
-    """`encode` gets the value as it is now with its futures' values in it, and their ids.
-    Two of the same `manner` give the same JSON."""
-    gaps = {id(each): _Gap(position) for position, each in enumerate(owned)}
+    """`encode` gets the value as it is now, with its futures' values in it. `splice` may save it
+    that work: it gets the value with a `Gap` for each future, `data`, and the futures' JSON."""
+    gaps = {id(each): Gap(position) for position, each in enumerate(owned)}
     try:
         holes += [each._as_argument() for each in owned]
         frozen = records.copied(value, lambda part: gaps.get(id(part), part))
@@ -82,18 +110,14 @@ def defer(
         raise BadRequest(f"{what} cannot be encoded: {error}") from None
 
     def complete(given: list[bytes]) -> bytes:
-        if type(frozen) is not _Gap or not isinstance(source := given[0], Outcome):
-            return assemble(given)
-        # All the calls that take a future are filled in one step, so they share the work.
-        if manner not in source.written:
-            made = assemble(given)
-            source.written[manner] = None if made == source else made
-        return source.written[manner] or bytes(source)
+        if type(frozen) is Gap:
+            return encode_future(given[0], encode, manner)
+        return (splice and splice(frozen, data, given)) or assemble(given)
 
     def assemble(given: list[bytes]) -> bytes:
-        found = [each.read() if isinstance(each, Outcome) else parse(each) for each in given]
+        found = [*map(_value_of, given)]
         try:
-            whole = records.copied(frozen, lambda p: found[p.position] if type(p) is _Gap else p)
+            whole = records.copied(frozen, lambda p: found[p.position] if type(p) is Gap else p)
         except TypeError as error:
             raise BadRequest(f"{what} cannot be encoded: {error}") from None
         return encode(whole, set(map(id, found)))

@@ -8,8 +8,10 @@ An event or a session's result has them behind its JSON instead, where a client 
 from __future__ import annotations
 
 import copy
+import typing
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, MutableSet, Set
+from contextlib import suppress
 from datetime import datetime, time, timezone
 from typing import Any
 from zoneinfo import ZoneInfo
@@ -26,6 +28,7 @@ from stoker.workflow.encoding.writing import BYTES, SIMPLE, Writer, in_order, ke
 
 _OPENING = b'{"$stoker":'
 _MANY_NOTES = 100
+_SET_TYPES = (*SETS, Set, MutableSet)
 
 
 class Note(Struct, omit_defaults=True, forbid_unknown_fields=True):
@@ -59,10 +62,26 @@ def wrap(data: bytes, notes: list[Note]) -> bytes:
 
 
 def unwrap(data: bytes | Raw) -> tuple[bytes, list[Note]]:
-    if not (data := bytes(data)).startswith(_OPENING):
+    json, runs = open_envelope(bytes(data))
+    return json, _spread_all(runs, json) if runs else []
+
+
+def open_envelope(data: bytes, at: tuple[str, ...] = ()) -> tuple[bytes, list[Note]]:
+    """Its JSON, and its notes with their runs, as those of the part `at` of a larger value."""
+    if not data.startswith(_OPENING):
         return data, []
     envelope = msgspec.json.decode(data, type=_Envelope)
-    return bytes(envelope.value), _spread_all(envelope.notes, envelope.value)
+    for note in envelope.notes if at else ():
+        note.at = at + note.at
+        note.run = note.run and (len(at) + note.run[0], note.run[1])
+    return bytes(envelope.value), envelope.notes
+
+
+def close_envelope(data: bytes, runs: list[Note]) -> bytes | None:
+    """None if its reader would refuse those runs."""
+    if not runs:
+        return wrap(data, [])
+    return msgspec.json.encode(_Envelope(runs, Raw(data))) if _are_few(runs, data) else None
 
 
 def read_notes(notes: bytes | Raw, data: bytes | Raw) -> list[Note]:
@@ -80,8 +99,8 @@ def as_output(data: bytes) -> bytes:
     """Moves the notes of what `wrap` made to behind its JSON."""
     if not data.startswith(_OPENING):
         return data
-    envelope = msgspec.json.decode(data, type=_Envelope)
-    return b"".join((envelope.value, NOTES_MARK, msgspec.json.encode(envelope.notes)))
+    json, runs = open_envelope(data)
+    return b"".join((json, NOTES_MARK, msgspec.json.encode(runs)))
 
 
 def from_output(output: bytes) -> bytes:
@@ -179,6 +198,18 @@ def take_notes(value: Any, binary: bool = False, at: tuple[str, ...] = ()) -> It
                 yield from take_notes(part, binary, (*at, step))
 
 
+def has_noted_sets(kind: Any) -> bool:
+    """Whether it has a set whose items may have notes. A client may list those in any order."""
+    sets = (each for each in _types(kind) if typing.get_origin(each) in _SET_TYPES)
+    inner = (typing.get_origin(part) or part for each in sets for part in _types(each))
+    return any(each in (datetime, time) or is_model(each) for each in inner)
+
+
+def _types(kind: Any) -> Iterator[Any]:
+    with suppress(NameError):  # Pydantic can resolve names that `typing` cannot.
+        yield from records.types_within(kind, in_models=True)
+
+
 def label_of(zone: timezone) -> str:
     name = zone.tzname(None)
     return "" if name == timezone(zone.utcoffset(None)).tzname(None) else name
@@ -204,9 +235,11 @@ def apply_notes(value: Any, notes: list[Note], plain: Any = None, depth: int = 0
     if records.is_root_model(type(value)):
         plain = {"root": plain}
     if type(plain) is list and isinstance(value, SEQUENCES + SETS):
-        for name, source in zip(parts, _sources(plain, [*parts.values()]), strict=True):
+        read = [*map(_as_json, parts.values())]
+        for name, now, source in zip(parts, read, _sources(plain, read), strict=True):
             if inner := below.get(str(source)):
-                parts[name] = apply_notes(parts[name], inner, plain[source], depth + 1)
+                changed = None if now == plain[source] else plain[source]
+                parts[name] = apply_notes(parts[name], inner, changed, depth + 1)
     else:
         sent = {names.get(k, k): v for k, v in plain.items()} if type(plain) is dict else {}
         for step, inner in below.items():
@@ -227,9 +260,8 @@ def _with_noted_keys(value: dict[Any, Any], notes: dict[str, Note]) -> dict[Any,
     return twin
 
 
-def _sources(sent: list[Any], items: list[Any]) -> list[int]:
+def _sources(sent: list[Any], read: list[Any]) -> list[int]:
     """The position at which each item was sent. Raises `ValueError` if that cannot be told."""
-    read = [_as_json(item) for item in items]
     waiting: dict[bytes, list[int]] = {}
     for position in reversed(range(len(sent))):
         waiting.setdefault(_text(sent[position]), []).append(position)

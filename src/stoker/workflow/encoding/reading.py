@@ -180,9 +180,14 @@ def _is_beyond_msgspec(kind: Any) -> bool:
     return origin in _COLLECTIONS or (_is_pydantics(kind) and not is_model(kind))
 
 
+def is_msgspecs(kind: Any) -> bool:
+    """Whether msgspec reads it as it is, but for any Pydantic models within it."""
+    return not any(map(_is_beyond_msgspec, types_within(kind)))
+
+
 def _shadow(kind: Any) -> Any:
     """The annotation that msgspec is given."""
-    if not any(map(_is_beyond_msgspec, types_within(kind))):
+    if is_msgspecs(kind):
         return kind
     alias, kind = kind, records.unaliased(kind)
     origin, args = typing.get_origin(kind) or kind, typing.get_args(kind)

@@ -350,8 +350,9 @@ def members_of(kind: Any) -> Iterator[Any]:
         yield kind
 
 
-def types_within(kind: Any) -> Iterator[Any]:
-    """It, and every annotation inside it. Those inside Pydantic's classes are left to Pydantic."""
+def types_within(kind: Any, in_models: bool = False) -> Iterator[Any]:
+    """It, and every annotation inside it. Those inside Pydantic's classes are left to Pydantic,
+    unless `in_models`."""
     waiting, seen = [kind], {}
     while waiting:
         if id(each := unaliased(waiting.pop())) in seen:
@@ -361,5 +362,5 @@ def types_within(kind: Any) -> Iterator[Any]:
         origin, args = typing.get_origin(each), typing.get_args(each)
         if origin is not typing.Literal:
             waiting += args[:1] if origin is Annotated else args
-        if isinstance(cls := origin or each, type) and not is_pydantic(cls):
+        if isinstance(cls := origin or each, type) and (in_models or not is_pydantic(cls)):
             waiting += field_types(cls).values()

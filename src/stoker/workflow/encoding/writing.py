@@ -74,6 +74,21 @@ def is_same_data(one: Any, other: Any) -> bool:
         return False
 
 
+def is_written_as(value: Any, data: bytes) -> bool:
+    """A quick proof that reading `data` has moved nothing in it. It leaves the walk to C."""
+    try:
+        again = msgspec.json.encode(value, enc_hook=_roughly)
+        return again == data or parse(again) == parse(data)
+    except Exception:  # A model's own serializers may raise anything.
+        return False
+
+
+def _roughly(part: Any) -> Any:
+    if records.is_pydantic(type(part)):
+        return Raw(_serialized(part))
+    return list(part) if isinstance(part, SEQUENCES) else _path_text(part)
+
+
 def key_texts(mapping: dict[Any, Any]) -> list[str]:
     if _TEXT.issuperset(map(type, mapping)):
         return list(mapping)
@@ -120,9 +135,8 @@ class Writer:
             raise
         except Exception as error:  # A model's own serializers may raise anything.
             raise BadRequest(f"{what} cannot be encoded: {error}") from None
-        if type(value) is not str and nests_deeper(check_size(data, what), DEPTH_MAX):
-            raise _too_deep(what)
-        return check_size(data, what)
+        check_size(data, what)
+        return data if type(value) is str else check_depth(data, what)
 
     def plain(self, value: Any) -> Any:
         """A value that msgspec writes faithfully."""
@@ -279,17 +293,25 @@ def _if_plain(value: Any) -> bytes:
     return b""
 
 
+def _serialized(model: Any) -> Any:
+    serializer = model.__pydantic_serializer__
+    return serializer.to_json(model, by_alias=True, round_trip=True, warnings=False)
+
+
 def _json_of(model: Any) -> Any:
-    data = model.__pydantic_serializer__.to_json(
-        model, by_alias=True, round_trip=True, warnings=False
-    )
-    return sys.modules["pydantic_core"].from_json(data)
+    return sys.modules["pydantic_core"].from_json(_serialized(model))
 
 
 def _finite(value: float) -> float:
     if not math.isfinite(value):
         raise ValueError(f"{value} is not a JSON number: JSON has no NaN or infinity")
     return value
+
+
+def check_depth(data: bytes, what: str, levels_above: int = 0) -> bytes:
+    if nests_deeper(data, DEPTH_MAX - levels_above):
+        raise _too_deep(what)
+    return data
 
 
 def _too_deep(what: str) -> TooLarge:

@@ -1,0 +1,100 @@
+"""The parts of a value around its futures, where they can be checked one by one.
+
+The calls that take one future then share the work on it, whatever else their arguments hold. That
+is sound only for containers that are read without any rule or code of their own.
+"""
+
+from __future__ import annotations
+
+import typing
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import repeat
+from typing import Annotated, Any, NamedTuple
+
+import msgspec
+
+from stoker.workflow.encoding import records
+from stoker.workflow.encoding.holes import Gap
+from stoker.workflow.encoding.notes import parts_of
+from stoker.workflow.encoding.reading import is_msgspecs
+
+
+class Part(NamedTuple):
+    at: tuple[str, ...]
+    kind: Any
+    value: Any
+    """A `Gap`, or a value with none in it."""
+
+
+class _Indivisible(Exception):
+    pass
+
+
+def split(kind: Any, value: Any) -> list[Part]:
+    """Empty if only the whole can tell what its parts become."""
+    try:
+        parts = list(_parts(Part((), kind, value)))
+        hash(tuple(part.kind for part in parts))  # Codecs are kept by their annotations.
+    except (_Indivisible, TypeError):
+        return []
+    return parts
+
+
+def _parts(whole: Part) -> Iterator[Part]:
+    at, kind, value = whole
+    if type(value) is Gap or not _has_gap(value):
+        yield whole
+        return
+    items = parts_of(value)
+    for (step, item), inner in zip(items.items(), _kinds(_sole_member(kind), value), strict=False):
+        yield from _parts(Part((*at, step), inner, item))
+
+
+def _has_gap(value: Any) -> bool:
+    return type(value) is Gap or any(map(_has_gap, parts_of(value).values()))
+
+
+def _sole_member(kind: Any) -> Any:
+    kind = records.unaliased(kind)
+    if typing.get_origin(kind) in records.UNIONS:
+        first, *others = (each for each in typing.get_args(kind) if each is not type(None))
+        kind = Annotated if others else _sole_member(first)
+    if (typing.get_origin(kind) or kind) is Annotated:
+        raise _Indivisible
+    return kind
+
+
+def _kinds(kind: Any, value: Any) -> Iterator[Any]:
+    """The annotation of each of its items."""
+    origin, args = typing.get_origin(kind) or kind, typing.get_args(kind)
+    if type(value) in (list, tuple) and origin in (Any, list, tuple, Sequence):
+        if origin is not tuple or not args or args[-1] is Ellipsis:
+            return repeat(args[0] if args else Any)
+        if len(args) == len(value):
+            return iter(args)
+    elif type(value) is dict and any(type(key) is not str for key in value):
+        pass
+    elif type(value) is dict and origin in (Any, dict, Mapping):
+        if not args or args[0] in (str, Any):
+            return repeat(args[1] if args else Any)
+    elif fields := _plain_fields(kind):
+        types = records.field_types(kind)
+        if type(value) is origin and records.attributes_of(value).keys() == types.keys():
+            return map(types.get, records.fields_of(value))
+        required = {name for name, field in fields.items() if field.required}
+        if type(value) is dict and required <= value.keys() <= fields.keys():
+            return map(types.get, value)
+    raise _Indivisible
+
+
+@records.remembered
+def _plain_fields(kind: Any) -> dict[str, msgspec.inspect.Field]:
+    """Empty unless it is a record or a `TypedDict` that msgspec fills by its fields' own names."""
+    origin = typing.get_origin(kind) or kind
+    if not isinstance(origin, type) or records.may_rearrange(kind) or not is_msgspecs(kind):
+        return {}
+    info = msgspec.inspect.type_info(kind)
+    if records.is_named_tuple(origin) or getattr(info, "array_like", False):
+        return {}
+    fields = getattr(info, "fields", ())
+    return {f.name: f for f in fields} if all(f.name == f.encode_name for f in fields) else {}
