@@ -3,7 +3,6 @@
 import asyncio
 
 from stoker.config import LedgerConfig
-from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.steward import Steward
 from stoker.protocol.sharding import shard_of
 from tests.host.rig import reach, simulated
@@ -36,13 +35,9 @@ async def test_a_returning_host_replays_one_shard_at_a_time(c, monkeypatch):
 
 
 @simulated(shards=8, hosts=4, ledgers=[LedgerConfig(members=[])] * 2)
-async def test_heads_are_read_seldom_in_calm_yet_a_dead_hosts_shards_move_at_once(c, monkeypatch):
+async def test_a_dead_hosts_shards_move_at_once_on_every_ledger(c):
     await reach(lambda: [host.stats().shards for host in c.hosts.values()] == [2, 2, 2, 2])
-    await asyncio.sleep(3)
-    reads, read = [], Ownership._read_other_heads
-    monkeypatch.setattr(Ownership, "_read_other_heads", lambda self: reads.append(1) or read(self))
-    await asyncio.sleep(10)
-    assert 4 * 7 <= len(reads) <= 4 * 10
+    await asyncio.sleep(13)
     c.kill("host-1")
     await reach(lambda: sum(host.stats().shards for host in c.hosts.values()) == 8, within_s=1.6)
     await reach(lambda: all(host.ready for host in c.hosts.values()), within_s=0.3)

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from stoker.errors import Conflict, Unavailable
-from stoker.host.shards.ownership import CONFIRMED_S
+from stoker.host.shards.heartbeat import CONFIRMED_S
 from stoker.protocol import requests as rq
 from stoker.sim.ledger import LEDGER
 from tests.host.rig import simulated, turn
@@ -80,3 +80,24 @@ async def test_a_request_forwarded_to_a_paused_host_waits_only_for_the_takeover(
         async with asyncio.timeout(2):
             await asyncio.gather(*(host.ask(rq.Send(s.id, None, "m", b"1")) for s in sessions))
     assert c.counters()["requests_rerouted"]
+
+
+@simulated()
+async def test_a_host_that_is_cut_off_holds_a_message_for_at_most_3_s(c):
+    sessions = [await c.user.open("mirror") for _ in range(8)]
+    clock, rest = asyncio.get_running_loop().time, [LEDGER, *(set(c.running) - {"host-0"})]
+    with c.network.cut(["host-0"], rest), c.network.cut(rest, ["host-0"]):
+        began_s = clock()
+        sends = (c.hosts["host-0"].ask(rq.Send(each.id, None, "m", b"1")) for each in sessions)
+        await asyncio.gather(*sends, return_exceptions=True)
+    assert clock() - began_s < 3.5
+
+
+@simulated()
+async def test_a_sandbox_without_the_ledger_holds_a_method_for_at_most_7_s(c):
+    sessions = [await c.user.open("counter") for _ in range(8)]
+    clock = asyncio.get_running_loop().time
+    with c.network.cut(["instances-0"], [LEDGER]):
+        began_s = clock()
+        await asyncio.gather(*(turn(session, 1) for session in sessions))
+    assert clock() - began_s < 7.5

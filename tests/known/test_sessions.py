@@ -1,12 +1,9 @@
 """Bugs of sessions and of the gateway that are still open."""
 
 import asyncio
-from collections import Counter
 
 import pytest
 
-from stoker import sim
-from stoker.config import InstanceConfig, LedgerConfig
 from stoker.errors import Gone, Refused
 from stoker.gateway import agent, intake
 from stoker.host.serving.door import Door
@@ -14,7 +11,7 @@ from stoker.host.shards import tombstones
 from stoker.protocol import requests as rq
 from stoker.protocol.sharding import shard_of
 from tests.gateway import test_busy_sessions as gateway
-from tests.host.rig import Parrot, crash_hosts, make_app, simulated
+from tests.host.rig import crash_hosts, simulated
 from tests.host.test_clocks import set_clocks_ahead
 
 
@@ -32,27 +29,6 @@ async def test_a_late_plain_request_does_not_reopen_a_deleted_id(c):
     await asyncio.gather(c.hosts["host-0"].ask(opening), return_exceptions=True)
     await asyncio.sleep(5)
     assert c.runs["began once"] == 1
-
-
-@known("a sandbox has one lease for all ledgers, and hosts beat through the first")
-@pytest.mark.parametrize("lost", [0, 1])
-def test_sessions_on_one_ledger_outlive_the_other(lost):
-    async def main():
-        runs, ledgers = Counter(), [LedgerConfig(members=[]), LedgerConfig(members=[])]
-        config = sim.layout("rig", [[InstanceConfig(name="box")]], shards=4, ledgers=ledgers)
-        async with sim.SimCluster(config, make_app(runs), Parrot, 0) as c:
-            id = next(id for id in "abcdefgh" if shard_of(id, 4) % 2 != lost)
-            session = await c.client(timeout_s=20).open("counter", {}, id=id)
-            with c.ledgers[lost].without([0, 1, 2]):
-                await asyncio.sleep(10)
-                answers = await asyncio.gather(
-                    session.send(1),
-                    asyncio.wait_for(session.next_event(), 20),
-                    return_exceptions=True,
-                )
-        assert getattr(answers[1], "value", None) == 1
-
-    sim.run(main())
 
 
 @known("a takeover cannot tell how much of a sleep has passed if it is dated in the future")

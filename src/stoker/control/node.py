@@ -104,7 +104,11 @@ class InstanceNode:
         log.info("an engine's health changed", extra={"down": down})
         self._on_membership()
         self.board.survey(changed, self._loop.time())
-        self.board.report(self._loop.time(), self._ctx.warnings.values())
+        self._report()
+
+    def _report(self) -> None:
+        missed = () if self._sandboxes is None else self._sandboxes.missed_ledgers
+        self.board.report(self._loop.time(), self._ctx.warnings.values(), missed)
         self._flush()
 
     async def _tick(self) -> None:
@@ -121,8 +125,7 @@ class InstanceNode:
         now = self._loop.time()
         for driver in self._drivers.values():
             driver.tick(now)
-        self.board.report(now, self._ctx.warnings.values())
-        self._flush()
+        self._report()
 
     def _receive(self, sender: str, message: Message) -> None:
         if self._stopped:

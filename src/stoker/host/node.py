@@ -9,6 +9,9 @@ from math import inf
 from statistics import quantiles
 from typing import cast
 
+from msgspec.structs import replace
+
+from stoker.config import SANDBOX_POOL
 from stoker.context import NodeContext
 from stoker.errors import Unavailable
 from stoker.host.core import events
@@ -19,8 +22,9 @@ from stoker.host.serving.forwarding import Forwarder
 from stoker.host.serving.frontdesk import FrontDesk
 from stoker.host.serving.service import Service
 from stoker.host.serving.views import session_counts, timeline_with
+from stoker.host.shards.heartbeat import BEAT_S
 from stoker.host.shards.holdings import Holdings
-from stoker.host.shards.ownership import BEAT_S, Ownership
+from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.space import SpaceMonitor
 from stoker.ledger.directory import LINEAGE, Directory, Member
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
@@ -79,7 +83,7 @@ class Host:
         self._ownership = Ownership(
             ctx, self._holdings, self._forwarder.on_moved, tuple(program.versions())
         )
-        rt.wall, rt.serving = self._ownership.wall, lambda: self._ownership.confirmed
+        rt.wall, rt.serving = self._ownership.wall, self._ownership.confirms
         self._ownership.informed = self._is_informed
         self._desk = FrontDesk(
             ctx,
@@ -107,7 +111,8 @@ class Host:
                 self._spawn(self._directory.keep(self._member))
                 self._spawn(self._space.run())
                 self._spawn(self._desk.watch_hosts())
-                self._spawn(self._ownership.run())
+                for heartbeat in self._ownership.heartbeats:
+                    self._spawn(self._ownership.run(heartbeat))
                 try:
                     await self._tick()
                 finally:
@@ -125,9 +130,8 @@ class Host:
     @property
     def ready(self) -> bool:
         ownership = self._ownership
-        owned = all(head.owner in ownership.hosts for head in ownership.heads)
-        owned = owned and self._is_informed()
-        return ownership.confirmed and owned and not ownership.cut_off and self._rt.executor.ready
+        owned = ownership.all_owned and self._is_informed()
+        return owned and not ownership.cut_off and self._rt.executor.ready
 
     @property
     def shards(self) -> Container[int]:
@@ -148,7 +152,7 @@ class Host:
         return rq.HostStats(
             self._ctx.node.name, len(rt.shards), session_counts(rt),
             len(rt.state.steps) + agents, dict(rt.counters), cuts[49], cuts[98],
-            self._ownership.confirmed, self._summary,
+            all(each.confirmed for each in self._ownership.heartbeats), self._summary,
             [*self._ctx.warnings.values(), *rt.fleet.warnings(rt.now())],
         )  # fmt: skip
 
@@ -179,7 +183,7 @@ class Host:
             return
         match message:
             case steps.Report():
-                self._rt.handle(events.Reported(address, message))
+                self._rt.handle(events.Reported(address, self._usable(message)))
                 self._heard_s[message.incarnation] = self._rt.now()
             case steps.Holding():
                 self._holdings.rounds.on_holding(address, message)
@@ -195,6 +199,14 @@ class Host:
                 self._forwarder.on_chased(address, message)
             case rq.Poke():
                 self._ownership.poke()
+
+    def _usable(self, report: steps.Report) -> steps.Report:
+        """Sandboxes that miss a ledger which this host reaches cannot serve all of its sessions."""
+        if not any(self._ownership.heartbeats[each].confirmed for each in report.missed_ledgers):
+            return report
+        servers = self._rt.fleet.servers.items()
+        sandboxes = {name for name, server in servers if server.instance.pool == SANDBOX_POOL}
+        return replace(report, loads=[it for it in report.loads if it.instance not in sandboxes])
 
     def _on_publish(self, address: str, publish: steps.Publish) -> None:
         last = self._published
@@ -285,9 +297,9 @@ class Host:
             now = rt.now()
             stalled = now - slept_s > SILENCE_S / 2 or self._ownership.overdue
             self._heard_s.update(dict.fromkeys(self._ownership.beating(), now))
-            if not self._ownership.confirmed:
-                for shard in rt.shards.values():
-                    shard.interrupt_polls()
+            for shard in rt.shards.values():
+                if not self._ownership.confirms(shard.number):
+                    shard.interrupt()
             self._claim_in_transit()
             rt.handle(events.Tick(stalled))
             if now - summarised_s > self._ctx.tick_s - period_s / 2:

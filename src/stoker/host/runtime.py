@@ -43,7 +43,7 @@ class Runtime:
         self.counters = ctx.counters
         self.rng = ctx.rng
         self.wall = ctx.wall
-        self.serving: Callable[[], bool] = lambda: True
+        self.serving: Callable[[int], bool] = lambda shard: True
         """Whether the host reaches the ledger, and so can answer clients."""
         self.send = ctx.endpoint.send
         self.clock = asyncio.get_running_loop()

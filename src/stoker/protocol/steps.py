@@ -218,6 +218,8 @@ class Report(Wire):
     incarnation: str
     loads: list[Load]
     warnings: list[str] = []
+    missed_ledgers: list[int] = []
+    """The positions of those that its sandboxes' lease does not cover."""
 
 
 class Summarise(Wire):

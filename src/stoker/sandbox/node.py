@@ -2,13 +2,13 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable
+from contextlib import suppress
 from math import ceil, inf
-from typing import TypeVar
 
 from stoker.context import NodeContext
 from stoker.control.executors import Sandboxes, SandboxListener
-from stoker.ledger.interface import Ledger, LedgerUnavailable, Range, ledger_of
+from stoker.ledger.interface import Items, LedgerUnavailable, Range, ledger_of
 from stoker.limits import LEASE_S
 from stoker.protocol import stored
 from stoker.protocol.bindings import Binding, binding_key, revocations_prefix
@@ -16,8 +16,9 @@ from stoker.protocol.outcomes import Result, Retry, failed
 from stoker.protocol.steps import Discard, Release, Run
 from stoker.sandbox.inline import InlineRunner
 from stoker.sandbox.jobs import Job, LeasedRunner, Prepare, Refusal
-from stoker.sandbox.keeper import BindingRead, Freed, Keeper
+from stoker.sandbox.keeper import Freed, Keeper
 from stoker.sandbox.pool.runner import WorkerPool
+from stoker.sandbox.renewals import Asked, Renewals
 from stoker.sandbox.stalls import Stalls
 from stoker.workflow.app import App
 from stoker.workflow.tooling import restore_limit_s
@@ -31,8 +32,6 @@ SWEEP_SESSIONS, SWEEP_GAP_S = 200, 0.02
 TIMEOUT_TICK_S = 0.02
 PAUSED_S = 1.0
 """A timeout that is noticed this late is blamed on the node and not on the tool."""
-
-T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
@@ -54,7 +53,8 @@ class SandboxNode:
         self.keeper = Keeper(ctx.incarnation, runner)
         self._listener: SandboxListener | None = None
         self._now: Callable[[], float] = float
-        self._reads_wanted = asyncio.Event()
+        self._renewals = Renewals()
+        self._reads_wanted = [asyncio.Event() for _ in ctx.ledgers]
         self._flushing = False
         self._fuse_until: float | None = None
         """A renewal that the fuse has not had yet. It waits until revoked work is dead."""
@@ -70,10 +70,16 @@ class SandboxNode:
     def serving(self) -> bool:
         return self._runner.ready and self._now() < self.keeper.lease_until
 
+    @property
+    def missed_ledgers(self) -> list[int]:
+        return [n for n in range(len(self._ctx.ledgers)) if n not in self._renewals.covered]
+
     async def run(self, listener: SandboxListener) -> None:
         self._loop = asyncio.get_running_loop()
         self._listener, self._now = listener, self._loop.time
-        duties = (self._runner.run(self), self._renew(), self._read_bindings(), self._sweep())
+        duties = [self._runner.run(self), self._sweep()]
+        for position in range(len(self._ctx.ledgers)):
+            duties += [self._renew(position), self._read_bindings(position)]
         tasks = [asyncio.create_task(duty) for duty in duties]
         try:
             ended, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -179,7 +185,8 @@ class SandboxNode:
             self._runner.allow(self._fuse_until)
             self._fuse_until = None
         if keeper.wants_reads:
-            self._reads_wanted.set()
+            for wanted in self._reads_wanted:
+                wanted.set()
         for _ in range(len(keeper.notices)):
             notice = keeper.notices.popleft()
             if isinstance(notice, Freed):
@@ -195,27 +202,33 @@ class SandboxNode:
                 self._ctx.counters["sandbox_unbound"] += 1
                 listener.unbound(notice.run)
 
-    async def _renew(self) -> None:
+    async def _renew(self, position: int) -> None:
+        ledger = self._ctx.ledgers[position]
         prefix = [Range.prefix(revocations_prefix(self._ctx.incarnation))]
         while True:
-            fuse_until, sent_at = self._runner.clock() + LEASE_S, self._now()
+            asked = Asked(fuse_until=self._runner.clock() + LEASE_S, sent_at=self._now())
+            self._renewals.asked[position] = asked
             self._check_lease()
-            if sent_at >= self.keeper.lease_until:
+            if asked.sent_at >= self.keeper.lease_until:
                 # Nothing stateful runs, and no lease to come ends sooner: keep workers warm.
                 self._fuse_until = None
-                self._runner.allow(fuse_until)
+                self._runner.allow(min(self._renewals.asked.values()).fuse_until)
             # A transaction has one short try. `read` allows for large answers, and so can still be
             # waiting on a member that is cut off when the lease ends.
-            found = await _all_of([ledger.txn([], [], prefix) for ledger in self._ctx.ledgers])
-            if found is not None:
-                values = (value for answer in found for _, value in answer.reads[0])
-                revoked = [stored.decode(value, Binding) for value in values]
-                self._ctx.counters["sandbox_revocations_read"] += len(revoked)
-                self._check_lease()
-                if self.keeper.renewed(sent_at, self._now(), revoked):
-                    self._fuse_until = fuse_until
-                    self._watch_lease()
-            await asyncio.sleep(sent_at + (RETRY_S if found is None else RENEW_S) - self._now())
+            gap_s = RETRY_S
+            with suppress(LedgerUnavailable):
+                self._on_renewal(position, (await ledger.txn([], [], prefix)).reads[0])
+                gap_s = RENEW_S
+            await asyncio.sleep(asked.sent_at + gap_s - self._now())
+
+    def _on_renewal(self, position: int, found: Items) -> None:
+        revoked = [stored.decode(value, Binding) for _, value in found]
+        self._ctx.counters["sandbox_revocations_read"] += len(revoked)
+        self._check_lease()
+        start = self._renewals.on_answer(position, unbroken=self.keeper.lease_until > -inf)
+        if self.keeper.renewed(start.sent_at, self._now(), revoked):
+            self._fuse_until = start.fuse_until
+            self._watch_lease()
 
     def _watch_lease(self) -> None:
         if self._lease_timer:
@@ -236,28 +249,25 @@ class SandboxNode:
             log.warning("the lease has lapsed: stateful work is stopped until it is renewed")
             self._flush_soon()
 
-    async def _read_bindings(self) -> None:
+    async def _read_bindings(self, position: int) -> None:
         """One batch at a time, so that an older answer never follows a newer one."""
-        while True:
-            await self._reads_wanted.wait()
-            self._reads_wanted.clear()
-            batches: dict[Ledger, list[BindingRead]] = {}
-            for read in self.keeper.take_reads():
-                batches.setdefault(ledger_of(self._ctx.ledgers, read.shard), []).append(read)
-            reads = [read for batch in batches.values() for read in batch]
-            found = await _all_of(
-                [
-                    ledger.read([Range.key(binding_key(read.session)) for read in batch])
-                    for ledger, batch in batches.items()
-                ]
-            )
-            if found is None:
+        ledger, wanted = self._ctx.ledgers[position], self._reads_wanted[position]
+        while await wanted.wait():
+            wanted.clear()
+            if position in self.missed_ledgers:
+                continue
+            reads = self.keeper.take_reads(lambda n: ledger_of(self._ctx.ledgers, n) is ledger)
+            if not reads:
+                continue
+            try:
+                found = await ledger.read([Range.key(binding_key(it.session)) for it in reads])
+            except LedgerUnavailable:
                 for read in reads:
                     self.keeper.read_failed(read)
                 await asyncio.sleep(RETRY_S)
             else:
                 self._check_lease()
-                for read, items in zip(reads, (i for each in found for i in each), strict=True):
+                for read, items in zip(reads, found, strict=True):
                     binding = stored.decode(items[0][1], Binding) if items else None
                     self.keeper.read(read, binding, self._now())
             self._flush_soon()
@@ -278,11 +288,3 @@ def _too_long(job: Job) -> str:
     doing = "restoring" if job.prepare is Prepare.RESTORE else "constructing"
     limit = f"its restore_timeout of {job.restore_limit_s:g} s"
     return f"{doing} the object of {job.invoke.name} took more than {limit}"
-
-
-async def _all_of(calls: Sequence[Awaitable[T]]) -> list[T] | None:
-    """None unless every ledger answered."""
-    try:
-        return [await calls[0]] if len(calls) == 1 else await asyncio.gather(*calls)
-    except LedgerUnavailable:
-        return None

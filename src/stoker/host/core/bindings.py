@@ -67,6 +67,9 @@ class Bindings:
         if session.history.revoked:
             # The wait starts after the commit, and starts again on each new owner's own clock.
             lease.timer = state.timers.set(state.now + LEASE_WAIT_S, session)
+            if binding is not None and (server := state.fleet.servers.get(binding.instance)):
+                # A holder that cannot read its revocation may still hear us, and end the wait.
+                self._send_release(session, binding, server.node.member.address)
         state.leases_due[session] = None
 
     def on_waited_out(self, session: Session) -> None:
@@ -141,15 +144,17 @@ class Bindings:
         self._propose(session, binding, "revoked")
 
     def _ask_release(self, session: Session, binding: Binding, address: str) -> None:
-        lease, shard, now = session.lease, session.shard, self._state.now
+        lease, now = session.lease, self._state.now
         # After a takeover the sandbox may be running calls that the replay has yet to reach.
         unknown = session.tree is not None and session.tree.heard is not None
         if not lease.running and not unknown and now >= lease.asked_s + RELEASE_AGAIN_S:
             lease.asked_s, lease.releasing = now, True
-            release = Release(
-                binding.instance, binding.session, shard.number, shard.epoch, binding.fence
-            )
-            self._outbox.append(Send(address, release))
+            self._send_release(session, binding, address)
+
+    def _send_release(self, session: Session, binding: Binding, address: str) -> None:
+        shard, fence = session.shard, binding.fence
+        release = Release(binding.instance, binding.session, shard.number, shard.epoch, fence)
+        self._outbox.append(Send(address, release))
 
     def _propose(
         self, session: Session, binding: Binding, change: Literal["bound", "revoked", "over"]

@@ -13,8 +13,9 @@ from stoker.host.runtime import Runtime
 from stoker.host.serving import overview
 from stoker.host.serving.forwarding import CHASE_S, Forwarder
 from stoker.host.serving.service import Service, ShardMoved
+from stoker.host.shards.heartbeat import Beat
 from stoker.host.shards.holdings import Holdings
-from stoker.host.shards.ownership import Beat, Ownership
+from stoker.host.shards.ownership import Ownership
 from stoker.ledger.directory import Directory
 from stoker.limits import NAME_CHARS_MAX
 from stoker.protocol import requests as rq
@@ -84,7 +85,7 @@ class FrontDesk:
         wait_s = request.wait_s if isinstance(request, Poll) else 0.0
         due_s, retry_s = self._rt.now() + wait_s, RETRY_S
         while self._rt.now() < due_s + OWNER_WAIT_S:
-            self._require_ledger()
+            self._require_ledger(shard)
             address = self._ownership.owner_address(shard)
             try:
                 if shard in self._holdings.stewards:
@@ -111,14 +112,14 @@ class FrontDesk:
                 return stats
             case rq.Drain():
                 shards = len(self._holdings.held()) if request.name == self._ctx.node.name else 0
-                return rq.Drained(
-                    shards + overview.still_held(self._rt, request.name), self._served()
-                )
-        steward = self._holdings.stewards.get(shard_of(request.session, self._ctx.cluster.shards))
-        if steward is None or not self._ownership.confirmed:
+                served = [shard.number for shard in self._service.served()]
+                return rq.Drained(shards + overview.still_held(self._rt, request.name), served)
+        shard = shard_of(request.session, self._ctx.cluster.shards)
+        steward = self._holdings.stewards.get(shard)
+        if steward is None or not self._ownership.confirms(shard):
             raise ShardMoved("this host does not serve the session's shard now")
         reply = await self._service.serve(steward, request)
-        self._require_ledger()
+        self._require_ledger(shard)
         if isinstance(request, rq.Close) and request.delete and isinstance(reply, rq.SessionStatus):
             reply.result = None  # A large reply may have to be asked for again, and this cannot.
         return reply
@@ -137,13 +138,9 @@ class FrontDesk:
         me = self._ctx.incarnation
         return [beat for name, beat in self._ownership.hosts.items() if name != me]
 
-    def _served(self) -> list[int]:
-        shards = self._rt.shards.items() if self._ownership.confirmed else ()
-        return [number for number, shard in shards if not shard.recovering]
-
-    def _require_ledger(self) -> None:
-        if not self._ownership.confirmed:
-            raise Unavailable(self._ownership.trouble)
+    def _require_ledger(self, shard: int) -> None:
+        if not (heartbeat := self._ownership.heartbeat_of(shard)).confirmed:
+            raise Unavailable(heartbeat.trouble)
 
     async def _list(self, query: rq.ListSessions) -> rq.SessionList:
         """A long page takes several rounds. Asked at once, every host would send a whole one."""

@@ -77,11 +77,13 @@ class Service:
             await self._barrier(steward.shard, request.session)
             raise
 
+    def served(self) -> list[Shard]:
+        shards = self._rt.shards.values()
+        return [s for s in shards if self._ownership.confirms(s.number) and not s.recovering]
+
     async def list_sessions(self, query: rq.ListSessions) -> rq.SessionList:
         """Of the shards that prove to be ours, which the reply names."""
-        shards = [
-            s for s in self._rt.shards.values() if self._ownership.confirmed and not s.recovering
-        ]
+        shards = self.served()
         proofs = await asyncio.gather(
             *(shard.wait(BARRIER, LIST_WAIT_S, commit=True) for shard in shards)
         )
@@ -134,7 +136,7 @@ class Service:
     async def _await_news(self, shard: Shard, id: str, wait_s: float) -> None:
         await shard.wait(id, wait_s)
         _require_owned(shard)
-        if not self._ownership.confirmed:
+        if not self._ownership.confirms(shard.number):
             raise ShardMoved("this host cannot confirm that it owns the shard")
 
     async def _barrier(self, shard: Shard, id: str) -> None:
@@ -143,9 +145,10 @@ class Service:
         in_time = await shard.wait(id, COMMIT_WAIT_S, commit=True)
         _require_owned(shard)
         if not in_time:
-            if self._ownership.confirmed and id in shard.log.queues.backlog:
+            heartbeat = self._ownership.heartbeat_of(shard.number)
+            if heartbeat.confirmed and id in shard.log.queues.backlog:
                 raise Unavailable(f"session {id!r} has large values that are still being written")
-            raise Unavailable(self._ownership.trouble)
+            raise Unavailable(heartbeat.trouble)
 
     async def _await_replay(
         self, shard: Shard, session: Session, wait_s: float = STATUS_WAIT_S

@@ -11,7 +11,7 @@ from stoker.host.storage.records import Ending
 
 ENDINGS = get_args(Ending)
 BARRIER = ""
-"""The key of the watchers that wait for a commit. Only the loss of the shard wakes them early."""
+"""The key of the watchers that wait for a commit. No news of a session wakes them."""
 
 
 class Shard:
@@ -26,7 +26,7 @@ class Shard:
         """For the timers of the sessions that are not in memory."""
         self.unheard: set[str] = set()
         """The nodes that have yet to say which of its steps they hold."""
-        self.watchers: dict[str, dict[Callable[[], None], None]] = {}
+        self.watchers: dict[str, dict[Callable[[bool], None], None]] = {}
 
     @property
     def owned(self) -> bool:
@@ -71,11 +71,17 @@ class Shard:
 
     def notify(self, id: str) -> None:
         for watcher in self.watchers.pop(id, ()):
-            watcher()
+            watcher(True)
 
     def interrupt_polls(self) -> None:
         for id in [id for id in self.watchers if id != BARRIER]:
             self.notify(id)
+
+    def interrupt(self) -> None:
+        """The ledger has stopped answering, so every wait has run out of time."""
+        for id in list(self.watchers):
+            for watcher in self.watchers.pop(id):
+                watcher(False)
 
     def release_waiters(self) -> None:
         """Another host has the shard, or is about to."""

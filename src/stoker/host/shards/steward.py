@@ -52,7 +52,7 @@ class Unreadable(StokerError):
 
 
 def _read_uptime(uptime: Uptime, runtime: Runtime, log: ShardLog) -> float:
-    log.uptime_s = uptime.read(runtime.now(), runtime.wall(), runtime.serving())
+    log.uptime_s = uptime.read(runtime.now(), runtime.wall(), runtime.serving(log.shard))
     return log.uptime_s
 
 

@@ -1,0 +1,156 @@
+"""A host's beats through one ledger, and which hosts it sees beating there.
+
+"Alive" thus means "can commit to that ledger", which is the only kind that matters to its shards.
+"""
+
+import asyncio
+from collections import deque
+from dataclasses import dataclass
+from math import inf
+
+from msgspec import Struct
+
+from stoker.context import NodeContext
+from stoker.host.core.patience import Patience, Strain
+from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Put, Range
+from stoker.limits import SILENCE_S
+from stoker.protocol import stored
+
+BEAT_S = 0.2
+SUSPECT_S = 1.0
+CONFIRMED_S = 2.0
+"""A host that has not heard from a ledger for this long refuses the requests that need it."""
+FULL = (
+    "the ledger is out of space and takes no writes. Its members make room by themselves if their "
+    "disks allow. Then delete sessions to free space, or raise `quota_bytes`"
+)
+_BEATS = b"beat/"
+
+
+class Beat(Struct, array_like=True):
+    incarnation: str
+    address: str
+    count: int
+    fit: bool
+    home: int
+    reach: dict[str, int]
+    """How many instances of each pool it is sure that it reaches. Empty while it drains."""
+    cut_off: bool = False
+    recovering: bool = False
+    wall: float = 0.0
+    """Its own clock, right or wrong."""
+    strained: bool = False
+    versions: tuple[str, ...] = ()
+    """Of the app, newest first."""
+    needed: tuple[str, ...] = ()
+    """Versions that some host has missed, and of which this one has had live sessions."""
+    shift_s: float | None = None
+    """How far the time that it uses is ahead of `wall`, once that is settled."""
+
+
+@dataclass(slots=True)
+class Watch:
+    beat: Beat
+    silent_s: float = 0.0
+    dead: bool = False
+    proven: bool = False
+    """It has been seen to beat. Until then it may be a host that was removed long ago."""
+
+
+class Heartbeat:
+    def __init__(self, ctx: NodeContext, ledger: Ledger) -> None:
+        self.hosts: dict[str, Beat] = {}
+        """The live hosts, by incarnation."""
+        self.watches: dict[str, Watch] = {}
+        """Of every host that has ever beaten here, by name."""
+        self.count = 0
+        """How many of its own beats are known to have landed."""
+        self.full = False
+        self.patience = Patience(SUSPECT_S)
+        self._ctx = ctx
+        self._ledger = ledger
+        self._strain = Strain()
+        self._confirmed_s = -1e9
+        self._gaps_s = deque([0.0], maxlen=3)
+        """Between the ledger's latest answers."""
+        self._now = asyncio.get_running_loop().time
+        self._beaten = (self._now(), ctx.cpu_s())
+        """When the last beat that landed was sent, and the CPU time used by then."""
+
+    @property
+    def trouble(self) -> str:
+        """Why the ledger takes no writes, if it takes none."""
+        return FULL if self.full else "this host cannot reach a majority of the ledger"
+
+    @property
+    def silent_s(self) -> float:
+        """How long ago the ledger last answered."""
+        return self._now() - self._confirmed_s
+
+    @property
+    def overdue(self) -> bool:
+        """The ledger is silent for longer than usual, so this host may be cut off from everyone."""
+        return self.silent_s > max(SILENCE_S / 2, 2 * min(self._gaps_s)) or not self.confirmed
+
+    @property
+    def confirmed(self) -> bool:
+        return self.silent_s < CONFIRMED_S
+
+    async def beat(self, beat: Beat, reads: list[Range]) -> list[Items]:
+        """Write the beat, and read the other hosts' with `reads`. Raises `LedgerUnavailable`."""
+        asked_s, cpu_s = self._now(), self._ctx.cpu_s()
+        gap_s = asked_s - self._beaten[0]
+        if self.count:
+            self._strain.on_work(gap_s, cpu_s - self._beaten[1])
+        beat.strained = self._strain.strained
+        put = Put(_BEATS + self._ctx.node.name.encode(), stored.encode(beat))
+        try:
+            reply = await self._ledger.txn([], [put], [Range.prefix(_BEATS), *reads])
+        except LedgerUnavailable as error:
+            # While members restart to make room, the cause is still that it was full.
+            self.full = self.full or error.full
+            # The others are probably stalled too, so their silence means nothing yet.
+            for watch in self.watches.values():
+                watch.silent_s = 0.0
+            raise
+        self.count += 1  # only now, so that a host which hears no answers looks dead
+        self._beaten = (asked_s, cpu_s)
+        self._strain.on_beat(gap_s)
+        self._observe(reply.reads[0])
+        self._gaps_s.append(min(self.silent_s, CONFIRMED_S))
+        self._confirmed_s, self.full = self._now(), False
+        return reply.reads[1:]
+
+    def _observe(self, beats: Items) -> None:
+        now = self._now()
+        gap_s = self.silent_s
+        if self.hosts and self._strain.strained:
+            self.patience.heard_after(gap_s, now)  # what slowed our beat may slow theirs
+        elapsed_s = min(gap_s, 1.5 * BEAT_S)
+        self.hosts = {}
+        for key, value in beats:
+            name = key[len(_BEATS) :].decode()
+            beat, watch = stored.decode(value, Beat), self.watches.get(name)
+            if watch is None or watch.beat.incarnation != beat.incarnation:
+                watch = self.watches[name] = Watch(beat)
+            elif watch.beat.count != beat.count:
+                if (watch.silent_s or watch.dead) and self._may_be_starved(beat):
+                    self.patience.heard_after(inf if watch.dead else watch.silent_s, now)
+                watch.silent_s, watch.dead, watch.proven = 0.0, False, True
+            else:
+                watch.silent_s += elapsed_s
+                watch.dead = watch.dead or watch.silent_s > self._limit_s(beat, now)
+            watch.beat = beat
+            if not watch.dead:
+                self.hosts[beat.incarnation] = beat
+
+    def _may_be_starved(self, beat: Beat) -> bool:
+        """A replay can starve a host with no warning, and so can what slows two others."""
+        strained = sum(w.beat.strained and not w.dead for w in self.watches.values())
+        return beat.strained or beat.recovering or strained > 1
+
+    def _limit_s(self, beat: Beat, now: float) -> float:
+        """How long a host may be silent. One that was prompt until then is absent, not slow."""
+        if self._may_be_starved(beat) and not self._ctx.endpoint.refused(beat.address):
+            return self.patience.limit_s(now)
+        return SUSPECT_S
