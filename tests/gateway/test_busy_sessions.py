@@ -49,7 +49,7 @@ def run(scenario):
                 result = await super().complete(completion)
             finally:
                 calls["running"] -= 1
-            if size := {"huge": VALUE_BYTES_MAX - 50, "long": 6000}.get(text):
+            if size := {"huge": VALUE_BYTES_MAX - 50, "long": 6000, "longer": 40_000}.get(text):
                 reply = {"role": "assistant", "content": "x" * size}
                 return msgspec.structs.replace(result, value=msgspec.json.encode(reply))
             return result
@@ -284,5 +284,46 @@ def test_a_host_that_starts_again_aborts_the_calls_of_its_lost_clients():
         assert [each.kind for each in await asyncio.gather(*lost)] == ["Unavailable"] * 2
         await asyncio.sleep(5)
         assert c.calls["running"] == 2 and not elsewhere.done() and not later.done()
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("size", ["long", "longer"])
+def test_a_crowded_session_outlives_more_replies_than_it_has_room_for(monkeypatch, size):
+    shrink(monkeypatch)
+
+    async def scenario(c):
+        notices = await asyncio.gather(*(c.ask(padded(size, n)) for n in range(80)))
+        assert {getattr(each, "kind", "answered") for each in notices} == {"answered", "TooLarge"}
+        assert not (await c.user.session(ID).status()).stopped
+
+    run(scenario)
+
+
+def test_a_half_stored_request_waits_for_room_only_while_a_call_is_under_way(monkeypatch):
+    shrink(monkeypatch)
+    monkeypatch.setattr("stoker.gateway.relay.PART_BYTES", 500)
+    monkeypatch.setattr(intake, "STORED_BYTES_MAX", 1 << 30)
+
+    async def scenario(c):
+        (long,) = await hang(c)
+        for n in range(100):
+            request = asyncio.create_task(c.ask(padded("long", n)))
+            if not (await asyncio.wait([request], timeout=20))[0]:
+                break
+        assert not request.done()
+        long.cancel()
+        assert (await asyncio.wait_for(request, 5)).message
+
+    run(scenario)
+
+
+def test_a_timeout_counts_while_the_session_is_looked_for():
+    async def scenario(c):
+        with c.running.ledgers[0].without([0, 1, 2]):
+            failure = await c.ask(say("hang") | {"timeout": 2}, patience_s=3)
+        assert failure and failure.kind == "Timeout"
+        await asyncio.sleep(10)
+        assert not c.calls["running"]
 
     run(scenario)

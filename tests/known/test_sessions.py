@@ -69,18 +69,6 @@ def test_the_calls_of_a_host_that_never_returns_are_aborted():
     gateway.run(scenario)
 
 
-@known("a fixed share of a session is kept for replies, however many calls are under way")
-def test_a_crowded_gateway_session_outlives_large_replies(monkeypatch):
-    gateway.shrink(monkeypatch)
-
-    async def scenario(c):
-        calls = (c.ask(gateway.padded("long", n)) for n in range(80))
-        await asyncio.gather(*calls, return_exceptions=True)
-        assert not (await c.user.session(gateway.ID).status()).stopped
-
-    gateway.run(scenario)
-
-
 @known("only the memory of a shard's owner keeps the generations of those in line from expiring")
 @simulated()
 async def test_an_open_waits_in_line_through_a_takeover_and_many_deletions(c, monkeypatch):

@@ -136,6 +136,7 @@ class _Desk:
                 self._held.pop(order.id, None)
                 self.calls.leave(order)
             case HostStarted():
+                self._texts.clear()  # A request whose host still runs is asked for again.
                 self.calls.forget_clients(order)
                 for id, (request, _) in list(self._held.items()):
                     if order.replaces(request.host):

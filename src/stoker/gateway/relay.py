@@ -116,9 +116,14 @@ class Relay:
 
     async def call(self, who: Identity, id: str, chat: ChatRequest, exchange: Exchange) -> Outcome:
         """Cancelling this aborts the model call, or with a key leaves it to wait for a retry."""
+        now, timeout_s = asyncio.get_running_loop().time, chat.timeout_s or 0.0
+        due_s = now() + timeout_s + TIMEOUT_SLACK_S if timeout_s else None
         try:
-            session = await self._session_of(who)
-            return await self._call(session, who, id, chat, exchange)
+            async with _until(due_s):
+                session = await self._session_of(who)
+            return await self._call(session, who, id, chat, exchange, due_s)
+        except _Overdue:
+            return Outcome(timed_out(id, timeout_s), 0.0)
         except (NotFound, Gone):
             raise Conflict("the session was deleted while this request was under way") from None
 
@@ -129,10 +134,10 @@ class Relay:
         id: str,
         chat: ChatRequest,
         exchange: Exchange,
+        due_s: float | None,
     ) -> Outcome:
         """Everything names the session's generation, so nothing reaches a later one."""
         now, timeout_s = asyncio.get_running_loop().time, chat.timeout_s or 0.0
-        due_s = now() + timeout_s + TIMEOUT_SLACK_S if timeout_s else None
         with self._following(session) as follower:
             ended = False
             try:
@@ -141,8 +146,6 @@ class Relay:
                         follower, waiter, who, id, chat, exchange, due_s
                     )
                 ended = True
-            except _Overdue:
-                notice, at = timed_out(id, timeout_s), 0.0
             finally:
                 if not who.key and not who.session:
                     self._later(rq.Close(session.id, who.tenant, generation=session.generation))

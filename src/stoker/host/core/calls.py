@@ -74,7 +74,8 @@ class Calls:
 
     def _emit(self, future: Future) -> None:
         call, agent = future.call, future.owner
-        if not self._proposals.refuse_if_full(future, len(call.args)):
+        # A gateway's notice answers a request that there was room for, so it is never refused.
+        if agent.session.is_gateway or not self._proposals.refuse_if_full(future, len(call.args)):
             future.settled = True
             at = self._proposals.wall(agent.session)
             record = Emitted(agent.start.agent, call.index, call.fingerprint, at, call.args)

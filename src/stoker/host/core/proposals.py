@@ -77,7 +77,8 @@ class Proposals:
             return False
         message = f"a session may hold {SESSION_BYTES_MAX} bytes of events and journals"
         value = failed("TooLarge", message).value
-        if session.exceeds(2 * SESSION_BYTES_MAX):  # the agent ignores these failures
+        ignored = session.exceeds(2 * SESSION_BYTES_MAX) and not session.is_gateway
+        if ignored:  # The agent goes on making calls in spite of these failures.
             session.doom = value
             self._state.stirred[session] = None
         self.propose(session, _entry(future, Status.FAILED, value, self.wall(session)))

@@ -20,7 +20,7 @@ from stoker.host.storage.history import History
 from stoker.host.storage.records import ROOT, Emitted, Record, Row
 from stoker.policy.interface import AgentInfo, Dispatcher, StepInfo, TurnInfo
 from stoker.protocol.outcomes import Entry, Failure, Result, Suspicion
-from stoker.protocol.requests import Provisional, Span, State
+from stoker.protocol.requests import GATEWAY_AGENT, Provisional, Span, State
 from stoker.workflow.calls import Call, ChatState, Ended
 
 SKEW_S = 1.0
@@ -187,6 +187,10 @@ class Session:
             return "parked"
         working = self.turn is not None or self.unsettled or (self.tree and self.tree.busy)
         return "working" if working else "waiting"
+
+    @property
+    def is_gateway(self) -> bool:
+        return self.history.opened.agent == GATEWAY_AGENT
 
     @property
     def unbound(self) -> bool:

@@ -287,7 +287,7 @@ class Service:
         if request.deferrable and _is_crowded(session, len(value)):
             raise Unavailable(f"session {session.id!r} has no room until its calls under way end")
         if session.unclaimed_messages >= INBOX_MESSAGES_MAX:
-            if session.history.opened.agent == rq.GATEWAY_AGENT:  # which reads them all in time
+            if session.is_gateway:  # which reads them all in time
                 raise Unavailable(f"session {session.id!r} has yet to take its earlier requests")
             raise TooLarge(f"a session may have {INBOX_MESSAGES_MAX} unread messages")
         if session.exceeds(SESSION_BYTES_MAX, len(value)):
@@ -388,10 +388,11 @@ def _require_unused(shard: Shard, request: rq.Open) -> None:
 
 
 def _is_crowded(session: Session, more: int) -> bool:
-    """Whether the room that is left should be kept for results. That is so only if messages take
-    enough of the session for its agent to shed them, or no room would ever be made."""
+    """Whether the room that is left should be kept for results. That is so only if some are to
+    come, and messages take enough of the session for its agent to shed them."""
     history, pending = session.history, session.unsettled_bytes
-    if not session.exceeds(SESSION_BYTES_MAX * 13 // 16, pending + more):
+    full = session.exceeds(SESSION_BYTES_MAX * 13 // 16, pending + more)
+    if not full or session.state != "working":
         return False
     read = (entry.value for entry in history.journals.get(ROOT, ()) if entry.timing is None)
     return pending + sum(map(len, chain(history.inbox, read))) >= SESSION_BYTES_MAX // 4
