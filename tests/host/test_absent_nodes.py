@@ -134,3 +134,57 @@ async def test_an_outdated_host_gives_way_although_the_other_has_restarted(c):
         await session.close()
         c.pause("host-1")
         await asyncio.sleep(70)
+
+
+async def miss_a_deploy(c, keep_previous):
+    """Returns sessions of the new version, which wait, beside a host that has only the old."""
+    old, new = c.app, make_app(c.runs, "2", [c.app] if keep_previous else [])
+    c.kill("host-2")
+    c.app = new
+    for name in reversed(list(c.running)):
+        await c.fault("kill", "host", [name], 0.3)
+        await asyncio.sleep(3)
+    await asyncio.sleep(70)
+    sessions = [await c.user.open("talker", {}) for _ in range(12)]
+    start(c, "host-2", old)
+    return sessions, old
+
+
+def start(c, name, app):
+    newest, c.app = c.app, app
+    c.start(name)
+    c.app = newest
+
+
+@pytest.mark.parametrize("keep_previous", [False, True])
+@pytest.mark.parametrize("killed", [[], ["host-0"], ["host-0", "host-1", "host-2"]])
+@simulated(hosts=3, shards=6)
+async def test_no_session_is_ever_parked_on_a_host_that_missed_a_deploy(c, keep_previous, killed):
+    sessions, old = await miss_a_deploy(c, keep_previous)
+    watching = [asyncio.create_task(session.result()) for session in sessions]
+    await asyncio.sleep(5)
+    for name in killed:
+        c.kill(name)
+    for name in reversed(killed):
+        start(c, name, old if name == "host-2" else c.app)
+        await asyncio.sleep(10)
+    sessions += [await c.user.open("talker", {}) for _ in range(6 * (not keep_previous))]
+    async with asyncio.timeout(60):
+        assert {(await turn(session, "a"))[-2:] for session in sessions} == {"@2"}
+    assert not any(task.done() for task in watching)
+    assert not c.hosts["host-2"].shards
+    for task in watching:
+        task.cancel()
+
+
+@pytest.mark.parametrize("rest", ["rolled back", "gone"])
+@simulated(hosts=3, shards=6)
+async def test_a_rollback_is_served(c, rest):
+    _, c.app = await miss_a_deploy(c, keep_previous=True)
+    for name in [name for name in c.running if name != "host-2"]:
+        c.kill(name)
+        if rest == "rolled back" or not name.startswith("host"):
+            c.start(name)
+    await asyncio.sleep(2)
+    await reach(lambda: all(h.ready for h in c.hosts.values()), 5 if rest == "rolled back" else 65)
+    assert (await turn(await c.user.open("talker", {}), "a")).endswith("@1")

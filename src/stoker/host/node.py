@@ -22,6 +22,7 @@ from stoker.host.serving.forwarding import Forwarder
 from stoker.host.serving.frontdesk import FrontDesk
 from stoker.host.serving.service import Service
 from stoker.host.serving.views import session_counts, timeline_with
+from stoker.host.shards.adoption import RETURNING_S
 from stoker.host.shards.heartbeat import BEAT_S
 from stoker.host.shards.holdings import Holdings
 from stoker.host.shards.ownership import Ownership
@@ -35,7 +36,6 @@ from stoker.protocol.messages import Message
 from stoker.protocol.signals import Summary
 from stoker.workflow.calls import Program
 
-RETURNING_S = 60.0
 TICK_MAX_S = 0.1
 _FROM_CONTROLLERS = frozenset(
     (steps.Done, steps.Need, steps.Returned, steps.Moved, steps.Tokens, steps.Released)

@@ -27,6 +27,14 @@ FULL = (
 _BEATS = b"beat/"
 
 
+class Adoption(Struct, array_like=True, frozen=True, order=True):
+    """The version of the app that every host is to have, and those that it replaced."""
+
+    serial: int = 0
+    version: str = ""
+    replaced: tuple[str, ...] = ()
+
+
 class Beat(Struct, array_like=True):
     incarnation: str
     address: str
@@ -42,8 +50,8 @@ class Beat(Struct, array_like=True):
     strained: bool = False
     versions: tuple[str, ...] = ()
     """Of the app, newest first."""
-    needed: tuple[str, ...] = ()
-    """Versions that some host has missed, and of which this one has had live sessions."""
+    adopted: Adoption = Adoption()
+    """The latest that it knows of."""
     shift_s: float | None = None
     """How far the time that it uses is ahead of `wall`, once that is settled."""
 
@@ -51,6 +59,8 @@ class Beat(Struct, array_like=True):
 @dataclass(slots=True)
 class Watch:
     beat: Beat
+    fit_s: float
+    """When it was first seen, or last seen alive and fit."""
     silent_s: float = 0.0
     dead: bool = False
     proven: bool = False
@@ -132,7 +142,7 @@ class Heartbeat:
             name = key[len(_BEATS) :].decode()
             beat, watch = stored.decode(value, Beat), self.watches.get(name)
             if watch is None or watch.beat.incarnation != beat.incarnation:
-                watch = self.watches[name] = Watch(beat)
+                watch = self.watches[name] = Watch(beat, now)
             elif watch.beat.count != beat.count:
                 if (watch.silent_s or watch.dead) and self._may_be_starved(beat):
                     self.patience.heard_after(inf if watch.dead else watch.silent_s, now)
@@ -143,6 +153,7 @@ class Heartbeat:
             watch.beat = beat
             if not watch.dead:
                 self.hosts[beat.incarnation] = beat
+                watch.fit_s = now if beat.fit else watch.fit_s
 
     def _may_be_starved(self, beat: Beat) -> bool:
         """A replay can starve a host with no warning, and so can what slows two others."""

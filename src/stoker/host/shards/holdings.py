@@ -9,7 +9,7 @@ from stoker.context import NodeContext
 from stoker.host.core.events import Unload
 from stoker.host.runtime import Runtime
 from stoker.host.shards.rounds import Rounds
-from stoker.host.shards.shard import ENDINGS, Shard
+from stoker.host.shards.shard import Shard
 from stoker.host.shards.space import SpaceMonitor
 from stoker.host.shards.steward import Steward
 from stoker.host.storage.committer import Committer
@@ -74,15 +74,6 @@ class Holdings:
 
     def recovering(self) -> bool:
         return bool(self._unloading) or any(shard.recovering for shard in self._rt.shards.values())
-
-    def needs(self, version: str) -> bool:
-        """Whether a session that has not ended runs this version of the app."""
-        shards = self._rt.shards.values()
-        rows = (row for shard in shards for row in shard.rows.values())
-        histories = (each.history for shard in shards for each in shard.sessions.values())
-        return any(h.opened.version == version and not h.finished for h in histories) or any(
-            row.version == version and row.state not in ENDINGS for row in rows
-        )
 
     def acquire(self, shard: int, head: Head) -> None:
         log = self._logs[shard] = ShardLog(shard, head, ledger_of(self.committers, shard).wake)

@@ -12,9 +12,9 @@ from contextlib import suppress
 from typing import Protocol
 
 from stoker.context import NodeContext
-from stoker.host.shards import placement
+from stoker.host.shards import adoption, placement
 from stoker.host.shards.clocks import ClusterClock, Reading
-from stoker.host.shards.heartbeat import BEAT_S, FULL, SUSPECT_S, Beat, Heartbeat
+from stoker.host.shards.heartbeat import BEAT_S, FULL, SUSPECT_S, Adoption, Beat, Heartbeat
 from stoker.host.storage.records import HEADS, Head, head_key
 from stoker.ledger.clocks import CLOCKS
 from stoker.ledger.interface import Guard, Items, LedgerUnavailable, Put, Range, ledger_of
@@ -40,7 +40,6 @@ class Holder(Protocol):
 
     def busy(self, shard: int) -> bool: ...
     def recovering(self) -> bool: ...
-    def needs(self, version: str) -> bool: ...
     def acquire(self, shard: int, head: Head) -> None: ...
     def give_up(self, shard: int) -> None: ...
     def lose(self, shard: int) -> None: ...
@@ -52,7 +51,7 @@ class Ownership:
         ctx: NodeContext,
         holder: Holder,
         on_moved: Callable[[int], None],
-        versions: tuple[str, ...] = (),
+        versions: tuple[str, ...],
     ) -> None:
         self.heartbeats = [Heartbeat(ctx, ledger) for ledger in ctx.ledgers]
         self.hosts: dict[str, Beat] = {}
@@ -64,7 +63,7 @@ class Ownership:
         self._holder = holder
         self._on_moved = on_moved
         self._versions = versions
-        self._needed: tuple[str, ...] = ()
+        self._adopted = Adoption()
         self.informed: Callable[[], bool] = lambda: True
         """Whether the host has heard enough of the other nodes to be given sessions."""
         self._values: list[bytes | None] = [None] * ctx.cluster.shards
@@ -142,6 +141,8 @@ class Ownership:
         self.hosts = {name: beat for each in reached[::-1] for name, beat in each.hosts.items()}
         if before.keys() != self.hosts.keys() or any(b.recovering for b in self.hosts.values()):
             self._moved_s = self._now()
+        watches = heartbeat.watches.values()
+        self._adopted = adoption.review(self._adopted, self._versions, watches, self._now())
         for key, value in heads:
             self._observe_head(int(key[len(HEADS) :]), value)
         if reached[:1] == [heartbeat]:
@@ -158,26 +159,12 @@ class Ownership:
         beat = Beat(ctx.incarnation, ctx.endpoint.address, heartbeat.count, fit, self._home, proven)
         beat.cut_off, beat.recovering = self.cut_off, self._holder.recovering()
         beat.wall, beat.shift_s = ctx.wall(), self._clock.shift_s
-        beat.versions, beat.needed = self._versions, self._needed_versions(heartbeat)
+        beat.versions, beat.adopted = self._versions, self._adopted
         return beat
 
-    def _needed_versions(self, heartbeat: Heartbeat) -> tuple[str, ...]:
-        """Hosts that are silent count too, since one may come back as it was."""
-        lists = sorted({watch.beat.versions for watch in heartbeat.watches.values()})
-        for newer in lists:
-            missed = any(placement.outdated(older, newer) for older in lists)
-            if missed and newer[0] not in self._needed and self._holder.needs(newer[0]):
-                self._needed += newer[:1]
-        return self._needed
-
     def _is_fit(self, beat: Beat) -> bool:
-        """A host that missed a deploy would park the sessions that have begun since. One that
-        misses a ledger which this one reaches could not take that ledger's shards."""
-        needed = {version for other in self.hosts.values() for version in other.needed}
-        ahead = (b for b in self.hosts.values() if b.fit and needed.intersection(b.versions[:1]))
-        outdated = any(placement.outdated(beat.versions, b.versions) for b in ahead)
-        whole = all(beat.incarnation in heartbeat.hosts for heartbeat in self._reached())
-        return beat.fit and whole and not outdated
+        """A host that misses a ledger which this one reaches could not take that one's shards."""
+        return beat.fit and all(beat.incarnation in each.hosts for each in self._reached())
 
     def _warn(self, topic: str, text: str) -> None:
         if text:
@@ -223,9 +210,11 @@ class Ownership:
             head.owner if self.owner_address(shard) and shard not in unfinished else ""
             for shard, head in enumerate(self.heads)
         ]
+        outdated = adoption.passed_over(self._adopted, heartbeat.watches.values(), self._now())
         hosts = {
             name: placement.Candidate(self._is_fit(beat), beat.home)
             for name, beat in heartbeat.hosts.items()
+            if name not in outdated
         }
         if not unfinished and (owners, hosts) == self._balanced:
             return
@@ -241,7 +230,7 @@ class Ownership:
     ) -> int:
         """How many working shards this host may give up now."""
         me, now = self._ctx.incarnation, self._now()
-        if me in hosts and not hosts[me].fit:
+        if me not in hosts or not hosts[me].fit:
             return 1 if self._holder.draining() else len(owners)
         calm = now - self._moved_s > BALANCE_GAP_S * heartbeat.patience.limit_s(now) / SUSPECT_S
         return int(calm and placement.next_giver(owners, hosts, len(self._ctx.ledgers)) == me)

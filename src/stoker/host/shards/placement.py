@@ -33,11 +33,6 @@ def outreached(mine: Mapping[str, int], theirs: Mapping[str, int]) -> bool:
     return mine != theirs and lacks(mine, theirs) and not lacks(theirs, mine)
 
 
-def outdated(mine: Sequence[str], theirs: Sequence[str]) -> bool:
-    """From two hosts' versions of the app, newest first: whether this one missed a deploy."""
-    return bool(mine and theirs) and theirs[0] not in mine and mine[0] in theirs
-
-
 def plan(owners: Sequence[str], hosts: Mapping[str, Candidate], ledgers: int, me: str) -> Moves:
     """`owners` is by shard. Shards stay where they are, but to even out the counts or to go home.
 

@@ -1,0 +1,42 @@
+"""Which version of the app the cluster has adopted, and which hosts have missed it.
+
+A version is adopted once every host that is alive, or has only just gone, has it. Each host
+repeats the adoption in its beats, so it outlasts any of them. A host that runs a version
+which it replaced would park the sessions that have begun since, so it gets no shard. If no host
+with the adopted version has been fit for `RETURNING_S`, that is taken for a rollback.
+"""
+
+from collections.abc import Collection, Sequence
+
+from stoker.host.shards.heartbeat import Adoption, Watch
+
+RETURNING_S = 60.0
+"""How long a node that has gone silent may still come back as it was."""
+REPLACED_MAX = 16
+
+
+def review(known: Adoption, own: Sequence[str], watches: Collection[Watch], now: float) -> Adoption:
+    """The latest adoption, which may be a new one of `own[0]`. Lists have the newest first."""
+    last, version = max(known, *(watch.beat.adopted for watch in watches)), own[0]
+    if version == last.version or (version in last.replaced and _is_awaited(last, watches, now)):
+        return last
+    present = (w for w in watches if not w.dead or (w.proven and now - w.fit_s < RETURNING_S))
+    lists = [watch.beat.versions for watch in watches if watch.beat.versions]
+    behind = any(each[0] == last.version and version in each for each in lists)
+    if behind or any(version not in watch.beat.versions for watch in present):
+        return last
+    older = dict.fromkeys([last.version, *own, *(each[0] for each in lists), *last.replaced])
+    replaced = tuple(each for each in older if each not in ("", version))
+    return Adoption(last.serial + 1, version, replaced[:REPLACED_MAX])
+
+
+def passed_over(last: Adoption, watches: Collection[Watch], now: float) -> set[str]:
+    """The incarnations of the hosts that must leave every shard to the others."""
+    if not _is_awaited(last, watches, now):
+        return set()
+    beats = (watch.beat for watch in watches if last.version not in watch.beat.versions)
+    return {beat.incarnation for beat in beats if set(beat.versions[:1]) & set(last.replaced)}
+
+
+def _is_awaited(last: Adoption, watches: Collection[Watch], now: float) -> bool:
+    return any(last.version in w.beat.versions and now - w.fit_s < RETURNING_S for w in watches)
