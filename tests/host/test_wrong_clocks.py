@@ -4,6 +4,7 @@ import asyncio
 from collections import defaultdict
 from copy import copy
 from dataclasses import replace
+from math import nan
 
 import pytest
 
@@ -12,7 +13,8 @@ from stoker.host.shards.clocks import ClusterClock, Reading, Uptime
 from stoker.host.shards.expiry import is_idle
 from stoker.host.storage.history import History
 from stoker.host.storage.records import Opened, Posted, Row
-from stoker.ledger.clocks import clock_put
+from stoker.ledger.clocks import CLOCKS, clock_put
+from stoker.ledger.interface import Put
 from tests.host.rig import crash_hosts, make_app, reach, reach_state, simulated, stored, turn
 
 DAY = 86_400
@@ -207,3 +209,30 @@ async def test_a_host_that_returns_to_a_tied_vote_takes_the_time_that_the_others
     c.start("host-2")
     await asyncio.sleep(100)
     assert not c.runs["began awake"]
+
+
+@pytest.mark.parametrize("wrong_by_s", [3600, -3600])
+@simulated(hosts=3, shards=6)
+async def test_one_machines_host_and_member_do_not_set_the_time_by_starting_first(c, wrong_by_s):
+    await wind_clocks(c, host_0=wrong_by_s, ledger_0=wrong_by_s)
+    await asyncio.sleep(10)
+    session = await c.user.open("sleeper", {"seconds": 100})
+    for name in list(c.hosts):
+        c.kill(name)
+    await asyncio.sleep(5)
+    c.start("host-0")
+    await asyncio.sleep(90)
+    assert not c.runs["began awake"]
+    await asyncio.sleep(10)
+    assert 100 <= await asyncio.wait_for(session.result(), 5) < 103
+
+
+@pytest.mark.parametrize("value", [b"\x05\xcb", b"\x01\xc1", b"", clock_put("x", nan).value])
+@simulated()
+async def test_a_damaged_reading_of_a_members_clock_is_passed_over(c, value):
+    await wind_clocks(c)
+    for each in clock_put("gone", c.wall()).value, value:
+        c.ledgers[0].store.apply([], [Put(CLOCKS + b"gone", each)])
+        await asyncio.sleep(3)
+    assert await (await c.user.open("sleeper", {"seconds": 5})).result() < 6
+    assert "nan" not in warnings(c)

@@ -3,8 +3,10 @@
 import asyncio
 import time
 from contextlib import suppress
+from math import isfinite
 
-from stoker.ledger.interface import Ledger, LedgerUnavailable, Put
+from stoker.ledger import checksums
+from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Put
 from stoker.protocol import stored
 
 CLOCKS = b"ledger/clock/"
@@ -13,6 +15,15 @@ _PERIOD_S = 1.0
 
 def clock_put(member: str, wall: float) -> Put:
     return Put(CLOCKS + member.encode(), stored.encode(wall))
+
+
+def read_clocks(found: Items) -> dict[str, float]:
+    """By member. They have no checksum, and one that is damaged is one vote fewer."""
+    walls = {}
+    for key, value in found:
+        with suppress(checksums.Damaged):
+            walls[key[len(CLOCKS) :].decode(errors="replace")] = checksums.decode(key, value, float)
+    return {name: wall for name, wall in walls.items() if isfinite(wall)}
 
 
 async def keep_telling_time(ledger: Ledger, member: str) -> None:

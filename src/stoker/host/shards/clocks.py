@@ -57,7 +57,8 @@ class ClusterClock:
 
     A host that is outvoted counts on from the time that it had, or takes that of the host nearest
     the median. If none of those agrees with the median, it takes the members' time. A new host
-    begins with the time that the others use, so that a tie leaves them all with one time.
+    begins with the time that the others use, so that a tie leaves them all with one time. With no
+    others it begins with the members' median, since its own machine may have two of the votes.
     """
 
     def __init__(self, name: str, now: float, wall: float) -> None:
@@ -96,12 +97,13 @@ class ClusterClock:
             for name, other in self._others.items()
             if now - other.sampled_s < FORGET_S
         }
+        hosts = [self._name, *(name for name, reading in readings.items() if reading.is_host)]
         shifts = {name: r.shift_s for name, r in readings.items() if r.shift_s is not None}
         in_use = (origins[name] + shifts[name] for name in shifts if name in origins)
         if not self.settled:
-            self._origin = next(in_use, self._origin)
+            members = sorted(origin for name, origin in origins.items() if name not in hosts)
+            self._origin = next(in_use, self._median(members) if members[2:] else self._origin)
         median = self._median(sorted(origins.values()))
-        hosts = [self._name, *(name for name, reading in readings.items() if reading.is_host)]
         choices = [self._origin, *(origins[name] for name in hosts if name in origins)]
         best = min(choices, key=lambda origin: abs(origin - median))
         if abs(best - median) > TOLERANCE_S:
@@ -111,8 +113,7 @@ class ClusterClock:
             abs(readings[name].wall + shifts.get(name, 0) - wall) < TOLERANCE_S
             for name in hosts[1:]
         )
-        differing = sum(abs(reading.wall - wall) > TOLERANCE_S for reading in readings.values())
-        agreed = agreed and 2 * differing <= len(readings) + 1
+        agreed = agreed and sum(abs(r.wall - wall) > TOLERANCE_S for r in readings.values()) < 2
         self.settled = self.settled or agreed or now - self._first_s > SETTLE_S
         # One host speaks for all, so that an operator is told once.
         off = {name: origin - median for name, origin in origins.items()}

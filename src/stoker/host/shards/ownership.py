@@ -16,7 +16,7 @@ from stoker.host.shards import adoption, placement
 from stoker.host.shards.clocks import ClusterClock, Reading
 from stoker.host.shards.heartbeat import BEAT_S, FULL, SUSPECT_S, Adoption, Beat, Heartbeat
 from stoker.host.storage.records import HEADS, Head, head_key
-from stoker.ledger.clocks import CLOCKS
+from stoker.ledger.clocks import CLOCKS, read_clocks
 from stoker.ledger.interface import Guard, Items, LedgerUnavailable, Put, Range, ledger_of
 from stoker.protocol import stored
 
@@ -173,10 +173,7 @@ class Ownership:
             self._ctx.warnings.pop(topic, None)
 
     def _observe_clocks(self, heartbeat: Heartbeat, members: Items, asked_s: float) -> None:
-        readings = {
-            key[len(CLOCKS) :].decode(): Reading(stored.decode(value, float), is_host=False)
-            for key, value in members
-        }
+        readings = {name: Reading(wall, False) for name, wall in read_clocks(members).items()}
         for name, watch in heartbeat.watches.items():
             if not watch.dead and (beat := watch.beat).incarnation != self._ctx.incarnation:
                 readings[name] = Reading(beat.wall, True, beat.count, beat.shift_s)
