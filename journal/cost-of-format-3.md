@@ -3,3 +3,7 @@
 I measured the fixes together, not one by one: `stoker bench no-op --set run.warmup_s=4 --set run.measure_s=12`, three times alternately on an idle machine of 32 cores, `7b4c84e` against `07c0c47`. [The figures](../docs/benchmarks.md#the-cost-of-a-step-today) are bad: 2.4 times the CPU a step, a third of the throughput, and a p99 of 2.5 s where it was 0.18 s. Every run whose last line I saw had every answer right; one run's last line was cut off.
 
 I did not find which fix costs what. The p99 is too large for a constant cost a step, so I suspect a bug. The suspects are the new checks on values, the second commit of a plain send, the gate that now orders turns, and the replacing of stalled workers. `peak` was not run, and later commits changed the checks on values again.
+
+## Where it goes
+
+I was wrong to suspect a bug in scheduling. In `no-op` each host's agent worker now runs at 100% of a core, and the load is a closed loop, so the p99 is the queue in front of that worker. In one 5 s sample of a worker (py-spy, on a busy machine), 36 of every 71 samples were in the comparison that checks a value against what it decodes to. The workload hands each agent a large nested plan, which is walked when the session opens, when a child is called and when the child starts. That is the price of the check, and I left it.

@@ -176,8 +176,10 @@ async def test_calls_outlive_their_host(gateway, until):
 async def test_a_full_session_fails_its_requests_at_once(gateway, monkeypatch):
     monkeypatch.setattr(host_session, "SESSION_BYTES_MAX", 15_000)
     async with mocked(said("x" * 10_000)) as mock, gateway(mock.url) as cluster:
-        with pytest.raises(openai.ConflictError, match="failed"):
+        assert (await create(cluster.client("s"))).choices[0].message.content == "x" * 10_000
+        with pytest.raises(openai.APIStatusError, match="a session may hold 15000") as refusal:
             await create(cluster.client("s"))
+        assert refusal.value.status_code == 413
 
 
 async def test_a_quiet_session_sheds_its_chats_and_keeps_its_keys(gateway, standin, until):

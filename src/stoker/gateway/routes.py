@@ -1,9 +1,11 @@
 """`/v1/chat/completions` and `/v1/models`, mounted on a host's HTTP server."""
 
 import secrets
+import socket
+import struct
 from typing import cast
 
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 
 from stoker.api.access import CALLER
 from stoker.api.exchange import parse, read_body, release_body, reply, write
@@ -14,7 +16,7 @@ from stoker.context import NodeContext
 from stoker.errors import StokerError
 from stoker.gateway.bodies import ChatRequest, check_earlier, check_model, read_request
 from stoker.gateway.ids import GuardedSessions, Identity
-from stoker.gateway.orders import Failed
+from stoker.gateway.orders import Answered, Failed
 from stoker.gateway.relay import Relay
 from stoker.gateway.replies import Chunks, completion, error_response
 from stoker.protocol.requests import Sessions
@@ -32,8 +34,27 @@ class _Exchange:
         self._chat = chat
 
     async def send(self, frames: bytes) -> None:
-        await self.stream.prepare(self._request)
+        if not self.stream.prepared:
+            self._reset_at_close(True)
+            await self.stream.prepare(self._request)
         await write(self._request, self.stream, frames)
+
+    async def finish(self, outcome: Answered | Failed) -> None:
+        await self.send(self.chunks.end(outcome))
+        await self.stream.write_eof()
+        self._reset_at_close(False)
+
+    def break_off(self) -> None:
+        """A graceful close of TLS would pass for the end of the reply too."""
+        if self.stream.prepared and (transport := self._request.transport):
+            transport.abort()
+
+    def _reset_at_close(self, reset: bool) -> None:
+        """Under HTTP/1.0, which nginx speaks to us by default, a body ends with its connection. So
+        the kernel must reset one whose reply is unfinished, even if this process is killed."""
+        sock = self._request.get_extra_info("socket")
+        if sock and self._request.version < HttpVersion11:
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", reset, 0))
 
     async def on_text(self, text: str | None) -> None:
         await self.send(HEARTBEAT if text is None else self.chunks.so_far(text))
@@ -90,12 +111,15 @@ class _Gateway:
             if not stream.prepared:
                 raise
             notice, at = Failed(id, type(error).__name__, str(error)), 0.0
+        except BaseException:
+            exchange.break_off()
+            raise
         if isinstance(notice, Failed):
             if not stream.prepared:
                 return error_response(notice)
         elif not chat.stream:
             return await reply(request, completion(notice, chat.pool, at))
-        await exchange.send(exchange.chunks.end(notice))
+        await exchange.finish(notice)
         return stream
 
 
