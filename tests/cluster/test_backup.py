@@ -7,11 +7,13 @@ from stoker.cluster.data.shape import check_shape
 from stoker.cluster.data.usage import USAGE_KEY
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
+from stoker.ledger.checksums import seal
 from stoker.ledger.directory import LINEAGE
 from stoker.ledger.durable import durable_file
 from stoker.ledger.interface import TXN_BYTES_MAX, Put
 from stoker.ledger.memory import MemoryLedger
 from stoker.ledger.vetting import IDENTITY_KEY
+from stoker.protocol import stored
 
 EIGHT = ClusterConfig(app="", shards=8)
 
@@ -121,3 +123,17 @@ async def test_the_shards_and_the_ledgers_cannot_change():
     for ledgers, shards in (([first, second], 16), ([second, first], 8), ([first], 8)):
         with pytest.raises(ConfigError, match=r"was created as ledger . of 2 with shards = 8"):
             await check_shape(ledgers, shards)
+
+
+async def test_a_backup_by_an_earlier_release_of_a_ledger_with_checksums_restores(tmp_path):
+    """That release knows of no checksums, so it saves each with its value."""
+    ledgers, value = fresh(), stored.encode("kept")
+    await check_shape(ledgers, 8)
+    ledgers[1].apply([], [Put(b"a", seal(b"a", value)), Put(b"b", value)])
+    await back_up(ledgers, 8, tmp_path / "backup")
+    await restore(restored := fresh(), EIGHT, tmp_path / "backup")
+    assert (restored[1].items[b"a"], restored[1].items[b"b"]) == (value, value)
+    ledgers[1].apply([], [Put(b"a", seal(b"a", value) + b"damage")])
+    await back_up(ledgers, 8, tmp_path / "backup")
+    with pytest.raises(ConfigError, match="does not match its checksum"):
+        await restore(fresh(), EIGHT, tmp_path / "backup")

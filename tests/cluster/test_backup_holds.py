@@ -1,6 +1,7 @@
 """A backup on etcd, beside another backup, a compaction or a full ledger."""
 
 import os
+from contextlib import suppress
 
 import pytest
 
@@ -9,10 +10,11 @@ from stoker.cluster.data.backup import back_up
 from stoker.cluster.data.ledgers import open_ledgers
 from stoker.cluster.data.shape import check_shape
 from stoker.cluster.machine.local import LocalCluster
-from stoker.config import ClusterConfig
+from stoker.config import ClusterConfig, LedgerConfig
 from stoker.ledger.channel import EtcdError
 from stoker.ledger.interface import Put, Range
-from stoker.ledger.snapshot import HOLD_KEY
+from stoker.ledger.snapshot import HOLDS, snapshot
+from stoker.ledger.supervisor.upkeep import Upkeep
 from stoker.ledger.wire import etcd_pb2 as pb
 
 
@@ -31,9 +33,40 @@ async def ledger(etcd, tmp_path):
         await cluster.stop()
 
 
-async def test_a_backup_leaves_the_hold_that_another_may_need(ledger, tmp_path):
+async def test_a_snapshot_holds_its_own_moment_and_only_while_it_lasts(ledger, tmp_path):
+    upkeep = Upkeep(LedgerConfig(members=[]), ledger, ledger.channel, tmp_path)
+
+    async def change():
+        return (await ledger.txn([], [Put(b"z", b"\1later")])).revision
+
+    async def is_kept(revision):
+        request = pb.RangeRequest(key=b"z", revision=revision)
+        with suppress(EtcdError):
+            return bool(await ledger.channel.call("KV/Range", request, pb.RangeResponse, 30))
+
+    earlier, (z,) = await change(), (await ledger.read([Range.key(b"z")]))[0]
+    slow = snapshot(ledger, [b"b", b"m"])
+    pages = [await anext(slow), await anext(slow)]
+    await ledger.txn([], [Put(b"z", b"\1too late")])
     await back_up([ledger], 1, tmp_path / "backup")
-    assert await ledger.read([Range.key(HOLD_KEY)]) != [[]]
+    await upkeep._compact(0)
+    assert not await is_kept(earlier)
+    assert [*pages, *[page async for page in slow]][-1] == [z]
+    last = await change()
+    await change()
+    await upkeep._compact(1)
+    assert not await is_kept(last)
+
+
+async def test_the_hold_of_a_snapshot_that_was_killed_lapses(ledger, tmp_path):
+    upkeep = Upkeep(LedgerConfig(members=[]), ledger, ledger.channel, tmp_path)
+    killed = snapshot(ledger)
+    await anext(killed)
+    for now, holds in (0, 1), (29, 1), (31, 0):
+        with suppress(EtcdError):
+            await upkeep._compact(now)
+        assert len((await ledger.read([Range.prefix(HOLDS)]))[0]) == holds
+    await killed.aclose()
 
 
 async def test_a_backup_starts_again_if_its_moment_is_compacted(ledger, tmp_path):

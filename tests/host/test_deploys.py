@@ -157,3 +157,16 @@ async def test_every_session_is_listed_once_in_or_out_of_memory(c, monkeypatch):
     for id in ids[15:]:
         await c.user.open("mirror", {}, id=id)
     assert [status.id for status in await c.user.list()] == ids
+
+
+@simulated()
+async def test_a_host_takes_no_shard_until_its_workers_have_loaded_the_app(c):
+    c.kill("host-1")
+    await reach(lambda: len(c.hosts["host-0"].shards) == 4)
+    c.start("host-1")
+    executor = c.hosts["host-1"]._rt.executor
+    executor.ready = False
+    await asyncio.sleep(10)
+    assert len(c.hosts["host-0"].shards) == 4
+    executor.ready = True
+    await reach(lambda: len(c.hosts["host-1"].shards) == 2)

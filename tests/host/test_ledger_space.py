@@ -9,7 +9,7 @@ import stoker
 from stoker.config import TenantConfig
 from stoker.host.storage.quotas import LedgerUsage, Quotas
 from stoker.host.storage.usage import Usage
-from stoker.ledger.interface import LedgerUnavailable
+from stoker.ledger.interface import Health, LedgerUnavailable
 from stoker.limits import MIB
 from stoker.protocol import requests as rq
 from tests.host.rig import crash_hosts, noise, reach, reach_state, simulated, stored, turn
@@ -223,3 +223,18 @@ def test_a_pause_does_not_flap_at_its_threshold():
     quotas = Quotas("ab")
     paused = [judged({"a": size}, quotas=quotas)[1] for size in (745, 755, 745, 720)]
     assert paused == [[], ["a"], ["a"], []]
+
+
+@simulated()
+async def test_a_member_that_is_cut_off_with_an_old_size_shuts_nobody_out(c, monkeypatch):
+    await limit_ledger(c)
+    health = c.ledgers[0].health
+
+    def with_a_stale_member():
+        (first, second, third), quota_bytes = health()
+        return Health([first, second, third._replace(used_bytes=QUOTA, current=False)], quota_bytes)
+
+    monkeypatch.setattr(c.ledgers[0], "health", with_a_stale_member)
+    await asyncio.sleep(10)
+    await c.user.open("mirror", wait=False)
+    assert not warnings(c)

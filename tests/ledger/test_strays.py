@@ -13,7 +13,7 @@ from stoker.cluster import members
 from stoker.cluster.configuration.layout import free_port
 from stoker.ledger.channel import EtcdError
 from stoker.ledger.etcd import EtcdLedger
-from stoker.ledger.interface import Guard, LedgerUnavailable, Put
+from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.ledger.retry import patiently
 from stoker.ledger.snapshot import snapshot
 from stoker.ledger.supervisor.comparison import Verdict, examine
@@ -159,3 +159,37 @@ async def test_a_snapshot_takes_nothing_from_a_follower_that_skips_writes(trio, 
         saved.update(items)
     await reader.close()
     assert saved == trio.confirmed
+
+
+async def test_a_new_client_reads_nothing_stale_from_a_damaged_follower(trio, stray, monkeypatch):
+    """The follower's supervisor is paused, so its word that the member is checked is assumed."""
+    monkeypatch.setattr(EtcdLedger, "_objection", lambda *_: asyncio.sleep(0, ""))
+    reader = EtcdLedger(trio.config.ledgers[0])
+    reader._steering.member = trio.members.index(stray)
+    monkeypatch.setattr(reader._steering, "deadline_s", lambda size: 60)
+    monkeypatch.setattr(reader, "_follow_leader", lambda term: asyncio.sleep(0))
+    (found,) = await reader.read([Range.prefix(b"data/guarded/")])
+    await reader.close()
+    assert len(found) == 50
+
+
+async def test_a_stopped_member_resumes_on_its_witness_while_a_supervisor_is_silent(trio):
+    await trio.write(5)
+    for name in trio.members:
+        await trio.copy_of(name)
+    os.kill(trio.pids(C)[0], signal.SIGSTOP)
+    await trio.stop(B)
+    trio.start(B)
+    assert await trio.copy_of(B) == trio.confirmed
+
+
+async def test_a_member_that_has_lost_its_peers_does_not_count_toward_the_space_in_use(trio, until):
+    await trio.write(5)
+    assert all(member.current for member in (await trio.client.health()).members)
+    trio.crash(A, B)
+
+    async def left_out():
+        last = (await trio.client.health()).members[2]
+        return last.up and not last.current
+
+    await until(left_out)

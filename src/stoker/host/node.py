@@ -84,7 +84,7 @@ class Host:
             ctx, self._holdings, self._forwarder.on_moved, tuple(program.versions())
         )
         rt.wall, rt.serving = self._ownership.wall, self._ownership.confirms
-        self._ownership.informed = self._is_informed
+        self._ownership.prepared = lambda: self._is_informed() and rt.executor.ready
         self._desk = FrontDesk(
             ctx,
             rt,
@@ -130,8 +130,7 @@ class Host:
     @property
     def ready(self) -> bool:
         ownership = self._ownership
-        owned = ownership.all_owned and self._is_informed()
-        return owned and not ownership.cut_off and self._rt.executor.ready
+        return ownership.all_owned and ownership.prepared() and not ownership.cut_off
 
     @property
     def shards(self) -> Container[int]:

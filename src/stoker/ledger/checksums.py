@@ -46,6 +46,11 @@ def unseal(key: bytes, data: bytes) -> bytes:
     return value
 
 
+def strip(key: bytes, data: bytes) -> bytes:
+    """For a value that may or may not have been copied with its checksum. Raises `Damaged`."""
+    return unseal(key, data) if data.startswith(_MARK) else data
+
+
 def decode(key: bytes, value: bytes, kind: type[T]) -> T:
     """A supervisor's value, in which only damage to its form can be noticed. Raises `Damaged`."""
     try:

@@ -251,6 +251,8 @@ class EtcdLedger:
 
     async def _exchange(self, request: pb.TxnRequest, size: int) -> pb.TxnResponse:
         await self._refuse_if_rewound()
+        if not (self.revision or self._unchecked) and len(self.channels) > 1:
+            await self._learn_floor()
         steering, clock = self._steering, asyncio.get_running_loop().time
         member, started, floor = steering.member, clock(), 0 if self._unchecked else self.revision
         try:
@@ -287,6 +289,12 @@ class EtcdLedger:
             self._survey = asyncio.create_task(self._follow_leader(header.raft_term))
         return reply
 
+    async def _learn_floor(self) -> None:
+        """A new client has seen nothing by which to notice a member that has skipped writes. So it
+        starts from a revision that two members have reached."""
+        said = sorted(it.header.revision for it in await self.statuses(_SURVEY_GAP_S) if it)
+        self.revision = max([self.revision, *said[-2:-1]])
+
     async def _refuse_if_rewound(self) -> None:
         await self._await_inquiry()
         if self._rewound.is_set():
@@ -322,6 +330,7 @@ class EtcdLedger:
                 leader=status.leader == status.header.member_id and status.raft_term == term,
                 learner=status.is_learner,
                 used_bytes=status.db_size_in_use,
+                current=bool(status.leader) and status.raft_term == term,
             )
             if status
             else MemberHealth(member.name, up=False, leader=False, learner=False, used_bytes=0)

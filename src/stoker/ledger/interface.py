@@ -56,6 +56,8 @@ class MemberHealth(NamedTuple):
     leader: bool
     learner: bool
     used_bytes: int
+    current: bool = True
+    """It hears a leader. One that does not may show a size from long ago."""
 
 
 class Health(NamedTuple):

@@ -3,9 +3,11 @@
 import asyncio
 import secrets
 from collections.abc import AsyncIterator, Iterable
+from contextlib import suppress
 from functools import partial
 from itertools import pairwise
 
+from stoker.ledger import checksums
 from stoker.ledger.channel import Channel
 from stoker.ledger.etcd import EtcdLedger, shows
 from stoker.ledger.interface import Items, Ledger, LedgerUnavailable, Put, Range
@@ -15,9 +17,8 @@ from stoker.protocol import stored
 
 OWN_PREFIX = b"ledger/"
 """Keys about the etcd cluster itself."""
-HOLD_KEY = OWN_PREFIX + b"hold"
-"""While this key keeps being rewritten, old revisions are not compacted. All backups share
-it, so none deletes it: it lapses by itself."""
+HOLDS = OWN_PREFIX + b"hold"
+"""While a key with this prefix keeps being rewritten, the revision that it names is kept."""
 DATA = (Range(b"\0", OWN_PREFIX), Range(Range.prefix(OWN_PREFIX).end, b"\xff"))
 """All the other keys."""
 _TIMEOUT_S = 2.0
@@ -33,17 +34,27 @@ async def snapshot(ledger: Ledger, cuts: Iterable[bytes] = ()) -> AsyncIterator[
         for items in await ledger.read(DATA):
             yield items
         return
-    revision, anchor = await patiently(partial(_moment, ledger))
+    key = HOLDS + secrets.token_hex(8).encode()
+    revision, anchor = await patiently(partial(_moment, ledger, key))
     for span in _pieces(set(cuts)):
         async for _, items in ledger.pages([span], revision, attempts=30, anchor=anchor):
             yield items
-            await patiently(partial(_hold, ledger))
+            await patiently(partial(_hold, ledger, key, revision))
+    with suppress(LedgerUnavailable):
+        await ledger.txn([], [Range.key(key)])
 
 
-async def _moment(ledger: EtcdLedger) -> tuple[int, Put | None]:
+def held_revision(key: bytes, value: bytes) -> int:
+    """0, which keeps them all, if it does not say. An earlier release's hold does not."""
+    with suppress(checksums.Damaged):
+        return checksums.decode(key, value, tuple[int, bytes])[0]
+    return 0
+
+
+async def _moment(ledger: EtcdLedger, key: bytes) -> tuple[int, Put | None]:
     """What `_hold` returns, once a majority agrees. A damaged member counts revisions differently,
     so its number would name another moment on the others."""
-    revision, anchor = await _hold(ledger)
+    revision, anchor = await _hold(ledger, key, ledger.revision)
 
     async def agrees(channel: Channel) -> bool:
         header = await channel.commit_nothing(_TIMEOUT_S)
@@ -64,10 +75,10 @@ async def _moment(ledger: EtcdLedger) -> tuple[int, Put | None]:
     raise LedgerUnavailable("too few of the ledger's members confirm its newest revision")
 
 
-async def _hold(ledger: Ledger) -> tuple[int, Put | None]:
+async def _hold(ledger: Ledger, key: bytes, revision: int) -> tuple[int, Put | None]:
     """Returns the newest revision, and the write that made it. A full ledger takes no hold, but
     makes few revisions either."""
-    hold = Put(HOLD_KEY, stored.encode(secrets.token_bytes(8)))
+    hold = Put(key, stored.encode((revision, secrets.token_bytes(8))))
     try:
         return (await ledger.txn([], [hold])).revision, hold
     except LedgerUnavailable as error:

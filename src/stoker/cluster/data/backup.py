@@ -23,6 +23,7 @@ from stoker.cluster.data.usage import EVIDENCE, USAGE_KEY, Usage
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
 from stoker.host.storage.records import HEADS, chunk_prefix, log_prefix, row_prefix
+from stoker.ledger import checksums
 from stoker.ledger.channel import EtcdError
 from stoker.ledger.directory import DRAINING, LINEAGE
 from stoker.ledger.durable import durable_file
@@ -226,6 +227,14 @@ def _writing(path: Path) -> Iterator[Callable[[Struct], None]]:
         raise ConfigError(f"cannot write {path}: {error.strerror}") from None
 
 
+def _decode(data: bytes) -> Struct:
+    """An earlier release's command saves each value with its checksum."""
+    record: Struct = stored.decode(data, _RECORD)
+    if isinstance(record, Page):
+        record.items = [(key, checksums.strip(key, value)) for key, value in record.items]
+    return record
+
+
 def _reading(path: Path) -> Iterator[Struct]:
     """Raises `ConfigError`, at the latest after the last record, unless the file is whole."""
     record = None
@@ -235,7 +244,9 @@ def _reading(path: Path) -> Iterator[Struct]:
                 raise ConfigError(f"{path} is not a Stoker backup")
             stream = zstandard.ZstdDecompressor().stream_reader(file)
             while length := int.from_bytes(stream.read(8)):
-                yield (record := stored.decode(stream.read(length), _RECORD))
+                yield (record := _decode(stream.read(length)))
+    except checksums.Damaged as error:
+        raise ConfigError(f"{path} is damaged: {error}") from None
     except OSError as error:
         raise ConfigError(f"cannot read {path}: {error.strerror}") from None
     except (zstandard.ZstdError, msgspec.DecodeError, IndexError, MemoryError, OverflowError):

@@ -64,8 +64,8 @@ class Ownership:
         self._on_moved = on_moved
         self._versions = versions
         self._adopted = Adoption()
-        self.informed: Callable[[], bool] = lambda: True
-        """Whether the host has heard enough of the other nodes to be given sessions."""
+        self.prepared: Callable[[], bool] = lambda: True
+        """Whether the host has loaded the app, and heard enough of the others, to take sessions."""
         self._values: list[bytes | None] = [None] * ctx.cluster.shards
         self._moved_s = -BALANCE_GAP_S
         self._beats_behind = dict.fromkeys(self.heartbeats, 0)
@@ -121,7 +121,7 @@ class Ownership:
             except LedgerUnavailable:
                 await asyncio.sleep(BEAT_S / 4)
                 continue
-            if self._clock.settled and self.informed():
+            if self._clock.settled and self.prepared():
                 await self._move_shards(heartbeat)
             with suppress(TimeoutError):
                 async with asyncio.timeout(BEAT_S):
@@ -154,7 +154,7 @@ class Ownership:
         behind = any(self._is_better(other, reach) for other in self.hosts.values())
         beats = self._beats_behind[heartbeat] = self._beats_behind[heartbeat] + 1 if behind else 0
         trusted = self._clock.settled or not heartbeat.count
-        fit = able and trusted and self.informed() and beats < BEATS_BEHIND_MAX
+        fit = able and trusted and self.prepared() and beats < BEATS_BEHIND_MAX
         proven = self._holder.proven_reach(self._now()) if able else {}
         beat = Beat(ctx.incarnation, ctx.endpoint.address, heartbeat.count, fit, self._home, proven)
         beat.cut_off, beat.recovering = self.cut_off, self._holder.recovering()

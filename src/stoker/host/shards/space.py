@@ -112,7 +112,7 @@ class SpaceMonitor:
 
     async def _read_health(self, position: int) -> None:
         health = await self._ctx.ledgers[position].health()
-        if health.quota_bytes and any(member.up for member in health.members):
+        if health.quota_bytes and any(member.up and member.current for member in health.members):
             self._healths[position] = health
 
     def _review(self) -> None:
@@ -123,7 +123,7 @@ class SpaceMonitor:
         quotas.review(
             LedgerUsage(
                 health.quota_bytes,
-                max(member.used_bytes for member in health.members),
+                max(member.used_bytes for member in health.members if member.current),
                 [usage for number, usage in shards.items() if number % count == position],
             )
             for position, health in enumerate(self._healths)

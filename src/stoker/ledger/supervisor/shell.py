@@ -186,7 +186,8 @@ class Supervisor:
             verdicts = [after_barrier(me, each) for each in await membership.second_opinions()]
             verdict = Start.RESUME if Start.RESUME in verdicts else verdict
         if verdict is Start.RESUME:
-            await self._witnesses.dismiss(self._member.name, barrier.unseated)
+            if not await self._witnesses.spend():
+                await self._witnesses.dismiss(self._member.name, barrier.unseated)
         elif verdict in (Start.REJOIN, Start.TAKE_SEAT):
             # It votes under a new id, so what a token says of the old one stays true.
             with contextlib.suppress(LedgerUnavailable):

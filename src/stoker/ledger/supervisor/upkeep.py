@@ -9,8 +9,8 @@ from pathlib import Path
 from stoker.config import LedgerConfig
 from stoker.ledger.channel import Channel
 from stoker.ledger.etcd import QUOTA_KEY, EtcdLedger
-from stoker.ledger.interface import LedgerUnavailable, Put
-from stoker.ledger.snapshot import HOLD_KEY
+from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
+from stoker.ledger.snapshot import HOLDS, held_revision
 from stoker.ledger.supervisor.member import hard_quota_bytes
 from stoker.ledger.supervisor.wal import segments_written
 from stoker.ledger.wire import etcd_pb2 as pb
@@ -65,7 +65,8 @@ class Upkeep:
         self._data = data
         self._padding = Padding()
         self._leading = self._tight = self._full = False
-        self._hold = (0, 0.0)
+        self._holds_seen: dict[int, float] = {}
+        """When each was first seen as it is now, by the revision that wrote it."""
         self._stuck_steps = 0
         self._used_bytes = self._compacted_bytes = 0
 
@@ -122,14 +123,18 @@ class Upkeep:
                     await self._compact(compacted_at)
 
     async def _compact(self, now: float) -> None:
-        request = pb.RangeRequest(key=HOLD_KEY)
+        request = pb.RangeRequest(key=HOLDS, range_end=Range.prefix(HOLDS).end)
         reply = await self._own.call("KV/Range", request, pb.RangeResponse, _TIMEOUT_S)
+        seen, revision = self._holds_seen, reply.header.revision
+        self._holds_seen = {it.mod_revision: seen.get(it.mod_revision, now) for it in reply.kvs}
         for hold in reply.kvs:
-            if hold.mod_revision != self._hold[0]:
-                self._hold = (hold.mod_revision, now)
-            if now - self._hold[1] < _HOLD_S and not self._full:
-                return
-        compaction = pb.CompactionRequest(revision=reply.header.revision, physical=True)
+            if now - self._holds_seen[hold.mod_revision] >= _HOLD_S:
+                await self._ledger.txn([Guard(hold.key, hold.value)], [Range.key(hold.key)])
+            elif not self._full:
+                revision = min(revision, held_revision(hold.key, hold.value))
+        if reply.kvs and not revision:
+            return
+        compaction = pb.CompactionRequest(revision=revision, physical=True)
         await self._own.call("KV/Compact", compaction, pb.Ack, _CHORE_TIMEOUT_S)
         if status := await self._own.status():
             self._compacted_bytes = status.db_size_in_use

@@ -69,6 +69,11 @@ class Witnesses:
             self._file.unlink(missing_ok=True)
         return set(tokens) == {stop.nonce + digest}
 
+    async def spend(self) -> bool:
+        """Whether the disk's own witnesses have vouched for it, so that no other need answer."""
+        stop = self._last_stop()
+        return bool(stop and len(stop.witnesses) == self._needed > 0 and await self.vouch(stop))
+
     async def dismiss(self, whose: str, unseated: Set[str] = frozenset()) -> None:
         """Take back a member's tokens, or those of `EVERYONE`. Raises `LedgerUnavailable`."""
         tokens = await self._take(self._peers, whose)
