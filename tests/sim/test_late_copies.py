@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 from contextlib import suppress
+from contextvars import copy_context
 from functools import partial
 from itertools import count
 from random import Random
@@ -15,6 +16,7 @@ from stoker.client.errors import SessionEnded
 from stoker.errors import Conflict, NotFound, StokerError
 from stoker.host.shards.tombstones import Tombstones
 from stoker.protocol import requests as rq
+from stoker.protocol.pinning import pin_change
 from tests.sim.trial import run_trial
 
 SEEDS = 24
@@ -37,6 +39,22 @@ class Echoing:
         if isinstance(request, rq.Open | rq.Send | rq.Cancel | rq.Close):
             self._copies(replace(request))
         return await self._sessions.ask(request)
+
+
+def echo_what_hosts_pass_on(patch, trial, tasks):
+    """A host names the generation for a plain client, and then passes its change on to the owner.
+    That request, too, gets a second copy."""
+    rng = Random(trial.rng.random())
+    outside = copy_context()  # The copy is on the wire, so it outlives the host that sent it.
+
+    def pin(change, generation):
+        pinned = pin_change(change, generation)
+        if pinned.session.startswith("lodger"):
+            with suppress(RuntimeError):  # The lodgers have all left.
+                tasks.create_task(land_late(trial, rng, replace(pinned)), context=outside.copy())
+        return pinned
+
+    patch.setattr("stoker.host.serving.frontdesk.pin_change", pin)
 
 
 async def land_late(trial, rng, request):
@@ -77,8 +95,11 @@ async def lodge(trial, name, plain, storm, tasks):
             await asyncio.sleep(rng.choice((0, 0, 4)))
 
 
-async def storm_with_lodgers(trial, kinds=(False, True)):
+async def storm_with_lodgers(trial, kinds=(False, True), patch=None):
+    """With `patch`, copies are also made between hosts."""
     async with asyncio.TaskGroup() as tasks:
+        if patch:
+            echo_what_hosts_pass_on(patch, trial, tasks)
 
         async def storm():
             await trial.storm()
@@ -145,3 +166,17 @@ def test_a_checker_catches(mutate, plain, kind, monkeypatch):
     mutate(monkeypatch)
     script = partial(storm_with_lodgers, kinds=(plain,))
     assert any(kind in run_trial(seed, script).violations for seed in range(SEEDS))
+
+
+@pytest.mark.timeout(900)
+def test_tombstones_protect_a_plain_client_through_a_takeover(monkeypatch):
+    """A copy of its own request is refused because its sender has left. A copy of what a host
+    passed on for it is refused only by a tombstone, which the next owner must inherit."""
+    script = partial(storm_with_lodgers, kinds=(True,), patch=monkeypatch)
+    tell_openings_apart(monkeypatch)
+    with monkeypatch.context() as sabotage:
+        forget_tombstones_in_a_takeover(sabotage)
+        caught = (n for n in range(SEEDS) if "opened_twice" in run_trial(n, script).violations)
+        assert next(caught, None) is not None
+    for seed in range(SEEDS):
+        assert not run_trial(seed, script).violations, f"seed {seed}"
