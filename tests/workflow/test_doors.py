@@ -201,6 +201,7 @@ def ranked():
 
 
 CARRIED = {
+    "an alias": (Order, Order(due=date.max)),
     "unset fields": (list[Patch], [Patch(name="Ann"), Patch(active=True)]),
     "unset fields within": (Doc, Doc(patches={3: Patch(name="Ann")})),
     "defaults that are not valid": (Lax, Lax()),
@@ -270,7 +271,6 @@ def test_an_excluded_field_may_lead_back_to_its_model(door):
 REFUSED = {
     "an excluded Decimal": (Order, Order(discount=Decimal(25)), "`discount` of a Order"),
     "an excluded float": (Order, Order(tip=2.5), "`tip` of a Order"),
-    "an alias": (Order, Order(due=date.max), "`due` of a Order"),
     "a private attribute": (Order, having(Order(), _cursor=7), "`_cursor` of a Order"),
     "another attribute": (Step, having(Step(), cursor=7), "`cursor` of a Step"),
     "a second conversion": (Price, Price(5), "`cents` of a Price"),

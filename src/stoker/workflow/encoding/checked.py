@@ -13,7 +13,14 @@ import msgspec
 
 from stoker.errors import BadRequest
 from stoker.workflow.encoding import values
-from stoker.workflow.encoding.comparing import Changed, Comparison, Number, Terms, Unsteady
+from stoker.workflow.encoding.comparing import (
+    Changed,
+    Comparison,
+    Number,
+    Terms,
+    Unsteady,
+    terms_of_rules,
+)
 from stoker.workflow.encoding.holes import Gap, defer, encode_future, is_chat, once, outcome
 from stoker.workflow.encoding.notes import (
     Note,
@@ -24,6 +31,7 @@ from stoker.workflow.encoding.notes import (
     open_envelope,
     take_notes,
     unwrap,
+    without_overruled,
     wrap,
 )
 from stoker.workflow.encoding.reading import Manner, Reader
@@ -90,7 +98,7 @@ class CheckedCodec:
     def __init__(self, kind: Any) -> None:
         self.kind, self._reader = kind, Reader(kind)
         self._has_sets = has_noted_sets(kind)
-        self._terms = Terms.RULES if self._reader.has_rules else Terms.NONE
+        self._terms = terms_of_rules(kind) if self._reader.has_rules else Terms.NONE
 
     def schema(self) -> dict[str, Any]:
         return self._reader.schema()
@@ -217,9 +225,13 @@ class CheckedCodec:
 
     def _read(self, data: bytes, notes: list[Note], what: str, sealed: bool) -> Any:
         try:
-            value = self._reader.read(data, Manner(sealed, _LITERAL in notes))
+            literal = _LITERAL in notes
+            value = self._reader.read(data, Manner(sealed, literal))
             if not notes:
                 return value
+            if self._reader.may_rearrange:
+                read = partial(self._reader.read, manner=Manner(True, literal))
+                notes = without_overruled(notes, data, read)
             moved = self._has_sets or (
                 self._reader.may_rearrange and not is_written_as(value, data)
             )

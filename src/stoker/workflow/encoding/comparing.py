@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import typing
 from collections import OrderedDict, deque
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from datetime import datetime, time, timezone
 from decimal import Decimal
 from enum import Enum, IntFlag, auto
@@ -20,6 +20,7 @@ from msgspec import Raw
 
 from stoker.workflow.encoding import records
 from stoker.workflow.encoding.defaults import unsteady_fields
+from stoker.workflow.encoding.matching import as_json, origins
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.notes import label_of, parts_of
 from stoker.workflow.encoding.records import SEQUENCES, SETS
@@ -231,7 +232,7 @@ class Comparison:
     def _items(self, sent: Any, back: Any, terms: int, place: _Place) -> None:
         if isinstance(sent, deque) and sent.maxlen != back.maxlen:
             raise Changed("a deque would come back without its `maxlen`")
-        ours, theirs = sent, back
+        ours, theirs = list(sent), back
         if isinstance(back, SETS):
             ours, theirs = _pair_sets(sent, back)
             if len(ours) > len(theirs) and not terms & _VALIDATED:
@@ -239,13 +240,15 @@ class Comparison:
         if len(ours) != len(theirs):
             if len(ours) > len(theirs) and not terms & (_EXACT | _PARTIAL | _VALIDATED):
                 raise Changed(f"{len(ours)} items would come back as {len(theirs)}")
-            return self._altered(sent, terms, place)
-        if terms & _VALIDATED and not terms & _EXACT and (moved := _as_moved(ours, theirs)):
-            ours, self.converted = moved, True
-        for position, (one, other) in enumerate(zip(ours, theirs, strict=True)):
-            if not _is_same_scalar(one, other):
+            self._altered(sent, terms, place)
+        sources: Iterable[int | None] = range(len(ours) if len(ours) == len(theirs) else 0)
+        if terms & _VALIDATED and not terms & _EXACT:
+            found = _origins(ours, theirs)
+            if found and found != [*sources] and (None not in found or not sources):
+                sources, self.converted = found, True
+        for position, (source, other) in enumerate(zip(sources, theirs, strict=False)):
+            if source is not None and not _is_same_scalar(one := ours[source], other):
                 self._walk(one, other, terms, (place, back, position))
-        return None
 
     def _dict(self, sent: Any, back: Any, terms: int, place: _Place) -> None:
         by_name = all(type(key) is str for key in (*sent, *back))
@@ -283,13 +286,37 @@ class Comparison:
         if terms & _REPLAYED:
             _require_given(back, [names.get(key, key) for key in sent])
         inner = terms & ~(_EXACT | _VALIDATED) | (_OWN_CODE if records.runs_own_code(kind) else 0)
-        inner |= _RULES if records.has_changing_fields(kind) else 0
+        inner |= _terms_of_fields(kind)
         for key, item in sent.items():
             if read is not None and key not in read:
                 if not terms & _PARTIAL:
                     raise Changed(f"a {kind.__name__} has no field {str(key)[:80]!r}")
+                name = records.keys_as_read(kind).get(key)
+                if name and not terms & _OWN_CODE and as_json(has[name]) != as_json(item):
+                    raise Changed(f"a {kind.__name__} writes {key!r} but does not read it")
             elif (name := names.get(key, key)) in has and not _is_same_scalar(item, has[name]):
                 self._walk(item, has[name], inner, (place, back, name))
+
+
+def terms_of_rules(kind: Any) -> Terms:
+    """A validator may drop a dict's keys, unless something else within `kind` could lose them."""
+    return (
+        Terms.RULES if any(map(_may_lose_keys, records.all_types_within(kind))) else Terms.OWN_CODE
+    )
+
+
+def _may_lose_keys(kind: Any) -> bool:
+    origin, args = typing.get_origin(kind) or kind, typing.get_args(kind)
+    if not isinstance(origin, type):
+        return False
+    if issubclass(origin, Mapping) and args and records.has_changing_rules(args[0]):
+        return True
+    return records.is_typed_dict(origin) or records.changes_text(origin)
+
+
+@records.remembered
+def _terms_of_fields(kind: type) -> int:
+    return int(terms_of_rules(kind)) if records.has_changing_fields(kind) else 0
 
 
 def _require_given(record: Any, given: Iterable[str]) -> None:
@@ -307,17 +334,11 @@ def _is_same_scalar(one: Any, other: Any) -> bool:
     return type(one) in _JSON and type(one) is type(other) and one == other and one != 0
 
 
-def _as_moved(sent: Any, back: Any) -> list[Any]:
-    """The items that were sent, in their new order, if a validator has only rearranged them."""
-    if all(type(item) in _JSON for item in sent):
+def _origins(sent: Any, back: Any) -> list[int | None]:
+    """Where a validator has taken each item from. Empty for scalars, which have nothing to lose."""
+    if all(type(item) in _JSON or type(item) is Number for item in sent):
         return []
-    ours, theirs = [*map(_set_order, sent)], [*map(_set_order, back)]
-    if ours == theirs or sorted(ours) != sorted(theirs):
-        return []
-    waiting: dict[Any, deque[Any]] = {}
-    for key, item in zip(ours, sent, strict=True):
-        waiting.setdefault(key, deque()).append(item)
-    return [waiting[key].popleft() for key in theirs]
+    return origins([as_json(_unnumbered(item)) for item in sent], [*map(as_json, back)])
 
 
 def _as_read(key: Any, new_key: Any) -> Any:

@@ -8,26 +8,34 @@ An event or a session's result has them behind its JSON instead, where a client 
 from __future__ import annotations
 
 import copy
+import re
 import typing
-from collections import Counter
-from collections.abc import Iterator, MutableSet, Set
+from collections.abc import Callable, Iterator, MutableSet, Sequence, Set
 from contextlib import suppress
-from datetime import datetime, time, timezone
+from datetime import datetime, time, timedelta, timezone
 from typing import Any
 from zoneinfo import ZoneInfo
 
 import msgspec
 from msgspec import Raw, Struct, structs
 
-from stoker.errors import StokerError
 from stoker.protocol.outputs import NOTES_MARK, split_output
 from stoker.workflow.encoding import records
+from stoker.workflow.encoding.matching import as_json, origins
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.records import SEQUENCES, SETS
-from stoker.workflow.encoding.writing import BYTES, SIMPLE, Writer, in_order, key_texts, parse
+from stoker.workflow.encoding.writing import (
+    BYTES,
+    SIMPLE,
+    in_order,
+    is_written_as,
+    key_texts,
+    parse,
+)
 
 _OPENING = b'{"$stoker":'
 _MANY_NOTES = 100
+_AT_UTC = re.compile(rb'(:\d\d:[\d.]+)(?:Z|\+00:00)"')
 _SET_TYPES = (*SETS, Set, MutableSet)
 
 
@@ -200,14 +208,13 @@ def take_notes(value: Any, binary: bool = False, at: tuple[str, ...] = ()) -> It
 
 def has_noted_sets(kind: Any) -> bool:
     """Whether it has a set whose items may have notes. A client may list those in any order."""
-    sets = (each for each in _types(kind) if typing.get_origin(each) in _SET_TYPES)
-    inner = (typing.get_origin(part) or part for each in sets for part in _types(each))
+    sets = (
+        each for each in records.all_types_within(kind) if typing.get_origin(each) in _SET_TYPES
+    )
+    inner = (
+        typing.get_origin(part) or part for each in sets for part in records.all_types_within(each)
+    )
     return any(each in (datetime, time) or is_model(each) for each in inner)
-
-
-def _types(kind: Any) -> Iterator[Any]:
-    with suppress(NameError):  # Pydantic can resolve names that `typing` cannot.
-        yield from records.types_within(kind, in_models=True)
 
 
 def label_of(zone: timezone) -> str:
@@ -215,9 +222,16 @@ def label_of(zone: timezone) -> str:
     return "" if name == timezone(zone.utcoffset(None)).tzname(None) else name
 
 
-def apply_notes(value: Any, notes: list[Note], plain: Any = None, depth: int = 0) -> Any:
+def apply_notes(
+    value: Any,
+    notes: list[Note],
+    plain: Any = None,
+    depth: int = 0,
+    apply: Callable[[Any, Note], Any] | None = None,
+) -> Any:
     """Records are changed in place. A part that was read as plain JSON takes no notes. With the
     `plain` JSON that it was read from, notes follow the items that a validator has moved."""
+    apply = apply or _apply
     below: dict[str, list[Note]] = {}
     keys: dict[str, Note] = {}
     for note in notes:
@@ -226,87 +240,79 @@ def apply_notes(value: Any, notes: list[Note], plain: Any = None, depth: int = 0
         elif len(note.at) > depth:
             below.setdefault(note.at[depth], []).append(note)
         else:
-            value = _apply(value, note)
+            value = apply(value, note)
     if keys and isinstance(value, dict):
-        value = _with_noted_keys(value, keys)
+        value = _with_noted_keys(value, keys, apply)
     if not below or not (parts := parts_of(value)):
         return value
     names = records.json_names(value.__class__)
     if records.is_root_model(type(value)):
         plain = {"root": plain}
-    if type(plain) is list and isinstance(value, SEQUENCES + SETS):
-        read = [*map(_as_json, parts.values())]
-        for name, now, source in zip(parts, read, _sources(plain, read), strict=True):
-            if inner := below.get(str(source)):
+    if plain and type(plain) is list and isinstance(value, SEQUENCES + SETS):
+        read = [*map(as_json, parts.values())]
+        for name, now, source in zip(parts, read, _follow(plain, read, below, depth), strict=True):
+            if source is not None and (inner := below.get(str(source))):
                 changed = None if now == plain[source] else plain[source]
-                parts[name] = apply_notes(parts[name], inner, changed, depth + 1)
+                parts[name] = apply_notes(parts[name], inner, changed, depth + 1, apply)
     else:
         sent = {names.get(k, k): v for k, v in plain.items()} if type(plain) is dict else {}
         for step, inner in below.items():
             if (name := step if step in parts else names.get(step, step)) in parts:
-                parts[name] = apply_notes(parts[name], inner, sent.get(name), depth + 1)
+                parts[name] = apply_notes(parts[name], inner, sent.get(name), depth + 1, apply)
     if isinstance(value, (dict, *SEQUENCES, *SETS)):
         return records.with_items(value, parts.values())
     return records.set_fields(value, parts)
 
 
-def _with_noted_keys(value: dict[Any, Any], notes: dict[str, Note]) -> dict[Any, Any]:
+def _with_noted_keys(
+    value: dict[Any, Any], notes: dict[str, Note], apply: Callable[[Any, Note], Any]
+) -> dict[Any, Any]:
     twin = copy.copy(value)
     twin.clear()
     for step, (key, item) in zip(parts_of(value), value.items(), strict=True):
-        twin[_apply(key, notes[step]) if step in notes else key] = item
+        twin[apply(key, notes[step]) if step in notes else key] = item
     if len(twin) < len(value):
         raise ValueError("two keys of a dict would be the same time in their zone")
     return twin
 
 
-def _sources(sent: list[Any], read: list[Any]) -> list[int]:
-    """The position at which each item was sent. Raises `ValueError` if that cannot be told."""
-    waiting: dict[bytes, list[int]] = {}
-    for position in reversed(range(len(sent))):
-        waiting.setdefault(_text(sent[position]), []).append(position)
-    found = [same.pop() if (same := waiting.get(_text(item))) else None for item in read]
-    if None not in found:
-        return [position for position in found if position is not None]
-    kin = _kin([*map(_part_texts, sent)], [*map(_part_texts, read)])
-    if len(read) >= len(sent) and all(each <= {position} for position, each in enumerate(kin)):
-        return list(range(len(read)))
-    sources = [position for each in kin if len(each) == 1 for position in each]
-    if len(set(sources)) < len(read):
+def _follow(
+    plain: list[Any], read: list[Any], below: dict[str, list[Note]], depth: int
+) -> Sequence[int | None]:
+    """The position at which each item was sent, or at least that of one with the same notes."""
+    found = origins(plain, read)
+    if None not in found or len(set(found)) > len(plain):
+        return found
+    notes = (below.get(str(position), ()) for position in range(len(plain)))
+    first, *others = ([structs.replace(n, at=n.at[depth + 1 :]) for n in each] for each in notes)
+    if len(read) > len(plain) or any(each != first for each in others):
         raise ValueError(
             "a validator both moves and changes the items of a list, so their unset fields and "
             "time zones cannot be told apart: send plain JSON, or move them in the agent"
         )
-    return sources
+    return [position if at is None else at for position, at in enumerate(found)]
 
 
-def _kin(sent: list[set[bytes]], read: list[set[bytes]]) -> list[set[int]]:
-    """Where each item that was changed may have come from, going by the parts that just one item
-    has on each side. A default that it was given may be such a part of another item, so an item
-    that it holds whole comes first."""
-    counts = Counter(part for item in (*sent, *read) for part in item)
-    owners = {part: at for at, item in enumerate(sent) for part in item if counts[part] == 2}
-    found = [{owners[part] for part in item if part in owners} for item in read]
-    pairs = zip(found, read, strict=True)
-    return [{at for at in some if sent[at] <= item} or some for some, item in pairs]
+def without_overruled(notes: list[Note], data: bytes, read: Callable[[bytes], Any]) -> list[Note]:
+    """Leaves out the zones that a validator replaces by UTC. London has UTC's offset in winter, so
+    this is found out by reading `data` with another offset in that one's place."""
+    if not any(note.zone or note.label for note in notes):
+        return notes
+    shifted, count = _AT_UTC.subn(rb'\1+00:01"', data)
+    overruled = set()
 
+    def look(value: Any, note: Note) -> Any:
+        if isinstance(value, datetime) and value.utcoffset() == timedelta(0):
+            overruled.add(id(note))
+        return value
 
-def _as_json(item: Any) -> Any:
-    try:
-        return parse(Writer().write(item, "it"))
-    except StokerError:  # A validator may make anything.
-        return None
-
-
-def _text(plain: Any) -> bytes:
-    return msgspec.json.encode(plain, order="sorted")
-
-
-def _part_texts(plain: Any) -> set[bytes]:
-    parts = (
-        plain.items() if type(plain) is dict else enumerate(plain) if type(plain) is list else ()
-    )
-    return {_text(part) for part in parts} or {_text(plain)}
+    if count:
+        with suppress(Exception, SystemExit):  # A type's own validators may raise anything.
+            probe = read(shifted)
+            apply_notes(
+                probe, notes, None if is_written_as(probe, shifted) else parse(shifted), apply=look
+            )
+    return [note for note in notes if id(note) not in overruled]
 
 
 def _apply(value: Any, note: Note) -> Any:
@@ -314,7 +320,7 @@ def _apply(value: Any, note: Note) -> Any:
         raise ValueError(f"bytes would arrive as base64 text, in a {type(value).__name__}")
     if is_model(value.__class__):
         value.model_fields_set.difference_update(note.unset)
-    elif isinstance(value, datetime | time):
+    elif isinstance(value, datetime | time) and not isinstance(value.tzinfo, ZoneInfo):
         zone, offset = value.tzinfo, value.utcoffset()
         if note.zone:
             zone = ZoneInfo(note.zone)

@@ -25,7 +25,7 @@ from msgspec import NODEFAULT, UNSET, Struct, structs
 from stoker.workflow.encoding import records
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.records import UNIONS, types_within
-from stoker.workflow.encoding.values import Owned, assign, is_open_dict
+from stoker.workflow.encoding.values import Owned, assign, is_open_dict, self_contained
 from stoker.workflow.encoding.writing import BINARY, LONG_NEGATIVE, Sealed, parse
 
 _PYDANTIC = ("pydantic", "pydantic_core", "annotated_types")
@@ -75,12 +75,7 @@ class Reader:
     def schema(self) -> _Schema:
         """A JSON Schema, with the definitions that it refers to under `$defs`."""
         definitions: _Schema = {}
-        schema = _describe(self._shadow, definitions)
-        if "$ref" in schema:
-            schema = dict(definitions[schema["$ref"].rpartition("/")[2]])
-        if b'"$ref"' in msgspec.json.encode(schema):
-            schema["$defs"] = definitions
-        return schema
+        return self_contained(_describe(self._shadow, definitions), definitions)
 
 
 def _describe(shadow: Any, definitions: _Schema) -> _Schema:

@@ -7,6 +7,7 @@ import dataclasses
 import typing
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from functools import cached_property, lru_cache
 from types import MemberDescriptorType, UnionType
 from typing import Annotated, Any, TypeVar
@@ -66,6 +67,12 @@ def is_root_model(kind: type) -> bool:
     return getattr(kind, "__pydantic_root_model__", False)
 
 
+def is_frozen(kind: Any) -> bool:
+    options = getattr(kind, "__dataclass_params__", getattr(kind, "__struct_config__", None))
+    by_attrs = kind.__setattr__.__name__ == "_frozen_setattrs"
+    return bool(getattr(options, "frozen", by_attrs) or pydantic_config(kind).get("frozen"))
+
+
 def is_typed_dict(kind: Any) -> bool:
     return isinstance(kind, type) and hasattr(kind, "__required_keys__")
 
@@ -91,7 +98,8 @@ def json_names(kind: type) -> dict[str, str]:
 def keys_read(kind: Any) -> frozenset[str] | None:
     """The keys of its JSON that a record takes notice of. None if it has chosen for itself."""
     if needs_base64(kind):
-        return frozenset(field_names(kind) or ())
+        ignores = pydantic_config(kind).get("extra") == "ignore"
+        return None if ignores else frozenset(field_names(kind) or ())
     if issubclass(kind, Struct):
         return frozenset({*json_names(kind), kind.__struct_config__.tag_field or ""})
     config = pydantic_config(kind)
@@ -110,6 +118,17 @@ def keys_read(kind: Any) -> frozenset[str] | None:
         if not aliases or config.get("populate_by_name") or config.get("validate_by_name"):
             keys.add(name)
     return frozenset(keys)
+
+
+@remembered
+def keys_as_read(kind: type) -> dict[str, str]:
+    """The name of each field whose alias is only for writing, by that alias."""
+    fields = pydantic_fields(kind).items()
+    return {
+        field.serialization_alias: name
+        for name, field in fields
+        if field.serialization_alias and not field.validation_alias
+    }
 
 
 def _validation_aliases(field: Any) -> list[str]:
@@ -140,10 +159,14 @@ def _changes(rule: Any) -> bool:
     return any(getattr(rule, name, None) is True for name in _TEXT_RULES)
 
 
+def changes_text(kind: type) -> bool:
+    return any(pydantic_config(kind).get(f"str_{name}") for name in _TEXT_RULES)
+
+
 @remembered
 def has_changing_fields(kind: type) -> bool:
     """As `has_changing_rules`, for a record's own fields."""
-    if any(pydantic_config(kind).get(f"str_{name}") for name in _TEXT_RULES):
+    if changes_text(kind):
         return True
     if any(_changes(rule) for field in pydantic_fields(kind).values() for rule in field.metadata):
         return True
@@ -174,8 +197,11 @@ def _holds_bytes(kind: type) -> bool:
     classes = [] if is_model(kind) else [kind]
     for cls in classes:
         for field in pydantic_fields(cls).values():
-            for each in types_within(field.annotation):
-                if each in BYTES:
+            within = list(types_within(field.annotation))
+            rules = [*field.metadata, *(r for e in within for r in getattr(e, "__metadata__", ()))]
+            is_encoded = any(type(rule).__name__ == "EncodedBytes" for rule in rules)
+            for each in within:
+                if each in BYTES and not is_encoded:
                     return True
                 if is_pydantic(each) and not is_model(each) and each not in classes:
                     classes.append(each)
@@ -348,6 +374,12 @@ def members_of(kind: Any) -> Iterator[Any]:
             yield from members_of(each)
     else:
         yield kind
+
+
+def all_types_within(kind: Any) -> Iterator[Any]:
+    """Also those inside Pydantic's classes."""
+    with suppress(NameError):  # Pydantic can resolve names that `typing` cannot.
+        yield from types_within(kind, in_models=True)
 
 
 def types_within(kind: Any, in_models: bool = False) -> Iterator[Any]:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import copy
 import inspect
 import typing
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterator
 from typing import Any
 
 import msgspec
@@ -13,8 +13,8 @@ import msgspec
 from stoker.errors import BadRequest, ConfigError
 from stoker.workflow.encoding.codecs import Codec, codec_for, is_checked, is_first_agent
 from stoker.workflow.encoding.holes import fill_each, template
-from stoker.workflow.encoding.notes import from_output
-from stoker.workflow.encoding.records import copied, field_names
+from stoker.workflow.encoding.notes import from_output, parts_of
+from stoker.workflow.encoding.records import attributes_of, copied, field_names, is_frozen
 from stoker.workflow.encoding.values import check_size
 
 _OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
@@ -145,9 +145,22 @@ class Signature:
 def _own_copy(defaults: dict[str, Any]) -> dict[str, Any]:
     """A part that cannot be copied, such as a read-only view or a lock, is meant to be shared."""
     try:
-        return copy.deepcopy(defaults)
+        return copy.deepcopy(defaults, {id(each): each for each in _markers(defaults)})
     except Exception:  # A class may refuse with any error.
         return dict(copied(defaults, _copy_or_share))
+
+
+def _markers(defaults: dict[str, Any]) -> Iterator[Any]:
+    """The parts that have nothing to change, and that `is` may look for."""
+    waiting, seen = [*defaults.values()], set()
+    while waiting:
+        if id(part := waiting.pop()) in seen:
+            continue
+        seen.add(id(part))
+        if _is_mutable(part):
+            waiting += parts_of(part).values()
+        elif field_names(type(part)) is not None or not attributes_of(part):
+            yield part
 
 
 def _copy_or_share(part: Any) -> Any:
@@ -161,4 +174,8 @@ def _is_mutable(default: Any) -> bool:
     """Any other object may be a marker, which is known by its identity."""
     if type(default) is tuple:
         return any(map(_is_mutable, default))
-    return not isinstance(default, Hashable) or bool(field_names(type(default)))
+    if field_names(type(default)):
+        return not is_frozen(type(default)) or any(
+            map(_is_mutable, attributes_of(default).values())
+        )
+    return not isinstance(default, Hashable)

@@ -381,12 +381,16 @@ class Codec:
             return schema
 
         schema = msgspec.json.schema(self.kind, schema_hook=hook)
-        definitions = schema.pop("$defs", {}) | nested
-        if "$ref" in schema:
-            schema = dict(definitions[schema["$ref"].rpartition("/")[2]])
-        if b'"$ref"' in msgspec.json.encode(schema):
-            schema["$defs"] = definitions
-        return schema
+        return self_contained(schema, schema.pop("$defs", {}) | nested)
+
+
+def self_contained(schema: dict[str, Any], definitions: dict[str, Any]) -> dict[str, Any]:
+    """A JSON Schema that is no mere reference, with `$defs` if it refers to any."""
+    if "$ref" in schema:
+        schema = dict(definitions[schema["$ref"].rpartition("/")[2]])
+    if b'"$ref"' in msgspec.json.encode(schema):
+        schema["$defs"] = definitions
+    return schema
 
 
 def _altered(what: str, change: str) -> BadRequest:

@@ -111,8 +111,8 @@ def in_order(items: Iterable[Any]) -> list[Any]:
 
 class Writer:
     """With `owned`, each future or chat is appended to it, and leaves a `HOLE`. With `literal`,
-    all bytes are marked as such, and unset fields are left out. With `outward`, it is not for an
-    agent. With `bare`, it is for a model, which gets no notes."""
+    all bytes are marked as such, unset fields are left out, and keys are those that are read.
+    With `outward`, it is not for an agent. With `bare`, it is for a model, and has no notes."""
 
     def __init__(
         self,
@@ -238,7 +238,8 @@ class Writer:
                     plain[key] = self._tidy(part, item)
             if self.literal:  # Pydantic does not validate a default, which need not be valid.
                 left = {k for k in plain if records.has_plain_default(value, names.get(k) or k)}
-                return {key: item for key, item in plain.items() if key not in left}
+                read = records.keys_as_read(kind)
+                return {read.get(key, key): item for key, item in plain.items() if key not in left}
             return plain
         if kind is _Base64:
             return {BINARY: value.decode()}

@@ -1,0 +1,174 @@
+"""A type's validators have their say, and what they leave alone arrives whole."""
+
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from typing import Annotated, Any
+from zoneinfo import ZoneInfo
+
+import pydantic
+import pytest
+from pydantic import AfterValidator, BaseModel
+from typing_extensions import TypedDict
+
+import stoker
+from tests.workflow.doors import (
+    CLIENTS,
+    INSIDE,
+    as_an_event,
+    as_argument,
+    by_http,
+    by_send,
+    structure,
+    through_a_future,
+)
+from tests.workflow.driver import Driver
+
+LONDON, PARIS, ROME = (ZoneInfo(f"Europe/{city}") for city in ("London", "Paris", "Rome"))
+TOKYO = ZoneInfo("Asia/Tokyo")
+WINTER = datetime(2031, 1, 10, 9, tzinfo=LONDON)
+
+
+def a_model(change):
+    return pydantic.create_model("Job", at=(Annotated[datetime, AfterValidator(change)], ...))
+
+
+def a_dataclass(change):
+    @dataclass
+    class Job:
+        at: datetime
+
+        def __post_init__(self):
+            self.at = change(self.at)
+
+    return Job
+
+
+@pytest.mark.parametrize("door", [as_argument, *CLIENTS])
+@pytest.mark.parametrize("make", [a_model, a_dataclass])
+@pytest.mark.parametrize("zone", [UTC, ZoneInfo("Africa/Abidjan"), None])
+def test_a_time_is_in_the_zone_that_its_validator_chose(door, make, zone):
+    kind = make(lambda at: at.astimezone(zone) if zone else at)
+    assert door(kind, {"at": WINTER}).at.tzinfo is (zone or LONDON)
+
+
+@dataclass
+class Shift:
+    who: str
+    start: datetime
+    hours: int = 8
+
+
+ROTA = [
+    {"who": who, "start": datetime(2031, 3, day, 9, tzinfo=zone)}
+    for who, zone in zip("abcd", [TOKYO, TOKYO, ROME, PARIS], strict=True)
+    for day in (3, 4)
+]
+
+
+def by_start(shifts):
+    return sorted(shifts, key=lambda shift: shift.start)
+
+
+@pytest.mark.parametrize("door", INSIDE + CLIENTS)
+def test_items_with_no_part_of_their_own_are_followed_by_all_that_they_hold(door):
+    kind = Annotated[list[Shift], AfterValidator(by_start)]
+    assert structure(door(kind, ROTA)) == structure(by_start(Shift(**each) for each in ROTA))
+
+
+def test_they_are_refused_if_they_are_changed_too_and_their_notes_differ():
+    def shout(shifts):
+        return [Shift(each.who.upper(), each.start) for each in by_start(shifts)]
+
+    kind = Annotated[list[Shift], AfterValidator(shout)]
+    with pytest.raises(stoker.BadRequest, match="told apart"):
+        by_send(kind, [each for each in ROTA if each["who"] in "cd"])
+    alike = by_send(kind, ROTA[:4])
+    assert structure(alike) == structure(shout(Shift(**each) for each in ROTA[:4]))
+
+
+@dataclass
+class Line:
+    sku: str
+    count: int = 1
+
+
+@dataclass
+class Gift(Line):
+    to: str = ""
+
+
+def test_the_items_that_a_filter_keeps_are_still_checked():
+    order = Annotated[list[Line], AfterValidator(lambda lines: [x for x in lines if x.count])]
+    with pytest.raises(stoker.BadRequest, match="cuont"):
+        by_http(order, b'[{"sku":"b","count":0},{"sku":"a","cuont":5}]')
+    with pytest.raises(stoker.BadRequest, match="Gift"):
+        as_argument(order, [Gift("a", 1, "mum"), Line("b", 0)])
+    assert as_argument(order, [Line("b", 0), {"sku": "a"}]) == [Line("a")]
+
+
+Compact = Annotated[dict[str, Any], AfterValidator(lambda d: {k: v for k, v in d.items() if v})]
+
+
+class Keys(TypedDict):
+    a: int
+
+
+def test_a_rule_may_drop_a_dicts_keys_but_a_typed_dict_may_not():
+    request = pydantic.create_model("Request", headers=(Compact, ...))
+    assert as_argument(request, {"headers": {"a": 1, "b": None}}).headers == {"a": 1}
+    assert as_argument(Compact, {"a": 1, "b": None}) == {"a": 1}
+    with pytest.raises(stoker.BadRequest, match="'b'"):
+        as_argument(Annotated[Keys, AfterValidator(dict)], {"a": 1, "b": 2})
+
+
+def test_a_pydantic_dataclass_with_bytes_keeps_its_own_rules():
+    @pydantic.dataclasses.dataclass(config=pydantic.ConfigDict(extra="ignore"))
+    class Upload:
+        data: bytes = b""
+
+    @pydantic.dataclasses.dataclass
+    class Image:
+        data: pydantic.Base64Bytes
+        thumb: pydantic.Base64Bytes | None = None
+
+    assert as_argument(Upload, {"etag": "1"}) == Upload()
+    assert as_argument(Image, Image(b"YWJj", b"YQ==")) == Image(b"YWJj", b"YQ==")
+
+
+class User(BaseModel):
+    user_id: int = pydantic.Field(serialization_alias="userId")
+
+
+@pytest.mark.parametrize("door", INSIDE + CLIENTS)
+def test_a_field_with_an_alias_for_writing_alone_arrives(door):
+    assert door(User, User(user_id=1)) == through_a_future(User, {"user_id": 1}) == User(user_id=1)
+
+
+def test_an_event_with_such_an_alias_is_not_read_as_the_default():
+    class Flags(BaseModel):
+        dry_run: bool = pydantic.Field(False, serialization_alias="dryRun")
+
+    assert as_an_event(Any, Flags(dry_run=True)) == {"dryRun": True}
+    assert as_an_event(Flags, Flags()) == Flags()
+    with pytest.raises(stoker.BadRequest, match="does not read it"):
+        as_an_event(Flags, Flags(dry_run=True))
+
+
+def test_a_validator_may_add_items():
+    kind = Annotated[list[Shift], AfterValidator(lambda shifts: [Shift("z", WINTER), *shifts])]
+    assert [each.start.tzinfo for each in by_send(kind, ROTA[5:7])] == [LONDON, ROME, PARIS]
+
+
+@dataclass(frozen=True)
+class Budget:
+    spent: Any = ()
+
+
+def test_a_default_that_cannot_change_keeps_its_identity():
+    none, everything, open_ended = Budget(), object(), Budget([])
+
+    async def main(budget=none, scope={"files": everything, "of": none}, other=open_ended):  # noqa: B006
+        other.spent.append(1)
+        return [budget is none is scope["of"], scope["files"] is everything, other.spent]
+
+    assert Driver(main).result == Driver(main).result == [True, True, [1]]
