@@ -61,3 +61,5 @@ so that message came again. Both are now told that it is pending.
 **Tests.** Those from `test_a_message_that_served_as_a_signal_is_not_handed_to_the_next_run` on, in `tests/workflow/test_receives.py`.
 
 **Cost.** A search of the agent's variables for each entry, while a `gather` that was given up has a message. Not measured.
+
+Both rules were later replaced: see [who is served](bug-receives-served-out-of-order.md) and [who has read a message](bug-who-has-read-a-message.md).

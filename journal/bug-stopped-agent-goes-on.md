@@ -60,3 +60,5 @@ calls after a Stop, on a guess.
 **Tests.** Those from `test_tasks_that_queue_for_a_lock_get_no_turn_as_the_agent_ends` on, in `tests/workflow/test_wind_down.py`.
 
 **Cost.** One more Python call for each callback, not measured. Such a `queue.join()` did finish under rules 2.
+
+The sweep was later rewritten: see [bug-clean-up-loses-what-it-waits-for.md](bug-clean-up-loses-what-it-waits-for.md).

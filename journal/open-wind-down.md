@@ -1,15 +1,11 @@
-# Open: messages and clean-up under rules 3
+# Open: clean-up that turns to earlier work too late
 
-A tester of cancellation found these on real clusters, after the wind-down had been reworked once. No fix has been tried, and none has a test yet. The first seven did not occur under rules 2.
+After a cancel, `finally: await first; await second` finds `second` cancelled, and `finally: await queue.join()` finds the queue's workers cancelled. Both finished under rules 2. In the agent's own function the session now fails and says why. In a leftover task the clean-up ends there with no message. `tests/known/test_replay_loop.py` shows it.
 
-1. A cancel spares a shielded or awaited method of an object, but cancels the methods queued before it, so a debit commits without its credit. `_shelter` ignores a call's lane.
-2. After `asyncio.wait([receive, call])`, the next receive takes the same message. The rule for what counts as read ignores `return_when`.
-3. In a restart's `finally`, `wait_for(confirm(), 6)` times out although its answer was acknowledged.
-4. `finally: await wait_for(task, 30)` is cut short if that task awaits an older one.
-5. After a cancel, an async generator's `finally: await destroy(machine)` is skipped.
-6. Two `create_task(receive())` with a wait between them swap messages if the second is awaited first.
-7. The only remaining listener can starve after one timed wait.
-8. A message is lost to `wait_for(receive())` in a failing `TaskGroup`, or to a finished, unread `gather` at a restart.
-9. `call_later` fires after a return, and a timed-out task's fallback runs after a cancel.
+Two promises meet here. At the clean-up's first wait, an agent that will later await `second` looks exactly like one that will leave it, or cancel it. Either `second` goes on, and then a cancel is followed by effects from background tasks, or it is cancelled. An effect cannot be taken back, so it is cancelled.
 
-This is the second tester in a row to find nine bugs here. That suggests that inferring what an agent waits for from asyncio's internals is too intricate a rule.
+| Weighed | Why not |
+|---|---|
+| Freeze the tasks, leave their calls running, and thaw a task when clean-up waits for it | A call that the agent has made may still be queued on the host. Of 100 calls on 16 slots, 84 would start during a slow clean-up. It would work if a host could hold back an agent's queued steps, which it cannot |
+| Cancel the calls, and make them again when clean-up waits for them | The call would run twice, under two keys |
+| Keep what the clean-up's variables lead to | `finally: await save(); task.cancel()` leads to the task too |

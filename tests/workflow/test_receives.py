@@ -339,3 +339,163 @@ def test_a_receive_that_is_made_a_task_counts_its_cancellations():
         return [task.cancelling(), task.cancel(), task.cancelling(), task.uncancel()]
 
     assert Driver(main).result == [0, True, 1, 0]
+
+
+@pytest.mark.parametrize("first", [stoker.receive, lambda: asyncio.create_task(stoker.receive())])
+def test_a_receive_that_is_made_ahead_keeps_its_place(first):
+    async def main():
+        name = first()
+        await echo()
+        city = await stoker.receive()
+        return [await name, city]
+
+    d = Driver(main)
+    send(d, "Ann")
+    d.answer(waiting(d, Kind.TOOL)[0])
+    send(d, "Oslo")
+    assert d.result == ["Ann", "Oslo"]
+
+
+@pytest.mark.parametrize("ending", ["complete", "time out", "fail"])
+@pytest.mark.parametrize("kept", [False, True])
+def test_a_receive_that_a_wait_reports_as_done_stays_done(ending, kept):
+    async def attempt():
+        name, call = stoker.receive(), echo()
+        await asyncio.wait([name, call], timeout=1)
+        call.cancel()
+        return name if kept else None
+
+    async def main():
+        name = await attempt()
+        await echo("ask")
+        return [await stoker.receive(), name and name.result()]
+
+    d = Driver(main)
+    send(d, "Ann")
+    (call,) = waiting(d, Kind.TOOL)
+    ring(d) if ending == "time out" else (d.fail if ending == "fail" else d.answer)(call)
+    d.answer(waiting(d, Kind.TOOL)[0])
+    is_spent = kept or ending == "complete"
+    send(d, *["Oslo"] * is_spent)
+    d.confirm_cancels()
+    assert d.result == ["Oslo" if is_spent else "Ann", "Ann" if kept else None]
+
+
+@pytest.mark.parametrize("rival_is_served", [False, True])
+def test_the_only_listener_is_served_although_a_wait_for_it_once_timed_out(rival_is_served):
+    heard = []
+
+    async def listen():
+        while True:
+            heard.append(await stoker.receive(str))
+
+    async def main():
+        await asyncio.wait([asyncio.create_task(listen())], timeout=1)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(stoker.receive(str), 1)
+        await asyncio.sleep(10_000)
+
+    d = Driver(main)
+    ring(d)
+    send(d, "for the rival") if rival_is_served else ring(d)
+    send(d, "hello")
+    assert heard == ["hello"]
+
+
+def test_a_receive_with_a_timeout_takes_nothing_for_a_group_that_fails():
+    async def main():
+        with contextlib.suppress(ExceptionGroup):
+            async with asyncio.TaskGroup() as group:
+                group.create_task(asyncio.wait_for(stoker.receive(str), 600))
+                await echo()
+        return await stoker.receive(str)
+
+    d = Driver(main)
+    send(d, "first")
+    d.fail(waiting(d, Kind.TOOL)[0])
+    d.confirm_cancels()
+    assert d.result == "first"
+
+
+@pytest.mark.parametrize("read", [False, True])
+def test_a_finished_gather_s_message_goes_to_the_next_run_unless_it_was_awaited(read):
+    async def main():
+        ahead = asyncio.gather(stoker.receive(str))
+        await echo()
+        if read:
+            await ahead
+        stoker.restart()
+
+    d = Driver(main)
+    send(d, "first")
+    d.answer(waiting(d, Kind.TOOL)[0])
+    assert unread(d) == ["first"] * (not read)
+
+
+def test_a_generator_that_gets_a_message_from_a_gather_has_read_it():
+    heard = []
+
+    async def messages():
+        heard.extend(await asyncio.gather(stoker.receive(str)))
+        yield
+
+    async def main():
+        _listener = asyncio.create_task(anext(messages()))
+        await echo()
+        stoker.restart()
+
+    d = Driver(main)
+    send(d, "first")
+    d.answer(waiting(d, Kind.TOOL)[0])
+    assert unread(d) == [] and heard == ["first"]
+
+
+async def through_a_queue(ask):
+    answers = asyncio.Queue()
+    ask.add_done_callback(lambda _: answers.put_nowait(ask.result()))
+    return await asyncio.wait_for(answers.get(), 6)
+
+
+@pytest.mark.parametrize(
+    "confirm",
+    [
+        lambda _: asyncio.wait_for(ask_the_user(), 6),
+        lambda _: asyncio.gather(ask_the_user()),
+        lambda older: asyncio.wait_for(older, 6),
+        through_a_queue,
+    ],
+)
+def test_a_restart_s_clean_up_gets_its_message_while_timers_are_set(confirm):
+    heard = []
+
+    async def main():
+        tasks = asyncio.create_task(asyncio.sleep(3600)), asyncio.create_task(ask_the_user())
+        await asyncio.sleep(0)
+        try:
+            stoker.restart()
+        finally:
+            heard.append(await confirm(tasks[1]))
+
+    d = Driver(main)
+    send(d, "yes")
+    assert heard in (["yes"], [["yes"]]) and unread(d) == []
+
+
+@pytest.mark.parametrize("mishap", ["failure", "wait_for", "timeout"])
+@pytest.mark.parametrize("comes_back", [False, True])
+def test_a_receive_whose_await_an_exception_skipped_yields_to_later_ones(mishap, comes_back):
+    async def main():
+        first, second = stoker.receive(), stoker.receive()
+        with contextlib.suppress(stoker.CallFailed, TimeoutError):
+            async with asyncio.timeout(1 if mishap == "timeout" else None):
+                await asyncio.wait_for(echo(), 1 if mishap == "wait_for" else None)
+            await first
+        if comes_back:
+            return [await second, await first][::-1]
+        return [await stoker.receive(), await stoker.receive()]
+
+    d = Driver(main)
+    d.fail(waiting(d, Kind.TOOL)[0]) if mishap == "failure" else ring(d)
+    send(d, "first", "second")
+    d.confirm_cancels()
+    assert d.result == ["first", "second"]

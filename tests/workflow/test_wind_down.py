@@ -9,7 +9,7 @@ import pytest
 import stoker
 from stoker.protocol.outcomes import Status
 from stoker.workflow.calls import KNOWN_LOOP_RULES, Kind
-from tests.workflow.driver import Driver, echo
+from tests.workflow.driver import Box, Driver, echo
 
 
 def out(d):
@@ -563,3 +563,113 @@ def test_a_task_does_not_take_with_it_a_call_that_clean_up_needs(passed):
     d.answer(out(d)["create"], "destroy")
     assert finish(d) == ["destroy"] and not emitted(d)
     assert d.run.ended.status is Status.CANCELLED
+
+
+@pytest.mark.parametrize("shielded", [False, True])
+def test_a_method_that_is_kept_keeps_the_methods_before_it(shielded):
+    async def main():
+        books = Box()
+        _, _, commit, _ = (books.put(name) for name in ("debit", "credit", "commit", "later"))
+        try:
+            await (asyncio.shield(commit) if shielded else asyncio.sleep(1000))
+        finally:
+            await commit
+
+    d, done = Driver(main), []
+    d.stop()
+    while methods := [n for n, call in d.out.items() if call.kind is not Kind.SLEEP]:
+        assert methods[0] not in d.cancels
+        done.append(d.args(methods[0])["value"])
+        d.answer(methods[0])
+    assert done == ["debit", "credit", "commit"]
+
+
+@pytest.mark.parametrize(
+    "wait", [lambda task: asyncio.wait_for(task, 30), lambda task: asyncio.wait([task])]
+)
+def test_clean_up_keeps_the_older_task_that_its_task_waits_for(wait):
+    async def configure(machine):
+        await machine
+        await echo("configure")
+
+    async def main():
+        ready = asyncio.create_task(configure(asyncio.create_task(in_a_task("make"))))
+        try:
+            await asyncio.sleep(1000)
+        finally:
+            await wait(ready)
+            await echo("destroy")
+
+    d = Driver(main)
+    d.stop()
+    assert finish(d) == ["make", "configure", "destroy"]
+
+
+def test_a_generator_s_clean_up_keeps_its_dependency():
+    async def lines():
+        machine = echo("make")
+        try:
+            yield
+        finally:
+            await echo(machine)
+
+    async def main():
+        async for _ in lines():
+            await echo("show")
+
+    d = Driver(main)
+    d.stop()
+    d.answer(out(d)["make"], "destroy")
+    assert finish(d) == ["destroy"] and d.run.ended.status is Status.CANCELLED
+
+
+def test_a_timer_does_not_ring_after_a_return():
+    async def main():
+        asyncio.get_running_loop().call_later(1, echo, "deploy")
+        echo("audit")
+
+    d = Driver(main)
+    d.now += 3
+    assert finish(d) == ["audit"] and d.run.ended.status is Status.OK
+
+
+def test_a_task_that_had_timed_out_cleans_up_and_does_not_fall_back():
+    async def timed():
+        try:
+            async with asyncio.timeout(0):
+                await careful()
+        except TimeoutError:
+            stoker.emit("falling back")
+            echo("deploy")
+
+    async def main():
+        try:
+            await asyncio.wait([asyncio.create_task(timed())])
+        finally:
+            await asyncio.sleep(1000)
+
+    d = Driver(main)
+    d.stop()
+    assert finish(d) == ["tidy 1", "tidy 2"] and not emitted(d)
+
+
+@pytest.mark.parametrize("start", [lambda: echo("work"), lambda: asyncio.create_task(pipeline())])
+@pytest.mark.parametrize("cancels_it", [False, True])
+def test_clean_up_that_counts_on_cancelled_work_fails_and_says_why(start, cancels_it):
+    async def main():
+        work = start()
+        try:
+            await asyncio.sleep(1000)
+        finally:
+            await echo("save")
+            if cancels_it:
+                work.cancel()
+            await work
+
+    d = Driver(main)
+    d.stop()
+    assert finish(d) == ["save"]
+    if cancels_it:
+        assert d.run.ended.status is Status.CANCELLED
+    else:
+        assert "awaited a task or call that had been cancelled" in d.failure.message

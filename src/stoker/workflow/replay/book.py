@@ -17,9 +17,9 @@ from stoker.workflow.calls import Call, Kind
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.loop import AgentLoop
-from stoker.workflow.replay.receipts import is_done
 from stoker.workflow.replay.stints import current_stint
 from stoker.workflow.replay.unhandled import FailedEmits, Unhandled
+from stoker.workflow.replay.waiters import is_done
 
 _FAILURE = msgspec.json.Decoder(Failure)
 _EMIT = Kind.EMIT

@@ -15,7 +15,7 @@ from stoker.workflow.calls import Call, Kind, Start
 from stoker.workflow.encoding.holes import Outcome
 from stoker.workflow.encoding.values import Owned
 from stoker.workflow.replay.loop import Numbered
-from stoker.workflow.replay.stints import Stint
+from stoker.workflow.replay.stints import Dismissal, Stint, is_spared
 
 T = TypeVar("T")
 
@@ -52,6 +52,7 @@ class Future(Numbered, Owned, asyncio.Future[T]):
 
     timing: Timing | None
     """Where the step's time went, once it is done."""
+    _cancel_message: Any
     _index: int
     _needs: tuple[int, ...]
     _consumers: list[int] | None
@@ -137,6 +138,11 @@ class Future(Numbered, Owned, asyncio.Future[T]):
 
     def cancel(self, msg: Any = None) -> bool:
         work = self._work
+        if isinstance(msg, Dismissal):
+            if work is not None and is_spared(work.stint):
+                return False
+        elif isinstance(self._cancel_message, Dismissal):
+            self._cancel_message.unasked = False
         if (work is not None and not work.cancellable()) or not super().cancel(msg):
             return False
         if work is not None and not self._run.spare(work):

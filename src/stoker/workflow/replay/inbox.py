@@ -1,16 +1,15 @@
 """An agent's messages, and the receives that want them. Any change needs a new `LOOP_RULES`.
 
-A message stays here until the agent reads it, or a call starts with it. The oldest one goes to
-the oldest receive that something is waiting for, and comes back if that stops waiting before it
-has read it. So a receive that nobody will read takes nothing.
-See journal/bug-message-lost-to-unread-receive.md.
+Receives are served in the order made, but one that the agent has given up on lets later ones pass.
+A message is only lent: until the agent has read it, or a call has started with it, it comes back
+once it can no longer be read. See journal/bug-message-lost-to-unread-receive.md.
 """
 
 from __future__ import annotations
 
 import asyncio
+import math
 from bisect import insort
-from itertools import takewhile
 from operator import attrgetter
 from typing import Any
 
@@ -20,27 +19,18 @@ from stoker.workflow.encoding.codecs import Codec
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.replay.book import Book
 from stoker.workflow.replay.futures import Future, Work
+from stoker.workflow.replay.loans import Carrier, Loan, is_dead_end
 from stoker.workflow.replay.loop import AgentLoop
 from stoker.workflow.replay.mailbox import MESSAGE, receive_call
 from stoker.workflow.replay.reach import Boundary, out_of_reach
-from stoker.workflow.replay.receipts import Receipt, is_done
-from stoker.workflow.replay.stints import Stint
-from stoker.workflow.replay.waiters import (
-    Interest,
-    callbacks_of,
-    has_told_the_agent,
-    interest_of,
-    is_gather_s,
-    is_given_up,
-    relays_of,
-)
-
-_ALWAYS_SPARED = Stint(spared=True)
-"""A fetch is cancelled with the last receive that needs it."""
+from stoker.workflow.replay.stints import Dismissal, is_spared
+from stoker.workflow.replay.waiters import Interest, interest_in, is_done
 
 
-class _Receipt(Receipt):
-    __slots__ = ("_cancelling", "_claim", "_name")
+class Receipt(Carrier, Future[Any]):
+    """The future of a receive."""
+
+    __slots__ = ("_cancelling", "_claim", "_loans", "_name")
     _claim: Claim | None
     """None once it has been read, has failed or has been cancelled."""
 
@@ -48,8 +38,9 @@ class _Receipt(Receipt):
         if self._claim is not None and not is_done(self):
             self._claim.inbox.poll(self._claim)
 
-    def _may_change(self) -> bool:
-        return self._claim is not None
+    def exception(self) -> BaseException | None:
+        self._poll()
+        return super().exception()
 
     def _pass_to(self, work: Work) -> None:
         if (claim := self._claim) is not None:
@@ -62,8 +53,6 @@ class _Receipt(Receipt):
         if (claim := self._claim) is not None:
             claim.awaited = True
             claim.inbox.join(claim)
-            if is_done(self):
-                claim.watchers.append(callback)
 
     def set_name(self, name: object) -> None:
         """`create_task` returns a receive as it is, since a task around it would read it."""
@@ -87,6 +76,8 @@ class _Receipt(Receipt):
 
     def cancel(self, msg: Any = None) -> bool:
         if (claim := self._claim) is not None:
+            if isinstance(msg, Dismissal) and is_spared(claim.stint):
+                return False
             claim.inbox.withdraw(claim)
         cancelled = super().cancel(msg)
         self._cancelling = self.cancelling() + cancelled
@@ -97,59 +88,45 @@ class Claim(Work):
     """One receive. The host hears of it only through a `Fetch`."""
 
     __slots__ = (
-        "awaited", "codec", "fetched", "inbox", "listed", "made", "message", "passed", "relays",
-        "shut_out", "takers", "watchers",
-    )  # fmt: skip
+        "awaited",
+        "codec",
+        "fetched",
+        "inbox",
+        "listed",
+        "loan",
+        "passed",
+        "takers",
+        "yields_from",
+    )
 
-    future_type = _Receipt
-    future: _Receipt
+    future_type = Receipt
+    future: Receipt
 
-    def __init__(self, inbox: Inbox, codec: Codec, made: int) -> None:
+    def __init__(self, inbox: Inbox, codec: Codec) -> None:
         super().__init__(receive_call(), (), None)
         self.inbox, self.codec = inbox, codec
-        self.made = made
-        """The number of the entry in whose wake it was made."""
-        self.awaited = self.fetched = self.listed = False
+        self.awaited = False
+        """Until it is, the agent cannot have given up on it."""
+        self.yields_from = math.inf
+        """Its task met an exception before awaiting it, so the receives from this index pass it."""
+        self.fetched = self.listed = False
         self.passed = False
-        """A later receive has had its turn, so an orphaned task no longer gets one."""
-        self.shut_out = bool(inbox.readers)
-        """The agent is restarting, and a message would be lost on it."""
-        self.message: tuple[int, bytes] | None = None
-        """The one that it has been lent, and its place in the order of arrival."""
+        """A later receive has been given a message ahead of it."""
+        self.loan: Loan | None = None
         self.takers: list[Work] = []
         """The calls that have it as an argument."""
-        self.watchers: list[Any] = []
-        """The callbacks that have heard of its message."""
-        self.relays: list[asyncio.Future[Any]] = []
 
     def live_takers(self) -> list[Work]:
         self.takers = [work for work in self.takers if work.waiting >= 0]
         return self.takers
 
     def was_read(self, fed: int) -> bool:
-        if self.future._read or any(map(has_told_the_agent, self.watchers)):
+        if self.loan is not None and self.loan.was_read():
             return True
         return any(work.settled or 0 <= work.started < fed for work in self.live_takers())
 
-    def is_relayed(self) -> bool:
-        """Only one of its relays has read it, and they have yet to get it to the agent."""
-        if len(self.relays) < 2 or self.live_takers():
-            return False
-        woke_a_task = any(
-            getattr(each, "__self__", None) is self.relays[0] for each in self.watchers
-        )
-        if self.future._read != 1 + woke_a_task:  # A task reads once more, as it wakes.
-            return False
-        return _succeeded(self.relays[0]) and not all(map(_succeeded, self.relays))
-
     def interest(self) -> Interest:
-        if self.live_takers():
-            return Interest.WAITING
-        return interest_of(self.watchers if self.message else callbacks_of(self.future))
-
-
-def _succeeded(future: asyncio.Future[Any]) -> bool:
-    return future.done() and not future.cancelled() and future._exception is None
+        return Interest.WAITING if self.live_takers() else interest_in(self.future)
 
 
 class Fetch(Work):
@@ -175,7 +152,8 @@ class Fetch(Work):
 
 class Inbox(Boundary):
     __slots__ = (
-        "_arrived", "_book", "_fetch", "_lane", "_line", "_loop", "_next", "_queue", "readers",
+        "_arrived", "_book", "_fetch", "_lane", "_line", "_loop", "_next", "_noted", "_queue",
+        "reserved",
     )  # fmt: skip
 
     def __init__(self, loop: AgentLoop, book: Book) -> None:
@@ -188,8 +166,9 @@ class Inbox(Boundary):
         self._fetch: Fetch | None = None
         self._next: Claim | None = None
         """The one that the next message is for, if that is known."""
-        self.readers: tuple[asyncio.Task[Any] | None, ...] = ()
-        """Once the agent is restarting: the only tasks that may still receive."""
+        self._noted = 0, 0
+        self.reserved = False
+        """The agent is restarting, so a message would be lost on anything but its clean-up."""
 
     @property
     def claims(self) -> list[Claim]:
@@ -204,71 +183,77 @@ class Inbox(Boundary):
             self._next.codec.receive(value, MESSAGE)
 
     def receive(self, codec: Codec) -> Future[Any]:
-        claim = Claim(self, codec, self._book.fed)
+        claim = Claim(self, codec)
         self._book.reserve(claim, len(self._line))
-        claim.future._claim = claim
+        claim.future._claim, claim.future._loans = claim, []
         self.join(claim)
         return claim.future
 
-    def reserve_for(self, *readers: asyncio.Task[Any] | None) -> None:
-        """Serve only the receives that these turn to from now on. With none, serve all again."""
-        self.readers = readers
-        for claim in self._line:
-            claim.shut_out = bool(readers)
-
     def join(self, claim: Claim) -> None:
-        if claim.shut_out and (not self.readers or asyncio.current_task() in self.readers):
-            claim.shut_out = False
         if not claim.listed:
             claim.listed = True
             insort(self._line, claim, key=attrgetter("call.index"))
 
     def withdraw(self, claim: Claim) -> None:
-        """It is being cancelled. A message that it has not read is the next receive's."""
-        if claim.message is not None:
-            if claim.was_read(self._book.fed) or claim.takers:
+        """It is being cancelled. A message that nothing has heard of is the next receive's."""
+        if (loan := claim.loan) is not None:
+            if claim.was_read(self._book.fed) or claim.takers or claim.awaited:
                 return
-            self._take_back(claim)
+            self._give_back(claim, loan)
         self._close(claim)
         if self._fetch is not None and self._fetch.call.index == claim.call.index:
             self._fetch.future.cancel()
 
+    def note_exception(self, task: asyncio.Task[Any]) -> None:
+        """It may skip the `await` of a receive that the task has made, and leave its variable."""
+        if self._noted == (noted := (hash(task), self._book.next_index)):
+            return
+        self._noted = noted
+        for claim in self._line:
+            if claim.maker in (0, hash(task)) and not hasattr(claim.future, "_name"):
+                claim.yields_from = min(claim.yields_from, self._book.next_index)
+
     def poll(self, claim: Claim) -> None:
         self.join(claim)
-        while claim.message is None and claim.listed and self._lend(self._first(polled=claim)):
+        while claim.loan is None and claim.listed and self._lend(self._first(polled=claim)):
             pass
 
     def match(self) -> bool:
         """Nothing else of the agent can run. True: a receive has been given a message."""
-        set_aside: list[list[Any]] = []
-        for claim in [claim for claim in self._line if claim.message is not None]:
-            if claim.is_relayed():
-                self._review_relays(claim)
-            elif claim.was_read(self._book.fed):
-                self._close(claim)
-            elif not claim.awaited:
-                set_aside.append([claim.future])
-            elif (interest := claim.interest()) is Interest.NONE:
-                self._take_back(claim)
-            elif interest is Interest.DORMANT and self._is_lost([claim.future]):
-                assert claim.message is not None
-                insort(self._queue, claim.message)  # Its `gather` may end with a copy, unseen.
-                self._close(claim)
-        if set_aside:
-            for (future,) in out_of_reach(set_aside, self._loop.roots(), thorough=True):
-                self._take_back(future._claim)
+        self._review()
         self._next = self._first()
         return self._lend(self._next)
 
-    def recall_orphans(self) -> bool:
-        """The agent has nothing else to wait for, so it counts on them. False if none is served."""
-        for claim in self._line:
-            claim.passed = False
-        return self.match()
+    def _review(self) -> None:
+        """Take back each message, and drop each receive, that the agent can no longer get at."""
+        doubtful: dict[Claim, list[Any]] = {}
+        may_be_ahead = len(self._line) > 1
+        for claim in self.claims:
+            if (loan := claim.loan) is None:
+                may_be_ahead = may_be_ahead and claim.interest() is not Interest.WAITING
+                if may_be_ahead and not claim.awaited:
+                    doubtful[claim] = [claim.future]
+            elif claim.was_read(self._book.fed):
+                self._close(claim)
+            elif not (claim.takers or loan.is_on_its_way()):
+                stays_done = loan.needs_its_receive() or not claim.awaited
+                doubtful[claim] = [*loan.holders, *[claim.future] * stays_done]
+        if not doubtful:
+            return
+        groups = list(filter(None, doubtful.values()))
+        roots = [*self._loop.roots(), *self._book.open.values(), *map(_callbacks, self._line)]
+        lost = set(map(id, out_of_reach(groups, roots, True, is_dead_end))) if groups else set()
+        for claim, group in doubtful.items():
+            if group and id(group) not in lost:
+                continue
+            if claim.loan is None:
+                self._leave(claim)
+            else:
+                self._give_back(claim, claim.loan)
 
     def fetch(self) -> None:
         """Have the host look for a message just as long as a receive lacks one."""
-        lacking = [claim for claim in self._line if claim.message is None and not claim.shut_out]
+        lacking = list(filter(self._lacks_one, self._line))
         del lacking[: len(self._queue)]
         if self._next is None and lacking and not lacking[0].awaited:
             self._next = lacking[0]
@@ -281,48 +266,45 @@ class Inbox(Boundary):
             self._fetch = Fetch(self, self._lane, index)
             claim.fetched = True
             self._book.submit(self._fetch)
-            self._fetch.stint = _ALWAYS_SPARED
             self._fetch.call.after = self._fetch.call.after or claim.call.after
 
     def unread(self) -> list[bytes]:
         fed = self._book.fed + 1
-        lent = [each.message for each in self._line if each.message and not each.was_read(fed)]
+        lent = [each.loan.message for each in self._line if each.loan and not each.was_read(fed)]
         return [message for _, message in sorted(self._queue + lent)]
 
     def forget(self) -> None:
-        for claim in self._line:
-            claim.future._claim = claim.future._work = None
-        self._line.clear()
+        for claim in self.claims:
+            claim.future._work = None
+            self._close(claim)
         self._next = self._fetch = None
-        self.readers = ()
+
+    def _lacks_one(self, claim: Claim) -> bool:
+        return claim.loan is None and (not self.reserved or is_spared(claim.stint))
 
     def _first(self, polled: Claim | None = None) -> Claim | None:
         """The receive that is due the next message."""
-        passed: list[tuple[Claim, Interest]] = []
-        for claim in self._line:
-            if claim.message is None and not claim.shut_out:
-                interest = Interest.WAITING if claim is polled else claim.interest()
-                if interest is Interest.WAITING:
-                    break
-                passed.append((claim, interest))
-        else:
-            orphans = (each for each, interest in passed if interest is Interest.ORPHANED)
-            return next((each for each in orphans if not each.passed), None)
-        for earlier, interest in passed:
-            if earlier.made == claim.made and self._keeps_its_place(earlier):
-                return earlier
-            earlier.passed = True
+        ahead: dict[Claim, Interest] = {}
+        for claim in filter(self._lacks_one, self._line):
+            ahead[claim] = interest = Interest.WAITING if claim is polled else claim.interest()
+            if interest is Interest.WAITING:
+                break
+            if interest is Interest.ORPHANED and claim.passed and self._is_busy():
+                del ahead[claim]  # The agent is likely to come back for the next one too.
+        most = max(ahead.values(), default=Interest.NONE)
+        if most < Interest.ORPHANED:
+            return None
+        wanted = next(claim for claim, interest in ahead.items() if interest is most)
+        for claim, interest in ahead.items():
+            if claim is wanted or not (claim.awaited or claim.yields_from <= wanted.call.index):
+                break
+            claim.passed |= bool(self._queue)
             if interest is Interest.NONE:
-                self._leave(earlier)
+                self._leave(claim)
         return claim
 
-    def _keeps_its_place(self, claim: Claim) -> bool:
-        """Receives that were made together keep their order, whichever is awaited first."""
-        if claim.awaited:
-            return False
-        if asyncio.current_task() is not None:  # A running task's variables cannot be searched.
-            return True
-        return not out_of_reach([[claim.future]], self._loop.roots(), thorough=True)
+    def _is_busy(self) -> bool:
+        return not all(isinstance(work, Fetch) for work in self._book.open.values())
 
     def _lend(self, claim: Claim | None) -> bool:
         if claim is None or not self._queue or self._book.frozen:
@@ -334,31 +316,20 @@ class Inbox(Boundary):
             self._close(claim)
             self._book.fail(claim, CallFailed("receive", type(error).__name__, str(error)))
         else:
-            claim.message, claim.watchers = message, callbacks_of(claim.future)
-            claim.relays = relays_of(claim.future)
+            claim.loan = Loan(message)
+            claim.future._loans = [claim.loan]
             self._book.succeed(claim, value, data)
         return True
 
-    def _review_relays(self, claim: Claim) -> None:
-        """If one has failed or is given up, the message is back unless the agent holds a copy."""
-        assert claim.message is not None
-        holders = [claim.future, *takewhile(_succeeded, claim.relays)]
-        relay = claim.relays[len(holders) - 1]
-        if (relay.done() or is_given_up(relay)) and self._is_lost(holders):
-            insort(self._queue, claim.message)
-            self._close(claim)
-        elif relay.done():
-            self._close(claim)
-
-    def _is_lost(self, holders: list[Any]) -> bool:
-        return bool(out_of_reach([holders], self._loop.roots(), True, dead_end=is_gather_s))
-
-    def _take_back(self, claim: Claim) -> None:
-        assert claim.message is not None
-        insort(self._queue, claim.message)
-        claim.message, claim.watchers, claim.settled, claim.awaited = None, [], False, True
-        asyncio.Future.__init__(claim.future, loop=self._loop)  # It is pending again.
-        claim.future._work = claim
+    def _give_back(self, claim: Claim, loan: Loan) -> None:
+        """The agent never knew that the receive was done, so it may be pending again."""
+        insort(self._queue, loan.message)
+        if loan.needs_its_receive():  # Then the agent cannot reach it any more.
+            return self._close(claim)
+        loan.holders.clear()
+        claim.loan, claim.settled, claim.awaited = None, False, True
+        asyncio.Future.__init__(claim.future, loop=self._loop)
+        claim.future._work, claim.future._loans = claim, []
 
     def _leave(self, claim: Claim) -> None:
         if claim.listed:
@@ -368,3 +339,9 @@ class Inbox(Boundary):
     def _close(self, claim: Claim) -> None:
         self._leave(claim)
         claim.future._claim = None
+        if claim.loan is not None:
+            claim.loan.holders.clear()
+
+
+def _callbacks(claim: Claim) -> Any:
+    return claim.future._callbacks

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import asyncio
+import sys
 from typing import Any
 
 import msgspec
@@ -12,8 +14,7 @@ from stoker.workflow.encoding.codecs import Codec, fill
 from stoker.workflow.replay.book import Book
 from stoker.workflow.replay.futures import Future, Work, fingerprint
 from stoker.workflow.replay.reach import Boundary
-from stoker.workflow.replay.receipts import Receipt, is_done
-from stoker.workflow.replay.waiters import callbacks_of
+from stoker.workflow.replay.waiters import callbacks_of, is_done
 
 UNREAD = "$unread"
 """Beside the arguments of a restart: messages that were committed, but that nobody took."""
@@ -46,7 +47,7 @@ class Mailbox(Boundary):
         self.receives: list[Work] = []
         self.queue: list[bytes] = []
         """Messages whose receive was cancelled while its entry was on the way."""
-        self.latest: list[Receipt] = []
+        self.latest: list[_OldReceipt] = []
         """The receives that have taken a message since the last that is known to be read."""
 
     def add(self, message: bytes) -> None:
@@ -93,29 +94,38 @@ class Emit(Work):
         return self.waiting > 0 or self.future._run.book.frozen
 
 
-class _OldReceipt(Receipt):
+class _OldReceipt(Future[Any]):
     """Whatever hears that it is done may act on that, so its message must not be handed on."""
 
-    __slots__ = ()
+    _read = False
 
     def set_result(self, result: Any) -> None:
-        self._read += bool(callbacks_of(self))
+        self._read = bool(callbacks_of(self))
         super().set_result(result)
 
     def add_done_callback(self, callback: Any, /, **options: Any) -> None:
-        self._read += is_done(self)
+        self._read |= is_done(self)
         super().add_done_callback(callback, **options)
 
+    def result(self) -> Any:
+        self._read |= is_done(self)
+        return super().result()
+
     def exception(self) -> BaseException | None:
-        self._read += is_done(self)
+        self._read |= is_done(self)
         return super().exception()
+
+    def done(self) -> bool:
+        if sys._getframe(1).f_code is not asyncio.shield.__code__:
+            self._read |= is_done(self)
+        return is_done(self)
 
 
 class Receive(Work):
     __slots__ = ("_mailbox", "codec")
 
     future_type = _OldReceipt
-    future: Receipt
+    future: _OldReceipt
 
     def __init__(self, mailbox: Mailbox, codec: Codec) -> None:
         super().__init__(receive_call(), (), mailbox.receives)

@@ -255,12 +255,15 @@ class Run(AgentLoop):
             self._outcome = self._outcome or (Status.OK, data, holes)
         except BaseException as error:
             if self._asked_to_stop and isinstance(error, asyncio.CancelledError):
-                self._outcome = self._outcome or (Status.CANCELLED, b"null", ())
+                self._end_as_cancelled(error)
             elif self._outcome is None:
                 self._fail(error)
             elif self._has_returned() and not isinstance(error, CANCELLATIONS):
                 self._fail_late(error)
             error.__traceback__ = None
+
+    def _end_as_cancelled(self, error: asyncio.CancelledError) -> None:
+        self._outcome = self._outcome or (Status.CANCELLED, b"null", ())
 
     def _fail(self, error: BaseException) -> None:
         failure, origin = describe(error), self.origin

@@ -10,7 +10,14 @@ class Stint:
 
     def __init__(self, spared: bool = False) -> None:
         self.spared = spared
-        """It is clean-up, so it goes on although the agent is being stopped."""
+        """It is clean-up, or clean-up needs it, so it goes on although the agent is stopped."""
+
+
+class Dismissal(str):
+    """The message of a cancellation that the agent's end causes. What is spared refuses it."""
+
+    unasked = True
+    """The agent has not cancelled the same work itself, so it may still be counting on it."""
 
 
 _STINT: ContextVar[Stint | None] = ContextVar("stoker.stint", default=None)

@@ -1,25 +1,26 @@
 """Stops an agent's ordinary work at once, and lets its clean-up finish.
 
-All tasks are held in the same instant: none runs again until it is cancelled, or clean-up waits for
-it. Each is then cancelled once, the oldest first, so that it can pass that on to its children. One
-that is already handling a cancellation is left to do so. Any change needs a new `LOOP_RULES`.
-See journal/bug-stopped-agent-goes-on.md.
+From the instant that the sweep begins, only what is spared runs: clean-up, what it starts and what
+it waits for. All else is cancelled once, each task before those that it made, and the calls last.
+Any change needs a new `LOOP_RULES`. See journal/bug-stopped-agent-goes-on.md.
 """
 
 from __future__ import annotations
 
 import asyncio
 import gc
-from collections import deque
+from collections import defaultdict
 from contextvars import Context, copy_context
+from itertools import pairwise
 from types import AsyncGeneratorType, CoroutineType, GeneratorType
 from typing import Any, cast
 
 from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.loop import CANCELLATIONS, AgentLoop, Callback, NumberedTask
-from stoker.workflow.replay.stints import Stint, begin_stint, current_stint, is_spared, stint_of
-from stoker.workflow.replay.waiters import Interest, interest_of, is_shielded, relays_of
+from stoker.workflow.replay.stints import Dismissal, Stint, begin_stint, current_stint, is_spared
+from stoker.workflow.replay.waiters import callbacks_of, is_done, is_shielded, waiter_behind
 
+ENDING = "the agent is ending"
 _AWAITED = {
     CoroutineType: "cr_await",
     GeneratorType: "gi_yieldfrom",
@@ -36,96 +37,92 @@ _WRAPPERS = {
 
 class Task(NumberedTask):
     __slots__ = (
-        "_context_used",
-        "_sweep",
-        "dismissed",
-        "earlier_stint",
-        "held",
-        "parent_stint",
-        "shielded",
-        "stint",
-        "swept",
-        "told",
-        "unwound",
-    )
+        "_context_used", "_floor", "_sweep", "dismissal", "excused", "held", "maker", "origin",
+        "stint", "told", "unwound",
+    )  # fmt: skip
+
+    _must_cancel: bool
+    _cancel_message: Any
 
     def __init__(
         self, coroutine: Any, loop: AgentLoop, sweep: Sweep, name: str, context: Context | None
     ) -> None:
         self._sweep = sweep
         self._context_used = copy_context() if context is None else context
-        self.parent_stint = inherited = current_stint()
-        if inherited is None or not sweep.begun:
-            inherited = begin_stint(self._context_used, spared=False)
-        self.stint: Stint = inherited
-        self.earlier_stint: Stint | None = None
+        maker = asyncio.current_task(loop)
+        self.maker = None if maker is None else hash(maker)
+        self.origin = current_stint()
+        self.stint = begin_stint(self._context_used, is_spared(self.origin))
         self.told = False
         """It has had the one cancellation that the agent's end gives it."""
-        self.swept = False
-        """That did not come from its owner, who may yet send one too."""
+        self.excused = False
+        """It was handling a cancellation already, and is spared for as long as it does."""
         self.unwound = False
         """It has restarted the agent, or it closes a generator."""
-        self.shielded = False
-        self.dismissed = False
-        """The clean-up that it was spared for is over."""
+        self.dismissal: Dismissal | None = None
+        """What set it cleaning up, if that was not its owner, who may yet cancel it too."""
         self.held: Callback | None = None
         """Its next step, which it may not take yet."""
+        self._floor = 0
         super().__init__(coroutine, loop, name=name, context=self._context_used)
 
     @property
-    def is_ward(self) -> bool:
-        """Clean-up started it, or may be counting on it."""
-        return not self.told and (self.shielded or is_spared(self.parent_stint))
+    def is_deferred(self) -> bool:
+        """It awaits something that is spared, and gets its cancellation when that has ended."""
+        return self._must_cancel and isinstance(self._cancel_message, Dismissal)
 
-    @property
-    def may_run(self) -> bool:
-        """Although the sweep has begun."""
-        return self.told or self.is_ward or _handles_cancellation(self)
-
-    def release(self) -> None:
+    def spare(self) -> None:
+        self.stint.spared = True
         if (step := self.held) is not None:
             self.held = None
             cast(AgentLoop, self.get_loop())._ready.append(step)
 
     def renew(self, spared: bool) -> None:
-        """What it has begun so far is ordinary work."""
-        if self.stint is not self.parent_stint:
-            self.stint.spared, self.earlier_stint = False, self.stint
-        self.stint = begin_stint(self._context_used, spared)
+        """What it has begun so far is ordinary work, and what it begins now is clean-up."""
+        if not self.stint.spared:
+            self.stint = begin_stint(self._context_used, spared=False)
+        if spared:
+            self.spare()
 
-    def tell(self) -> None:
-        self.renew(spared=True)
-        self.told = True
-        self._sweep.just_told.append(self)
-
-    def unwind(self) -> None:
+    def unwind(self, spared: bool) -> None:
         """It is about to clean up, though nothing has cancelled it."""
-        self.unwound = True
-        self.release()
-        if not (self.told or self.is_ward):
-            self.renew(spared=self._sweep.begun)
-            self.told, self.swept = self._sweep.begun, True
+        self.renew(spared)
+        self.unwound, self.excused = True, self._sweep.begun
+        self.dismissal = self.dismissal or Dismissal(ENDING)
+
+    def excuse(self) -> None:
+        """The cancellation that it handles becomes final, so that no `timeout` takes it back."""
+        if not (self.cancelling() or self.unwound):
+            self.renew(spared=True)
+        self.spare()
+        self.excused, self._floor = True, self.cancelling()
+
+    def uncancel(self) -> int:
+        return super().uncancel() if self.cancelling() > self._floor else self.cancelling()
 
     def cancel(self, msg: Any = None) -> bool:
-        if self.done():
-            return False
-        self.release()
-        running = asyncio.current_task(self.get_loop())
-        if self.swept and running is not None:
-            self.swept = False
+        running, dismissal = asyncio.current_task(self.get_loop()), self.dismissal
+        if isinstance(msg, Dismissal):
+            if self.stint.spared:
+                return False  # Whatever awaits it is cancelled when it ends.
+            self.dismissal = msg
+        elif dismissal is not None and dismissal.unasked and running is not None:
+            dismissal.unasked = False
             if running is self or is_unwinding(self):
                 return True
-        if not (self.told or self.is_ward or (self.cancelling() and is_unwinding(self))):
-            if self._sweep.begun:
-                self.tell()
-            else:
-                self.renew(spared=False)
+        if is_done(self):
+            return False
+        if self._sweep.begun:
+            self.told = self.told or not self.stint.spared
+            self.renew(spared=True)
+        elif not (self.cancelling() and is_unwinding(self)):
+            self.renew(spared=False)
         return super().cancel(msg)
 
 
 def is_unwinding(future: Any) -> bool:
     """It is a task that is handling a cancellation, or it waits for such a task."""
-    if future is None or asyncio.Future.done(future):
+    if future is None or is_done(future):
         return False
     if not isinstance(future, Task):
         return any(map(is_unwinding, getattr(future, "_children", ())))
@@ -159,126 +156,114 @@ def _arose_in_clean_up(error: Any) -> bool:
 
 
 class Sweep:
-    __slots__ = ("_due", "_unchecked", "begun", "just_told")
+    __slots__ = ("_begun_at", "begun")
 
     def __init__(self) -> None:
         self.begun = False
-        self.just_told: list[Task] = []
-        self._due: deque[Task] | None = None
-        self._unchecked = 0
-        """No call with a lower index is ordinary work that has yet to be cancelled."""
+        self._begun_at = 0
 
-    def begin(self, loop: AgentLoop, calls: list[Work]) -> None:
-        """From now on a task's work counts as clean-up, unless it has to be cancelled after all."""
-        self.begun, self._unchecked = True, 0
-        tasks = cast(list[Task], list(loop.tasks))
-        for future in (*tasks, *(work.future for work in calls)):
-            if is_shielded(future):
-                _shelter(future)
+    def begin(self, loop: AgentLoop, calls: list[Work], stopped: Task | None) -> None:
+        """`stopped` is cancelled whatever it is doing, as by Ctrl-C under `asyncio.run`."""
+        self.begun, self._begun_at = True, loop.next_serial()
+        tasks = _tasks_of(loop)
+        _start_over([task for task in tasks if task is not stopped])
+        if stopped is not None:
+            stopped.cancel(message := Dismissal(ENDING))
+            message.unasked = False
         for task in tasks:
-            task.told = task.told and is_unwinding(task)
-            if cleaning_up := _handles_cancellation(task):
-                _shelter(task._fut_waiter)  # type: ignore[attr-defined]
-            if task.is_ward or task.told or (cleaning_up and (task.cancelling() or task.swept)):
-                task.stint.spared = True
-            else:
-                task.renew(spared=True)
+            if is_shielded(task):
+                task.spare()
+        for work in calls:
+            if is_shielded(work.future):
+                work.stint = Stint(spared=True)
 
-    def cancel_a_task(self, loop: AgentLoop) -> bool:
-        """False if none is to be cancelled now."""
-        # `finally: await destroy(machine)` needs the call that is still making the machine.
-        for task in self.just_told:
-            if not task.done() and _handles_cancellation(task):
-                _shelter(task._fut_waiter)  # type: ignore[attr-defined]
-        self.just_told.clear()
-        if self._move_one_on():
+    def has_work(self, loop: AgentLoop, calls: list[Work]) -> bool:
+        """Bring up to date who is cleaning up. True if any task or call is not spared."""
+        tasks = _tasks_of(loop)
+        for task in tasks:
+            if task.excused and not (task.told or _handles_cancellation(task)):
+                task.excused = task.stint.spared = False
+        if not all(task.stint.spared for task in tasks):
             return True
-        tasks = cast(list[Task], list(loop.tasks))
-        self._due = deque(task for task in tasks if not task.told)
-        if self._move_one_on():
+        helpers = [task for task in tasks if not task.told]
+        if helpers and not any((t.told or t.excused) and not t.is_deferred for t in tasks):
+            for task in helpers:  # The clean-up that they were spared for is over.
+                task.origin = None
+            _start_over(helpers)
             return True
-        if tasks and all(task.is_ward for task in tasks):  # The clean-up that they served is over.
-            for task in tasks:
-                task.stint.spared = task.shielded = False
-                task.parent_stint, task.dismissed = None, True
-            self._due = deque(tasks)
-        return self._move_one_on()
+        return not all(is_spared(work.stint) or is_done(work.future) for work in calls)
 
-    def _move_one_on(self) -> bool:
-        while self._due:
-            task = self._due.popleft()
-            if task.done() or task.told:
+    def spare_what_is_needed(self, loop: AgentLoop, calls: list[Work]) -> None:
+        """Whatever is spared keeps what it has started, and what it waits for."""
+        tasks = _tasks_of(loop)
+        seen: set[int] = set()
+        needs = _needs([*tasks, *(work.future for work in calls)])
+        for task in tasks:
+            needs[id(task.origin)].append(task)
+        for lane in {id(work.lane): work.lane for work in calls if work.lane}.values():
+            for earlier, later in pairwise(lane):
+                if later.future._serial < self._begun_at:  # A queue loses only its end.
+                    needs[id(later.future)].append(earlier.future)
+        due: list[Any] = [t for t in tasks if t.stint.spared or is_spared(t.origin)]
+        due += (work.future for work in calls if is_spared(work.stint))
+        for work in calls:
+            needs[id(work.stint)].append(work.future)
+        while due:
+            if id(each := due.pop()) in seen:
                 continue
-            if not (task.is_ward or task.dismissed) and _is_awaited_by_clean_up(task):
-                _shelter(task)
-            if not (task.is_ward or is_unwinding(task) or _shares_a_call_with_clean_up(task)):
-                task.tell()
-                task.cancel()
-                task.swept, self._unchecked = True, 0
-                return True
-            if task.held is not None:
-                task.release()
-                return True
-        return False
+            seen.add(id(each))
+            if isinstance(each, Task):
+                each.spare()
+                due += needs.pop(id(each.stint), ())
+                if each.is_deferred:
+                    continue
+            elif isinstance(each, Future) and (needed := each._work) is not None:
+                if not is_spared(needed.stint):
+                    needed.stint = Stint(spared=True)
+                due += needed.holes
+            due += needs.pop(id(each), ())
 
-    def forget(self) -> None:
-        self._due = None
-        self.just_told.clear()
+    def cancel_tasks(self, loop: AgentLoop, main: Task) -> bool:
+        """Cancel the ordinary tasks whose makers have had their say. False if there are none."""
+        ordinary = [task for task in _tasks_of(loop) if not task.stint.spared]
+        makers = set(map(hash, ordinary))
+        for task in [main] if main in ordinary else ordinary:
+            if task.maker not in makers:
+                task.cancel(Dismissal(ENDING))
+        return bool(ordinary)
 
-    def cancel_calls(self, calls: list[Work], next_index: int) -> bool:
-        """Cancel those that are not clean-up, the newest first. False if there are none."""
-        first, self._unchecked = self._unchecked, next_index
-        if 0 < first == next_index:
-            return False
-        doomed = [work for work in calls if work.call.index >= first and not is_spared(work.stint)]
-        if not doomed:
-            return False
-        needed = [hole for work in calls if is_spared(work.stint) for hole in work.holes]
-        awaited = (work.future for work in doomed if _is_awaited_by_clean_up(work.future))
-        _shelter(*(each for each in needed if each._work and not is_spared(each._work.stint)))
-        _shelter(*awaited)
-        doomed = [work for work in doomed if not is_spared(work.stint)]
-        return sum(work.future.cancel() for work in reversed(doomed) if not work.settled) > 0
+    def cancel_calls(self, calls: list[Work]) -> bool:
+        """Cancel the ordinary ones, the newest first. False if there are none."""
+        ordinary = [work for work in calls if not is_spared(work.stint)]
+        cancelled = [w.future.cancel(Dismissal(ENDING)) for w in ordinary[::-1] if not w.settled]
+        return any(cancelled)
 
 
-def _is_awaited_by_clean_up(future: asyncio.Future[Any]) -> bool:
-    """Every way of waiting leaves a callback, and a callback has the context that it came from."""
-    for each in (future, *relays_of(future)):
-        for callback, context in each._callbacks or ():
-            owner = getattr(callback, "__self__", None)
-            if isinstance(owner, Task):
-                cleans_up = owner.may_run
-            else:
-                cleans_up = is_spared(stint_of(context)) and not isinstance(owner, AgentLoop)
-            if cleans_up and interest_of([callback]) > Interest.DORMANT:
-                return True
-    return False
+def _tasks_of(loop: AgentLoop) -> list[Task]:
+    return cast(list[Task], list(loop.tasks))
 
 
-def _shares_a_call_with_clean_up(task: Task) -> bool:
-    """Its cancellation would take that call with it, so it stays held until the call is over."""
-    call = task._fut_waiter  # type: ignore[attr-defined]
-    if not isinstance(call, Future) or call._work is None or asyncio.Future.done(call):
-        return False
-    takers = (each for each in call._work.dependents or () if not each.settled)
-    return any(is_spared(each.stint) for each in takers) or _is_awaited_by_clean_up(call)
-
-
-def _shelter(*wanted: Any) -> None:
-    """Let these, and what they need, go on while there is clean-up that may count on them."""
-    futures, seen = list(wanted), set()
-    for each in futures:
-        if each in seen:
-            continue
-        seen.add(each)
-        if isinstance(each, Task):
-            if not (each.told or each.done()):
-                each.shielded = True
-                if each.earlier_stint is not None and each.stint.spared:
-                    each.earlier_stint.spared = True
-                futures.append(each._fut_waiter)  # type: ignore[attr-defined]
-        elif isinstance(each, Future) and (work := each._work) is not None:
-            work.stint = Stint(spared=True)
-            futures += work.holes
+def _start_over(tasks: list[Task]) -> None:
+    for task in tasks:
+        if _handles_cancellation(task):
+            task.excuse()
         else:
-            futures += getattr(each, "_children", ())
+            task.told = task.excused = task.stint.spared = False
+
+
+def _needs(futures: list[Any]) -> defaultdict[int, list[Any]]:
+    """What each waiter waits for, by its `id`: these futures, and those in between."""
+    needs, seen = defaultdict(list), set(map(id, futures))
+    for future in futures:
+        for waiter in map(waiter_behind, callbacks_of(future)):
+            if isinstance(waiter, asyncio.TaskGroup):
+                group: Any = waiter
+                waiter = group._parent_task if group._exiting and not group._aborting else None
+            elif isinstance(waiter, asyncio.Queue):
+                waiter = next(iter(waiter._getters), None)  # type: ignore[attr-defined]
+            if waiter is not None and not is_done(waiter):
+                needs[id(waiter)].append(future)
+                if id(waiter) not in seen:
+                    seen.add(id(waiter))
+                    futures.append(waiter)
+    return needs

@@ -5,28 +5,34 @@ from __future__ import annotations
 import asyncio
 from collections.abc import AsyncGenerator
 from contextvars import Context
-from types import MethodType
 from typing import Any, cast
 
 from stoker.errors import StokerError
 from stoker.protocol.outcomes import Status
 from stoker.workflow.calls import Kind
 from stoker.workflow.replay.futures import Future, Work
-from stoker.workflow.replay.inbox import Inbox
-from stoker.workflow.replay.receipts import Receipt
+from stoker.workflow.replay.inbox import Fetch, Inbox, Receipt
+from stoker.workflow.replay.loans import Carrier
 from stoker.workflow.replay.run import Run
+from stoker.workflow.replay.stints import Dismissal, is_spared, stint_of
 from stoker.workflow.replay.sweep import Sweep, Task, is_unwinding
+from stoker.workflow.replay.waiters import is_done, task_woken_by
 
 _SEARCHED_AN_ENTRY = 8
+_END_A_SLEEP = asyncio.futures._set_result_unless_cancelled  # type: ignore[attr-defined]
 _CANCELLED = Status.CANCELLED, b"null", ()
 _STUCK_CLEAN_UP = (
     "the agent was cancelled, and its clean-up waits for something that can never happen. Its "
     "tasks were cancelled with it: to keep one, have the clean-up's first `await` wait for it"
 )
+_CUT_CLEAN_UP = (
+    "the agent was cancelled, and its clean-up then awaited a task or call that had been cancelled "
+    "with it. To keep one, have the clean-up's first `await` wait for it"
+)
 
 
 class SweptRun(Run):
-    __slots__ = ("_forced", "_search_at", "_sweep", "_sweep_due")
+    __slots__ = ("_forced", "_search_at", "_stirred", "_sweep", "_sweep_due")
 
     _main: Task | None
     _mailbox: Inbox | None
@@ -36,6 +42,8 @@ class SweptRun(Run):
         self._sweep = Sweep()
         self._sweep_due = False
         """It has failed, and its work has yet to be swept for that."""
+        self._stirred = False
+        """Since the sweep last looked, it has begun or some code has run."""
         self._search_at = 0
         self._forced = False
         """Its clean-up waited for something that could never happen, and was cancelled."""
@@ -51,19 +59,38 @@ class SweptRun(Run):
         return Task(coroutine, self, self._sweep, name, context)
 
     def call_soon(self, callback: Any, *args: Any, context: Any = None) -> Any:  # type: ignore[override]
-        handle = super().call_soon(callback, *args, context=context)
-        if self._sweep.begun and type(callback) is not MethodType:  # Such as `task.cancel`.
-            task = getattr(callback, "__self__", None)
-            if isinstance(task, Task) and not (task.may_run or self.book.frozen):
+        if self._sweep.begun and not self.book.frozen:
+            self._stirred = True
+            task = task_woken_by(callback)
+            if isinstance(task, Task) and not task.stint.spared:
+                super().call_soon(callback, *args, context=context)
                 task.held = self._ready.pop()
-        return handle
+                return task.held
+        if self._mailbox is not None and args and isinstance(future := args[0], asyncio.Future):
+            if future.cancelled() or future._exception is not None:
+                if told := task_woken_by(callback) or asyncio.current_task(self):
+                    self._mailbox.note_exception(told)
+            elif isinstance(future, Carrier):
+                super().call_soon(future.tell, callback, context=context)
+        return super().call_soon(callback, *args, context=context)
+
+    def _release_timer(self) -> bool:
+        """The timers by which asyncio sleeps and times out are their tasks' business."""
+        if not super()._release_timer():
+            return False
+        timer, self._stirred = self._ready[-1], self._sweep.begun
+        if self._sweep.begun and not (self.tasks and is_spared(stint_of(timer.context))):
+            module = getattr(timer.function, "__module__", None) or ""
+            if not module.startswith("asyncio."):
+                timer.cancel()
+        return True
 
     def close_generators(self) -> bool:
         return self._close_outermost(self._open_generators())
 
     def _close_generator(self, generator: AsyncGenerator[Any, Any]) -> asyncio.Task[Any]:
         task = cast(Task, super()._close_generator(generator))
-        task.unwind()
+        task.unwind(spared=self._sweep.begun)
         return task
 
     def _unsettled(self) -> list[Work]:
@@ -82,9 +109,12 @@ class SweptRun(Run):
         assert self._main is not None
         if self._sweep_due or (self._main.done() and not self._sweep.begun):
             self._begin_sweep()
-        if self._sweep.begun and (self._sweep.cancel_a_task(self) or self._sweep_calls()):
+        if self._stirred and self._sweep_on():
             return True
+        self._stirred = False
         inbox = self._mailbox
+        if inbox is not None and self._outcome is not None and inbox.claims:
+            inbox.reserved = not self._sweep.begun and self._clean_up_is_busy()
         if (inbox is not None and inbox.match()) or (self._timers and self._release_timer()):
             return True
         if self._generators and self._tend_generators():
@@ -101,10 +131,6 @@ class SweptRun(Run):
         self._search_at = book.fed + (len(self.tasks) + len(book.open)) // _SEARCHED_AN_ENTRY
         return self.close_abandoned_generators(self._unsettled())
 
-    def forget(self) -> None:
-        super().forget()
-        self._sweep.forget()
-
     # Deciding the outcome
 
     def _fail(self, error: BaseException) -> None:
@@ -112,6 +138,12 @@ class SweptRun(Run):
         self._sweep_due = True
 
     _fail_late = _fail
+
+    def _end_as_cancelled(self, error: asyncio.CancelledError) -> None:
+        cause = next(iter(error.args), None)
+        if self._outcome is None and isinstance(cause, Dismissal) and cause.unasked:
+            self._fail(StokerError(_CUT_CLEAN_UP))
+        super()._end_as_cancelled(error)
 
     def _stop(self) -> None:
         assert self._main is not None
@@ -122,10 +154,7 @@ class SweptRun(Run):
         if self._has_returned():
             self._outcome = _CANCELLED
         self._stopping = min(self._stopping, 1)
-        self._begin_sweep()
-        if not decided:
-            self._main.tell()
-            self._main.cancel()
+        self._begin_sweep(None if decided else self._main)
 
     def restart(self, args: bytes, holes: list[Future[Any]]) -> None:
         """Its tasks go on until its function has ended, but a message would be lost on them."""
@@ -136,11 +165,12 @@ class SweptRun(Run):
             self._outcome = _CANCELLED if self._asked_to_stop else (Status.RESTARTED, args, holes)
             caller = cast(Task | None, asyncio.current_task())
             if caller is not None:
-                caller.unwind()
+                caller.unwind(spared=True)
             if caller is not self._main:
                 self._main.cancel()
-            if "." not in self.origin.agent:
-                cast(Inbox, self.mailbox).reserve_for(self._main, caller)
+                self._main.renew(spared=True)
+            if self._mailbox is not None:
+                self._mailbox.reserved = True
         elif asyncio.current_task() is not self._main and not is_unwinding(self._main):
             self._main.cancel()
 
@@ -153,19 +183,38 @@ class SweptRun(Run):
 
     # Acting on it
 
-    def _begin_sweep(self) -> None:
+    def _begin_sweep(self, stopped: Task | None = None) -> None:
         self._sweep_due, self._stopping = False, max(self._stopping, 1)
+        self._stirred = True
         self._spare_others_calls()
-        self._sweep.begin(self, self._unsettled())
-        if self._mailbox is not None:  # Only the receives of clean-up will be left to serve.
-            self._mailbox.reserve_for()
+        self._sweep.begin(self, self._own_calls(), stopped)
 
-    def _sweep_calls(self) -> bool:
+    def _own_calls(self) -> list[Work]:
+        return [work for work in self._unsettled() if not isinstance(work, Fetch)]
+
+    def _sweep_on(self) -> bool:
         """After a return, calls run to their end. A wait for a person does not."""
-        if self._has_returned():
-            calls: list[Work] = [*self._mailbox.claims] if self._mailbox else []
-            return self._sweep.cancel_calls(calls, 0)
-        return self._sweep.cancel_calls(self._unsettled(), self.book.next_index)
+        assert self._main is not None
+        sweep, receives = self._sweep, self._mailbox.claims if self._mailbox else []
+        doomed = cast(list[Work], receives) if self._has_returned() else self._own_calls()
+        if not sweep.has_work(self, doomed):
+            return False
+        calls = self._own_calls()
+        sweep.spare_what_is_needed(self, calls)
+        return (
+            bool(self._ready)
+            or sweep.cancel_tasks(self, self._main)
+            or self.close_abandoned_generators(calls)
+            or sweep.cancel_calls(doomed)
+        )
+
+    def _clean_up_is_busy(self) -> bool:
+        """If a restart's clean-up neither calls nor sleeps, it must be waiting for other tasks."""
+        calls = self._own_calls()
+        self._sweep.spare_what_is_needed(self, calls)
+        stints = [work.stint for work in calls if not is_done(work.future)]
+        stints += (stint_of(t.context) for *_, t in self._timers if t.function is _END_A_SLEEP)
+        return any(map(is_spared, stints))
 
     def _cancel_receives(self) -> None:
         for claim in reversed(self._mailbox.claims if self._mailbox else []):
@@ -178,11 +227,7 @@ class SweptRun(Run):
                 self._fail(error)
             return True
         if self.tasks:
-            if self._mailbox and self._mailbox.readers and self._needs_a_listener():
-                self._mailbox.reserve_for()
-                return True
-            stuck = not self.book.open and self.next_timer() is None
-            if stuck and not (self._mailbox and self._mailbox.recall_orphans()):
+            if stuck := not self.book.open and self.next_timer() is None:
                 self._break_deadlock()
             return stuck
         if self._stopping == 2:
@@ -192,12 +237,6 @@ class SweptRun(Run):
             self._cancel_receives()
             self._cancel_calls()
         return True
-
-    def _needs_a_listener(self) -> bool:
-        """A restart's clean-up is not over, and nothing but a message could bring it on."""
-        if self.next_timer() is not None:
-            return False
-        return all(work.started < 0 for work in self.book.open.values())
 
     def _break_deadlock(self) -> None:
         if self._outcome is None and self._asked_to_stop:

@@ -4,39 +4,42 @@ It follows from the agent's code and journal alone, so replay repeats it exactly
 """
 
 import asyncio
-from collections.abc import Iterable
 from enum import IntEnum
 from functools import partial
-from types import FunctionType
+from types import MethodType
 from typing import Any
 
-from stoker.workflow.replay.loop import AgentLoop, NumberedTask, _Future
+from stoker.workflow.replay.loop import NumberedTask, _Future
+
+is_done = asyncio.Future.done
+"""Unlike the `done` of a future that has a message, this only looks."""
 
 _BOOKKEEPING = {
     "_outer_done_callback", "_clear_awaited_by_callback", "_discard_awaited_by",
     "_log_on_exception",
 }  # fmt: skip
+_WAITERS_FOLLOWED = 32
 
 
 class Interest(IntEnum):
     NONE = 0
     DORMANT = 1
-    """It is part of something, such as an `as_completed`, that may be awaited again."""
+    """It is part of something, such as a `gather`, that may be awaited again."""
     ORPHANED = 2
     """A task waits for it, but whatever waited for that task has given up."""
     WAITING = 3
 
 
 def callbacks_of(future: asyncio.Future[Any]) -> list[Any]:
-    """Without those by which asyncio and the loop only keep their books."""
-    return [each for each, _ in future._callbacks or () if not _is_bookkeeping(each)]
+    return [each for each, _ in future._callbacks or () if not is_bookkeeping(each)]
 
 
-def _is_bookkeeping(callback: Any) -> bool:
-    if isinstance(getattr(callback, "__self__", None), AgentLoop):
-        return True
+def is_bookkeeping(callback: Any) -> bool:
+    """By this one, asyncio or the loop only keeps its books."""
     function = callback.func if type(callback) is partial else callback
-    return from_asyncio(function) and function.__name__ in _BOOKKEEPING
+    if from_asyncio(function):
+        return function.__name__ in _BOOKKEEPING
+    return getattr(function, "__globals__", {}).get("__package__") == __package__
 
 
 def from_asyncio(callback: Any) -> bool:
@@ -44,19 +47,30 @@ def from_asyncio(callback: Any) -> bool:
     return getattr(callback, "__globals__", None) is vars(asyncio.tasks)
 
 
-def is_gather_s(item: Any) -> bool:
-    """By this callback a child leads to its `gather`, but not in a way that an agent can take."""
-    return type(item) is FunctionType and from_asyncio(item) and item.__name__ == "_done_callback"
-
-
-def _wait_for_task(callback: Any) -> Any:
-    """The task that this wakes, if it runs nothing but `wait_for`, and so only hands a value on."""
-    if type(callback) is partial and from_asyncio(callback.func) and callback.args:
-        callback = next(iter(callbacks_of(callback.args[0])), None)  # Python 3.11 has a go-between.
+def task_woken_by(callback: Any) -> NumberedTask | None:
     task = getattr(callback, "__self__", None)
-    if not isinstance(task, NumberedTask):
+    is_step = isinstance(task, NumberedTask) and type(callback) is not MethodType
+    return task if is_step and getattr(callback, "__name__", "") != "cancel" else None
+
+
+def waiter_behind(callback: Any) -> Any:
+    """The task, future, `TaskGroup` or queue that it tells. None if it is the agent's own."""
+    owner = getattr(callback, "__self__", None)
+    if task_woken_by(callback) or isinstance(owner, asyncio.TaskGroup):
+        return owner
+    if type(callback) is partial and from_asyncio(callback.func):
+        return callback.args[0]  # The `wait_for` of Python 3.11.
+    if not from_asyncio(callback):
         return None
-    return task if getattr(task.get_coro(), "cr_code", None) is asyncio.wait_for.__code__ else None
+    if owner is not None:
+        return owner._done  # The `as_completed` of Python 3.13.
+    cells = dict(zip(callback.__code__.co_freevars, callback.__closure__ or (), strict=True))
+    return next((cells[n].cell_contents for n in ("outer", "waiter", "done") if n in cells), None)
+
+
+def passes_the_value_on(callback: Any) -> bool:
+    """It is that of a `gather` or a `shield`. A `wait` only hears that a future is done."""
+    return from_asyncio(callback) and callback.__name__.endswith("_done_callback")
 
 
 def is_shielded(future: asyncio.Future[Any]) -> bool:
@@ -66,74 +80,31 @@ def is_shielded(future: asyncio.Future[Any]) -> bool:
     )
 
 
-def has_told_the_agent(callback: Any) -> bool:
-    """It has been called. True: the agent's own code has heard of the outcome."""
-    if (group := _group_of(callback)) is not None:
-        return group._exiting and not (group._aborting or group._tasks)
-    return not from_asyncio(callback)
+def interest_in(future: asyncio.Future[Any], followed: list[Any] | None = None) -> Interest:
+    """How much its waiters want it, as far as their own waiters want them."""
+    followed = [] if followed is None else followed
+    waiters = map(waiter_behind, callbacks_of(future))
+    return max((interest_of(each, followed) for each in waiters), default=Interest.NONE)
 
 
-def relays_of(future: asyncio.Future[Any]) -> list[asyncio.Future[Any]]:
-    """The futures of `shield`, `gather` and `wait_for` that its value alone will pass through."""
-    relays = []
-    while len(watchers := callbacks_of(future)) == 1:
-        (watcher,) = watchers
-        outer = _wait_for_task(watcher)
-        if outer is None and from_asyncio(watcher):
-            outer = _closure_of(watcher).get("outer")
-        if outer is None or outer in relays:
-            break
-        relays.append(future := outer)
-    return relays
-
-
-def interest_of(callbacks: Iterable[Any], past_a_task: bool = False) -> Interest:
-    """It looks past only one task, since tasks can wait for each other in a ring."""
-    return max((_interest(each, past_a_task) for each in callbacks), default=Interest.NONE)
-
-
-def _interest(callback: Any, past_a_task: bool) -> Interest:
-    if not past_a_task and (timed := _wait_for_task(callback)) is not None:
-        if (watchers := callbacks_of(timed)) and all(map(is_gather_s, watchers)):
-            return max(interest_of(watchers, past_a_task=True), Interest.DORMANT)
-        return max(_interest_in(timed, past_a_task=True), Interest.ORPHANED)
-    if not past_a_task and isinstance(task := getattr(callback, "__self__", None), NumberedTask):
-        return max(_interest_in(task, past_a_task=True), Interest.ORPHANED)
-    if (group := _group_of(callback)) is not None:
-        return Interest.NONE if group._aborting else Interest.WAITING
-    if not from_asyncio(callback):
+def interest_of(waiter: Any, followed: list[Any]) -> Interest:
+    if waiter is None:
         return Interest.WAITING
-    names = _closure_of(callback)
-    queue = names.get("done") or getattr(getattr(callback, "__self__", None), "_done", None)
-    if queue is not None:  # `as_completed`
-        taking = any(not getter.done() for getter in queue._getters)
+    if isinstance(waiter, asyncio.TaskGroup):
+        return Interest.NONE if waiter._aborting else Interest.WAITING  # type: ignore[attr-defined]
+    if isinstance(waiter, asyncio.Queue):
+        taking = not all(map(is_done, waiter._getters))  # type: ignore[attr-defined]
         return Interest.WAITING if taking else Interest.DORMANT
-    outer = names.get("outer", names.get("waiter"))
-    if outer is None or outer.done():
+    if is_done(waiter):
         return Interest.NONE
-    return _interest_in(outer, past_a_task)
-
-
-def is_given_up(future: asyncio.Future[Any]) -> bool:
-    return _interest_in(future, past_a_task=False) is Interest.DORMANT
-
-
-def _interest_in(future: asyncio.Future[Any], past_a_task: bool) -> Interest:
-    watchers = callbacks_of(future)
     # One that nothing has ever waited for may be being polled, or be meant to run by itself.
-    if not watchers and not getattr(future, "_forsaken", False):
+    if len(followed) > _WAITERS_FOLLOWED or not (
+        callbacks_of(waiter) or hasattr(waiter, "_forsaken")
+    ):
         return Interest.WAITING
-    return max(interest_of(watchers, past_a_task), Interest.DORMANT)
-
-
-def _closure_of(callback: Any) -> dict[str, Any]:
-    cells = zip(callback.__code__.co_freevars, callback.__closure__ or (), strict=True)
-    return {name: cell.cell_contents for name, cell in cells}
-
-
-def _group_of(callback: Any) -> Any:
-    owner = getattr(callback, "__self__", None)
-    return owner if isinstance(owner, asyncio.TaskGroup) else None
+    followed.append(waiter)
+    least = Interest.ORPHANED if isinstance(waiter, asyncio.Task) else Interest.DORMANT
+    return max(interest_in(waiter, followed), least)
 
 
 def _remove_done_callback(future: Any, callback: Any) -> int:
