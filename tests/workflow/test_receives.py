@@ -440,8 +440,9 @@ def test_a_generator_that_gets_a_message_from_a_gather_has_read_it():
         yield
 
     async def main():
-        _listener = asyncio.create_task(anext(messages()))
+        listener = asyncio.create_task(anext(messages()))
         await echo()
+        assert listener.done()
         stoker.restart()
 
     d = Driver(main)
