@@ -28,6 +28,9 @@ def read(part, **settings):
         {"type": "input_audio", "input_audio": {"data": URL}},
         {"type": "input_audio", "input_audio": {"data": "/srv/a.wav"}},
         {"type": "image", "image": " FILE:///srv/a"},
+        {"type": "image", "image": "/srv/a.png"},
+        {"type": "video", "video": ["frames/1.jpg"]},
+        {"type": "file", "file": {"file_data": "../a.pdf"}},
     ],
 )
 def test_media_cannot_be_named_by_address_unless_the_operator_allows_it(part):

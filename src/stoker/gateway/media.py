@@ -7,6 +7,8 @@ from typing import Any
 _PROSE = ("text", "thinking", "refusal", "content")
 _NOT_READ = ("annotations", "citations")
 """They list an earlier reply's sources."""
+_MEDIA = ("data", "image", "images", "video", "videos", "audio", "file")
+"""These hold the media itself, and some engines take a path or a URL there too."""
 _ADDRESS = re.compile(r"\s*([a-z][a-z0-9+.-]{0,30}://|file:)", re.IGNORECASE)
 _BASE64 = re.compile(r"[A-Za-z0-9+/=_\r\n-]*")
 
@@ -32,6 +34,6 @@ def names_address(content: Any) -> bool:
             continue
         if name.endswith(("url", "uri", "path")) or _ADDRESS.match(text):
             return True
-        if name == "data" and not _BASE64.fullmatch(text):  # llama.cpp takes a URL here too.
+        if name.endswith(_MEDIA) and not _BASE64.fullmatch(text):
             return True
     return False
