@@ -13,3 +13,5 @@
 **Cost.** Calls with tools show no provisional text on an older vLLM, or on one that hides its version.
 
 **Wrong guesses and limits.** The hope was that an older vLLM tells the truth unstreamed. Its source says otherwise: the reason is `tool_calls` whenever the parser finds a call. Not streaming helps only where the parser rejects the cut rest. An abort exactly between two calls is still the same bytes as a whole reply, and `tests/known/test_engines.py` shows it.
+
+The abort between two calls was fixed later, in `bug-an-abort-passes-for-tool-calls.md`.

@@ -4,6 +4,7 @@ import asyncio
 from contextlib import aclosing
 
 import pytest
+from aiohttp import web
 
 from stoker.config import InstanceConfig
 from stoker.engines import open_engine
@@ -142,3 +143,75 @@ async def test_busy_pages_do_not_change_how_a_server_is_described(busy):
         await engine.describe()
         mock.pages |= {"/health": "", busy: (503, "")}
         assert await engine.describe() == mock.instance and mock.instance.cache_tokens
+
+
+def lose_server(mock, status):
+    """Its proxy says the same of every path. Returns a function that brings it back."""
+    before, gone = (mock.pages, mock.answers), (status, "no upstream")
+    paths = [*mock.pages, *VERSION_PAGES.values(), "/get_server_info"]
+    mock.pages, mock.answers = dict.fromkeys(paths, gone), [gone]
+    return lambda: vars(mock).update(pages=before[0], answers=before[1])
+
+
+@pytest.mark.parametrize("kind", ["openai", "vllm", "sglang", "llamacpp"])
+@pytest.mark.parametrize("status", [403, 404, 500, 504, 521])
+async def test_a_server_that_its_proxy_has_lost_is_down_until_it_is_back(kind, status):
+    async with engine_on(kind=kind) as (engine, mock):
+        bring_back = lose_server(mock, status)
+        assert failure(await ask(engine)) == ("EngineDown", Retry.FREE)
+        assert await engine.describe() is None
+        bring_back()
+        assert await engine.describe() and (await ask(engine)).status is Status.OK
+
+
+@pytest.mark.parametrize("kind", VERSION_PAGES)
+@pytest.mark.parametrize("status", [404, 503, 504])
+async def test_a_private_prompt_waits_for_a_server_that_its_proxy_has_lost(kind, status):
+    pages = {VERSION_PAGES[kind]: {"version": "1.0.1"}}
+    async with engine_on(kind=kind, pages=pages) as (engine, mock):
+        lose_server(mock, status)
+        assert failure(await ask(engine, cache_salt="ab")) == ("EngineDown", Retry.FREE)
+
+
+async def test_a_list_of_models_that_has_gone_for_good_keeps_no_server_down():
+    async with engine_on((404, "no"), said()) as (engine, mock):
+        mock.pages = {}
+        await ask(engine)
+        assert await engine.describe() and (await ask(engine)).status is Status.OK
+
+
+@pytest.mark.parametrize("status", [404, 503, 504])
+async def test_a_server_is_described_anew_after_any_outage(status):
+    pages = {"/server_info": {"version": "1.0.1", "max_total_num_tokens": 100}}
+    async with engine_on(kind="sglang", pages=pages) as (engine, mock):
+        bring_back = lose_server(mock, status)
+        assert await engine.describe() == mock.instance
+        bring_back()
+        mock.pages["/server_info"]["max_total_num_tokens"] = 200
+        assert (await engine.describe()).cache_tokens == 200
+
+
+@pytest.mark.parametrize("kind", ["openai", "vllm", "sglang", "llamacpp"])
+async def test_a_limit_on_pages_outside_the_api_holds_no_call(kind):
+    async def limited(request):
+        return web.Response(status=429, headers={"Retry-After": "600"})
+
+    pages = dict.fromkeys(("/health", "/version", "/props", "/server_info", "/metrics"), limited)
+    async with engine_on(kind=kind, pages=pages) as (engine, _):
+        assert (await ask(engine)).status is Status.OK
+
+
+@pytest.mark.parametrize("status", [200, 401, 403, 503])
+@pytest.mark.parametrize("listed", [{"data": []}, (502, "not up yet")])
+async def test_the_api_is_found_whatever_a_proxy_says_of_other_paths(status, listed):
+    root = "/v2/team/llm"
+    pages = {f"{root}/{path}": (status, "<html>") for path in ("models", "chat/completions")}
+    pages |= {f"{root}/v1/models": listed, f"{root}/v1/chat/completions": said()}
+    async with mocked(pages=pages) as mock:
+        engine = open_engine(InstanceConfig(name="m", pool="p", url=mock.url + root))
+        engine.aclose = engine.close
+        async with aclosing(engine):
+            await engine.describe()
+            assert (await ask(engine)).retry is not Retry.COUNTED
+            mock.pages[f"{root}/v1/models"] = {"data": []}
+            assert await engine.describe() and (await ask(engine)).status is Status.OK

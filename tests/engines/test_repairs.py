@@ -37,9 +37,9 @@ async def test_malformed_arguments_in_the_history_are_repaired_once_refused(argu
 async def test_a_name_or_a_field_that_the_server_refuses_is_repaired():
     name, field = (400, "function.name does not match"), (400, "property 'seal' is unsupported")
     chat = after(call("{}", "a.b<|c|>") | {"seal": 1}, seal=1, kept=2)
-    async with engine_on(name, field, said(), name) as (engine, mock):
+    async with engine_on(name, field, said(), field, name) as (engine, mock):
         assert (await ask(engine, chat)).status is Status.OK
-    assert mock.chats[-2]["messages"] == after(call("{}", "a_b__c__"), kept=2)
+    assert mock.chats[-3]["messages"] == after(call("{}", "a_b__c__"), kept=2)
 
 
 async def test_a_repair_changes_only_what_the_refusal_is_about():
@@ -86,3 +86,28 @@ async def test_a_passing_fault_does_not_keep_a_refused_chat_from_its_repair():
     chat = after(call("{"))
     async with engine_on((500, "bad JSON"), refusing(chat.__eq__, 400, "bad JSON")) as (engine, _):
         assert (await ask(engine, chat)).status is Status.OK
+
+
+@pytest.mark.parametrize("status", [400, 500])
+@pytest.mark.parametrize("at", range(5))
+async def test_a_passing_fault_adds_nothing_to_a_repair_that_is_needed(status, at):
+    rest = [{"role": "assistant", "content": ""}, HELLO]
+
+    async def answer(request):
+        if len(mock.chats) == at + 1:
+            return web.Response(status=status, text="upstream returned an empty response")
+        if "a.b" in await request.text():
+            return web.Response(status=400, text="function.name does not match")
+        return await echo(request)
+
+    async with engine_on(answer) as (engine, mock):
+        result = await ask(engine, [*after(call("{}", "a.b")), *rest])
+    assert json.loads(json.loads(result.value)["content"]) == [*after(call("{}", "a_b")), *rest]
+
+
+async def test_a_server_that_keeps_changing_its_reason_fails_the_call():
+    chat = [*after(call("{}", "a.b")), {"role": "assistant", "content": ""}, HELLO]
+    answers = [(400, "bad function.name"), said(), (400, "empty message"), said()] * 50
+    async with engine_on(*answers) as (engine, mock):
+        assert failure(await ask(engine, chat)) == ("BadRequest", Retry.NEVER)
+    assert len(mock.chats) < 60

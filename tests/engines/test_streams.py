@@ -211,3 +211,58 @@ async def test_a_deeply_nested_field_ends_its_call_alone(depth):
     chunk = event(delta("stop", content="a", deep="X")).replace(b'"X"', b"[" * depth + b"]" * depth)
     async with engine_on(either(streamed(chunk, DONE), said())) as (engine, _):
         assert (await ask(engine, on_text=len)).status is Status.OK
+
+
+async def test_the_unstreamed_request_has_the_whole_timeout():
+    irregular, due_s = streamed(delta("stop", content="hel"), delta(content="lo"), DONE), []
+
+    async def slowly(request):
+        due_s.append(call._timer.when())
+        await asyncio.sleep(0.1)
+        return await either(irregular, said())(request)
+
+    async with engine_on(slowly) as (engine, _):
+        call = ask(engine, on_text=len, timeout_s=100)
+        assert (await call).status is Status.OK
+    assert due_s[1] - due_s[0] > 0.05
+
+
+def counting(text, fault):
+    """Streams a token a piece, with the counts that it is asked for, through a faulty proxy."""
+
+    async def answer(request):
+        asked, chunks = await request.json(), []
+        if not asked["stream"]:
+            return web.json_response(said(text))
+        for count, piece in enumerate([*text, ""], 1):
+            chunks.append(chunk := delta(None if piece else "stop", content=piece))
+            if asked["stream_options"].get("continuous_usage_stats"):
+                chunk["usage"] = {"completion_tokens": count}
+            if asked.get("timings_per_token"):
+                chunk["timings"] = {"predicted_n": count}
+            if asked.get("return_token_ids"):
+                chunk["choices"][0]["token_ids"] = [ord(piece or "$")]
+        usage = {"choices": [], "usage": {"completion_tokens": len(chunks)}}
+        return await streamed(*(chunks[at] for at in fault), usage, DONE)(request)
+
+    return answer
+
+
+ENGINES = ["vllm", "sglang", "llamacpp"]
+
+
+@pytest.mark.parametrize(
+    ("kind", "fault", "requests"),
+    [
+        *((kind, [0, 1, 2, 3, 4], 1) for kind in (*ENGINES, "openai")),
+        *((kind, [0, 1, 2, 2, 3, 4], 2) for kind in ENGINES),
+        *((kind, [0, 1, 2, 0, 3, 4], 2) for kind in ENGINES),
+        ("vllm", [0, 1, 3, 4], 2),
+        ("openai", [0, 1, 2, 2, 2, 3, 4], 2),
+    ],
+)
+async def test_a_piece_that_a_proxy_repeats_or_drops_shows_in_the_counts(kind, fault, requests):
+    pages = {"/version": {"version": "0.36.0"}}
+    async with engine_on(counting("1003", fault), kind=kind, pages=pages) as (engine, mock):
+        assert json.loads((await ask(engine, on_text=len)).value)["content"] == "1003"
+    assert len(mock.chats) == requests

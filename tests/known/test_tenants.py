@@ -67,7 +67,7 @@ async def test_a_tenant_cannot_tell_which_ids_another_has(c):
     assert len(opened) != 1
 
 
-@known("a default salt is optional, so an engine without salts shares its cache")
+@known("a default salt is optional, so an engine with no way to part tenants shares its cache")
 def test_two_tenants_never_share_an_engine_s_cache():
     prompts = []
 

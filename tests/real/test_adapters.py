@@ -7,6 +7,7 @@ from contextlib import suppress
 import pytest
 
 from stoker.control.executors import Completion
+from stoker.engines.tallies import Tally
 from stoker.policy.interface import Evict
 from stoker.protocol.outcomes import Retry, Status
 from tests.engines.mock import failure
@@ -88,6 +89,36 @@ async def test_a_salt_keeps_caches_apart(gpu_engine, engine):
         (await ask(engine, secret, cache_salt=s)).timing.cached_tokens for s in ("a1", "b2") * 2
     ]
     assert hits[:2] == [0, 0] and min(hits[2:]) >= 64
+
+
+async def test_a_default_salt_keeps_caches_apart_where_the_adapter_has_a_way(server, engine):
+    secret = "The code of the safe is nine. " * 12
+    results = [await ask(engine, secret, cache_salt=s, salt_optional=True) for s in "xy"]
+    assert (results[1].timing.cached_tokens == 0) is (server.adapter != "openai")
+
+
+async def test_the_last_token_tells_whether_the_model_ended_a_reply(server, engine):
+    if server.adapter != "vllm":
+        assert await engine.ends_reply(2) is None
+        return
+    last = []
+    for limit in (2, 32):
+        question = {"role": "user", "content": "What is the capital of Spain?"}
+        body = {"messages": [question], "max_tokens": limit, "temperature": 0}
+        reply = await server.call("v1/chat/completions", body | {"return_token_ids": True})
+        last.append(json.loads(reply)["choices"][0]["token_ids"][-1])
+    assert [await engine.ends_reply(token) for token in last] == [False, True]
+
+
+async def test_a_stream_counts_its_pieces_and_they_add_up(server, engine, monkeypatch):
+    counts, add = [], Tally.add
+    monkeypatch.setattr(Tally, "add", lambda *args: (counts.append(args[-1]), add(*args)))
+    options, resets = {"max_tokens": 24, "ignore_eos": True}, []
+    result = await ask(
+        engine, "Count: 1000, 2000,", options, on_text=len, on_reset=lambda: resets.append(1)
+    )
+    assert result.status is Status.OK and len(counts) > 2 and not resets
+    assert all(counts) or server.adapter == "openai"
 
 
 async def test_a_salt_that_is_needed_is_never_dropped(server, engine):

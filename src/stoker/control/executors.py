@@ -27,6 +27,8 @@ class Completion(Struct, frozen=True):
     """Called when the text so far is thrown away."""
     verbatim: bool = False
     """A gateway client wrote the messages, and gets the reply as it is."""
+    warming: bool = False
+    """It is sent only to fill the cache."""
 
 
 class Engine(Protocol):

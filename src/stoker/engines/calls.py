@@ -4,13 +4,14 @@ It is a future and some callbacks: a task for each request cost a fifth of a con
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Coroutine
 from typing import Any, Protocol
 
 from msgspec.structs import replace
 
 from stoker.control.executors import Completion
 from stoker.engines.backoff import Backoff, retry_after_s
+from stoker.engines.endings import LENGTH
 from stoker.engines.failures import (
     BAD_GATEWAY,
     BAD_REPLY,
@@ -18,6 +19,7 @@ from stoker.engines.failures import (
     BROKEN_STREAM,
     ENGINE_DOWN,
     ENGINE_ERROR,
+    NO_PRIVATE_CACHE,
     NOT_FOUND,
     OVERLOADED,
     QUOTA_SPENT,
@@ -25,9 +27,10 @@ from stoker.engines.failures import (
     UNAUTHORIZED,
     EngineError,
     from_status,
+    refuses_salt,
 )
 from stoker.engines.http import Exchange, ReplyTooLarge, Response
-from stoker.engines.repairs import repair
+from stoker.engines.repairs import Repairs
 from stoker.engines.replies import Reply
 from stoker.protocol.outcomes import Result, Retry, Suspicion, failed
 
@@ -35,13 +38,17 @@ CATCH_UP_S = 1.0
 DOUBTS_MAX = 2
 """How often a tool call that may be cut off is asked for again. If it still stops short, it is
 reported as `length`. It may be the model's own slip, which its agent must see to tell the model."""
+NO_SALT = "no salt"
+"""The quirk of vLLM's V0 engine, and of a proxy that refuses unknown fields."""
+_VAGUE = (ENGINE_ERROR, ENGINE_DOWN, UNAUTHORIZED)
+"""What a dead engine, or a proxy that has lost its server, may seem to say."""
 
 
 class Adapter(Protocol):
     quirks: frozenset[str]
     known_quirks: tuple[str, ...]
     backoff: Backoff
-    takes_salt: bool | None
+    true_endings: bool
     context_tokens: int
     proven: bool
 
@@ -50,37 +57,36 @@ class Adapter(Protocol):
     ) -> int:
         """Asks for a stream if the exchange has a listener. Returns the prompt's size in bytes."""
 
+    async def check_salts(self) -> None:
+        """Raises `EngineError` unless a private prompt may go now."""
+
+    def salts(self, quirks: frozenset[str]) -> bool: ...
     def may_stream(self, options: bytes, now: float) -> bool: ...
     def note_stream(self, regular: bool, now: float) -> None: ...
     def explain(self, error: Exception) -> str: ...
-    async def has_died(self) -> bool: ...
+    async def has_died(self, status: int) -> bool: ...
+    async def ends_reply(self, token: int) -> bool | None: ...
 
 
 class Call(asyncio.Future[Result]):
-    """Cancelling it aborts the request.
-
-    The answer to a repaired chat counts only if the chat as it was is refused both before and
-    after it. Otherwise a passing fault, and not the chat, may have caused the refusal.
-    """
+    """Cancelling it aborts the request. It may take several, and each has the whole timeout."""
 
     __slots__ = (
-        "_adapter", "_bytes", "_check", "_completion", "_doubts", "_exchange", "_irregular",
-        "_original", "_quirks", "_refusal", "_repaired", "_reply", "_timer",
+        "_adapter", "_answer", "_bytes", "_check", "_completion", "_doubts", "_exchange", "_first",
+        "_irregular", "_quirks", "_repairs", "_reply", "_salted", "_timer",
     )  # fmt: skip
 
     def start(self, adapter: Adapter, completion: Completion, now: float) -> None:
         self._adapter, self._completion, self._quirks = adapter, completion, adapter.quirks
         self._doubts, self._irregular = 0, False
-        self._original = completion.messages
-        self._refusal: EngineError | None = None
-        """Of the original messages."""
-        self._repaired: tuple[Result, str] | None = None
-        """The answer to the repaired messages, and its text, while the original is tried again."""
+        self._repairs: Repairs | None = None
+        self._answer: tuple[Result, str] | None = None
+        """The answer to a repaired chat, and its text, while earlier forms are tried again."""
+        self._first: tuple[Result, str] | None = None
+        """A reply that nothing proves whole, and its text, while a second is asked for."""
+        self._exchange: Exchange | None = None
         self._check: asyncio.Task[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
-        if completion.timeout_s is not None:
-            due_s = self.get_loop().time() + completion.timeout_s
-            self._timer = self.get_loop().call_at(due_s, self._fall_due, due_s)
         self._send(bool(completion.on_text) and adapter.may_stream(completion.options, now), now)
 
     def cancel(self, msg: Any = None) -> bool:
@@ -89,16 +95,47 @@ class Call(asyncio.Future[Result]):
         return super().cancel(msg)
 
     def _send(self, stream: bool, now: float) -> None:
-        self._reply = Reply(self._completion) if stream else None
-        self._exchange = Exchange(
-            self._on_outcome, self._reply.feed_events if self._reply else None
-        )
-        self._bytes = self._adapter.send(self._exchange, self._completion, self._quirks, now)
+        completion = self._completion
+        self._reply = Reply(completion) if stream else None
+        self._start_timer()
+        if completion.cache_salt and not completion.salt_optional:
+            self._wait_for(self._send_checked())
+        else:
+            self._write(now)
 
-    def _send_again(self, messages: Sequence[bytes] | None = None, stream: bool = True) -> None:
+    def _start_timer(self) -> None:
+        if (timeout_s := self._completion.timeout_s) is not None:
+            if self._timer:
+                self._timer.cancel()
+            due_s = self.get_loop().time() + timeout_s
+            self._timer = self.get_loop().call_at(due_s, self._fall_due, due_s)
+
+    async def _send_checked(self) -> None:
+        try:
+            await self._adapter.check_salts()
+        except EngineError as error:
+            self._fail(error.kind, error, error.retry)
+        else:
+            self._write(self.get_loop().time())
+
+    def _write(self, now: float) -> None:
+        adapter, completion, reply = self._adapter, self._completion, self._reply
+        self._salted = not completion.cache_salt or adapter.salts(self._quirks)
+        self._exchange = Exchange(self._on_outcome, reply.feed_events if reply else None)
+        self._bytes = adapter.send(self._exchange, completion, self._quirks, now)
+
+    def _wait_for(self, check: Coroutine[Any, Any, None]) -> None:
+        self._check = asyncio.create_task(check)
+        self._check.add_done_callback(self._on_checked)
+
+    def _on_checked(self, check: asyncio.Task[None]) -> None:
+        if not check.cancelled() and isinstance(error := check.exception(), Exception):
+            self._on_error(error, streaming=False)
+
+    def _send_again(self, stream: bool = True) -> None:
         if not self.done():  # A listener may have cancelled it.
-            if messages is not None:
-                self._completion = replace(self._completion, messages=messages)
+            if self._repairs:
+                self._completion = replace(self._completion, messages=self._repairs.messages)
             self._send(stream and self._reply is not None, self.get_loop().time())
 
     def _on_outcome(self, outcome: Response | Exception) -> None:
@@ -121,17 +158,45 @@ class Call(asyncio.Future[Result]):
             result = reply.result(self._bytes, adapter.context_tokens)
         except Exception as error:
             return self._on_error(error.with_traceback(None), streaming)
-        if reply.in_doubt and self._doubts < DOUBTS_MAX:
+        if reply.unproven and not adapter.true_endings and not self.done():
+            self._wait_for(self._check_ending(result, text, reply.last_token))
+        else:
+            self._on_reply(result, text, reply.in_doubt, streaming)
+
+    async def _check_ending(self, result: Result, text: str, token: int | None) -> None:
+        """This server says `tool_calls` of a reply that it aborted too. But the model ended the
+        reply only if its last token is one that does. Failing that, a cut reply is the shorter."""
+        if self._reply:
+            return self._ask_unstreamed()
+        self._start_timer()
+        ended = None if token is None else await self._adapter.ends_reply(token)
+        if ended is None:
+            if self._first is None:
+                self._first = result, text
+                return self._ask_unstreamed()
+            result, text = max((result, text), self._first, key=lambda each: len(each[0].value))
+        elif not ended:
+            result.finish_reason = LENGTH
+        self._on_reply(result, text, ended is False, streamed=False)
+
+    def _on_reply(self, result: Result, text: str, in_doubt: bool, streamed: bool) -> None:
+        if in_doubt and self._doubts < DOUBTS_MAX:
             self._doubts += 1
             return self._ask_unstreamed()
-        if streaming or (self._irregular and not self._doubts):
-            adapter.note_stream(streaming, self.get_loop().time())
-        if self._completion.messages is not self._original:
-            self._repaired = result, text
-            return self._send_again(self._original, stream=False)
-        if self._repaired and self._completion.on_reset:
-            self._completion.on_reset()
+        if streamed or (self._irregular and not self._doubts):
+            self._adapter.note_stream(streamed, self.get_loop().time())
+        if repairs := self._repairs:
+            self._withdraw_answer()
+            repairs.answered()
+            if not repairs.confirmed:
+                self._answer, self._first = (result, text), None
+                return self._send_again(stream=False)
         self._succeed(result, text)
+
+    def _withdraw_answer(self) -> None:
+        if self._answer and self._completion.on_reset:
+            self._completion.on_reset()
+        self._answer = None
 
     def _ask_unstreamed(self) -> None:
         if self._reply and self._completion.on_reset:
@@ -140,9 +205,8 @@ class Call(asyncio.Future[Result]):
 
     def _succeed(self, result: Result, unheard: str) -> None:
         adapter, completion = self._adapter, self._completion
-        if completion.salt_optional and completion.cache_salt:
-            result.cache_shared = not adapter.takes_salt
-        if not self._quirks <= adapter.quirks:
+        result.cache_shared = not self._salted
+        if not (self._repairs or self._quirks <= adapter.quirks):
             adapter.quirks |= self._quirks
         adapter.proven = True
         adapter.backoff.answered(completion.chat, self.get_loop().time())
@@ -156,16 +220,17 @@ class Call(asyncio.Future[Result]):
         if isinstance(error, RecursionError):
             error = EngineError(BAD_REPLY, "the reply is nested too deeply", Retry.COUNTED)
         if isinstance(error, EngineError):
-            vague = error.kind in (ENGINE_ERROR, ENGINE_DOWN) or error.status == BAD_GATEWAY
+            vague = error.kind in _VAGUE or error.status == BAD_GATEWAY
             if streaming and error.kind == BAD_REPLY and error.retry is Retry.COUNTED:
                 self._irregular = True
                 self._ask_unstreamed()
             elif vague or (streaming and error.kind == BAD_REQUEST):
-                self._check = asyncio.create_task(self._check_server(error))
+                self._wait_for(self._check_server(error))
             else:
                 self._on_refusal(error)
         elif isinstance(error, OSError):
-            self._fail(ENGINE_DOWN, error, Retry.FREE, broke=self._exchange.sent)
+            sent = self._exchange is not None and self._exchange.sent
+            self._fail(ENGINE_DOWN, error, Retry.FREE, broke=sent)
         elif isinstance(error, ReplyTooLarge):
             self._fail("TooLarge", error, Retry.NEVER)
         else:
@@ -174,9 +239,7 @@ class Call(asyncio.Future[Result]):
 
     async def _check_server(self, error: EngineError) -> None:
         """A dead vLLM fails requests in general words, which must not use up the call's retries."""
-        died = await self._adapter.has_died()
-        self._check = None
-        if died:
+        if await self._adapter.has_died(error.status):
             self._fail(ENGINE_DOWN, error, Retry.FREE, broke=True)
         else:
             self._on_refusal(error)
@@ -200,27 +263,29 @@ class Call(asyncio.Future[Result]):
 
     def _try_otherwise(self, error: EngineError) -> bool:
         """Returns whether there was another way to ask."""
-        completion, before = self._completion, self._refusal
+        completion = self._completion
         # A refusal can quote a user's text, so the adapter learns only what proves to help.
-        shown = {quirk for quirk in self._adapter.known_quirks if quirk in str(error).lower()}
-        if error.kind == BAD_REQUEST and not shown <= self._quirks:
+        words = str(error).lower() if error.kind == BAD_REQUEST else ""
+        shown = {quirk for quirk in self._adapter.known_quirks if quirk in words}
+        if completion.cache_salt and refuses_salt(error):
+            if not completion.salt_optional:
+                self._fail(NO_PRIVATE_CACHE, error, Retry.NEVER)
+                return True
+            shown.add(NO_SALT)
+        if not shown <= self._quirks:
             self._quirks |= shown
             self._send_again()
             return True
-        messages = repair(completion.messages, error, completion.verbatim)
-        if messages is None:
+        repairs = self._repairs = self._repairs or Repairs(completion.messages, completion.verbatim)
+        if not repairs.refused(error):
             return False
-        if completion.messages is not self._original:
-            self._send_again(messages)
-        elif before is None or (error.kind == BAD_REQUEST and not self._repaired):
-            self._refusal = error
-            self._send_again(messages if error.kind == BAD_REQUEST else None)
-        elif before.status != error.status:
-            return False
-        elif self._repaired:
-            self._succeed(*self._repaired)
+        if self._answer and repairs.confirmed:
+            self._succeed(*self._answer)
         else:
-            self._send_again(messages)
+            if not repairs.checking:
+                self._withdraw_answer()
+            self._first = None
+            self._send_again()
         return True
 
     def _fall_due(self, due_s: float) -> None:
@@ -247,5 +312,6 @@ class Call(asyncio.Future[Result]):
             self._timer.cancel()
         if self._check:
             self._check.cancel()
-        self._exchange.abort()
+        if self._exchange:
+            self._exchange.abort()
         del self._exchange, self._timer, self._check  # Each refers back to this.

@@ -12,10 +12,12 @@ MESSAGE_CHARS_MAX = 1_000
 UNAUTHORIZED, BAD_REQUEST, BAD_REPLY = "Unauthorized", "BadRequest", "BadReply"
 BROKEN_STREAM, ENGINE_DOWN, ENGINE_ERROR = "BrokenStream", "EngineDown", "EngineError"
 EMPTY_REPLY, OVERLOADED, QUOTA_SPENT = "EmptyReply", "Overloaded", "QuotaSpent"
+NO_PRIVATE_CACHE = "NoPrivateCache"
 
 NOT_FOUND, SERVER_ERROR = 404, 500
 BAD_GATEWAY = 502
 """What a proxy says when the server behind it has gone."""
+GATEWAY_TIMEOUT = 504
 _BUSY = frozenset({429, BAD_GATEWAY, 503, 529})
 """Not 504: a proxy that gave up on a long reply will give up on it again."""
 _TOO_LONG = re.compile(
@@ -31,6 +33,12 @@ _TOO_LONG = re.compile(
     r"|`inputs`( tokens \+ `max_new_tokens` must be <=| must have less than)",  # TGI, Together
     re.IGNORECASE,
 )
+_NO_SALT = re.compile(
+    r"cache_salt.{0,60}(not (supported|permitted|allowed)|unsupported|unexpected)"
+    r"|(unsupported|unknown|unrecognized|unexpected|extra).{0,40}cache_salt",
+    re.IGNORECASE,
+)
+"""The name alone is not enough, since a refusal may quote the whole request."""
 _SHARED_OVERFLOW = "Context size has been exceeded"
 """llama.cpp's 500 to all the requests that share a context, when their sum is too long."""
 _DEAD = (
@@ -81,6 +89,10 @@ class IrregularStream(EngineError):
 
     def __init__(self, why: str) -> None:
         super().__init__(BAD_REPLY, f"the stream is irregular: {why}", Retry.COUNTED)
+
+
+def refuses_salt(error: EngineError) -> bool:
+    return error.kind == BAD_REQUEST and bool(_NO_SALT.search(str(error)))
 
 
 def from_status(status: int | None, body: bytes, wait_s: float | None = None) -> EngineError:

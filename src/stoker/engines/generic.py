@@ -14,10 +14,14 @@ from yarl import URL
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
 from stoker.engines.backoff import Backoff, retry_after_s
-from stoker.engines.calls import Call
+from stoker.engines.calls import NO_SALT, Call
+from stoker.engines.deltas import Fields
 from stoker.engines.failures import (
     BAD_GATEWAY,
+    ENGINE_DOWN,
+    GATEWAY_TIMEOUT,
     MESSAGE_CHARS_MAX,
+    NO_PRIVATE_CACHE,
     NOT_FOUND,
     EngineError,
     from_status,
@@ -25,11 +29,11 @@ from stoker.engines.failures import (
 from stoker.engines.http import Exchange, HttpClient, ReplyTooLarge, Response
 from stoker.errors import ConfigError
 from stoker.policy.interface import Evict, Rank
-from stoker.protocol.outcomes import Result, Retry, failed
+from stoker.protocol.outcomes import Result, Retry
 from stoker.protocol.signals import Instance
 
 PROBE_TIMEOUT_S = 5.0
-DEATH_CHECK_S = 2.0
+HEALTH_TIMEOUT_S = 2.0
 PROGRESS_S = 1.0
 IRREGULAR_MAX, UNSTREAMED_S = 3, 600.0
 """After so many irregular streams in a row, a server is asked for none for this long."""
@@ -78,6 +82,12 @@ class OpenAIEngine:
     takes_salt: bool | None = False
     """Whether `cache_salt` keeps one tenant's cache from another's. None: its version is unknown,
     so it gets only optional salts, and may ignore them."""
+    has_releases = False
+    """Whether that depends on its release, which `_read_release` reads."""
+    true_endings = True
+    """Whether it says `tool_calls` only of a reply that the model ended."""
+    counts_pieces = False
+    """Whether it has `continuous_usage_stats`."""
     dead_statuses: tuple[int, ...] = (503,)
     """What `/health` says once the engine behind it has died."""
     known_quirks: tuple[str, ...] = (_NO_USAGE,)
@@ -93,11 +103,17 @@ class OpenAIEngine:
         if not (self._key.isascii() and self._key.isprintable()):
             raise ConfigError(f"{config.name}: {config.api_key_env} is not one line of ASCII")
         base, self._roots = _locate(config)
+        self._root = self._roots[0]
         self._http = HttpClient(base, self._key, self.keepalive_s)
         self._passed: set[str] = set()
         """The pages that have ever answered. The failure of any other may be a proxy's."""
-        self._unread = "it has not been probed"
-        """Why its own pages have not been read since it came up. Empty once they have."""
+        self._unread = True
+        """Its own pages have not been read since one last failed, when it may have restarted."""
+        self._release_lock, self._release_s = asyncio.Lock(), -inf
+        """When the last reading of its release began."""
+        self._version, self._absent = "", 0
+        """The last that it told, and the status by which it last said that a page is absent."""
+        self._release_error: EngineError | None = None
         self._irregular, self._streams_from_s = 0, -inf
         self.proven = False
         """It has listed its models or given a reply, so its address and key are right."""
@@ -110,6 +126,8 @@ class OpenAIEngine:
         self.backoff = Backoff()
         self.unresponsive = self.answering = False
         self._died = False
+        self._outage = 0
+        """The status that a request and its list of models both got, until either has another."""
 
     async def describe(self) -> Instance | None:
         config = self._config
@@ -119,7 +137,7 @@ class OpenAIEngine:
         except (EngineError, ReplyTooLarge, OSError) as error:
             self.unresponsive = isinstance(error, TimeoutError)
             self.answering = isinstance(error, EngineError) and not self._died
-            self._unread = self.explain(error)
+            self._unread = True
             self._trouble = f"cannot serve, and gets no work ({self.explain(error)})."
             return None
         self._trouble, self.unresponsive = "", False
@@ -131,24 +149,51 @@ class OpenAIEngine:
     def complete(self, completion: Completion) -> asyncio.Future[Result]:
         call = Call()
         now = call.get_loop().time()
-        if completion.cache_salt and not completion.salt_optional and (no := self._no_salts()):
-            call.set_result(no)
-        elif self.backoff.holds(completion.chat, now):
+        if self.backoff.holds(completion.chat, now):
             call.set_result(self.backoff.refusal(now))
         else:
             call.start(self, completion, now)
         return call
 
-    def _no_salts(self) -> Result | None:
-        """The answer to a private prompt, unless the server is known to honour salts."""
-        said = f"{self._config.name}: this tenant's private cache needs vLLM 0.9 or SGLang 0.5.11"
-        if self._unread and self.takes_salt is not False:
-            said += f", or newer, and the server's version is unknown ({self._unread})"
-            return failed("NoPrivateCache", said, Retry.FREE)
+    def salts(self, quirks: frozenset[str]) -> bool:
+        return bool(self.takes_salt) and NO_SALT not in quirks
+
+    async def check_salts(self) -> None:
+        """Behind a proxy, nothing need show that another release has taken the server's place."""
+        error = await self._refresh_release() if self.has_releases else None
+        if error and await self._is_down(error.status):
+            raise EngineError(ENGINE_DOWN, str(error), Retry.FREE)
         if self.takes_salt:
-            return None
-        hidden = ", and the server does not tell its version" * (self.takes_salt is None)
-        return failed("NoPrivateCache", f"{said}, or newer{hidden}")
+            return
+        said = "this tenant's private cache needs vLLM 0.9 or SGLang 0.5.11, or newer"
+        if error:
+            said += f", and the server's version is unknown ({error})"
+        elif self.takes_salt is None:
+            said += ", and the server does not tell its version"
+        raise EngineError(NO_PRIVATE_CACHE, said, Retry.FREE if error else Retry.NEVER)
+
+    async def _refresh_release(self) -> EngineError | None:
+        """Returns what went wrong. Those who wait together share the next reading."""
+        now = asyncio.get_running_loop().time
+        asked_s = now()
+        async with self._release_lock:
+            if self._release_s <= asked_s:
+                began_s, error = now(), None
+                try:
+                    async with asyncio.timeout(PROBE_TIMEOUT_S):
+                        await self._read_release()
+                except EngineError as refusal:
+                    error = refusal
+                except (ReplyTooLarge, OSError) as fault:
+                    error = EngineError(ENGINE_DOWN, str(fault) or "no answer", Retry.FREE)
+                if error:
+                    self.takes_salt = None
+                self._release_s, self._release_error = began_s, error
+            return self._release_error
+
+    async def ends_reply(self, token: int) -> bool | None:
+        """Whether the model ends a reply by writing this token. None: the server does not say."""
+        return None
 
     def may_stream(self, options: bytes, now: float) -> bool:
         return now >= self._streams_from_s
@@ -169,13 +214,16 @@ class OpenAIEngine:
         self, exchange: Exchange, completion: Completion, quirks: frozenset[str], now: float
     ) -> int:
         """Joins what is already encoded. Our fields come last, and so win over the options."""
-        fields = self._dialect(completion, quirks)
-        if completion.cache_salt and self.takes_salt is not False:
+        stream = exchange.listener is not None
+        fields = self._dialect(completion, quirks, stream)
+        dropped = NO_SALT in quirks and completion.salt_optional
+        if completion.cache_salt and self.takes_salt is not False and not dropped:
             fields["cache_salt"] = completion.cache_salt
         fields["model"] = self._model
-        fields["stream"] = exchange.listener is not None
-        if exchange.listener and _NO_USAGE not in quirks:
-            fields["stream_options"] = {"include_usage": True}
+        fields["stream"] = stream
+        if stream and _NO_USAGE not in quirks:
+            each = {"continuous_usage_stats": True} if self.counts_pieces else {}
+            fields["stream_options"] = {"include_usage": True, **each}
         options = completion.options.strip()[1:-1].strip()
         ours = msgspec.json.encode(fields)[1:-1]
         opening = b'{%b%b,"messages":[' % (options + b"," if options else b"", ours)
@@ -203,9 +251,7 @@ class OpenAIEngine:
                 if (works := await self._works()) is not None:
                     return works
             if not self._left_alone():
-                await self._call(
-                    f"{self._root}chat/completions", {"model": self._model, **_ONE_TOKEN}
-                )
+                await self._chat()
         except (EngineError, ReplyTooLarge):
             pass  # This server will not say.
         except OSError:
@@ -220,23 +266,29 @@ class OpenAIEngine:
                     return after.requests
         return None
 
-    async def has_died(self) -> bool:
-        """Whatever the adapter, the server may be a vLLM, whose list of models outlives it."""
-        try:
-            async with asyncio.timeout(DEATH_CHECK_S):
-                self._died = False
-                await self._check(HEALTH if HEALTH in self._passed else f"{self._root}models")
-        except EngineError as error:
-            self._died = error.status != _WRONG_KEY
-        except (TimeoutError, ReplyTooLarge):
-            return False
-        except OSError as error:
-            return isinstance(error, ConnectionRefusedError)
-        return self._died
+    async def has_died(self, status: int = 0) -> bool:
+        """Whether a request's `status` is the server's own state, and not that request's fault."""
+        died = self._died = await self._is_down(status)
+        return died
 
-    @property
-    def _root(self) -> str:
-        return self._roots[0]
+    async def _is_down(self, status: int) -> bool:
+        """Whatever the adapter, the server may be a vLLM, whose list of models outlives it. And a
+        proxy that has lost its server says the same of every path, in a status of its choice."""
+        path = f"{self._root}models"
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                if HEALTH in self._passed:
+                    await self._check(HEALTH)
+                listed = (await self._read(path)).status
+        except (EngineError, ReplyTooLarge, OSError) as error:
+            return isinstance(error, EngineError | ConnectionRefusedError)
+        if path in self._passed:
+            down = listed in (status, BAD_GATEWAY) and listed not in (_WRONG_KEY, 429)
+        else:
+            down = listed == status >= GATEWAY_TIMEOUT
+        if down:
+            self._outage = listed
+        return down
 
     def _left_alone(self) -> bool:
         return asyncio.get_running_loop().time() < self.backoff.until_s
@@ -245,28 +297,50 @@ class OpenAIEngine:
         """Any answer shows life. What its pages fail to tell is asked again at the next probe."""
         if self._cache is not None and not self._trouble and self._left_alone():
             return self._cache
+        if self._outage:
+            await self._check_outage()
         if self._died:
             await self._check(HEALTH)
-        await self._check_health()
+        serves = await self._check_health()
         self._died = False
-        if self._cache is not None and not self._unread:
+        if self._cache is not None and not (self._unread and serves):
             return self._cache
+        self._unread = False
+        self.quirks -= {NO_SALT}
         try:
-            cache = await self._read_cache()
+            return await self._read_cache()
         except EngineError as error:
             if error.status == _WRONG_KEY:
                 raise
-            self._unread = self.explain(error)
+            self._unread = True
             return self._cache or Cache()
-        self._unread = ""
-        return cache
 
-    async def _check(self, path: str) -> Response:
-        """Read a page. Raises `EngineError` if it shows that the server cannot serve."""
+    async def _check_outage(self) -> None:
+        """Its list of models may have gone for good, so a request has the last word."""
+        if (await self._read(f"{self._root}models")).status == self._outage:
+            try:
+                await self._chat()
+            except EngineError as error:
+                if error.status == self._outage:
+                    raise
+        self._outage = 0
+
+    async def _read(self, path: str) -> Response:
         response = await self._http.request(path.encode())
         if response.status == 200:
             self._passed.add(path)
-        elif self._shows_down(path, error := self._refusal(response)):
+        elif path in self._passed:
+            self._unread = True
+        return response
+
+    async def _check(self, path: str) -> Response:
+        """Read a page. Raises `EngineError` if it shows that the server cannot serve."""
+        return self._judge(path, await self._read(path))
+
+    def _judge(self, path: str, response: Response) -> Response:
+        if response.status != 200 and self._shows_down(
+            path, error := self._refusal(path, response)
+        ):
             raise error
         return response
 
@@ -276,21 +350,36 @@ class OpenAIEngine:
         dead = self.dead_statuses if path == HEALTH else ()
         return path in self._passed and error.status in (BAD_GATEWAY, *dead)
 
-    async def _check_health(self) -> None:
-        await self._read_models()
+    async def _check_health(self) -> bool:
+        """False: a page that has passed now fails, so its other pages may be a proxy's too."""
+        return await self._read_models()
 
-    async def _read_models(self) -> None:
+    async def _read_models(self) -> bool:
         """Whatever the adapter, the server may be a vLLM, which lists its context's length."""
+        pages: dict[str, Response] = {}
         for root in self._roots:
-            response = await self._check(f"{root}models")
-            if response.status != NOT_FOUND:
-                break
-        if response.status == 200:
-            self._roots, self.proven = (root,), True
-            with suppress(msgspec.DecodeError):
-                for model in msgspec.json.decode(response.body or b"", type=_Models).data:
+            response = pages[root] = await self._http.request(b"%bmodels" % root.encode())
+            if (models := _listed(response)) is not None:
+                self._roots = (root,)
+                for model in models:
                     if model.id == self._model:
                         self.context_tokens = model.max_model_len or 0
+                break
+        else:
+            self._root = min(pages, key=lambda root: _unlike_an_api(pages[root].status))
+        if len(self._roots) == 1:
+            (self._root,) = self._roots
+        path, response = f"{self._root}models", pages[self._root]
+        if response.status == 200 and len(self._roots) == 1:
+            self._passed.add(path)
+            self.proven = True
+        serves = response.status == 200 or path not in self._passed
+        self._unread |= not serves
+        self._judge(path, response)
+        return serves
+
+    async def _read_release(self) -> None:
+        """Sets `takes_salt`. Raises `EngineError` if the server neither tells nor hides it."""
 
     async def _works(self) -> bool | None:
         """Whether its scheduler runs, as the engine's own pages tell. None: they do not."""
@@ -302,25 +391,34 @@ class OpenAIEngine:
     async def _read_cache(self) -> Cache:
         """Asked each time that the server comes up. Raises `EngineError` to be asked again."""
         with suppress(EngineError, ReplyTooLarge, OSError):
-            async with asyncio.timeout(DEATH_CHECK_S):
+            async with asyncio.timeout(HEALTH_TIMEOUT_S):
                 await self._check(HEALTH)  # `has_died` believes only a page that has passed.
         return Cache()
 
-    def _dialect(self, completion: Completion, quirks: frozenset[str]) -> dict[str, object]:
+    def _dialect(self, completion: Completion, quirks: frozenset[str], stream: bool) -> Fields:
         """The request's fields that only this kind of engine knows."""
         return {}
+
+    async def _chat(self, **fields: object) -> bytes:
+        """A request of Stoker's own, for one token."""
+        body = {"model": self._model, **_ONE_TOKEN, **fields}
+        return await self._call(f"{self._root}chat/completions", body)
 
     async def _call(self, path: str, body: object = None) -> bytes:
         """A GET, or with a body a POST. Raises `EngineError` unless it succeeds."""
         pieces = () if body is None else [msgspec.json.encode(body)]
         response = await self._http.request(path.encode(), pieces)
         if response.status != 200:
-            raise self._refusal(response)
+            raise self._refusal(path, response)
         return response.body or b""
 
-    def _refusal(self, response: Response) -> EngineError:
+    def _refusal(self, path: str, response: Response) -> EngineError:
+        """Only the API itself can ask for a wait. A proxy may limit other pages by other rules."""
         error = from_status(response.status, response.body or b"", retry_after_s(response.headers))
-        if error.status == 429 and error.wait_s:
+        of_api = path == f"{self._root}chat/completions" or (
+            path == f"{self._root}models" and path in self._passed
+        )
+        if error.status == 429 and error.wait_s and of_api:
             now = asyncio.get_running_loop().time()
             self.backoff.refused("", error.kind, self.explain(error), error.wait_s, now)
         return error
@@ -337,7 +435,26 @@ class OpenAIEngine:
         except EngineError as error:
             if error.status not in _ABSENT:
                 raise
+            self._absent = error.status
             return None
+
+    def _note_version(self, version: str, salts_since: tuple[int, int, int]) -> None:
+        """A proxy that has lost its server may say that a page is absent."""
+        if self._version and not version:
+            raise EngineError(ENGINE_DOWN, "its page has gone", Retry.FREE, self._absent)
+        self._version, self.takes_salt = version, at_least(version, salts_since)
+
+
+def _listed(response: Response) -> list[_Model] | None:
+    with suppress(msgspec.DecodeError):
+        if response.status == 200:
+            return msgspec.json.decode(response.body or b"", type=_Models).data
+    return None
+
+
+def _unlike_an_api(status: int) -> int:
+    """Of paths that list no models, one that is busy or down is the likeliest to be the API's."""
+    return 0 if status == 429 or status >= 500 else 1 if status == _WRONG_KEY else 2
 
 
 def int32(priority: int) -> int:

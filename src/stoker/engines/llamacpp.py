@@ -1,12 +1,15 @@
 """llama.cpp's server: its cache is one context for each of its slots."""
 
+import asyncio
 from typing import Any
 
 from msgspec import Struct
 
 from stoker.control.executors import Completion
+from stoker.engines.deltas import Fields
 from stoker.engines.failures import EngineError
 from stoker.engines.generic import HEALTH, Activity, Cache, OpenAIEngine
+from stoker.protocol.outcomes import Result, failed
 
 
 class _Settings(Struct):
@@ -19,9 +22,15 @@ class _Props(Struct):
 
 
 class LlamaCppEngine(OpenAIEngine):
-    async def _check_health(self) -> None:
-        if (await self._check(HEALTH)).status != 200:
-            await self._read_models()
+    def complete(self, completion: Completion) -> asyncio.Future[Result]:
+        if not (completion.warming and completion.cache_salt):
+            return super().complete(completion)
+        useless: asyncio.Future[Result] = asyncio.Future()
+        useless.set_result(failed("Uncached", "no request would read what this one caches"))
+        return useless
+
+    async def _check_health(self) -> bool:
+        return (await self._check(HEALTH)).status == 200 or await self._read_models()
 
     def _shows_down(self, path: str, error: EngineError) -> bool:
         return "Loading model" in str(error) or super()._shows_down(path, error)
@@ -37,10 +46,15 @@ class LlamaCppEngine(OpenAIEngine):
         return Activity(slots, sum(bool(slot.get("is_processing")) for slot in slots))
 
     async def _read_cache(self) -> Cache:
+        await self._read_models()  # `has_died` believes only a page that has passed.
         props = await self._ask("props", _Props)
         if props is None:
             return Cache()
         return Cache(props.total_slots * props.default_generation_settings.n_ctx, block_tokens=1)
 
-    def _dialect(self, completion: Completion, quirks: frozenset[str]) -> dict[str, object]:
-        return {"cache_prompt": True}
+    def _dialect(self, completion: Completion, quirks: frozenset[str], stream: bool) -> Fields:
+        """It has no salts, so a prompt that must not share a cache reads none."""
+        fields: Fields = {"cache_prompt": not completion.cache_salt}
+        if stream:
+            fields["timings_per_token"] = True  # So each piece has the count of tokens so far.
+        return fields

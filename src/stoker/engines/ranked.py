@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
+from stoker.engines.deltas import Fields
 from stoker.engines.generic import Cache
 from stoker.engines.outbox import Outbox
 from stoker.engines.vllm import VllmEngine
@@ -29,6 +30,8 @@ class RankedEngine(VllmEngine):
     """A server evicts only to start a request, so ranks ride on the next one at no cost."""
 
     keepalive_s = 60.0
+    takes_salt = true_endings = True
+    has_releases = False
 
     def __init__(self, config: InstanceConfig) -> None:
         super().__init__(config)
@@ -49,12 +52,13 @@ class RankedEngine(VllmEngine):
     async def _read_cache(self) -> Cache:
         models = await self._ask("v1/models", _Models)
         hints = bool(models and any(model.retention_hints for model in models.data))
-        cache = await super()._read_cache()
-        self.takes_salt = self._true_endings = True
-        return cache._replace(hints=hints)
+        return (await super()._read_cache())._replace(hints=hints)
 
-    def _dialect(self, completion: Completion, quirks: frozenset[str]) -> dict[str, object]:
-        fields = super()._dialect(completion, quirks)
+    async def _read_release(self) -> None:
+        """A stand-in has none."""
+
+    def _dialect(self, completion: Completion, quirks: frozenset[str], stream: bool) -> Fields:
+        fields = super()._dialect(completion, quirks, stream)
         if self._cache and self._cache.hints:
             fields["context"] = completion.chat
             fields["ranks"] = self._outbox.take()

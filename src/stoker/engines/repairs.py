@@ -25,12 +25,64 @@ _BAD_NAME = re.compile(r"(function|tool).{0,40}name", re.IGNORECASE)
 _EMPTY = re.compile(r"empty|content or tool_calls|content.{0,40}(null|required)", re.IGNORECASE)
 _NOT_IN_A_NAME = re.compile(r"[^a-zA-Z0-9_-]")
 _NAME_CHARS_MAX = 64
+_REFUSALS_MAX = 24
+"""A server that refuses each form for ever new reasons must fail the call at last."""
 
 _Repair = Callable[[Fields], None]
 """Changes an earlier reply in place."""
 
 
-def repair(messages: Sequence[bytes], refusal: EngineError, verbatim: bool) -> list[bytes] | None:
+class Repairs:
+    """The forms of one chat, each a repair of the one before.
+
+    An answer counts only if every earlier form is refused both before and after it, for the
+    reason that led to the next. Otherwise a passing fault may have caused a repair.
+    """
+
+    def __init__(self, messages: Sequence[bytes], verbatim: bool) -> None:
+        self._forms, self._at, self._verbatim = [messages], 0, verbatim
+        self._proposed: list[bytes] | None = None
+        """What a 500 called for. It is made only if the next refusal calls for it too."""
+        self._refusals = 0
+
+    @property
+    def messages(self) -> Sequence[bytes]:
+        """The form to send."""
+        return self._forms[self._at]
+
+    @property
+    def checking(self) -> bool:
+        """Whether the last form has been answered, and the answer may yet count."""
+        return self._at < len(self._forms) - 1
+
+    @property
+    def confirmed(self) -> bool:
+        return self._at < 0
+
+    def answered(self) -> None:
+        del self._forms[self._at + 1 :]
+        self._at, self._proposed = self._at - 1, None
+
+    def refused(self, refusal: EngineError) -> bool:
+        """Returns False if there is nothing more to try."""
+        repaired = _repaired(self.messages, refusal, self._verbatim)
+        self._refusals += 1
+        if repaired is None or self._refusals > _REFUSALS_MAX:
+            return False
+        if self.checking and repaired == self._forms[self._at + 1]:
+            self._at -= 1
+            return True
+        del self._forms[self._at + 1 :]
+        if refusal.kind == BAD_REQUEST or repaired == self._proposed:
+            self._forms.append(repaired)
+            self._at += 1
+        self._proposed = repaired
+        return True
+
+
+def _repaired(
+    messages: Sequence[bytes], refusal: EngineError, verbatim: bool
+) -> list[bytes] | None:
     """Makes one kind of repair. None if there is none to make. In a `verbatim` chat only the
     model's own replies may change."""
     if ALTERNATES in str(refusal).lower() and not verbatim:

@@ -35,6 +35,7 @@ from stoker.engines.failures import (
 )
 from stoker.engines.http import ReplyTooLarge
 from stoker.engines.options import stops_at, wants_several
+from stoker.engines.tallies import Tally
 from stoker.engines.toolcalls import ToolCalls, stops_short
 from stoker.protocol.outcomes import OK, Result, Retry, Timing
 from stoker.protocol.replies import BYTES_PER_TOKEN_GUESS, mend, text_of, token_limit
@@ -62,6 +63,8 @@ class _Choice(Struct, gc=False):
     """The same, or the stop string that matched."""
     matched_stop: Any = None
     """SGLang's name for it."""
+    token_ids: Any = None
+    """vLLM lists them if it is asked to."""
     content_filter_results: Any = None
     error: Any = None
 
@@ -83,6 +86,7 @@ class _Timings(Struct, gc=False):
     """llama.cpp's own counts."""
 
     cache_n: Any = None
+    predicted_n: Any = None
 
 
 class _Body(Struct, gc=False):
@@ -115,6 +119,11 @@ def _most(before: int, count: Any) -> int:
     return max(before, int(count)) if sound else before
 
 
+def _count_so_far(body: _Body) -> int:
+    counted = _most(0, body.usage and body.usage.completion_tokens)
+    return _most(counted, body.timings and body.timings.predicted_n)
+
+
 def _filtered(results: Any) -> bool:
     """Azure gives a verdict for each category."""
     verdicts = results.values() if isinstance(results, dict) else ()
@@ -129,6 +138,12 @@ class Reply(Struct, eq=False):
     begun: bool = False
     in_doubt: bool = False
     """Set by `result`: a tool call stops short, though the server said that the reply was whole."""
+    unproven: bool = False
+    """Set by `result`: it has tool calls, and only its finish reason says that they are all."""
+    last_token: int | None = None
+    _stopped: bool = False
+    """The server named the stop string or token that ended it."""
+    _tally: Tally = msgspec.field(default_factory=Tally)
     _rest: bytes = b""
     _done: bool = False
     _failing: bool = False
@@ -233,9 +248,11 @@ class Reply(Struct, eq=False):
         choices = body.choices or []
         if len(choices) > 1 or (choices and choices[0].index):
             choices = self._own(choices)
-        said = ""
+        said, latest = "", self._latest
         for choice in choices:
             said += self._read_choice(choice)
+        if self._streamed and (said or self._latest is not latest):
+            self._tally.add(encoded, _count_so_far(body))
         return said
 
     def _own(self, choices: list[_Choice]) -> list[_Choice]:
@@ -249,6 +266,9 @@ class Reply(Struct, eq=False):
     def _read_choice(self, choice: _Choice) -> str:
         if choice.error:
             raise self._blame(from_error(None, choice.error))
+        if (tokens := choice.token_ids) and type(tokens) is list and type(tokens[-1]) is int:
+            self.last_token = tokens[-1]
+            self._tally.listed += len(tokens)
         fields = choice.message or choice.delta
         if self._streamed:
             fields, self._summary = choice.delta, choice.message or self._summary
@@ -265,6 +285,7 @@ class Reply(Struct, eq=False):
         if self._finish_reason and meaning_of(self._finish_reason) not in WHOLE:
             return
         native, stop = choice.native_finish_reason, choice.stop_reason or choice.matched_stop
+        self._stopped = type(stop) is int or bool(stop and stops_at(self._completion.options, stop))
         if (native or stop) and meaning_of(word) in WHOLE:
             if native and meaning_of(str(native)) not in WHOLE:
                 word = str(native)
@@ -313,6 +334,8 @@ class Reply(Struct, eq=False):
         if not (self.begun or self._finish_reason):
             raise EngineError(EMPTY_REPLY, "the engine answered with nothing", Retry.COUNTED)
         reason = check_ending(self._finish_reason)
+        if self._streamed and not wants_several(self._completion.options):
+            self._tally.check(max(self._output_tokens, self._in_total()))
         message: Fields = {"role": "assistant", "content": join_text(self._texts)}
         if self._pieces:
             message |= join_fields([*self._pieces, {"content": message["content"]}])
@@ -346,6 +369,7 @@ class Reply(Struct, eq=False):
             reason = LENGTH
         if calls.any_cut(reason in WHOLE) and reason in WHOLE:
             self.in_doubt, reason = True, LENGTH
+        self.unproven = reason == TOOL_CALLS and not self._stopped
         message["content"] = message["content"] or None
         # Each prompt of a chat is longer than the last, so the ids that we make do not repeat.
         message["tool_calls"] = calls.finished(reason in WHOLE, seed=prompt_bytes)
@@ -357,12 +381,16 @@ class Reply(Struct, eq=False):
         if reason != LENGTH:
             counted = made > 0 or (made == 0 and prompt)
             return made if counted else reply_bytes // BYTES_PER_TOKEN_GUESS
-        if prompt and self._total_tokens:  # Gemini and xAI count reasoning in the total alone.
-            made = max(made, self._total_tokens - prompt)
+        made = max(made, self._in_total())
         may_ask = not (completion.verbatim or self._calls) and token_limit(completion.options)
         if made <= 0 and self._streamed and may_ask:
             raise IrregularStream("it was cut, and does not count its tokens")
         return made
+
+    def _in_total(self) -> int:
+        """Gemini and xAI count reasoning in the total alone."""
+        prompt = self._timing.prompt_tokens
+        return self._total_tokens - prompt if prompt and self._total_tokens else UNCOUNTED
 
     def _count(self, body: _Body) -> None:
         timing = self._timing

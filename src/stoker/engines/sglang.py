@@ -6,7 +6,8 @@ from msgspec import Struct
 
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
-from stoker.engines.generic import Activity, Cache, OpenAIEngine, at_least, int32
+from stoker.engines.deltas import Fields
+from stoker.engines.generic import Activity, Cache, OpenAIEngine, int32
 from stoker.engines.outbox import Orders, Outbox
 from stoker.policy.interface import Evict, Rank
 
@@ -42,6 +43,7 @@ class SGLangEngine(OpenAIEngine):
     """Uses only what the server says that it was started with."""
 
     takes_salt: bool | None = None
+    has_releases = counts_pieces = True
 
     def __init__(self, config: InstanceConfig) -> None:
         super().__init__(config)
@@ -74,17 +76,21 @@ class SGLangEngine(OpenAIEngine):
 
     async def _read_cache(self) -> Cache:
         await super()._read_cache()
-        self._info = (
+        await self._read_release()
+        return Cache(self._info.max_total_num_tokens or 0, self._info.page_size or 0)
+
+    async def _read_release(self) -> None:
+        info = (
             await self._ask("server_info", _ServerInfo)
             or await self._ask("get_server_info", _ServerInfo)
             or _ServerInfo()
         )
-        self.takes_salt = at_least(self._info.version, _SALTS_SINCE)
-        return Cache(self._info.max_total_num_tokens or 0, self._info.page_size or 0)
+        self._note_version(info.version, _SALTS_SINCE)
+        self._info = info
 
-    def _dialect(self, completion: Completion, quirks: frozenset[str]) -> dict[str, object]:
+    def _dialect(self, completion: Completion, quirks: frozenset[str], stream: bool) -> Fields:
         info = self._info
-        fields: dict[str, object] = {}
+        fields: Fields = {}
         if info.enable_priority_scheduling:
             sign = 1 if info.schedule_low_priority_values_first else -1
             fields["priority"] = int32(sign * completion.priority)

@@ -1,0 +1,59 @@
+"""An older vLLM says `tool_calls` of a reply that it aborted, so that reason needs proof."""
+
+import json
+
+import pytest
+from aiohttp import web
+
+from tests.engines.mock import ask, engine_on, said
+
+CALLS = [{"id": n, "function": {"name": n, "arguments": "{}"}} for n in ("debit", "credit")]
+TOOLS = json.dumps({"tools": [{"function": {"name": call["id"]}} for call in CALLS]}).encode()
+END_OF_CALL, END_OF_TEXT = 7, 2
+
+
+def older(*lengths, lists_tokens=True):
+    """Each reply has so many of the calls, and the last length holds for ever."""
+    lengths = list(lengths)
+
+    async def answer(request):
+        asked = await request.json()
+        if allowed := asked.get("allowed_token_ids"):
+            ends = allowed == [END_OF_TEXT]
+            body, tokens = said("", "stop" if ends else "length"), allowed * (1 if ends else 2)
+        else:
+            kept = lengths.pop(0) if len(lengths) > 1 else lengths[0]
+            body = said(None, "tool_calls", tool_calls=CALLS[:kept])
+            tokens = [END_OF_CALL] * kept + [END_OF_TEXT] * (kept == len(CALLS))
+        if lists_tokens and asked.get("return_token_ids"):
+            body["choices"][0]["token_ids"] = tokens
+        return web.json_response(body)
+
+    return answer
+
+
+def vllm(answer, version="0.27.0"):
+    return engine_on(answer, kind="vllm", pages={"/version": {"version": version}})
+
+
+@pytest.mark.parametrize("version", ["0.10.1", "0.27.0", ""])
+@pytest.mark.parametrize(
+    ("lengths", "lists_tokens"), [((1, 1, 2), True), ((1, 2), False), ((2, 1), False)]
+)
+async def test_an_abort_between_two_tool_calls_is_not_committed(version, lengths, lists_tokens):
+    async with vllm(older(*lengths, lists_tokens=lists_tokens), version) as (engine, _):
+        result = await ask(engine, TOOLS)
+    assert (len(json.loads(result.value)["tool_calls"]), result.finish_reason) == (2, "tool_calls")
+
+
+async def test_a_reply_that_is_always_cut_is_said_to_be():
+    async with vllm(older(1)) as (engine, _):
+        assert (await ask(engine, TOOLS)).finish_reason == "length"
+
+
+@pytest.mark.parametrize(("version", "extra"), [("0.9.2", 0), ("0.27.0", 1), ("0.36.0", 0)])
+async def test_whole_replies_are_asked_for_once(version, extra):
+    async with vllm(older(2), version) as (engine, mock):
+        for _ in range(3):
+            assert (await ask(engine, TOOLS)).finish_reason == "tool_calls"
+    assert len(mock.chats) == 3 + extra

@@ -1,0 +1,62 @@
+"""What becomes of a tenant's salt on servers that lack salts, refuse them, or change."""
+
+import pytest
+from aiohttp import web
+
+from stoker.protocol.outcomes import Retry, Status
+from tests.engines.mock import HELLO, ask, engine_on, failure, said
+
+DEFAULT = {"cache_salt": "a", "salt_optional": True}
+
+
+def versioned(version):
+    return {page: {"version": version} for page in ("/server_info", "/version")}
+
+
+@pytest.mark.parametrize(("salt", "reads"), [({}, True), (DEFAULT, False)])
+async def test_llamacpp_reads_no_cache_for_a_tenant_among_others(salt, reads):
+    async with engine_on(kind="llamacpp") as (engine, mock):
+        assert (await ask(engine, **salt)).status is Status.OK
+        await ask(engine, warming=True, **salt)
+    assert [chat["cache_prompt"] for chat in mock.chats] == [reads] * (1 + reads)
+    assert mock.chats[0]["messages"] == [HELLO]
+
+
+@pytest.mark.parametrize(
+    ("version", "words"),
+    [
+        ("0.9.2", "Parameter 'cache_salt' is not supported with this instance of vLLM"),
+        ("", "Unrecognized request argument supplied: cache_salt"),
+    ],
+)
+async def test_a_server_that_refuses_salts_serves_all_but_private_tenants(version, words):
+    async def answer(request):
+        if "cache_salt" not in await request.json():
+            return web.json_response(said())
+        return web.json_response({"error": {"message": words}}, status=400)
+
+    async with engine_on(answer, kind="vllm", pages=versioned(version)) as (engine, mock):
+        for _ in range(2):
+            result = await ask(engine, **DEFAULT)
+            assert result.status is Status.OK and result.cache_shared
+        assert len(mock.chats) == 3
+        assert failure(await ask(engine, cache_salt="c")) == ("NoPrivateCache", Retry.NEVER)
+
+
+async def test_a_refusal_that_quotes_the_request_is_not_about_its_salt():
+    async def answer(request):
+        return web.Response(status=400, text=f"bad temperature in {await request.text()}")
+
+    async with engine_on(answer, kind="vllm", pages=versioned("1.0.1")) as (engine, _):
+        assert failure(await ask(engine, cache_salt="c")) == ("BadRequest", Retry.NEVER)
+
+
+@pytest.mark.parametrize("kind", ["vllm", "sglang"])
+async def test_a_change_of_release_that_no_probe_sees_is_noticed(kind):
+    async with engine_on(kind=kind, pages=versioned("1.0.1")) as (engine, mock):
+        assert (await ask(engine, cache_salt="c")).status is Status.OK
+        mock.pages |= versioned("0.4.9")
+        assert failure(await ask(engine, cache_salt="c")) == ("NoPrivateCache", Retry.NEVER)
+        mock.pages |= versioned("1.0.1")
+        assert (await ask(engine, cache_salt="c")).status is Status.OK
+    assert len(mock.chats) == 2
