@@ -109,3 +109,53 @@ def test_no_step_fails_for_servers_that_are_killed_round_it(size, gap_s):
             assert cluster.counters()["suspects_tried"]
 
     sim.run(play())
+
+
+async def restart_model_node(cluster, down_s):
+    (node,) = (n.name for n in cluster.config.nodes if n.instances)
+    cluster.kill(node)
+    await asyncio.sleep(down_s)
+    cluster.start(node)
+
+
+@pytest.mark.parametrize(("poisons", "down_s"), [(1, 1), (1, 30), (2, 1)])
+def test_a_request_that_also_ends_the_controllers_node_fails(poisons, down_s, monkeypatch):
+    async def play():
+        crashes = asyncio.Queue()
+        monkeypatch.setattr(Fragile, "fall", lambda self, _: crashes.put_nowait(None))
+        complete, restarts = Fragile.complete, []
+
+        async def die_silently(self, completion):
+            result = await complete(self, completion)
+            return result if result.status is Status.OK else await asyncio.Future()
+
+        async def end_node(cluster):
+            while len(restarts) < 10 * poisons:
+                restarts.append(await crashes.get())
+                await restart_model_node(cluster, down_s)
+                while not crashes.empty():
+                    crashes.get_nowait()
+
+        monkeypatch.setattr(Fragile, "complete", die_silently)
+        async with fleet(1) as (_, answer, cluster):
+            ending = asyncio.create_task(end_node(cluster))
+            bad = [answer(0.3, True) for _ in range(poisons)]
+            answers = await asyncio.gather(*bad, answer(2), answer(15))
+            ending.cancel()
+        assert answers == ["CrashesEngine"] * poisons + ["ok"] * 2
+
+    sim.run(play())
+
+
+@pytest.mark.parametrize("gap_s", [2, 5, 20])
+def test_no_step_fails_for_a_controller_that_is_killed_round_it(gap_s):
+    async def play():
+        rng = Random(gap_s)
+        async with fleet(1) as (_, answer, cluster):
+            answers = asyncio.gather(*(answer(seconds) for seconds in (0.5, 3, 10, 60) * 2))
+            for _ in range(round(300 / gap_s)):
+                await asyncio.sleep(gap_s * rng.uniform(0.5, 1.5))
+                await restart_model_node(cluster, 0.5)
+            assert await answers == ["ok"] * 8
+
+    sim.run(play())

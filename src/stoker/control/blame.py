@@ -4,6 +4,9 @@ A step that has lost several servers is a suspect, and each further attempt is a
 must first stay up without it, for a random time that is long beside any that a server has lasted
 with it. No other suspect runs there meanwhile. A fault that has nothing to do with the request so
 falls in the wait, which clears the strikes, far more often than in the run.
+
+A request may end its controller's node too. So while the engine has a step that was lost before,
+the controller keeps telling the host what a crash at that moment would mean.
 """
 
 from random import Random
@@ -29,17 +32,28 @@ def wait_s(suspicion: Suspicion, rng: Random) -> float:
     return min(QUIET_FACTOR * suspicion.longest_s + 1, patient_s) * rng.uniform(1, 2)
 
 
-def crashed(result: Result, before: Suspicion, waited_s: float, lasted_s: float) -> Result:
-    """The result of an attempt whose server went down `lasted_s` after it got the request."""
+def after_crash(before: Suspicion, waited_s: float, lasted_s: float) -> Suspicion:
+    """Once a server has gone down `lasted_s` after it got the request."""
     longest_s = max(before.longest_s, lasted_s)
     proved = waited_s > QUIET_FACTOR * longest_s
-    after = Suspicion(before.crashes + 1, longest_s, before.strikes + 1 if proved else 0)
-    if after.strikes >= STRIKES_MAX:
-        result = failed(
-            "CrashesEngine",
-            f"model servers went down {after.crashes} times with this request, the last "
-            f"{after.strikes} within {longest_s:.2g} s of getting it. It is not tried again",
-        )
+    return Suspicion(before.crashes + 1, longest_s, before.strikes + 1 if proved else 0)
+
+
+def verdict(suspicion: Suspicion) -> Result | None:
+    """The step's failure, if it has been shown to crash servers."""
+    if suspicion.strikes < STRIKES_MAX:
+        return None
+    return failed(
+        "CrashesEngine",
+        f"model servers went down {suspicion.crashes} times with this request, the last "
+        f"{suspicion.strikes} within {suspicion.longest_s:.2g} s of getting it. "
+        "It is not tried again",
+    )
+
+
+def crashed(result: Result, before: Suspicion, waited_s: float, lasted_s: float) -> Result:
+    after = after_crash(before, waited_s, lasted_s)
+    result = verdict(after) or result
     result.suspicion = after
     return result
 

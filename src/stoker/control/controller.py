@@ -12,9 +12,20 @@ from stoker.control.mover import Mover
 from stoker.control.owners import Owners
 from stoker.policy.interface import CacheOrder, Evict, Job, Scheduler, Warm
 from stoker.protocol.moves import COPY_ATTEMPT, Answer, Offer
-from stoker.protocol.outcomes import Result, Status
+from stoker.protocol.outcomes import Result, Status, Suspicion
 from stoker.protocol.signals import Directive, Instance, Load
-from stoker.protocol.steps import Advise, Done, Drop, Moved, Need, Prompt, Returned, Run, Tokens
+from stoker.protocol.steps import (
+    Advise,
+    Done,
+    Drop,
+    Moved,
+    Need,
+    Prompt,
+    Returned,
+    Run,
+    Tokens,
+    Trial,
+)
 
 REPEAT_AFTER_S = (0.5, 0.9, 1.9, 3.9)
 """A kept result is repeated ever more seldom: the usual cause is a ledger that is down."""
@@ -162,6 +173,10 @@ class Controller:
         ):
             step.streamed_chars = 0
             self.on_text(run, "")
+
+    def on_trial(self, run: Run, if_lost: Suspicion) -> None:
+        if (step := self._running(run)) is not None:
+            self._tell(run, Trial(run.key, step.attempt, if_lost))
 
     def on_warmed(self, order: Warm, result: Result, now: float) -> None:
         if result.suspicion is not None:
@@ -358,7 +373,7 @@ class Controller:
     def steps(self) -> Iterator[Held]:
         return (step for steps in self._shards.values() for step in steps.values())
 
-    def _tell(self, run: Run, message: Done | Need | Returned | Moved | Tokens) -> None:
+    def _tell(self, run: Run, message: Done | Need | Returned | Moved | Tokens | Trial) -> None:
         self._outbox.append(Send(self._owners.addresses[run.shard], message))
 
     def _send_result(self, step: Held, now: float) -> None:

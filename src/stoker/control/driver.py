@@ -13,7 +13,16 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from stoker.context import NodeContext
-from stoker.control.blame import CLEAN, SUSPECT_CRASHES, aborted, crashed, excused, wait_s
+from stoker.control.blame import (
+    CLEAN,
+    SUSPECT_CRASHES,
+    aborted,
+    after_crash,
+    crashed,
+    excused,
+    verdict,
+    wait_s,
+)
 from stoker.control.controller import Controller
 from stoker.control.effects import Start, StartWarm
 from stoker.control.executors import Completion, Engine, RemoteEngine
@@ -99,11 +108,13 @@ class EngineDriver:
         self._tasks = tasks
         self._flush = flush
         self._changed = changed
-        self._rng = ctx.rng
+        self._rng, self._tick_s = ctx.rng, ctx.tick_s
         self._warnings, self._topic = ctx.warnings, f"engine {name}"
         self._now = asyncio.get_running_loop().time
         self._requests: dict[str, _Request] = {}
         """Oldest first."""
+        self._watched: dict[str, _Request] = {}
+        """Those that have a suspicion. Each tick takes out the ones that have ended."""
         self._trial = asyncio.Lock()
         """Held while a suspect is with the engine."""
         self._tried_s = -inf
@@ -134,6 +145,8 @@ class EngineDriver:
             complete = self._complete_copy if run.attempt == COPY_ATTEMPT else self.engine.complete
             reply, sent_s = complete(completion), now
             self._stalls.on_sent(now)
+        elif guilty := verdict(suspicion):
+            reply, sent_s = asyncio.sleep(0, guilty), now
         else:
             reply, sent_s = self._try_suspect(run, completion), inf
         if not isinstance(reply, asyncio.Future):
@@ -141,6 +154,9 @@ class EngineDriver:
         reply.add_done_callback(partial(self._on_reply, run))
         request = _Request(run, completion, reply, suspicion, now, sent_s, Silence(sent_s))
         self._requests[run.key] = request
+        if prompt.suspicion is not None:
+            self._watched[run.key] = request
+            self._tell_if_lost(request, now)
 
     def abort(self, run: Run) -> None:
         request = self._requests.pop(run.key)
@@ -167,7 +183,23 @@ class EngineDriver:
                 return self._down()
             request.sent_s = request.silence.since_s = self._now()
             self._stalls.on_sent(request.sent_s)
+            self._tell_of_watched(request.sent_s)
             return await self.engine.complete(completion)
+
+    def _tell_of_watched(self, now: float) -> None:
+        self._watched = {k: r for k, r in self._watched.items() if self._requests.get(k) is r}
+        for request in self._watched.values():
+            self._tell_if_lost(request, now)
+        self._flush()
+
+    def _tell_if_lost(self, request: _Request, now: float) -> None:
+        """A suspect that waits during another's trial is neither blamed nor cleared."""
+        if_lost = request.suspicion
+        if request.sent_s <= now:
+            if_lost = after_crash(if_lost, request.waited_s, now - request.sent_s + self._tick_s)
+        elif not self._trial.locked():
+            return
+        self._board.controllers[self._name].on_trial(request.run, if_lost)
 
     async def _complete_copy(self, completion: Completion) -> Result:
         """No host retries a copy, and one that failed would pass for one that hangs too."""
@@ -259,7 +291,7 @@ class EngineDriver:
         else:
             completion = Completion(
                 prompt.chat, prompt.messages, prompt.options, start.order.engine_priority,
-                prompt.cache_salt, WARM_TIMEOUT_S, None, prompt.salt_optional,
+                prompt.cache_salt, WARM_TIMEOUT_S, None, prompt.salt_optional, warming=True,
             )  # fmt: skip
             result = await self.engine.complete(completion)
         now = self._now()
@@ -274,6 +306,8 @@ class EngineDriver:
     def tick(self, now: float) -> None:
         """A reply is proof of health, so an engine that keeps answering is never probed."""
         controller = self._board.controllers.get(self._name)
+        if self._watched:
+            self._tell_of_watched(now)
         idle = self._up and not self._requests
         quiet_s = now - max(self._probed_s, self._stalls.answered_s)
         if quiet_s >= (IDLE_PROBE_S if idle else PROBE_S):

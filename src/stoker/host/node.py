@@ -38,7 +38,7 @@ from stoker.workflow.calls import Program
 
 TICK_MAX_S = 0.1
 _FROM_CONTROLLERS = frozenset(
-    (steps.Done, steps.Need, steps.Returned, steps.Moved, steps.Tokens, steps.Released)
+    (steps.Done, steps.Need, steps.Returned, steps.Moved, steps.Tokens, steps.Trial, steps.Released)
 )
 _SECRET = b"door/secret"
 

@@ -150,6 +150,15 @@ class Tokens(Wire):
     text: str
 
 
+class Trial(Wire):
+    """Controller to host, at each tick while the engine has a step with a `suspicion`: what is
+    known of that step if the controller is never heard from again."""
+
+    key: str
+    attempt: int
+    if_lost: Suspicion
+
+
 class Sync(Wire):
     """Host to node, about once a second and on a takeover. The node answers with `Holding`, and
     repeats `Done` for the results of these shards that it has kept for long or sent elsewhere."""

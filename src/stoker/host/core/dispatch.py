@@ -2,6 +2,8 @@
 
 from collections import defaultdict
 
+from msgspec.structs import replace
+
 from stoker.host.core.backlog import Heard, session_of
 from stoker.host.core.effects import Outbox, Send
 from stoker.host.core.fleet import Node, Server
@@ -21,7 +23,7 @@ from stoker.host.core.state import (
     Step,
 )
 from stoker.limits import MIB
-from stoker.protocol.outcomes import OK, Result, Retry, failed
+from stoker.protocol.outcomes import OK, Result, Retry, Suspicion, failed
 from stoker.protocol.requests import GATEWAY_AGENT
 from stoker.protocol.steps import (
     Advise,
@@ -35,6 +37,7 @@ from stoker.protocol.steps import (
     Returned,
     Run,
     Target,
+    Trial,
 )
 
 BACKOFF_S = 0.1
@@ -193,7 +196,7 @@ class Dispatch:
         step.instance = instance
         step.attempt = shard.epoch << 40 | self._attempts
         step.sends += not whole
-        step.move = 0
+        step.move, step.if_lost = 0, None
         move(self._state, step, SENT)
         work = self._invoke(step, whole) if call.chat is None else self._prompt(step, whole)
         hint = self._policy.hint(step, self._state.now)
@@ -205,6 +208,8 @@ class Dispatch:
 
     def recall(self, step: Step) -> None:
         self._counters["resent"] += 1
+        if step.chat is not None:  # With no word of a trial, its server fell without it.
+            step.suspicion = step.if_lost or replace(step.suspicion or Suspicion(), strikes=0)
         self._again(step, 0)
 
     def _home(self, step: Step) -> str | None:
@@ -357,6 +362,10 @@ class Dispatch:
                 step.session.lease.releasing = True
                 self._state.leases_due[step.session] = None
             self._bounce(step)
+
+    def on_trial(self, trial: Trial) -> None:
+        if (step := self.current(trial.key, trial.attempt)) is not None:
+            step.if_lost = trial.if_lost
 
     def on_moved(self, moved: Moved) -> None:
         step = self.current(moved.key, moved.attempt)

@@ -11,7 +11,7 @@ from stoker.host.storage.history import History
 from stoker.host.storage.records import Item, Opened, Record, Row
 from stoker.ledger.directory import Member
 from stoker.protocol.signals import Directive
-from stoker.protocol.steps import Done, Moved, Need, Released, Report, Returned, Tokens
+from stoker.protocol.steps import Done, Moved, Need, Released, Report, Returned, Tokens, Trial
 
 # Shards
 
@@ -191,7 +191,7 @@ Event = (
     | Open | Loaded | Recovered | Evict | Deleted
     | Wake | Post | Cancel | Close | Unpark | Listen | ReleaseSandbox | Resume
     | AgentRan | AgentParked
-    | Done | Need | Returned | Moved | Tokens | Released
+    | Done | Need | Returned | Moved | Tokens | Trial | Released
     | Reported | Claimed | RoundBegan | DirectoryChanged | Directed | TenantsPaused
     | Tick | TimeUp | Flush
 )  # fmt: skip

@@ -23,7 +23,7 @@ from stoker.host.storage.records import Record
 from stoker.protocol.moves import COPY_ATTEMPT
 from stoker.protocol.outcomes import Entry
 from stoker.protocol.requests import Provisional
-from stoker.protocol.steps import Done, Moved, Need, Released, Returned, Tokens
+from stoker.protocol.steps import Done, Moved, Need, Released, Returned, Tokens, Trial
 from stoker.workflow.calls import Parked
 
 logger = logging.getLogger(__name__)
@@ -77,6 +77,7 @@ class HostCore:
             Returned: dispatch.on_returned,
             Moved: dispatch.on_moved,
             Tokens: self._on_tokens,
+            Trial: dispatch.on_trial,
             Released: bindings.on_released,
             ev.Reported: lambda e: state.fleet.on_report(e.address, e.report, state.now),
             ev.Claimed: lambda e: dispatch.on_claimed(e.instance, e.keys, e.round),

@@ -284,8 +284,23 @@ class Future(Struct, eq=False):
 
 class Step(StepInfo):
     __slots__ = (
-        "announced", "attempt", "bounces", "claimed_round", "failures", "future", "gated_s", "key",
-        "move", "phase", "result", "sends", "session", "story", "suspicion", "timer",
+        "announced",
+        "attempt",
+        "bounces",
+        "claimed_round",
+        "failures",
+        "future",
+        "gated_s",
+        "if_lost",
+        "key",
+        "move",
+        "phase",
+        "result",
+        "sends",
+        "session",
+        "story",
+        "suspicion",
+        "timer",
     )  # fmt: skip
 
     def __init__(self, info: AgentInfo, future: Future) -> None:
@@ -312,6 +327,8 @@ class Step(StepInfo):
         self.sends = self.failures = self.bounces = self.move = self.claimed_round = 0
         self.gated_s = 0.0
         self.suspicion: Suspicion | None = None
+        self.if_lost: Suspicion | None = None
+        """Its suspicion if this attempt's controller vanishes, as that last said."""
         self.result: Result | None = None
         self.timer: Timer[Timed] | None = None
 
