@@ -7,9 +7,10 @@ from typing import Annotated, Any, Generic, TypedDict, TypeVar
 
 import msgspec
 import pytest
-from pydantic import AfterValidator
+from pydantic import AfterValidator, BaseModel, Field
 
 import stoker
+from stoker.workflow.encoding.reading import Reader
 from tests.workflow.doors import answer, going, structure, tool_of
 from tests.workflow.driver import Driver, model
 from tests.workflow.test_ordinary_values import PARIS, Patch, counted
@@ -33,6 +34,11 @@ class Keyed(TypedDict):
 class Packed(msgspec.Struct):
     docs: Doc
     number: int
+
+
+class Search(BaseModel):
+    docs: list[int]
+    limit: int = Field(1, gt=0)
 
 
 @dataclass
@@ -81,6 +87,14 @@ def test_so_do_those_whose_argument_takes_another_type():
     assert taken(Any, Doc, Doc(), lambda doc, n: {"q": (doc, n)}, 50)[7] == {"q": [{}, 7]}
 
 
+def test_so_do_those_that_give_a_dict_for_a_model(monkeypatch):
+    reads, read = [], Reader.read
+    monkeypatch.setattr(Reader, "read", lambda *args: reads.append(args[1]) or read(*args))
+    got = taken(Search, list[int], [7], lambda docs, n: {"docs": docs, "limit": f"{n + 1}"}, 50)
+    assert got == [Search(docs=[7], limit=n + 1) for n in range(50)]
+    assert sum(b"[7]" in data for data in reads) < len(got) + 10
+
+
 def test_a_field_may_have_an_annotation_that_cannot_be_hashed():
     @dataclass
     class Tagged:
@@ -119,6 +133,9 @@ def test_each_part_keeps_its_notes():
         (Query[list[int]], lambda future, n: {"docs": future, "other": n}),
         (Query[list[int]], lambda future, n: {"number": future}),
         (Any, Query),
+        (Search, lambda future, n: {"docs": future, "limit": 0}),
+        (Search, lambda future, n: {"docs": future, "limt": 1}),
+        (Search, lambda future, n: {"limit": future}),
         (Doubling, lambda future, n: Doubling(future, 5)),
         (Annotated[list[Any], AfterValidator(lambda _: 1 / 0)], lambda future, n: [future]),
     ],

@@ -154,6 +154,17 @@ def test_an_event_with_such_an_alias_is_not_read_as_the_default():
         as_an_event(Flags, Flags(dry_run=True))
 
 
+def test_an_event_may_write_a_link_to_its_parent_as_a_name():
+    class Node(BaseModel):
+        name: str
+        parent: Annotated[Any, pydantic.PlainSerializer(lambda node: node and node.name)] = None
+        kids: list["Node"] = []
+
+    root = Node(name="root")
+    root.kids.append(Node(name="kid", parent=root))
+    assert as_an_event(Any, root)["kids"] == [{"name": "kid", "parent": "root", "kids": []}]
+
+
 def test_a_validator_may_add_items():
     kind = Annotated[list[Shift], AfterValidator(lambda shifts: [Shift("z", WINTER), *shifts])]
     assert [each.start.tzinfo for each in by_send(kind, ROTA[5:7])] == [LONDON, ROME, PARIS]

@@ -179,8 +179,11 @@ def _ordered(items: Any) -> list[Any]:
         return sorted(items, key=repr)
 
 
-def take_notes(value: Any, binary: bool = False, at: tuple[str, ...] = ()) -> Iterator[Note]:
-    """With `binary`, also of the bytes that are written as base64."""
+def take_notes(
+    value: Any, binary: bool = False, at: tuple[str, ...] = (), above: tuple[int, ...] = ()
+) -> Iterator[Note]:
+    """With `binary`, also of the bytes that are written as base64. `above` has the ids of what it
+    is in, since a serializer may write a link back to one of those as something else."""
     if isinstance(value, datetime | time):
         note, zone = Note(at, fold=value.fold), value.tzinfo
         if isinstance(zone, ZoneInfo):
@@ -202,8 +205,8 @@ def take_notes(value: Any, binary: bool = False, at: tuple[str, ...] = ()) -> It
             if isinstance(key, datetime | time):
                 yield from (structs.replace(n, key=True) for n in take_notes(key, at=(*at, step)))
         for step, part in parts.items():
-            if type(part) not in SIMPLE and type(part) is not float:
-                yield from take_notes(part, binary, (*at, step))
+            if type(part) not in SIMPLE and type(part) is not float and id(part) not in above:
+                yield from take_notes(part, binary, (*at, step), (*above, id(value)))
 
 
 def has_noted_sets(kind: Any) -> bool:

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import typing
 from collections.abc import Iterator, Mapping, Sequence
+from importlib import import_module
 from itertools import repeat
 from typing import Annotated, Any, NamedTuple
 
@@ -15,6 +16,7 @@ import msgspec
 
 from stoker.workflow.encoding import records
 from stoker.workflow.encoding.holes import Gap
+from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.notes import parts_of
 from stoker.workflow.encoding.reading import is_msgspecs
 
@@ -24,6 +26,11 @@ class Part(NamedTuple):
     kind: Any
     value: Any
     """A `Gap`, or a value with none in it."""
+
+
+class _Field(NamedTuple):
+    kind: Any
+    required: bool
 
 
 class _Indivisible(Exception):
@@ -78,23 +85,40 @@ def _kinds(kind: Any, value: Any) -> Iterator[Any]:
         if not args or args[0] in (str, Any):
             return repeat(args[1] if args else Any)
     elif fields := _plain_fields(kind):
-        types = records.field_types(kind)
-        if type(value) is origin and records.attributes_of(value).keys() == types.keys():
-            return map(types.get, records.fields_of(value))
+        if type(value) is origin and records.attributes_of(value).keys() == fields.keys():
+            return (fields[name].kind for name in records.fields_of(value))
         required = {name for name, field in fields.items() if field.required}
         if type(value) is dict and required <= value.keys() <= fields.keys():
-            return map(types.get, value)
+            return (fields[name].kind for name in value)
     raise _Indivisible
 
 
 @records.remembered
-def _plain_fields(kind: Any) -> dict[str, msgspec.inspect.Field]:
-    """Empty unless it is a record or a `TypedDict` that msgspec fills by its fields' own names."""
+def _plain_fields(kind: Any) -> dict[str, _Field]:
+    """Empty unless it is a record or a `TypedDict` that is filled by its fields' own names, each
+    as if it stood alone."""
     origin = typing.get_origin(kind) or kind
     if not isinstance(origin, type) or records.may_rearrange(kind) or not is_msgspecs(kind):
         return {}
+    if is_model(kind):
+        return _model_fields(kind)
     info = msgspec.inspect.type_info(kind)
-    if records.is_named_tuple(origin) or getattr(info, "array_like", False):
+    fields, types = getattr(info, "fields", ()), records.field_types(kind)
+    by_position = records.is_named_tuple(origin) or getattr(info, "array_like", False)
+    if by_position or any(each.name != each.encode_name for each in fields):
         return {}
-    fields = getattr(info, "fields", ())
-    return {f.name: f for f in fields} if all(f.name == f.encode_name for f in fields) else {}
+    return {each.name: _Field(types[each.name], each.required) for each in fields}
+
+
+def _model_fields(kind: Any) -> dict[str, _Field]:
+    """A `Field` has Pydantic read each of them, though it spells bytes otherwise in a model."""
+    fields = kind.model_fields
+    has_bytes = any(each in records.BYTES for each in records.all_types_within(kind))
+    is_plain = not any(each.validation_alias or each.discriminator for each in fields.values())
+    if kind.model_config or records.is_root_model(kind) or has_bytes or not is_plain:
+        return {}
+    rule = import_module("pydantic").Field()
+    return {
+        name: _Field(Annotated[each.annotation, *each.metadata, rule], each.is_required())
+        for name, each in fields.items()
+    }
