@@ -17,5 +17,4 @@ I decided against trusting one check for all calls of the same shape: a `__post_
 
 **Cost.** A future keeps its checked JSON for as long as it lives.
 
-**Left.** A dict with a future in it for a Pydantic model, or a record with validators, is still checked for each call
-(`tests/known/test_values.py`).
+**Left.** A record with validators around the future is still checked for each call: see `open-values.md`.

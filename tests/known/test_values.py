@@ -31,8 +31,8 @@ def test_a_clients_dict_stays_plain_in_a_union_with_a_model():
     assert by_send(Patch | dict[str, Any], {"name": "a"}) == {"name": "a"}
 
 
-@pytest.mark.xfail(strict=True, reason="a model is checked whole, for all calls in one step")
-def test_the_calls_that_take_a_future_for_a_models_field_share_the_work_of_checking_it():
+@pytest.mark.xfail(strict=True, reason="such a record is checked whole for each call, in one step")
+def test_the_calls_that_take_a_future_into_a_validated_record_share_the_work_of_checking_it():
     doc, made = counted()
     tool = tool_of(pydantic.create_model("Query", doc=(doc, ...), number=(int, ...)), doc)
 

@@ -309,3 +309,32 @@ def test_a_tree_with_a_validator_is_not_written_again_at_each_level():
     written.clear()
     assert structure(codec_for(Node).decode(data, "it")) == structure(tree)
     assert len(written) <= 21
+
+
+@pytest.mark.parametrize("consumer", [stoker.emit, echo, lambda ask: echo(echo(ask))])
+def test_a_chat_goes_on_once_the_agent_has_seen_the_failure_downstream(consumer):
+    async def main():
+        chat = model.chat()
+        chat.add(echo())
+        with pytest.raises(stoker.CallFailed):
+            await consumer(chat.ask("first"))
+        return await chat.ask("second")
+
+    d = Driver(main)
+    d.fail(0)
+    (index,) = d.out
+    assert d.prompt(index) == ["second"]
+
+
+@pytest.mark.parametrize("source", [echo, stoker.receive])
+def test_each_wait_for_gives_a_new_copy(source):
+    async def main():
+        future = source()
+        (await asyncio.wait_for(future, None)).pop()
+        (await asyncio.wait_for(future, 5)).pop()
+        return await asyncio.wait_for(future, 5)
+
+    d = Driver(main)
+    d.answer(0, [1])
+    d.confirm_cancels()
+    assert d.result == [1]

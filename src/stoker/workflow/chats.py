@@ -22,6 +22,7 @@ from stoker.workflow.encoding.codecs import Codec, checked_codec, codec_for, is_
 from stoker.workflow.encoding.holes import outcome
 from stoker.workflow.encoding.outlines import outline_options
 from stoker.workflow.encoding.values import Owned
+from stoker.workflow.failures import CallFailed
 from stoker.workflow.handles import KEEP, Limits
 from stoker.workflow.messages import Draft, Message, Reply, draft, finish, system_message
 from stoker.workflow.replay.futures import Future, Work, fingerprint
@@ -250,26 +251,24 @@ def _unpack(log: _Log, values: list[bytes]) -> None:
 class _Addition:
     """An `add` that could fail. Until the agent knows that it has, later calls fail with it."""
 
-    __slots__ = ("calls", "edit", "sources")
+    __slots__ = ("_known", "_sources", "edit")
 
     def __init__(self, edit: Future[Any], sources: list[Future[Any]]) -> None:
         self.edit = edit
-        self.sources = sources
-        """The futures that it waits for."""
-        self.calls: list[Future[Any]] = []
-        """Those that wait for it. One that ended for a reason of its own has told of nothing."""
+        self._sources = [each for each in sources if not each.cancelled()]
+        self._known = _looks_at(edit)
+        """What the agent knew before it called `add` says nothing of that `add`."""
 
     def matters(self) -> bool:
         if not self.edit.done():
             return True
-        if (failure := self.edit._exception) is None:
+        if self.edit._exception is None or any(each.cancelled() for each in self._sources):
             return False
-        told = [call for call in self.calls if repr(call._exception) == repr(failure)]
-        return not any(map(_is_known_bad, self.sources + told))
+        return _looks_at(self.edit) == self._known
 
 
-def _is_known_bad(future: Future[Any]) -> bool:
-    return future.cancelled() or (future._exception is not None and getattr(future, "_seen", False))
+def _looks_at(edit: Future[Any]) -> int:
+    return error._looks[0] if isinstance(error := edit._exception, CallFailed) else 0
 
 
 class Chat(Owned):
@@ -322,10 +321,7 @@ class Chat(Owned):
         work.drafts, work.log, work.returns = draft(parts, holes), self._log, returns
         work.marked = marked
         holes += self._needed_edits()
-        future = self._submit(work, holes)
-        for addition in self._additions:
-            addition.calls.append(future)
-        return future
+        return self._submit(work, holes)
 
     def _needed_edits(self) -> list[Future[Any]]:
         self._additions = [each for each in self._additions if each.matters()]
@@ -347,15 +343,14 @@ class Chat(Owned):
 
     def add(self, *parts: Any) -> None:
         """Add messages without asking. If a future among them fails, none is added, and the chat's
-        calls fail too until the agent has seen that failure or one of theirs."""
+        calls fail too until the agent has seen that failure, or one that it caused."""
         holes: list[Future[Any]] = []
         drafts = draft(parts, holes)
         if not holes and not self._lane:
             _add(self._log, drafts, [])
         elif is_checked():
-            sources = [each for each in holes if not _is_known_bad(each)]
             edit = self._edit(partial(_add, self._log, drafts), holes)
-            self._additions.append(_Addition(edit, sources))
+            self._additions.append(_Addition(edit, holes))
         else:
             self._added = self._edit(partial(_add, self._log, drafts), holes)
 

@@ -22,6 +22,8 @@ class CallFailed(Exception):
         self.kind = kind
         self.message = message
         self.traceback = traceback
+        self._looks = [0]
+        """How often the agent has asked for it, or for that of a call which failed with it."""
 
     def __str__(self) -> str:
         return f"{self.call} failed: {self.kind}: {self.message}"

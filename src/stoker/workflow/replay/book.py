@@ -236,6 +236,7 @@ class Book:
                 return self._fail(work, CallFailed(work.call.name, "Cancelled", message), needed)
             if is_done(needed) and isinstance(error := self.unhandled.error_of(needed), CallFailed):
                 same = CallFailed(error.call, error.kind, error.message, error.traceback)
+                same._looks = error._looks
                 return self._fail(work, same, needed)
         raise AssertionError("no dependency failed")
 

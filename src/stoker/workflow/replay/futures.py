@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import asyncio
+import sys
 from collections.abc import Generator, Sequence
 from functools import lru_cache
+from types import FrameType
 from typing import Any, Protocol, TypeVar
 from weakref import WeakKeyDictionary
 
@@ -14,6 +16,7 @@ from stoker.protocol.outcomes import Entry, Timing
 from stoker.workflow.calls import Call, Kind, Start
 from stoker.workflow.encoding.holes import Outcome
 from stoker.workflow.encoding.values import Owned
+from stoker.workflow.failures import CallFailed
 from stoker.workflow.replay.loop import Numbered
 from stoker.workflow.replay.stints import Dismissal, Stint, is_spared
 
@@ -46,7 +49,7 @@ class Future(Numbered, Owned, asyncio.Future[T]):
     """The outcome of a call. Await it, cancel it, or pass it to another call."""
 
     __slots__ = (
-        "_awaited", "_consumers", "_copies", "_data", "_given", "_index", "_needs", "_seen",
+        "_awaited", "_consumers", "_copies", "_data", "_given", "_index", "_needs",
         "_serial", "_work", "timing",
     )  # fmt: skip
 
@@ -66,8 +69,6 @@ class Future(Numbered, Owned, asyncio.Future[T]):
     """`result` is being called for an `await`."""
     _given: bool
     """The first `await` has taken the copy that was made on delivery."""
-    _seen: bool
-    """Its outcome has been asked for. Unlike `_log_traceback`, the runtime never changes it."""
 
     @property
     def _run(self) -> Owner:
@@ -103,11 +104,11 @@ class Future(Numbered, Owned, asyncio.Future[T]):
 
     def result(self) -> T:
         """Each task gets one copy of its own, so that asking again costs nothing."""
-        self._seen = asyncio.Future.done(self)
+        self._note_look()
         value, data = super().result(), getattr(self, "_data", None)
         if not isinstance(data, Outcome) or not data.mutable:
             return value
-        awaited = getattr(self, "_awaited", False)
+        awaited = getattr(self, "_awaited", False) or _is_for_wait_for(sys._getframe(1))
         if awaited and not hasattr(self, "_given"):
             self._given = True
             return value
@@ -121,8 +122,12 @@ class Future(Numbered, Owned, asyncio.Future[T]):
         return self._copies[task]
 
     def exception(self) -> BaseException | None:
-        self._seen = asyncio.Future.done(self)
+        self._note_look()
         return super().exception()
+
+    def _note_look(self) -> None:
+        if type(error := self._exception) is CallFailed:
+            error._looks[0] += 1
 
     def __await__(self) -> Generator[Any, None, T]:
         """Each gives a new copy, of the value as it was committed."""
@@ -154,6 +159,13 @@ class Future(Numbered, Owned, asyncio.Future[T]):
 
     def __format__(self, spec: str) -> str:
         raise TypeError("a future has no text yet: await it, or pass it as an argument of its own")
+
+
+def _is_for_wait_for(caller: FrameType) -> bool:
+    """In Python 3.11 it asks for `result`, where later it awaits. A subclass may be in between."""
+    if caller.f_code.co_name == "result" and caller.f_back is not None:
+        caller = caller.f_back
+    return caller.f_code is asyncio.wait_for.__code__
 
 
 class Work:

@@ -1,0 +1,24 @@
+# Open bugs in values
+
+Their tests are in `tests/known/test_values.py`.
+
+## A Python client's text for `bytes`, and its dict for `Model | dict`
+
+`send("password")` for `bytes` is read as base64, and `send({"name": "a"})` for `Patch | dict` arrives as a `Patch`. These are, byte for
+byte, the requests by which an HTTP client or an older Python client sends bytes and a `Patch`. So the host cannot tell them apart, and the
+client does not know the annotation. A message is also stored before its type is known, so the client cannot be asked.
+
+I tried having the Python client put a `literal` note around every plain dict. The dict then stayed a dict, but two things were worse:
+
+- A host of format 2 reads the envelope as the value. `{"dry_run": true}` for a dataclass with defaults arrived as `dry_run=False`, with no
+  error. Today only values that need notes are exposed to that; then nearly every message would be.
+- The same message from an older client or from `curl` had another digest, so a repeat became a conflict.
+
+A sound fix needs the host to say that it reads such notes, and digests that leave them out. It would still change what a web server gets
+that forwards a browser's JSON through the Python client. Inside an agent, text for `bytes` must stay base64, since that is how a model
+spells it in `tool(**call.args)`.
+
+## A future inside a record with validators
+
+Such an argument is checked whole for each call, and all the calls are filled in one step. A validator may look at the future's value and
+the rest together, so its work cannot be shared. The check would have to be spread over several steps, which changes when calls start.
