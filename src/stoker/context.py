@@ -32,6 +32,8 @@ class NodeContext:
     warnings: dict[str, str] = field(default_factory=dict)
     """What an operator should know now, as whole sentences by topic. Whoever sets one removes it
     when it is over. Those of hosts and instance nodes are shown by `stoker status` and the page."""
+    hidden: tuple[str, ...] = ()
+    """The files that its workers must not read."""
 
     @property
     def tick_s(self) -> float:

@@ -10,11 +10,7 @@ import stoker
 from stoker import sim
 from stoker.client import AsyncClient
 from stoker.cluster import admin
-from stoker.cluster.configuration.credentials import secure
-from stoker.cluster.configuration.layout import plan
-from stoker.cluster.machine.local import LocalCluster
-from stoker.config import ClusterConfig, InstanceConfig, TenantConfig
-from stoker.net.tls import client_context
+from stoker.config import InstanceConfig, TenantConfig
 from tests.cluster import conftest
 from tests.cluster.test_folders import status_without_a_token
 from tests.host.rig import Parrot, make_app, simulated, turn
@@ -22,38 +18,9 @@ from tests.host.rig import Parrot, make_app, simulated, turn
 command, ready = conftest.stoker, conftest.ready
 TWO = {name: TenantConfig(token_sha256=name * 64) for name in "ab"}
 
-READER = """
-import pathlib, stoker
-
-app = stoker.App("reader")
-
-@app.tool
-def read(path: str) -> str:
-    return pathlib.Path(path).read_text()
-
-@app.agent
-async def show(path: str) -> str:
-    return await read(path)
-"""
-
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@known("workers have the node's user and files")
-async def test_a_tool_cannot_read_its_node_s_key(tmp_path):
-    (app := tmp_path / "app.py").write_text(READER)
-    base = ClusterConfig(app=str(app), data=str(tmp_path / "data"), shards=1)
-    config = plan(base, [[InstanceConfig(name="box")]], hosts=1, globals=1, ledgers=0)
-    token, text = secure(config), ""
-    async with (
-        LocalCluster(config) as cluster,
-        AsyncClient(cluster.urls, token=token, ssl=client_context(config.tls)) as client,
-    ):
-        with contextlib.suppress(stoker.SessionFailed):
-            text = await (await client.open("show", {"path": config.tls.key})).result()
-    assert "PRIVATE KEY" not in text
 
 
 @known("all tenants share one space of session ids")

@@ -1,7 +1,6 @@
 """Makes certificates for mutual TLS, and bearer tokens."""
 
 import hashlib
-import os
 import secrets
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
@@ -130,7 +129,7 @@ def _save(
     secret = key.private_bytes(
         _PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )
-    key_path.unlink(missing_ok=True)
-    with open(os.open(key_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-        file.write(secret)
+    key_path.touch(0o600)
+    key_path.chmod(0o600)
+    key_path.write_bytes(secret)  # In place: running workers could read a new file for a moment.
     path.write_bytes(certificate.public_bytes(_PEM))

@@ -18,7 +18,7 @@ def run_named(path: Path, name: str, embedded: bool = False) -> None:
     if nodes := [node for node in config.nodes if embedded or node.name == name]:
         from stoker.cluster.nodes.node import run_nodes  # A supervisor is spared these imports.
 
-        runtime.run(run_nodes(config, nodes))
+        runtime.run(run_nodes(config, nodes, file=path))
     else:
         ledger, member = find_member(config, name)
         folder, shards = Path(config.data) / name, config.shards // len(config.ledgers)

@@ -6,11 +6,13 @@ import logging
 import secrets
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 from stoker.api.server import serve
 from stoker.cluster.data.joining import join
 from stoker.cluster.data.ledgers import open_ledgers
 from stoker.cluster.nodes.hugepages import keep_on_huge_pages
+from stoker.cluster.nodes.private import private_files
 from stoker.config import SANDBOX_POOL, ClusterConfig, NodeConfig
 from stoker.context import NodeContext
 from stoker.control.node import InstanceNode
@@ -34,8 +36,10 @@ async def run_nodes(
     config: ClusterConfig,
     nodes: list[NodeConfig],
     on_ready: Callable[[], None] = lambda: None,
+    file: Path | None = None,
 ) -> None:
     """Run until cancelled. If any part fails they all stop, and the process should exit."""
+    hidden = private_files(config, file) if any(map(_has_workers, nodes)) else ()
     async with (
         open_ledgers(config) as ledgers,
         contextlib.AsyncExitStack() as stack,
@@ -65,6 +69,7 @@ async def run_nodes(
                 cpu_s=time.thread_time,
                 counters=endpoint.counters,
                 warnings=endpoint.warnings,
+                hidden=hidden,
             )
             if host := _start(ctx, tasks, stack):
                 hosts.append(host)
@@ -76,13 +81,17 @@ async def run_nodes(
         on_ready()
 
 
+def _has_workers(node: NodeConfig) -> bool:
+    return node.role == "host" or any(each.pool == SANDBOX_POOL for each in node.instances)
+
+
 def _start(
     ctx: NodeContext, tasks: asyncio.TaskGroup, stack: contextlib.AsyncExitStack
 ) -> Host | None:
     host = None
     if ctx.node.role == "host":
         name, apps = ctx.node.name, (ctx.cluster.app, gateway_agent.__name__)
-        workers = WorkerSpec(apps, name, ctx.cluster.trust_agents)
+        workers = WorkerSpec(apps, name, ctx.cluster.trust_agents, ctx.hidden)
         host = Host(ctx, load_app(ctx.cluster.app), gateway_agent.app, workers)
         tasks.create_task(host.run())
     elif ctx.node.role == "global":

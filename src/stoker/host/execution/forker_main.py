@@ -6,6 +6,7 @@ import gc
 import json
 import mmap
 import os
+import selectors
 import signal
 import socket
 import sys
@@ -27,6 +28,7 @@ from stoker.host.execution.worker import Apps, Worker
 from stoker.ledger.leash import die_with
 from stoker.observe import logs
 from stoker.workflow.calls import Program
+from stoker.workflow.hiding import Covers
 from stoker.workflow.sources import Sources
 
 
@@ -60,8 +62,9 @@ async def _serve(connection: socket.socket, slot: mmap.mmap, place: Place, apps:
     await Worker(connection, slot, place, apps).serve()
 
 
-def _work(forker: int, fds: list[int], place: Place, apps: Apps) -> NoReturn:
+def _work(forker: int, fds: list[int], place: Place, apps: Apps, covers: Covers) -> NoReturn:
     try:
+        covers.seal()
         die_with(forker)
         if place is not Place.ORDINARY:
             give_way(place)
@@ -74,12 +77,28 @@ def _work(forker: int, fds: list[int], place: Place, apps: Apps) -> NoReturn:
         os._exit(1)
 
 
+def _next_request(control: socket.socket, covers: Covers) -> tuple[bytes, list[int]]:
+    with selectors.PollSelector() as selector:
+        selector.register(control, selectors.EVENT_READ)
+        while not selector.select(covers.wait_s):
+            covers.renew()
+    covers.renew()
+    return socket.recv_fds(control, wire.TO_FORKER.size, 2)[:2]
+
+
 def main(
-    control_fd: int, node: str, specs: list[str], import_path: list[str], code: str, imports_fd: int
+    control_fd: int,
+    node: str,
+    specs: list[str],
+    import_path: list[str],
+    code: str,
+    imports_fd: int,
+    hidden: list[str],
 ) -> None:
     """`code` is the `_digest_of` that it must find, or empty for a host's first forker."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # A terminal sends it to the host too.
     cast(TextIOWrapper, sys.stdout).reconfigure(line_buffering=True)  # Workers never flush.
+    covers = Covers(hidden)
     sys.path[:] = import_path
     logs.configure(node)
     faulthandler.enable()
@@ -93,14 +112,14 @@ def main(
     gc.freeze()
     # A worker is not reaped until the host is done with it, so its id is never another's.
     pids: dict[int, int] = {}
-    while (request := socket.recv_fds(control, wire.TO_FORKER.size, 2))[0]:
+    while (request := _next_request(control, covers))[0]:
         (number, place), fds = wire.TO_FORKER.unpack(request[0]), request[1]
         if place:
             with suppress(OSError):  # The host sees the connection close.
                 pids[number] = os.fork()
                 if not pids[number]:
                     control.close()
-                    _work(forker, fds, Place(place), apps)
+                    _work(forker, fds, Place(place), apps, covers)
             for fd in fds:
                 os.close(fd)
         elif pid := pids.pop(number, 0):

@@ -53,6 +53,8 @@ class WorkerSpec:
     """The name in their logs."""
     trust_agents: bool = False
     """See `ClusterConfig.trust_agents`."""
+    hidden: tuple[str, ...] = ()
+    """The files that they must not read."""
 
 
 class _Forker:
@@ -77,7 +79,8 @@ class _Forker:
                 spec = self._spec
                 self._imports = self._imports or memory_file()
                 fds = theirs.fileno(), self._imports.fileno()
-                settings = json.dumps([fds[0], spec.node, spec.apps, sys.path, self.code, fds[1]])
+                given = fds[0], spec.node, spec.apps, sys.path, self.code, fds[1], spec.hidden
+                settings = json.dumps(given)
                 command = [sys.executable, "-P", "-m", f"{__package__}.forker_main", settings]
                 process = subprocess.Popen(leashed(command), stdin=subprocess.DEVNULL, pass_fds=fds)
             self._running = process, ours

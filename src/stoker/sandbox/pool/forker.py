@@ -1,5 +1,6 @@
 """Starts workers by forking a process that has already imported the app."""
 
+import json
 import os
 import signal
 import socket
@@ -14,8 +15,8 @@ from stoker.sandbox.pipe import FORK_SHARED, FORK_SOLO
 class Forker:
     """Its process is started on first use, and again if it has died."""
 
-    def __init__(self, app: str, beat_s: float) -> None:
-        self._args = (app, repr(beat_s))
+    def __init__(self, app: str, beat_s: float, hidden: tuple[str, ...]) -> None:
+        self._args = (app, repr(beat_s), json.dumps(hidden))
         self._sources: int | None = None
         """The file in which the first process leaves the app's source for those after it."""
         self._process: subprocess.Popen[bytes] | None = None

@@ -1,14 +1,15 @@
 """The forker's process: it has imported the app, and forks a worker for each request.
 
-Its arguments are the app, the hosts' commit period, the node's socket, the file of the app's
-source, and the place in the app's import at which to fork. A request says whether the worker is
-shared. It brings a socket for the worker's fate, which gets the line `pid N` and later `exit N`,
-and then the worker's descriptors. Each worker has a reaper between it and the forker.
+Its arguments are the app, the hosts' commit period, the files to hide, the node's socket, the file
+of the app's source, and the place in the app's import at which to fork. A request says whether the
+worker is shared. It brings a socket for the worker's fate, which gets the line `pid N` and later
+`exit N`, and then the worker's descriptors. Each worker has a reaper between it and the forker.
 """
 
 import contextlib
 import gc
 import importlib
+import json
 import logging
 import os
 import selectors
@@ -29,6 +30,7 @@ from stoker.sandbox.worker.chance import Generators
 from stoker.sandbox.worker.hazards import descriptors
 from stoker.sandbox.worker.preload import END, START, Preloader
 from stoker.sandbox.worker.reaper import STOPPED_S, fork_reaper, fork_worker, refuse
+from stoker.workflow.hiding import Covers
 from stoker.workflow.sources import Sources
 
 NICENESS = 5
@@ -40,8 +42,8 @@ class _Forker:
     link: Link
     """Set in a worker."""
 
-    def __init__(self, node: socket.socket, sources: Sources) -> None:
-        self._node, self._sources = node, sources
+    def __init__(self, node: socket.socket, sources: Sources, covers: Covers) -> None:
+        self._node, self._sources, self._covers = node, sources, covers
         self._reapers: set[int] = set()
         self._stopped: dict[int, float] = {}
         self._generators = Generators()
@@ -77,6 +79,7 @@ class _Forker:
             shared, (fate, *given) = self._serve()
             fork_worker(fate, given)
             _lead_a_group(shared, fate)
+            self._covers.seal()
             self._generators.renew()
             self.link = become_worker(shared, given)
         except BaseException:  # The app's import may be below us, and must not see this.
@@ -94,7 +97,9 @@ class _Forker:
         for source in (self._node.fileno(), woken):
             selector.register(source, selectors.EVENT_READ)
         while True:
-            ready = [key.fd for key, _ in selector.select(STOPPED_S / 4 if self._stopped else None)]
+            wait_s = self._covers.wait_s or (STOPPED_S / 4 if self._stopped else None)
+            ready = [key.fd for key, _ in selector.select(wait_s)]
+            self._covers.renew()
             if woken in ready:
                 os.read(woken, 4096)
                 self._reap()
@@ -178,8 +183,9 @@ def _redact_logs() -> None:
 
 
 def main() -> None:
-    spec, beat_s, node_fd, sources_fd, place = sys.argv[1:]
+    spec, beat_s, hidden, node_fd, sources_fd, place = sys.argv[1:]
     signal.signal(signal.SIGTERM, lambda *_: None)
+    covers = Covers(json.loads(hidden))
     node = socket.socket(fileno=int(node_fd))
     node.set_inheritable(False)
     adopt_orphans()
@@ -188,7 +194,7 @@ def main() -> None:
     sources = Sources(int(sources_fd), for_tools=True)
     sys.path.append(sources.folder)  # Last, so that nothing in it can replace another module.
     load = partial(sources.load, sources.pin(spec))
-    forker = _Forker(node, sources)
+    forker = _Forker(node, sources, covers)
     if place == END and sys.platform != "linux":
         place = START  # Hazards cannot be looked for there.
     try:

@@ -1,0 +1,130 @@
+"""Tools and agents cannot read their node's key, its cluster's file or a ledger's folder."""
+
+import os
+from contextlib import asynccontextmanager
+
+import pytest
+
+from stoker.client import AsyncClient
+from stoker.cluster.configuration.credentials import authority_key_path, secure
+from stoker.cluster.configuration.layout import plan
+from stoker.cluster.machine.local import Launch, LocalCluster
+from stoker.config import ClusterConfig, InstanceConfig
+from stoker.errors import ConfigError
+from stoker.net.tls import client_context
+
+APP = """
+import os, subprocess, stoker
+{at_import}
+app = stoker.App("reader")
+
+def readable(paths):
+    found = []
+    for path in paths:
+        try:
+            if os.listdir(path) if os.path.isdir(path) else open(path, "rb").read(1):
+                found.append(path)
+        except OSError:
+            pass
+    return found
+
+@app.tool
+def look(paths: list[str]) -> list[str]:
+    return readable(paths)
+
+@app.tool
+def shell(script: str) -> str:
+    return subprocess.run(script, shell=True, capture_output=True, text=True).stdout
+
+@app.agent
+async def by_tool(paths: list[str]) -> list[str]:
+    return await look(paths)
+
+@app.agent
+async def by_agent(paths: list[str]) -> list[str]:
+    return readable(paths)
+
+@app.agent
+async def by_shell(script: str) -> str:
+    return await shell(script)
+"""
+USERS = {
+    "this user": (),
+    "an ordinary user": ("unshare", "--map-user=1000", "--map-group=1000"),
+}
+WITHOUT_NAMESPACES = (
+    *("unshare", "--map-root-user", "sh", "-c"),
+    *('echo 0 > /proc/sys/user/max_mnt_namespaces && exec "$@"', "sh"),
+)
+"""The limit is that of the new user namespace alone."""
+
+
+def layout(folder, at_import="", ledgers=0, **settings):
+    (app := folder / "app.py").write_text(APP.format(at_import=at_import))
+    base = ClusterConfig(app=str(app), data=str(folder / "data"), shards=1, **settings)
+    return plan(base, [[InstanceConfig(name="box")]], hosts=1, globals=1, ledgers=ledgers)
+
+
+@asynccontextmanager
+async def running(config, prefix=(), secured=True):
+    access = {"token": secure(config), "ssl": client_context(config.tls)} if secured else {}
+    launches = {node.name: Launch(prefix) for node in config.nodes}
+    async with (
+        LocalCluster(config, launches=launches, file="own name.toml") as cluster,
+        AsyncClient(cluster.urls, **access) as client,
+    ):
+
+        async def ask(agent, **args):
+            return await (await client.open(agent, args)).result()
+
+        yield cluster, ask
+
+
+@pytest.mark.parametrize("user", USERS)
+@pytest.mark.parametrize(("ledgers", "at_import"), [(1, ""), (0, "FILE = open(__file__)")])
+async def test_workers_cannot_read_the_node_s_files(user, ledgers, at_import, etcd, tmp_path):
+    config = layout(tmp_path, at_import, ledgers)
+    async with running(config, USERS[user]) as (cluster, ask):
+        stores = [cluster.data / name for name in cluster.members or ["ledger.sqlite"]]
+        private = [config.tls.key, authority_key_path(config.tls), cluster.config_path, *stores]
+        assert all(map(os.path.exists, private))
+        pids = cluster.pids()
+        views = ["", *(f"/proc/{pid}/root" for pid in pids)]
+        paths = [f"{view}{path}" for view in views for path in private]
+        for pid in (child.pids()[0] for child in cluster.children.values()):
+            paths += [f"/proc/{pid}/fd/{number}" for number in range(3, 40)]
+        for agent in ("by_tool", "by_agent"):
+            assert await ask(agent, paths=[*paths, config.tls.ca]) == [config.tls.ca]
+        key = config.tls.key
+        script = f"umount {key}; ln {key} {tmp_path}/link; cat {key} {tmp_path}/link; id -u"
+        assert await ask("by_shell", script=script) == f"{1000 if USERS[user] else os.getuid()}\n"
+
+
+@pytest.mark.parametrize("user", USERS)
+async def test_a_replaced_file_is_hidden_again_and_its_neighbours_stay(user, tmp_path, until):
+    config = layout(tmp_path)
+    async with running(config, USERS[user]) as (cluster, ask):
+        beside = cluster.data / "notes"
+        assert await ask("by_shell", script=f"echo kept > {beside}; cat {beside}") == "kept\n"
+        assert beside.read_text() == "kept\n"
+        beside.replace(cluster.config_path)
+
+        async def hidden():
+            paths = [str(cluster.config_path)]
+            return not (await ask("by_tool", paths=paths) or await ask("by_agent", paths=paths))
+
+        await until(hidden)
+        assert cluster.config_path.read_text() == "kept\n"
+
+
+async def test_a_node_that_cannot_hide_its_key_does_not_start(tmp_path):
+    with pytest.raises(ConfigError, match=r"mount namespace that hides them \(.*unshare"):
+        async with running(layout(tmp_path), WITHOUT_NAMESPACES):
+            pass
+
+
+@pytest.mark.parametrize("secured", [False, True], ids=["it is open", "it is told to"])
+async def test_it_starts_all_the_same_if(secured, tmp_path):
+    config = layout(tmp_path, hide_node_files=not secured)
+    async with running(config, WITHOUT_NAMESPACES, secured) as (_, ask):
+        assert await ask("by_tool", paths=[config.app]) == [config.app]
