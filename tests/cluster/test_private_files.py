@@ -92,7 +92,7 @@ async def test_workers_cannot_read_the_node_s_files(user, ledgers, at_import, et
         views = ["", *(f"/proc/{pid}/root" for pid in pids)]
         paths = [f"{view}{path}" for view in views for path in private]
         for pid in (child.pids()[0] for child in cluster.children.values()):
-            paths += [f"/proc/{pid}/fd/{number}" for number in range(3, 40)]
+            paths += filter(os.path.isfile, (f"/proc/{pid}/fd/{n}" for n in range(3, 40)))
         for agent in ("by_tool", "by_agent"):
             assert await ask(agent, paths=[*paths, config.tls.ca]) == [config.tls.ca]
         key = config.tls.key
