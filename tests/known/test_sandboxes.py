@@ -4,6 +4,7 @@ import pytest
 
 from tests.sandbox.rig import on, sandboxes, value
 from tests.sandbox.test_deploys import evaluate, release
+from tests.sandbox.test_forking import ask_workers
 
 APP = """
 import pathlib, stoker
@@ -37,3 +38,9 @@ async def test_a_call_imports_what_a_program_of_an_earlier_call_has_written(tmp_
         await evaluate(rig, f"os.system('echo EDITION = 22 > {tmp_path}/late.py')")
         said = value(await evaluate(rig, "__import__('late').EDITION"))
     assert said == 22
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that draw is not noticed")
+async def test_tenants_do_not_share_a_name_that_the_import_takes_from_random(tmp_path):
+    said, *_ = await ask_workers(tmp_path, "import random; NAME = random.random()", "NAME", "ab")
+    assert len(set(said)) > 1

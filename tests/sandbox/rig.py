@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from stoker.config import ClusterConfig, InstanceConfig, NodeConfig
+from stoker.config import ClusterConfig, InstanceConfig, NodeConfig, TenantConfig
 from stoker.context import NodeContext
 from stoker.ledger.interface import LedgerUnavailable, Put, Range
 from stoker.ledger.memory import MemoryLedger
@@ -108,11 +108,12 @@ async def pids_in(path, count=1):
 
 
 class Rig:
-    def __init__(self, make, app, slots):
+    def __init__(self, make, app, slots, tenants=""):
         self.ledger = CuttableLedger()
         instances = [InstanceConfig(name=BOX, slots=slots)]
         node = NodeConfig(name="n", role="instances", address="", instances=instances, workers=1)
-        self.ctx = NodeContext(ClusterConfig(app=app), node, ME, None, [self.ledger], None)
+        cluster = ClusterConfig(app=app, tenants=dict.fromkeys(tenants, TenantConfig()))
+        self.ctx = NodeContext(cluster, node, ME, None, [self.ledger], None)
         self.boxes = make(self.ctx)
         self.freed = []
         self._answers = {}
@@ -168,8 +169,8 @@ class Rig:
 
 
 @asynccontextmanager
-async def sandboxes(make=open_sandboxes, app=APP, slots=8):
-    rig = Rig(make, app, slots)
+async def sandboxes(make=open_sandboxes, app=APP, slots=8, tenants=""):
+    rig = Rig(make, app, slots, tenants)
     async with asyncio.TaskGroup() as tasks:
         running = tasks.create_task(rig.boxes.run(rig))
         await until(lambda: rig.boxes.serving)

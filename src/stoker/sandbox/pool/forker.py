@@ -7,6 +7,7 @@ import socket
 import subprocess
 import sys
 
+from stoker.config import ClusterConfig
 from stoker.sandbox.killing.memory import shared_memory
 from stoker.sandbox.killing.tether import Tether
 from stoker.sandbox.pipe import FORK_SHARED, FORK_SOLO
@@ -15,8 +16,9 @@ from stoker.sandbox.pipe import FORK_SHARED, FORK_SOLO
 class Forker:
     """Its process is started on first use, and again if it has died."""
 
-    def __init__(self, app: str, beat_s: float, hidden: tuple[str, ...]) -> None:
-        self._args = (app, repr(beat_s), json.dumps(hidden))
+    def __init__(self, cluster: ClusterConfig, hidden: tuple[str, ...]) -> None:
+        tenants = str(len(cluster.tenants))
+        self._args = (cluster.app, repr(cluster.beat_s), tenants, json.dumps(hidden))
         self._sources: int | None = None
         """The file in which the first process leaves the app's source for those after it."""
         self._process: subprocess.Popen[bytes] | None = None

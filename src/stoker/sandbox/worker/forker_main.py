@@ -1,9 +1,10 @@
 """The forker's process: it has imported the app, and forks a worker for each request.
 
-Its arguments are the app, the hosts' commit period, the files to hide, the node's socket, the file
-of the app's source, and the place in the app's import at which to fork. A request says whether the
-worker is shared. It brings a socket for the worker's fate, which gets the line `pid N` and later
-`exit N`, and then the worker's descriptors. Each worker has a reaper between it and the forker.
+Its arguments are the app, the hosts' commit period, the number of tenants, the files to hide, the
+node's socket, the file of the app's source, and the place in the app's import at which to fork.
+A request says whether the worker is shared. It brings a socket for the worker's fate, which gets
+the line `pid N` and later `exit N`, and then the worker's descriptors. Each worker has a reaper
+between it and the forker.
 """
 
 import contextlib
@@ -27,6 +28,7 @@ from stoker.sandbox.pipe import FORK_SHARED
 from stoker.sandbox.worker import children
 from stoker.sandbox.worker.calls import Link, become_worker, serve
 from stoker.sandbox.worker.chance import Generators
+from stoker.sandbox.worker.draws import Draws
 from stoker.sandbox.worker.hazards import descriptors
 from stoker.sandbox.worker.preload import END, START, Preloader
 from stoker.sandbox.worker.reaper import STOPPED_S, fork_reaper, fork_worker, refuse
@@ -183,7 +185,7 @@ def _redact_logs() -> None:
 
 
 def main() -> None:
-    spec, beat_s, hidden, node_fd, sources_fd, place = sys.argv[1:]
+    spec, beat_s, tenants, hidden, node_fd, sources_fd, place = sys.argv[1:]
     signal.signal(signal.SIGTERM, lambda *_: None)
     covers = Covers(json.loads(hidden))
     node = socket.socket(fileno=int(node_fd))
@@ -198,7 +200,10 @@ def main() -> None:
     if place == END and sys.platform != "linux":
         place = START  # Hazards cannot be looked for there.
     try:
-        app = Preloader(place, forker.fork, forker.start_again).load(load)
+        draws = Draws(spec) if int(tenants) > 1 else None
+        app = Preloader(place, forker.fork, forker.start_again, draws).load(load)
+        if draws:
+            draws.stop()
         sources.tools_begin()
         serve(app, float(beat_s), forker.link)
     except BaseException:

@@ -13,6 +13,7 @@ from pathlib import Path
 import psutil
 
 from stoker.sandbox.killing.trees import children_of
+from stoker.sandbox.worker.draws import Draws
 
 _FORK_SAFE_THREADS = ("jemalloc_bg_thd",)
 
@@ -20,7 +21,8 @@ _FORK_SAFE_THREADS = ("jemalloc_bg_thd",)
 class Hazards:
     """What the process holds when this is made is the runtime's own. Linux only."""
 
-    def __init__(self) -> None:
+    def __init__(self, draws: Draws | None) -> None:
+        self._draws = draws
         self._descriptors = set(descriptors())
         self._lasting_threads: set[str] = set()
 
@@ -37,6 +39,8 @@ class Hazards:
         return self.find()
 
     def _all(self) -> Iterator[str]:
+        if self._draws and self._draws.first:
+            yield self._draws.first
         for thread in threading.enumerate():
             if thread is not threading.main_thread():
                 yield f"the thread {thread.name}"

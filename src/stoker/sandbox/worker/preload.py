@@ -17,6 +17,7 @@ import msgspec
 
 from stoker.errors import ConfigError
 from stoker.sandbox.pipe import ToWorker
+from stoker.sandbox.worker.draws import Draws
 from stoker.sandbox.worker.hazards import Hazards
 from stoker.workflow.app import App
 
@@ -26,12 +27,20 @@ _LOOK_GAP_S = 0.02
 
 
 class Preloader:
-    """`fork` returns only in a new worker. `again` restarts the forker, given a place and why."""
+    """`fork` returns only in a new worker. `again` restarts the forker, given a place and why.
+
+    With `draws`, what the import has drawn at random is a hazard too.
+    """
 
     def __init__(
-        self, place: str, fork: Callable[[], None], again: Callable[[str, str], NoReturn]
+        self,
+        place: str,
+        fork: Callable[[], None],
+        again: Callable[[str, str], NoReturn],
+        draws: Draws | None,
     ) -> None:
         self._place, self._fork, self._again = place, fork, again
+        self._draws = draws
         self._forked = False
         self._last_safe = START
         self._look_at = 0.0
@@ -41,7 +50,7 @@ class Preloader:
         if self._place == START:
             self._fork()
             return _load(load_app)
-        self._hazards = Hazards()
+        self._hazards = Hazards(self._draws)
         self._look_at = time.monotonic() + _LOOK_GAP_S
         with _after_each_import(self._imported):
             app = _load(load_app)
