@@ -8,8 +8,8 @@
 
 **Fix.** A resource whose block reads an argument or `self` is undone and refused. So are all variables of the environment, and `sys.path`. Every task of a call is watched, but for Stoker's own.
 
-Still open: a change inside a library's object, such as a `StringIO`, is refused but not undone.
-
 **Cost.** The globals are also compared at each step of a library's task. A shared class must load its environment at import. Both apply to rules 3 only.
 
-**Test:** `test_nor_can_it_leave_anything_by_way_of_a_library` in `tests/workflow/test_objects_on_workers.py`.
+Undoing has since been replaced: see `bug-shared-change-cannot-be-undone.md`.
+
+**Test:** `test_a_shared_object_can_leave_nothing_for_its_neighbours` in `tests/workflow/test_objects_on_workers.py`.

@@ -10,7 +10,7 @@
 
 The first version watched closures outside workers too. That broke the simulator's app, which records its calls in one, and would have broken rehearsals in the same way.
 
-Still open: what a thread or a callback changes between two steps is not checked, and a change inside a library's object is refused but cannot be undone.
+Undoing has since been replaced: see `bug-shared-change-cannot-be-undone.md`.
 
 **Cost.** A shared object's call compares the app's globals twice for each `await`. Under rules 3 a shared class can no longer keep a cache or a count in a global.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The trial also names the handlers that it has set. Methods are bound to the restored object, and later snapshots hold them.
 
-Still open: what `__init__` sets up after its first effect, where the trial stops. The old snapshot does not say what that was. Running `__init__` for real would repeat the effect, and a refusal could never be lifted, since nothing shows that a deploy has supplied what was missing.
+What `__init__` sets up after its first effect is in `bug-upgrade-drops-what-init-loads-late.md`.
 
 **Cost.** None.
 

@@ -7,7 +7,7 @@ import pytest
 from tests.workflow.processes import nodes, write
 
 TYPES = """
-import decimal, enum, fractions, pathlib, types, typing, uuid, zoneinfo
+import decimal, enum, fractions, logging, pathlib, sqlite3, types, typing, uuid, zoneinfo
 import msgspec, pydantic
 
 MADE = 0
@@ -57,6 +57,41 @@ class Pair(typing.NamedTuple):
 
 class Lines(list):
     def append(self, line): super().append(line); self.count = number()
+
+DB = sqlite3.connect(":memory:")
+DB.execute("create table notes (text)")
+
+class Recent(logging.Handler):
+    records = collections.deque(maxlen=3)
+    def emit(self, record): self.records.append(record)
+
+LOG = logging.getLogger("notes")
+LOG.addHandler(Recent())
+
+_table = None
+def table():
+    global _table
+    if _table is None:
+        _table = [[n, str(n) * 2000] for n in range(40)]
+    return _table
+
+def elsewhere(it, what, n):
+    if what == 0:
+        with DB: DB.execute("insert into notes values (?)", [str(n)])
+    elif what == 1:
+        with DB: DB.execute("delete from notes where rowid = ?", [n % 3])
+    elif what == 2: LOG.error("%d of %s", n, [n])
+    elif what == 3: ROWS.append(table()[n % 3])
+    elif what == 4: it.row = table()[n % 3]
+    elif what == 5: getattr(it, "row", [0])[0] += n
+    rows = [*ROWS, getattr(it, "row", [0])]
+    return [
+        DB.execute("select rowid, text from notes").fetchall(),
+        [record.getMessage() for record in Recent.records],
+        [[row[0], *(row is each for each in table()[:3])] for row in rows] if n % 2 else None,
+    ]
+
+ROWS = []
 
 def counter():
     total = []
@@ -146,10 +181,11 @@ def program(dice):
     made = ", ".join(f"lambda: {expression(dice, names[:4])}" for _ in range(8))
     return "\n".join(lines) + f"""
     def roots(self):
-        own = {{name: value for name, value in vars(self).items() if name != "added"}}
+        own = {{name: value for name, value in vars(self).items() if name not in ("added", "row")}}
         return [G0, G1, G2, G3, It.kept, count(), list(own), list(own.values()), MADE]
     def use(self, x):
         other_count(self.added)  # new
+        x, more = x
         for what, where, which in x:
             found = walk(self.roots())[0]
             new = found[which % len(found)] if which % 3 == 0 else [{made}][which % 8]()
@@ -159,7 +195,7 @@ def program(dice):
             elif what == 3: It.kept = new
             elif what == 4: count(new)
             else: change(found[where % len(found)], new, which)
-        return walk(self.roots())[1]
+        return [*walk(self.roots())[1], *(elsewhere(self, *each) for each in more)]
 """  # fmt: skip
 
 
@@ -178,6 +214,8 @@ def test_a_restore_before_every_call_changes_no_answer(two_nodes, tmp_path, seed
         [[dice.randrange(n) for n in (14, 1000, 1000)] for _ in range(dice.randrange(4))]
         for _ in range(6)
     ]
+    more = random.Random(-seed - 1)
+    calls = [[c, [[more.randrange(7), more.randrange(100)] for _ in "ab"]] for c in calls]
     write(tmp_path, main=older)
     steady = two_nodes[0].run(tmp_path, calls)[0]
     assert all(type(answer) is list for answer in steady), steady[-1]

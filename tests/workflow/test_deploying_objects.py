@@ -334,8 +334,63 @@ def test_a_class_can_be_given_its_own_snapshots_but_cannot_lose_them(deploy):
 
 @pytest.mark.parametrize("more", [{}, {"~unset-1": ""}], ids=["format 1", "format 2"])
 def test_restore_is_never_given_an_old_snapshot_of_stokers(node, tmp_path, more):
-    write(tmp_path, main=HOOKS)
-    assert node.run(tmp_path, [1], stored.encode({"text": "a"} | more))[0] == ["a1"]
+    state = stored.encode({"text": "a"} | more)
+    for main in (HOOKS, HOOKS.replace("encode()", "encode('latin-1')")):
+        write(tmp_path, main=main)
+        assert node.run(tmp_path, [1], state, rules=2 if more else 1)[0] == ["a1"]
+
+
+@pytest.mark.parametrize("rules", [1, 2])
+def test_an_upgrade_gives_restore_its_own_bytes_though_they_look_like_stokers(
+    node, tmp_path, rules
+):
+    main = """
+from stoker.protocol import stored
+class It:
+    def __init__(self): self.n = 0
+    def snapshot(self): return stored.encode({"n": str(self.n)})
+    async def restore(self, saved): self.n = int(stored.decode(saved, dict)["n"])
+    def use(self, x): return self.n
+"""
+    write(tmp_path, main=main)
+    assert node.run(tmp_path, [1], stored.encode({"n": "21"}), rules=rules)[0] == [21]
+
+
+LOADS_LATE = """
+import dotenv, logging, pathlib, signal, subprocess, tempfile
+class It:
+    def __init__(self):
+        {}
+        dotenv.load_dotenv("settings")
+        signal.signal(signal.SIGALRM, self.late)
+        os.system("echo again >> notes")
+        self.added = 1  # new
+    def late(self, *_): ...
+    def use(self, x): return [os.getenv("A_KEY"), signal.getsignal(signal.SIGALRM) == self.late]
+"""
+
+
+@pytest.mark.parametrize(
+    "effect",
+    [
+        "tempfile.mkdtemp(dir='.')",
+        "tempfile.NamedTemporaryFile(dir='.')",
+        "open('notes', 'w').close()",
+        "pathlib.Path('notes').write_text('new'); assert open('notes').read() == 'new'",
+        "logging.FileHandler('notes').stream.write('more')",
+        "os.remove('notes')",
+        "subprocess.run(['true'], check=True)",
+    ],
+)
+def test_an_upgrade_keeps_what_init_set_up_after_an_effect(node, tmp_path, effect):
+    (tmp_path / "settings").write_text("A_KEY=sk-0123456789")
+    (notes := tmp_path / "notes").write_text("of the object")
+    state, main = stored.encode({":init-1": True, "~unset-1": ""}), LOADS_LATE.format(effect)
+    for code in (main.replace("self.added = 1", ""),) * 2 + (main,) * 2:
+        write(tmp_path, main=code)
+        answers, state = node.run(tmp_path, [1], state, rules=2)
+        assert answers == [["sk-0123456789", True]]
+        assert b"sk-0123456789" not in state and notes.read_text() == "of the object"
 
 
 @pytest.mark.parametrize("more", [{}, {"~unset-1": "spent"}], ids=["format 1", "format 2"])

@@ -1,14 +1,20 @@
 """On real workers, what a method changes outside its object is that object's, and is restored."""
 
 import asyncio
+import sys
+from contextlib import nullcontext
+from importlib import import_module
+from importlib.machinery import PathFinder
 from os.path import exists
 
 import pytest
 
+from stoker.protocol.outcomes import Retry
+from stoker.workflow.objects import imports
 from tests.sandbox.rig import failure, on, sandboxes, value
 
 APP = """
-import asyncio, enum, logging, os, random, sys, tempfile, threading
+import asyncio, enum, functools, gc, io, logging, os, random, sys, tempfile, threading
 from unittest import mock
 import stoker
 app = stoker.App("variables")
@@ -19,7 +25,7 @@ def noter():
     return lambda *more: notes.extend(more) or list(notes)
 
 note = noter()
-_client = None
+_client, _other, _api, OUT = None, None, None, io.StringIO()
 
 class Right(enum.Flag):
     READ = 1
@@ -33,6 +39,31 @@ def connect(token):
     global _client
     if _client is None:
         _client = threading.Thread(name=token)
+
+def reconnect(token):
+    global _other
+    _other = threading.Thread(name=token)
+
+MAIN = threading.Thread(name="main")
+
+def replace(token):
+    global MAIN
+    MAIN = threading.Thread(name=token)
+
+class Api(threading.Thread):
+    def __init__(self):
+        super().__init__()
+        self.headers = {}
+
+def api_or_fail(why):
+    if _api is None:
+        raise RuntimeError(why)
+
+def api():
+    global _api
+    if _api is None:
+        _api = Api()
+    return _api
 
 class Base:
     lines = []
@@ -64,7 +95,25 @@ class Shared:
         if how == "client": connect(how)
         if how == "secret": mock.patch.dict(os.environ, A_TOKEN="sk-0123456789").start()
         if how == "path": sys.path.insert(0, "/secret")
+        if how == "unguarded client": reconnect(how)
+        if how == "replaced client": replace(how)
+        if how == "thread": await asyncio.to_thread(note, "secret")
+        if how == "callback": asyncio.get_running_loop().call_soon(note, "secret")
+        if how == "buffer": OUT.write("secret")
+        if how == "header": api().headers["user"] = "secret"
         await asyncio.sleep(0.01)
+
+    @functools.cached_property
+    def own(self):
+        (made := Api()).owner = self
+        return made
+
+    async def hold(self, change: bool) -> int:
+        if change: self.own.headers["user"] = "ann"
+        gc.collect()
+        return self.own and sum(type(each) is Shared for each in gc.get_objects())
+
+    async def pid(self) -> int: return os.getpid()
 
     async def revoke(self) -> int: return (Right(3) & ~Right.WRITE).value
 
@@ -85,6 +134,7 @@ class Shared:
         with _lock:
             seeded = random.getstate() == random.Random(7).getstate()
         more = [_client is None, os.getenv("A_TOKEN"), sys.path]
+        more += [_other is None, OUT.getvalue(), api().headers, MAIN.name]
         return [*more, calls, note(), os.getenv("PROJECT"), os.getcwd(), seeded, _units]
 
 @app.stateful
@@ -119,25 +169,70 @@ async def test_class_attributes_and_globals_follow_their_object(name, app):
         assert value(again) == [["a", "c"], 2 if name == "Own" else 0]
 
 
-async def test_a_shared_object_can_leave_nothing_for_its_neighbours(app):
-    async with sandboxes(app=app) as rig:
-        rig.bind()
-        before = value(await rig.call("Shared.look", {}, target=on(1)))
-        for how in ("global", "closure", "environment", "directory", "generator", "task"):
-            leak = await rig.call("Shared.leak", {"how": how}, target=on(1, object_id=how))
-            assert "other objects of Shared share it" in failure(leak).message
-            look = await rig.call("Shared.look", {}, target=on(1, object_id=f"after {how}"))
-            assert value(look) == before
+async def settled(rig, name, args, object_id):
+    """As a host would, it sends a call again whose worker was lost."""
+    for order in range(1, 4):
+        result = await rig.call(f"Shared.{name}", args, target=on(order, object_id=object_id))
+        if result.retry is not Retry.FREE:
+            break
+    return result
 
 
-@pytest.mark.parametrize("how", ["library's task", "client", "secret", "path"])
-async def test_nor_can_it_leave_anything_by_way_of_a_library(app, how):
+SAVED = [
+    "global", "closure", "environment", "directory", "generator", "task", "library's task", "path",
+    "thread", "callback",
+]  # fmt: skip
+REFUSED = ["buffer", "header", "unguarded client", "replaced client"]
+
+
+@pytest.mark.parametrize("how", [*SAVED, "client", "secret", *REFUSED])
+async def test_a_shared_object_can_leave_nothing_for_its_neighbours(app, how):
     async with sandboxes(app=app) as rig:
         rig.bind()
-        before = value(await rig.call("Shared.look", {}, target=on(1)))
-        leak = await rig.call("Shared.leak", {"how": how}, target=on(1, object_id="leak"))
-        assert "other objects of Shared share it" in failure(leak).message
-        assert value(await rig.call("Shared.look", {}, target=on(1, object_id="next"))) == before
+        first = how != "header" and await settled(rig, "look", {}, "first")
+        leak = await settled(rig, "leak", {"how": how}, "leak")
+        assert "shared Shared" in rig.ctx.warnings
+        after = value(await settled(rig, "look", {}, "next"))
+        assert after == value(first) if first else "secret" not in str(after[:6])
+    if how in REFUSED:
+        assert "cannot be saved" in failure(leak).message
+    elif how in SAVED:
+        async with sandboxes(app=app) as rig:  # This node has yet to learn that it cannot share.
+            rig.bind()
+            for order in (1, 2):
+                kept = await rig.call("Shared.look", {}, target=on(order, leak, send_state=True))
+            assert value(kept) != after
+
+
+async def test_objects_that_only_set_things_up_on_first_use_go_on_sharing(app):
+    async with sandboxes(app=app) as rig:
+        rig.bind()
+        for name in "ab":
+            value(await rig.call("Shared.look", {}, target=on(1, object_id=name)))
+        one, other = [await rig.call("Shared.pid", {}, target=on(1, object_id=n)) for n in "cd"]
+        assert value(one) == value(other) and "shared Shared" not in rig.ctx.warnings
+
+
+async def test_a_shared_object_s_cached_resource_is_watched_and_freed_with_it(app):
+    async with sandboxes(app=app) as rig:
+        rig.bind()
+        for order in (1, 2, 3):  # Each constructs it again.
+            assert value(await rig.call("Shared.hold", {"change": False}, target=on(order))) == 1
+        changed = await rig.call("Shared.hold", {"change": True}, target=on(4))
+        assert "Shared.own.headers cannot be saved" in failure(changed).message
+
+
+def test_an_import_in_a_thread_outlasts_the_watch_on_it(tmp_path, monkeypatch):
+    class Slow:
+        def find_spec(self, *_):
+            imports.watch(None)  # As the loop's thread does meanwhile.
+
+    (tmp_path / "imported_late.py").write_text("DONE = True")
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(sys, "meta_path", [Slow(), PathFinder])
+    imports.watch(lambda _: nullcontext())
+    assert import_module("imported_late").DONE
+    del sys.modules["imported_late"]
 
 
 @pytest.mark.parametrize("method", ["revoke", "close"])

@@ -31,6 +31,12 @@ SAVED = {
         "False", "if not IT: IT = True; self.n = getattr(self, 'n', 0) + 1\nreturn self.n"
     ),
     "flag of a reply": in_a_global("False", "if not IT: IT = True; return str(1)"),
+    "flag that is logged, and read through an instance": source(
+        "import logging\nclass Flags:\n    frozen = False\ndef read(flags): return flags.frozen\n"
+        "def freeze():\n    if not Flags.frozen: logging.debug('now'); Flags.frozen = True",
+        "",
+        "was = read(Flags()); freeze(); return was",
+    ),
     "made on first use": in_a_global("None", "if IT is None: IT = []\nIT += x\nreturn IT"),
     "large dict": in_a_global("{}", "IT[x] = x * 2_000_000\nreturn len(IT)"),
     "large argument": in_a_global("None", "if IT is None: IT = x * 2_000_000\nreturn IT[0]"),

@@ -1,20 +1,35 @@
-"""Keeps the objects of a shared worker from changing its globals and settings."""
+"""Keeps the objects of a shared worker from passing anything on through its globals and settings.
+
+Not every change can be undone, or traced to the call that made it. So the worker ends at the first
+one, before another call can go on, and its node gives that class workers of its own.
+"""
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Iterator
+import logging
+import os
+import sys
+from collections.abc import Iterator
 from contextlib import contextmanager
-from types import FunctionType
+from typing import NoReturn
 
 from stoker.workflow.objects import imports
+from stoker.workflow.objects.differences import Change, changes_in
 from stoker.workflow.objects.graph.writer import Unsavable
 from stoker.workflow.objects.image import Image
-from stoker.workflow.objects.resources import Change, Resources, changes_in, gains_only_resources
+from stoker.workflow.objects.resources import Resources
 from stoker.workflow.objects.secrets import Secrets
 from stoker.workflow.objects.settings import ChangedSettings
 
 CANNOT_SHARE = 113
-"""The exit code of a shared worker in which an object has changed what others share."""
+"""The exit code of a shared worker that has ended for that reason."""
+
+log = logging.getLogger(__name__)
+
+
+def stop_sharing(why: str) -> NoReturn:
+    log.warning("a worker of objects with shared=True ends, since %s", why)
+    os._exit(CANNOT_SHARE)
 
 
 class Commons:
@@ -25,57 +40,75 @@ class Commons:
         secrets = Secrets(image)
         self._resources = Resources(image, secrets)
         self._settings = ChangedSettings(image.package, secrets, only_data=True)
+        self._modules = len(sys.modules)
 
-    def add_class(self, functions: Iterable[FunctionType]) -> None:
-        self._settings.watch_generators(functions)
+    def add_class(self, image: Image) -> None:
+        self._check()
+        self._image.take_in(image.home)
+        self._look_again()
+        self._settings.watch_generators(image.functions)
 
     def begin_step(self) -> None:
-        """What has changed since the last step is not this call's doing."""
-        self._accept(changes_in(self._image))
-        self._settings.accept()
-        self._settings.listen()
-        imports.watch(self._importing)
+        """A thread or a callback may have changed something since the last step."""
+        self._check()
+        if self._modules != len(sys.modules):
+            self._look_again()
+        imports.watch_this_thread(self._importing)
         self._resources.begin_call()
 
-    def end_step(self) -> str:
-        """Undoes its changes, and returns the name of one."""
-        imports.watch(None)
+    def end_step(self) -> None:
+        imports.watch_this_thread(None)
         self._resources.end_call()
-        changes = changes_in(self._image)
-        try:
-            data = self._resources.to_save(changes, (), lambda _: False) if changes else []
-        except Unsavable:
-            data = [change for change in changes if not gains_only_resources(self._image, change)]
-        data = [change for change in data if not self._resources.is_loaded(change)]
-        data += filter(self._resources.is_one_callers, changes)
-        for change in data:
-            change.undo()
-        if changes:
-            self._accept(changes_in(self._image))
-        setting = self._settings.undo()
-        return data[0].title if data else setting
+        self._check()
+
+    def _check(self) -> None:
+        resources = self._resources
+        if changes := changes_in(self._image):
+            try:
+                data = resources.to_save(changes)
+                resources.insides.check()
+            except Unsavable as error:
+                stop_sharing(f"{error.title} was changed")
+            data = [change for change in data if not resources.is_loaded(change)]
+            for change in (*data, *filter(resources.may_be_one_callers, changes)):
+                stop_sharing(f"{change.title} was changed")
+            self._accept(changes)
+        if setting := self._settings.changed():
+            stop_sharing(f"{setting} was changed")
 
     def _accept(self, changes: list[Change]) -> None:
-        if changes:
-            for change in changes:
-                change.accept()
-            self._image.extend(change.place for change in changes)
+        for change in changes:
+            change.accept()
+        self._image.extend(change.place for change in changes)
+        self._resources.insides.forget_covered()
+
+    def _look_again(self) -> None:
+        self._modules = len(sys.modules)
+        self._image.extend()
+        self._resources.look_again()
 
     @contextmanager
     def _importing(self, module: str) -> Iterator[None]:
+        self._resources.end_call()
         before = {change[:2] for change in changes_in(self._image)}
+        if setting := self._settings.changed():
+            stop_sharing(f"{setting} was changed")
         yield
-        self._accept([change for change in changes_in(self._image) if change[:2] not in before])
-        self._image.extend()
-        self._resources.look_again()
+        for change in changes_in(self._image):
+            if change[:2] not in before:
+                change.accept()
+                self._image.extend([change.place])
+        self._look_again()
         self._resources.begin_call()
         self._settings.accept()
 
 
-_BY_MODULE: dict[str, Commons] = {}
+_COMMONS: list[Commons] = []
 
 
-def commons_of(cls: type) -> Commons:
-    if cls.__module__ not in _BY_MODULE:
-        _BY_MODULE[cls.__module__] = Commons(cls)
-    return _BY_MODULE[cls.__module__]
+def commons_of(image: Image) -> Commons:
+    """There is one for the process, whichever classes it serves."""
+    if not _COMMONS:
+        _COMMONS.append(Commons(image.cls))
+    _COMMONS[0].add_class(image)
+    return _COMMONS[0]

@@ -6,6 +6,7 @@ it runs in a trial, and the new attributes are taken from there. See journal/one
 
 from __future__ import annotations
 
+import asyncio
 import inspect
 import os
 import signal
@@ -21,6 +22,7 @@ from msgspec.structs import replace
 from xxhash import xxh3_64
 
 from stoker.errors import BadRequest
+from stoker.workflow.objects.differences import INSIDE, changes_in
 from stoker.workflow.objects.graph import layouts, paths
 from stoker.workflow.objects.graph.layouts import ABSENT, SCALARS
 from stoker.workflow.objects.graph.reader import Reader
@@ -29,7 +31,6 @@ from stoker.workflow.objects.graph.writer import Unsavable, Writer
 from stoker.workflow.objects.image import Image
 from stoker.workflow.objects.kinds import can_be_copied
 from stoker.workflow.objects.places import Data, defaults
-from stoker.workflow.objects.resources import INSIDE, changes_in
 from stoker.workflow.objects.setups import all_names, codes
 from stoker.workflow.objects.source import definitions, may_be_deleted, source_of
 from stoker.workflow.objects.trial import Report, trial
@@ -144,7 +145,7 @@ class Constructor:
         """`held` are the attributes of the snapshot. Call it before anything is restored."""
         if deployed and self._digest(record.functions) != record.digest:
             return self._plan(record, held, arguments, lambda name: True)
-        return Plan(record, self.environment(record.environment, arguments), {})
+        return Plan(record, self._environment(record, arguments), {})
 
     def plan_unrecorded(
         self, held: Collection[str], unset: list[str] | None, arguments: Arguments
@@ -174,13 +175,15 @@ class Constructor:
         report = trial(partial(self._try, arguments, held, is_new), self._on_a_loop)
         if report.refusal:
             raise BadRequest(report.refusal)
-        environment = self._loaded(record.environment, report)
+        if record.loads_late:
+            environment = self._environment(record, arguments)
+        else:
+            environment = self._loaded(record.environment, report)
         constants = self._constants(record, is_new, arguments, report) if report.stopped else {}
         made = [*record.made, *report.made, *constants]
         newer = self._record(made, report.functions or record.functions)
-        return Plan(
-            replace(newer, environment=record.environment), environment, constants, report.added
-        )
+        newer = replace(newer, environment=record.environment, loads_late=record.loads_late)
+        return Plan(newer, environment, constants, report.added)
 
     def _try(self, arguments: Arguments, held: Collection[str], is_new: Any) -> Report:
         image = self._image  # The process that asked has the same places, in the same order.
@@ -241,15 +244,36 @@ class Constructor:
                 )
         return found
 
-    def environment(self, names: Collection[str], arguments: Arguments) -> dict[bytes, bytes]:
-        return self._loaded(names, self.try_loading(arguments)) if names else {}
+    def _environment(self, record: Construction, arguments: Arguments) -> dict[bytes, bytes]:
+        if not record.environment:
+            return {}
+        late = record.loads_late and not all(name in os.environ for name in record.environment)
+        return self._loaded(record.environment, self.try_loading(arguments, late=late))
 
-    def try_loading(self, arguments: Arguments, without: Collection[str] = ()) -> Report:
+    def try_loading(
+        self, arguments: Arguments, without: Collection[str] = (), late: bool = False
+    ) -> Report:
         def work() -> Report:
             _KEPT.append(self.make(arguments))
             return Report()
 
-        return trial(work, self._on_a_loop, without)
+        return trial(work, self._on_a_loop, without, late)
+
+    def gives_back(self, state: bytes, arguments: Arguments) -> bool:
+        """Whether the class's `snapshot` gives these very bytes once `restore` has had them."""
+
+        def settled(value: Any) -> Any:
+            if inspect.iscoroutine(value):
+                asyncio._set_running_loop(None)
+                return asyncio.run(value)
+            return value
+
+        def work() -> Report:
+            _KEPT.append(instance := self.make(arguments))
+            settled(instance.restore(state))
+            return Report("" if settled(instance.snapshot()) == state else "gives other bytes")
+
+        return not trial(work, self._on_a_loop).stopped
 
     def set_handlers(self, report: Report, instance: Any) -> None:
         """Those that are the object's methods, or functions of a module."""

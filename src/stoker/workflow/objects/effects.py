@@ -7,15 +7,17 @@ from __future__ import annotations
 
 import os
 import sys
+from collections import deque
 from collections.abc import Callable
 from functools import cache
 from typing import Any
 
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_APPEND
+NEW_FILE, CHANGED_FILE = "makes a file", "changes a file"
 _EFFECTS = {
     event: what
     for what, events in {
-        "changes a file": "open os.mkdir os.remove os.rename os.rmdir os.link os.symlink "
+        CHANGED_FILE: "open os.mkdir os.remove os.rename os.rmdir os.link os.symlink "
         "os.truncate os.chmod os.chown os.utime os.setxattr os.removexattr fcntl.flock fcntl.lockf",
         "opens a database": "sqlite3.connect",
         "uses the network": "socket.connect socket.bind socket.sendto socket.sendmsg "
@@ -28,11 +30,12 @@ _EFFECTS = {
 
 
 def _is_harmless(event: str, arguments: tuple[Any, ...]) -> bool:
-    target = arguments[0] if arguments else None
+    target: Any = arguments[0] if arguments else None
     if event == "open":
         if not arguments[2] & _WRITING or isinstance(target, int):
             return True
-        return target == os.devnull
+        # `tempfile` names a folder at first, and the file in an event of its own.
+        return target == os.devnull or (not arguments[2] & os.O_EXCL and os.path.isdir(target))
     if event == "os.mkdir":
         return bool(target and os.path.isdir(target))
     return event == "sqlite3.connect" and target == ":memory:"
@@ -40,12 +43,17 @@ def _is_harmless(event: str, arguments: tuple[Any, ...]) -> bool:
 
 def listen(listener: Callable[[str], None]) -> None:
     """It is told of each effect just before that happens, for the rest of the process's life."""
+    made = deque[Any](maxlen=100)
 
     def hook(event: str, arguments: tuple[Any, ...]) -> None:
         if event in _EFFECTS and not _is_harmless(event, arguments):
             frame = sys._getframe().f_back
             if not (frame and frame.f_code.co_filename.startswith("<frozen importlib")):
-                listener(_EFFECTS[event])
+                is_new = event == "os.mkdir" or (event == "open" and arguments[2] & os.O_EXCL)
+                if is_new and not os.path.lexists(arguments[0]):
+                    made.append(arguments[0])
+                is_new = is_new or (event == "os.remove" and arguments[0] in made)
+                listener(NEW_FILE if is_new else _EFFECTS[event])
 
     sys.addaudithook(hook)
 

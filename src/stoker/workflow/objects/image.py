@@ -26,12 +26,14 @@ from typing import Any
 from xxhash import xxh3_64
 
 from stoker.workflow.objects import setups, stamps
+from stoker.workflow.objects.databases import Database, is_a_connection
 from stoker.workflow.objects.graph.layouts import SCALARS, layout_of, space_of
 from stoker.workflow.objects.graph.stored import CLASS, HOME
 from stoker.workflow.objects.kinds import (
     Kind,
     extends_a_handle,
     is_a_model,
+    is_a_value,
     is_bookkeeping,
     is_the_apps,
     is_transparent,
@@ -209,6 +211,8 @@ class Image:
             return self._of_a_class(value)
         if cls is FunctionType and self.is_the_apps(value.__globals__.get("__name__")):
             return self._of_a_function(value)
+        if self.everywhere and is_a_connection(cls):
+            return Database(value)
         own, layout = self.is_the_apps(cls.__module__), layout_of(cls)
         if issubclass(cls, Enum):
             return Data(value, None) if own and self.everywhere else None
@@ -263,7 +267,10 @@ class Image:
         if value is vars(random)["_inst"] or cls.__module__ in ("typing", "types"):
             kind = kind if hasattr(cls, "__next__") else Kind.CONSTANT
         if kind is Kind.DATA:
-            place = Sealed(value, partial(stamps.of_data, self.package), own)
+            owner = type(parent and parent.value)
+            is_a_setting = not own and is_a_value(cls) and extends_a_handle(owner, self.package)
+            stamp = stamps.of_a_setting if is_a_setting else stamps.of_data
+            place = Sealed(value, partial(stamp, self.package), own)
         elif is_a_model(value, self.package) and not (parent and parent.library):
             place = Sealed(value, partial(stamps.of_a_model, self.package), own=False)
         elif kind is Kind.RESOURCE:

@@ -18,16 +18,18 @@ class _Finder(threading.local):
     """It finds nothing by itself, and only wraps the loaders that the other finders give."""
 
     around: Around | None = None
+    in_this_thread: Around | None = None
     importing = False
 
     def find_spec(self, name: str, path: Any, target: Any = None) -> ModuleSpec | None:
-        if self.importing or _Finder.around is None or self not in sys.meta_path:
+        around = self.in_this_thread or _Finder.around  # Another thread may be changing that.
+        if self.importing or around is None or self not in sys.meta_path:
             return None
         others = sys.meta_path[sys.meta_path.index(self) + 1 :]
         specs = (f.find_spec(name, path, target) for f in others if hasattr(f, "find_spec"))
         spec = next(filter(None, specs), None)
         if spec and isinstance(spec.loader, SourceFileLoader | SourcelessFileLoader):
-            self._wrap(spec.loader, name, _Finder.around)
+            self._wrap(spec.loader, name, around)
         return spec
 
     def _wrap(self, loader: Any, name: str, around: Around) -> None:
@@ -49,5 +51,14 @@ _FINDER = _Finder()
 def watch(around: Around | None) -> None:
     """It takes the place of the last one given."""
     _Finder.around = around
+    _install(around)
+
+
+def watch_this_thread(around: Around | None) -> None:
+    _FINDER.in_this_thread = around
+    _install(around)
+
+
+def _install(around: Around | None) -> None:
     if around and _FINDER not in sys.meta_path:
         sys.meta_path.insert(0, _FINDER)

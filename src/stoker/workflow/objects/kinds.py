@@ -42,7 +42,7 @@ _DATA = (
     AsyncGeneratorType, partial, partialmethod, *QUEUES, *EVENTS, *NAMESPACES,
 )  # fmt: skip
 """Whatever they hold, and although some have a lock or a `close` method."""
-_WRAPPERS = (SimpleNamespace, UserDict, UserList, UserString, ChainMap)
+_WRAPPERS = (SimpleNamespace, UserDict, UserList, UserString, ChainMap, logging.LogRecord)
 _HANDLES = (
     threading.Thread, asyncio.Future, asyncio.Handle, logging.Logger, logging.LoggerAdapter,
     type(os.environ),

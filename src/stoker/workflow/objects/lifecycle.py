@@ -17,6 +17,7 @@ from typing import Any
 from stoker.errors import BadRequest
 from stoker.limits import VALUE_BYTES_MAX
 from stoker.workflow.encoding.values import check_size
+from stoker.workflow.objects import insides
 from stoker.workflow.objects.construction import Arguments, Constructor, Plan
 from stoker.workflow.objects.format2 import reader as format2
 from stoker.workflow.objects.graph import layouts, sets, stored
@@ -77,7 +78,8 @@ class Lifecycle:
             return await self.run(plain(self._construct), arguments)
         if snapshot := stored.decode(state):
             return await self.run(self._restoring, self._restore, snapshot, arguments)
-        if (old := format2.parse(state)) and (not self._saves_itself or self._is_ours(old)):
+        old = format2.parse(state)
+        if old and (not self._saves_itself or self._is_ours(old, state, arguments)):
             return await self.run(self._restoring, self._restore_old, old, arguments)
         if not self._saves_itself:
             raise BadRequest(
@@ -169,6 +171,7 @@ class Lifecycle:
             holders = filter(None, map(sets.holder_for, writer.met))
             sets.keep_order(writer.unordered, [*holders, *self._changeable()])
             writer, graph = self._write(instance)
+        insides.check_cached(writer)
         snapshot = Snapshot(graph, self._records.get(id(instance)) or Construction())
         if self._outside:
             self._outside.complete(snapshot)
@@ -203,10 +206,16 @@ class Lifecycle:
 
     # Restoring
 
-    def _is_ours(self, old: format2.Old) -> bool:
-        """A class's own bytes had no mark before format 3, and neither had most of format 1."""
-        names = set(old.attributes)
-        return old.is_marked or (bool(names) and not names.isdisjoint(source_of(self._cls).named))
+    def _is_ours(self, old: format2.Old, state: bytes, arguments: Arguments) -> bool:
+        """A class's own bytes had no mark before format 3, and neither had most of format 1,
+        which only sessions of rules 1 can have."""
+        if old.is_marked:
+            return True
+        if current_rules() > 1 or set(old.attributes).isdisjoint(source_of(self._cls).named):
+            return False
+        # A class that only stores its bytes gives back any, which shows nothing.
+        gives_back = partial(self._constructor.gives_back, arguments=arguments)
+        return not gives_back(state) or gives_back(b"\0" + state)
 
     def _restoring(self, restore: Any, saved: Any, arguments: Arguments) -> Any:
         """A class may have been given `snapshot` and `restore` since."""
@@ -227,6 +236,8 @@ class Lifecycle:
         self, snapshot: Snapshot, arguments: Arguments, outside: Outside | None
     ) -> tuple[Any, Plan]:
         graph = snapshot.state
+        if self._sharing:
+            self._sharing.admit(snapshot)
         held = {name for name in graph.nodes[0].attributes[::2] if type(name) is str}
         deployed = Finder(self._image, graph).deployed
         plan = self._constructor.plan(snapshot.construction, held, deployed, arguments)
@@ -242,9 +253,11 @@ class Lifecycle:
         self, old: format2.Old, arguments: Arguments, outside: Outside | None
     ) -> tuple[Any, Plan]:
         plan = self._constructor.plan_unrecorded(old.attributes, old.unset, arguments)
-        report = self._constructor.try_loading(arguments) if outside and old.needs_init else None
-        if outside and report:
+        report = None
+        if outside and old.needs_init:
+            report = self._constructor.try_loading(arguments, late=True)
             outside.settings.load(report.environment)
+            plan.record.loads_late = True
         attributes = format2.restore(old, self._cls, outside)
         instance = layouts.allocate(self._cls)
         if report:

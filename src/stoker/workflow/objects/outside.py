@@ -12,13 +12,14 @@ import msgspec
 
 from stoker.errors import BadRequest
 from stoker.workflow.objects import imports
+from stoker.workflow.objects.differences import INSIDE, Change, changes_in
 from stoker.workflow.objects.graph.paths import Finder
 from stoker.workflow.objects.graph.reader import Reader
 from stoker.workflow.objects.graph.stored import Edit, Graph, Snapshot
-from stoker.workflow.objects.graph.writer import Hide, Unsavable, Writer
+from stoker.workflow.objects.graph.writer import Hide, Unsavable, Writer, can_be_saved
 from stoker.workflow.objects.image import Image
 from stoker.workflow.objects.places import Place
-from stoker.workflow.objects.resources import INSIDE, Resources, can_be_saved, changes_in
+from stoker.workflow.objects.resources import Resources
 from stoker.workflow.objects.secrets import Secrets, is_a_secret
 from stoker.workflow.objects.settings import ChangedSettings
 from stoker.workflow.objects.source import definitions
@@ -85,7 +86,7 @@ class Outside:
             settings = self._save_settings()
         marks = [(p, dict(p.changed), p.refill, p.rebuilt, p.touched) for p in image.watched]
         try:
-            changes = self._resources.to_save(changes_in(image), (), lambda _: False)
+            changes = self._resources.to_save(changes_in(image))
             for place, key, _ in changes:
                 _mark(place, key)
             variables = self._written(self._add_variables)[1]
@@ -116,9 +117,10 @@ class Outside:
         if changes:
             # How a value is written depends on what is saved, and that on what the object holds.
             add_object(writer := Writer(self._image))
-            for change in self._resources.to_save(changes, attributes, writer.holds):
-                _mark(change.place, change.key)
-                self._warn_of_a_secret(change.title, change.value)
+            self._mark_data(changes, attributes, writer)
+            if self._resources.has_tables:  # A global that is saved may hold a row of one too.
+                self._add_variables(writer)
+                self._mark_data(changes, attributes, writer)
         handlers = {n: f for n, f in self._own_handlers().items() if self._can_name(f)}
 
         def write(writer: Writer) -> None:
@@ -129,7 +131,14 @@ class Outside:
             if handlers:
                 writer.add(_HANDLERS, handlers, "a signal handler")
 
-        return self._written(write)
+        writer, graph = self._written(write)
+        self._resources.insides.check(writer.ids)
+        return writer, graph
+
+    def _mark_data(self, changes: list[Change], attributes: Collection[str], of: Writer) -> None:
+        for change in self._resources.to_save(changes, attributes, of.ids):
+            _mark(change.place, change.key)
+            self._warn_of_a_secret(change.title, change.value)
 
     def _add_variables(self, writer: Writer) -> None:
         writer.add_changes(p for p in self._image.watched if p.changed or p.refill)

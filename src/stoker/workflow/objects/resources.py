@@ -7,107 +7,32 @@ saved or refused. See journal/one-graph.md.
 from __future__ import annotations
 
 import re
-from collections import deque
 from collections.abc import Callable, Collection
 from functools import cached_property
 from math import inf
-from types import FunctionType
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from stoker.limits import MIB
-from stoker.workflow.objects import effects, setups, stamps
+from stoker.workflow.objects import databases, effects, scopes, setups, stamps
 from stoker.workflow.objects.changes import Fingerprint
+from stoker.workflow.objects.databases import Database
+from stoker.workflow.objects.differences import INSIDE, Change, changes_in, gains_only_resources
 from stoker.workflow.objects.format2.search import Search
 from stoker.workflow.objects.graph import paths
 from stoker.workflow.objects.graph.layouts import ABSENT, SCALARS
-from stoker.workflow.objects.graph.writer import Unsavable, Writer
+from stoker.workflow.objects.graph.writer import Unsavable, can_be_saved
 from stoker.workflow.objects.image import Image
+from stoker.workflow.objects.insides import Insides
 from stoker.workflow.objects.kinds import QUEUES, is_a_model, is_a_resource
 from stoker.workflow.objects.loads import Loads
-from stoker.workflow.objects.places import Place, Sealed, plain_name
+from stoker.workflow.objects.places import Module, Place, plain_name
 from stoker.workflow.objects.secrets import Secrets, is_a_secret, texts_in
 from stoker.workflow.objects.setups import Setup
 from stoker.workflow.rules import current_rules
 
 TABLE_BYTES_LEAST = 64 << 10
 """Data of this size that is loaded on first use is loaded again, and not put in each snapshot."""
-INSIDE: Any = object()
-"""As a change's key: it is to the contents of the place."""
-
-
-class Change(NamedTuple):
-    place: Place
-    key: Any
-    value: Any
-
-    @property
-    def name(self) -> str:
-        return plain_name(self.place.step if self.key is INSIDE else self.key)
-
-    @property
-    def title(self) -> str:
-        return self.place.title(None if self.key is INSIDE else self.key)
-
-    @property
-    def is_saved(self) -> bool:
-        return self.place.refill if self.key is INSIDE else self.key in self.place.changed
-
-    def accept(self) -> None:
-        """Take it for the import's doing."""
-        self.place.accept_one(None if self.key is INSIDE else self.key, self.value)
-
-    def undo(self) -> None:
-        """What is sealed stays as it is."""
-        place = self.place
-        if self.key is not INSIDE:
-            place.write(self.key, place.variables.get(self.key, ABSENT))
-        elif type(place) is not Sealed and place.layout and place.layout.fill:
-            place.layout.fill(place.value, place.items)
-
-
-def changes_in(image: Image) -> list[Change]:
-    found: list[Change] = []
-    for place, variables, inside in image.differences():
-        found += (Change(place, key, value) for key, value in variables.items())
-        if inside:
-            found.append(Change(place, INSIDE, place.value))
-    return found
-
-
-def can_be_saved(image: Image, value: Any) -> bool:
-    try:
-        Writer(image).add("", value, "")
-    except Unsavable:
-        return False
-    return True
-
-
-def gains_only_resources(image: Image, change: Change) -> bool:
-    """Whether it is a resource, or a container that has gained or lost nothing else."""
-
-    def is_one(value: Any) -> bool:
-        if type(value) in SCALARS or value is ABSENT:
-            return False
-        if type(value) in (list, tuple, set) or isinstance(value, dict | deque):
-            items = list(value.values() if isinstance(value, dict) else value)
-            return bool(items) and all(is_a_resource(item, image.package) for item in items)
-        return is_a_resource(value, image.package)
-
-    place = change.place
-    if change.key is not INSIDE:
-        return is_one(change.value) and not can_be_saved(image, change.value)
-    if type(place) is Sealed:
-        return is_one(place.value) and not is_a_model(place.value, image.package)
-    first, now = place.items, place.read_items()
-    if place.layout and (start := place.layout.keys_from) is not None:
-        old, new = (dict(zip(i[start::2], i[start + 1 :: 2], strict=True)) for i in (first, now))
-        gained = [value for key, value in new.items() if value is not old.get(key, ABSENT)]
-        lost = [value for key, value in old.items() if key not in new]
-    else:
-        old_ids, new_ids = set(map(id, first)), set(map(id, now))
-        gained = [value for value in now if id(value) not in old_ids]
-        lost = [value for value in first if id(value) not in new_ids]
-    return bool(gained) and all(map(is_one, gained + lost)) and not can_be_saved(image, gained)
 
 
 class _Load(NamedTuple):
@@ -116,6 +41,8 @@ class _Load(NamedTuple):
     value: Any
     fingerprint: Fingerprint
     setup: Setup
+    parts: set[int]
+    """The ids of those that can change, by which one that the object holds is known."""
 
 
 class Resources:
@@ -125,7 +52,11 @@ class Resources:
         self._loaded: dict[tuple[Place, Any], _Load] = {}
         self._left: dict[tuple[Place, Any], tuple[Any, Callable[[], bool]]] = {}
         """Each is left out while it has this value, and that has not changed inside."""
+        self.insides = Insides(image)
         self._effects: dict[Setup, int] = {}
+        self._by_blocks: dict[tuple[Place, Any], int] = {}
+        self._opened: dict[tuple[Place, Any], int] = {}
+        """The ids of the values that blocks have made, and of the resources that are checked."""
         self._acted: set[str] = set()
         """The flags of blocks that have acted outside the process."""
         self.tables: dict[str, int] = {}
@@ -145,11 +76,18 @@ class Resources:
     def _setups(self) -> list[Setup]:
         return setups.find(self._image.functions, self._unset)
 
+    @property
+    def has_tables(self) -> bool:
+        """Whether something that is left out has parts which a snapshot could hold."""
+        return any(load.parts for key, load in self._loaded.items() if key in self._left)
+
     def begin_call(self) -> None:
         self._loads.start(self._setups)
+        self.insides.begin_call()
 
     def end_call(self) -> None:
         self._loads.stop()
+        self.insides.end_call()
 
     def _variables(self, setup: Setup, name: str) -> list[tuple[Place, Any]]:
         """Where several modules have one of that name, the block's own is meant."""
@@ -171,14 +109,52 @@ class Resources:
         if setup in self._effects and self._effects[setup] != effects.counted()[0]:
             self._acted.add(setup.guard)
         image = self._image
+        if names := {setup.guard, *setup.stores}.intersection(self._unset):
+            for change in changes_in(image):
+                if change.name in names:
+                    self._by_blocks[change[:2]] = id(change.value)
+                    self.insides.watch(change)
         for name in setup.makes:
             for place, key in self._variables(setup, name):
                 value = place.read().get(key)
                 if _is_unset(value) or is_a_resource(value, image.package):
                     continue
                 same = value is place.variables[key] and image.places.get(id(value))
-                load = _Load(value, Fingerprint(value, image.package, MIB), setup)
+                parts = {id(each) for each in paths.changeable_parts(value)} - image.places.keys()
+                load = _Load(value, Fingerprint(value, image.package, MIB), setup, parts)
                 self._loaded[(same, INSIDE) if same else (place, key)] = load
+
+    def _users(self, change: Change) -> tuple[list[FunctionType], list[FunctionType]]:
+        """The functions that name a variable, and those that set it without looking at it."""
+        name, place = change.name, change.place
+        users = [f for f in self._image.functions if name in setups.all_names(f.__code__)]
+        if type(place) is Module:
+            space = vars(place.value)
+            users = [f for f in users if f.__globals__ is space or name not in f.__globals__]
+        return users, [f for f in users if setups.sets_without_looking(f, name)]
+
+    def _lone_openers(self, change: Change) -> list[FunctionType]:
+        """Those that may have opened its resource in a way that a new process would not. Where
+        the import or a block makes one too, only an argument can have made it differently."""
+        if self._by_blocks.get(change[:2]) == id(change.value):
+            return []
+        blocks = [each for each in self._setups if change.name in each.stores]
+        openers = self._users(change)[1]
+        if blocks or not _is_unset(change.place.variables.get(change.key, ABSENT)):
+            openers = [f for f in openers if setups.has_arguments(f.__code__)]
+        return [f for f in openers if not any(f.__name__ in each.names for each in blocks)]
+
+    def _check_opened_again(self, change: Change) -> None:
+        """Refuse a resource that one function opens without looking, and another counts on."""
+        if self._opened.get(change[:2]) == id(change.value) or current_rules() < 3:
+            return
+        if change.key in change.place.variables and (openers := self._lone_openers(change)):
+            for user in self._users(change)[0]:
+                names = setups.all_names(user.__code__)
+                if not any(user is f or scopes.may_call(user, names, f) for f in openers):
+                    why = f"`{user.__name__}` uses its resource, which a restore would lose"
+                    raise Unsavable(change.title, None, f"{why}. {_OPEN}")
+        self._opened[change[:2]] = id(change.value)
 
     def opened_only_by(self, openers: list[FunctionType]) -> Change | None:
         """A variable that has been given a resource, and that other code uses but never sets."""
@@ -194,14 +170,15 @@ class Resources:
         return None
 
     def to_save(
-        self, changes: list[Change], attributes: Collection[str], holds: Callable[[Any], bool]
+        self, changes: list[Change], attributes: Collection[str] = (), held: Collection[int] = ()
     ) -> list[Change]:
-        """`holds` tells whether the object itself holds a value. Raises `Unsavable`."""
+        """`held` has the ids of the values that the snapshot holds. Raises `Unsavable`."""
         others = (each.name for each in changes if not each.place.library)
         state = {*attributes, *(name for name in others if name not in self._unset)}
         data, left = [], set[str]()
         for change in changes:
-            is_held = type(change.value) not in SCALARS and holds(change.value)
+            is_held = type(change.value) not in SCALARS and id(change.value) in held
+            is_held = is_held or self._has_a_held_part(change, held)
             if self._is_left(change, state, is_held):
                 left.add(change.name)
                 change.place.changed.pop(change.key, None)
@@ -211,8 +188,21 @@ class Resources:
         blocks = self._repeated(left, data, changes) if self._setups else []
         return [change for change in data if not self._is_made_again(change, blocks, state)]
 
+    def _has_a_held_part(self, change: Change, held: Collection[int]) -> bool:
+        """A table is saved once a snapshot holds one of its rows, or the two would part."""
+        load = self._loaded.get(change[:2])
+        if load is None or change.is_saved or current_rules() < 3 or load.parts.isdisjoint(held):
+            return False
+        return can_be_saved(self._image, change.value)
+
     def _is_left(self, change: Change, state: set[str], is_held: bool) -> bool:
         image, value = self._image, change.value
+        if type(change.place) is Database:
+            if current_rules() < 3 or value is ABSENT:
+                return True
+            if change.key != databases.CONTENTS:
+                raise Unsavable(change.title, None, databases.WHY[change.key])
+            return False
         if known := self._left.get(change[:2]):
             if value is known[0]:
                 if not (is_held and can_be_saved(image, value)) and not known[1]():
@@ -225,6 +215,9 @@ class Resources:
         if change.place.library:
             return self._is_the_librarys(change, state)
         if gains_only_resources(image, change):
+            self.insides.watch(change)
+            if change.key is not INSIDE:
+                self._check_opened_again(change)
             if change.key is not INSIDE and is_a_model(value, image.package):
                 self._left[change[:2]] = value, stamps.of_a_model(image.package, value)
             return True
@@ -291,13 +284,14 @@ class Resources:
         load = self._load_of(change, set())
         return load is not None and not (load.setup.has_chance or load.setup.reads_self)
 
-    def is_one_callers(self, change: Change) -> bool:
-        """Whether a block has made it from what one object or one call had."""
-        return any(
-            change[:2] in self._variables(setup, setup.guard)
-            for setup in self._setups
-            if (setup.reads_arguments or setup.reads_self) and not _is_unset(change.value)
-        )
+    def may_be_one_callers(self, change: Change) -> bool:
+        """Whether a variable may have been made from what one object or one call had."""
+        if change.key is INSIDE or change.place.library or type(change.value) is ModuleType:
+            return False
+        blocks = [each for each in self._setups if change.name in each.stores]
+        if not blocks or any(each.reads_arguments or each.reads_self for each in blocks):
+            return True
+        return bool(self._lone_openers(change))
 
     def _take_loaded(self, change: Change, state: set[str]) -> bool:
         if (load := self._load_of(change, state)) is None:

@@ -5,17 +5,21 @@ from __future__ import annotations
 import dis
 import sys
 from collections.abc import Collection, Iterable
+from itertools import pairwise
 from types import FunctionType, ModuleType
 from typing import Any
 
 from stoker.workflow.objects.graph.layouts import SCALARS
 
 Variable = tuple[str, int | None]
-"""A name, with the id of what holds it or of its value. None is a holder that is not known."""
+"""A name, with the id of what holds it or of its value. None is a holder that is not known, and
+0 is `self`."""
 
 
 def variables(function: FunctionType, steps: Iterable[dis.Instruction]) -> set[Variable]:
     """Those that the names in some of a function's instructions may stand for."""
+    steps = list(steps)
+    of_self = {b.offset for a, b in pairwise(steps) if a.argval == "self"}
     named = [step for step in steps if step.opcode in dis.hasname + dis.hasfree]
     spaces = _spaces(function, {step.argval for step in named})
     own = {id(function.__globals__): function.__globals__}
@@ -26,8 +30,15 @@ def variables(function: FunctionType, steps: Iterable[dis.Instruction]) -> set[V
         holders = [key for key, space in among.items() if name in space or among is own]
         values = (among[key].get(name) for key in holders)
         holders += [id(value) for value in values if type(value) not in SCALARS]
-        found.update((name, key) for key in holders or (None,))
+        found.update((name, key) for key in holders or (0 if step.offset in of_self else None,))
     return found
+
+
+def in_common(one: set[Variable], other: set[Variable]) -> set[str]:
+    """The names that may stand for one variable in both. An unknown holder may be any."""
+    unknown = {name for name, holder in one | other if holder is None}
+    names = {name for name, _ in one} & {name for name, _ in other}
+    return {name for name, _ in one & other} | (names & unknown)
 
 
 def may_call(function: FunctionType, names: Collection[str], other: FunctionType) -> bool:

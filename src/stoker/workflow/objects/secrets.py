@@ -15,6 +15,7 @@ from typing import Any
 import msgspec
 
 from stoker.errors import BadRequest
+from stoker.workflow.objects.databases import HEADER
 from stoker.workflow.objects.graph.layouts import SCALARS
 from stoker.workflow.objects.graph.paths import present_parts
 from stoker.workflow.objects.graph.stored import Graph
@@ -120,6 +121,8 @@ class Secrets:
                     f"it holds the secret {min(passing)}, which a new process would not have. "
                     "Load that when the app is imported",
                 )
+            if held and type(text) is bytes and text.startswith(HEADER):
+                raise Unsavable(title, None, f"it holds the secret {min(held)}")
             if held := {name: secret for name, secret in held.items() if name in self._values}:
                 self._hidden[text] = _split(text, held)
             else:

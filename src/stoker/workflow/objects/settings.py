@@ -319,20 +319,14 @@ class ChangedSettings:
     def accept(self) -> None:
         self._watched = {name: (each, each.read()) for name, (each, _) in self._watched.items()}
 
-    def undo(self) -> str:
-        """Returns the name of one that had changed."""
-        found = ""
-        self._unknown.clear()
-        self._loaded.clear()
-        for name, change in self.save().items():
-            setting, first = self._watched[name]
-            if name == _ENVIRONMENT:
-                setting.write({key: first.get(key) for key in change})
-                found = f"{os.fsdecode(min(change))} in the environment"
-            else:
-                setting.write(setting.change(setting.read(), first))
-                found = f"the state of `{name}`" if name in _GENERATORS else f"the {name}"
-        return found
+    def changed(self) -> str:
+        """The name of one that has."""
+        for name, (setting, first) in self._watched.items():
+            if (now := setting.read()) != first:
+                if name == _ENVIRONMENT:
+                    return f"{os.fsdecode(min(_changed_entries(first, now)))} in the environment"
+                return f"the state of `{name}`" if name in _GENERATORS else f"the {name}"
+        return ""
 
     def handlers(self) -> dict[int, Any]:
         """The functions that it has set for signals."""

@@ -103,7 +103,7 @@ def find(functions: list[FunctionType], guards: Collection[str]) -> list[Setup]:
                 (listing, shared)
                 for (other, _, listing), used in zip(listings, uses, strict=True)
                 if all(other is not each for each in (code, *called))
-                if (shared := {name for name, _ in own & used})
+                if (shared := scopes.in_common(own, used))
             ]
             rest = [s for s in steps if not block[0].offset <= s.offset <= block[-1].offset]
             changed = _changed(rest).union(*(_changed(each) & shared for each, shared in others))
@@ -116,7 +116,7 @@ def find(functions: list[FunctionType], guards: Collection[str]) -> list[Setup]:
             offsets = range(block[0].offset, block[-1].offset + 1)
             stores = frozenset().union(*map(_changed, bodies))
             found = frozenset(names), frozenset(makes), stores
-            reads = any(map(_loads_self, block)), takes_input and _has_arguments(code)
+            reads = any(map(_loads_self, block)), takes_input and has_arguments(code)
             setups.append(Setup(guard, *found, outside, *reads, code, offsets))
     return setups
 
@@ -140,11 +140,22 @@ def changes(functions: list[FunctionType]) -> Changes:
 @cache
 def _changes_of(code: CodeType) -> Changes:
     steps = list(dis.get_instructions(code))
-    on_self = {_start(b) for a, b in pairwise(steps) if _loads_self(a)}
-    steps = [step for step in steps if _start(step) not in on_self]
+    on_self = {each.offset for a, b in pairwise(steps) if _loads_self(a) for each in (a, b)}
+    steps = [step for step in steps if step.offset not in on_self]
     assigned = {s.argval for s in steps if s.opname in ("STORE_ATTR", "DELETE_ATTR")}
     kept = (a for a, b in pairwise(steps) if b.opname.startswith("STORE_FAST"))
     return Changes(assigned, _changed(steps) | _names(kept))
+
+
+def sets_without_looking(function: FunctionType, name: str) -> bool:
+    """Whether the first thing that it does with a variable is to give it something it has made."""
+    steps = (step for code in codes(function.__code__) for step in dis.get_instructions(code))
+    for before, step in pairwise(steps):
+        if step.opcode in dis.hasname + dis.hasfree and step.argval == name:
+            if _loads_self(before) and step.opname.endswith("_ATTR"):
+                continue  # Any class may have an attribute of that name.
+            return step.opname.startswith("STORE_") and before.opname != "LOAD_CONST"
+    return False
 
 
 def stores(function: FunctionType, name: str) -> bool:
@@ -225,7 +236,7 @@ def _is_part_of_a_test(step: dis.Instruction) -> bool:
     return step.opname in ("TO_BOOL", "COPY", "EXTENDED_ARG")
 
 
-def _has_arguments(code: CodeType) -> bool:
+def has_arguments(code: CodeType) -> bool:
     named, *starred = inspect.getargs(code)
     return bool({*named, *starred} - {"self", "cls", None})
 

@@ -1,7 +1,7 @@
 """Keeps apart the objects that share one process.
 
-Each gets a copy of the class attributes. A change to anything else that they share is undone
-before another object can run, and the call that made it is refused.
+Each gets a copy of the class attributes. A change to the class itself is undone before another
+object can run, and the call that made it is refused. `commons` watches all else that they share.
 """
 
 from __future__ import annotations
@@ -18,14 +18,13 @@ from types import coroutine
 from typing import Any
 
 from stoker.errors import BadRequest
-from stoker.workflow.objects.commons import Commons, commons_of
+from stoker.workflow.objects.commons import Commons, commons_of, stop_sharing
+from stoker.workflow.objects.differences import INSIDE, Change, changes_in, gains_only_resources
 from stoker.workflow.objects.graph import layouts, paths
-from stoker.workflow.objects.graph.layouts import SCALARS
-from stoker.workflow.objects.graph.stored import Edit, pairs
+from stoker.workflow.objects.graph.stored import Edit, Snapshot, pairs
 from stoker.workflow.objects.graph.writer import Writer
 from stoker.workflow.objects.image import Image
 from stoker.workflow.objects.places import CLASS_KEY, Data, Place, Sealed, is_dunder
-from stoker.workflow.objects.resources import INSIDE, Change, changes_in, gains_only_resources
 from stoker.workflow.objects.source import can_hold
 from stoker.workflow.rules import current_rules
 
@@ -67,6 +66,14 @@ class Sharing:
                 if name not in held:
                     layouts.set_attribute(instance, name, copy.deepcopy(value, memo))
 
+    def admit(self, snapshot: Snapshot) -> None:
+        """An object that had a process of its own may need one again, for what it changed there."""
+        graph = snapshot.state
+        refills = any(node.origin and node.origin.refill for node in graph.nodes)
+        has_more = refills or graph.edits or snapshot.settings or len(graph.values) > 1
+        if has_more and self._on_a_worker:
+            stop_sharing(f"a {self._image.cls.__name__} has state outside itself")
+
     def adopt(self, instance: Any, edits: list[Edit]) -> None:
         """A class attribute that was saved in a process of its own becomes the object's."""
         classes = {base.__name__ for base in self._image.cls.__mro__}
@@ -82,24 +89,26 @@ class Sharing:
         copies = self._copied.items()
         idle = {n: held[n] for n, (_, first) in copies if n in held and _digest(held[n]) == first}
         writer.add_object(instance, {k: v for k, v in held.items() if k not in idle})
-        while named := [n for n, value in idle.items() if any(map(writer.holds, _parts(value)))]:
+        parts = {name: paths.changeable_parts(value) for name, value in idle.items()}
+        while named := [name for name in idle if any(map(writer.holds, parts[name]))]:
             writer.add_attributes(instance, {name: idle.pop(name) for name in named})
 
     @cached_property
     def _commons(self) -> Commons:
-        (commons := commons_of(self._image.cls)).add_class(self._image.functions)
-        return commons
+        return commons_of(self._image)
 
     def _begin_step(self, commons: Commons | None) -> None:
-        if title := self._undo():
-            self._strays, self._stray = self._strays + 1, title
         if commons:
             commons.begin_step()
+        if title := self._undo():
+            self._strays, self._stray = self._strays + 1, title
 
     def _end_step(self, commons: Commons | None, strays: int) -> BadRequest | None:
         """A call that was under way may have seen a stray change, or be the one that made it."""
-        common, own = commons.end_step() if commons else "", self._undo()
-        if title := own or common or (self._stray if strays != self._strays else ""):
+        own = self._undo()
+        if commons:
+            commons.end_step()
+        if title := own or (self._stray if strays != self._strays else ""):
             return BadRequest(
                 f"{title} was changed, but other objects of {self._image.cls.__name__} share it "
                 "in this process. Keep the value in an attribute of `self`, get it from a "
@@ -194,14 +203,3 @@ def _watch_tasks(loop: asyncio.AbstractEventLoop) -> None:
 
 def _digest(value: Any) -> int:
     return paths.digest(value, paths.present_parts, inf)[0]
-
-
-def _parts(value: Any) -> list[Any]:
-    """Those that can change."""
-    met, waiting = {id(value)}, [value]
-    for item in waiting:
-        for part in paths.present_parts(item):
-            if type(part) not in SCALARS and id(part) not in met:
-                met.add(id(part))
-                waiting.append(part)
-    return [each for each in waiting if (found := layouts.layout_of(type(each))) and found.fill]

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import ctypes
 import gc
 from collections import deque
@@ -26,6 +27,19 @@ def of_data(package: str, value: Any) -> Callable[[], bool]:
     if isinstance(value, QUEUES) or _is_a_built_in_iterator(value):
         return _compared(_position, value)
     return partial(Fingerprint(value, package, MIB).differs, value)
+
+
+def of_a_setting(package: str, value: Any) -> Callable[[], bool]:
+    """A value in a resource, such as its headers. A note that its library makes in it when it is
+    read leaves it equal to what it was."""
+    differs = of_data(package, value)
+    try:
+        first = copy.deepcopy(value)
+        if (first == value) is not True:
+            return differs
+    except Exception:  # A library's own `__reduce__` or `__eq__` may raise anything.
+        return differs
+    return lambda: differs() and (first == value) is not True
 
 
 def of_a_model(package: str, value: Any) -> Callable[[], bool]:

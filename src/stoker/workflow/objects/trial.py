@@ -3,20 +3,24 @@
 from __future__ import annotations
 
 import asyncio
+import builtins
 import errno
 import gc
+import io
 import os
 import posix
 import resource
+import shutil
 import signal
 import stat
 import sys
+import tempfile
 import warnings
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from contextvars import Context
 from types import FrameType
-from typing import Any, NoReturn
+from typing import IO, Any, NoReturn
 
 import msgspec
 from msgspec import Struct
@@ -25,6 +29,10 @@ from stoker.workflow.objects import effects
 from stoker.workflow.objects.graph.stored import Graph
 
 _OF_A_SPOILED_DESCRIPTOR = (errno.EBADF, errno.EISDIR, errno.ENOTSOCK)
+_CHANGES_TO_FILES = (
+    "remove", "unlink", "rmdir", "rename", "replace", "link", "symlink", "truncate", "chmod",
+    "chown", "utime",
+)  # fmt: skip
 _OF_A_DATABASE = frozenset({"OperationalError", "InterfaceError"})
 """The names that every driver gives to the errors of a connection."""
 
@@ -43,8 +51,14 @@ class Report(Struct):
     added: Graph | None = None
 
 
-def trial(work: Callable[[], Report], on_a_loop: bool, without: Collection[str] = ()) -> Report:
-    """Its loop never runs what it is given. `without` are variables that its environment lacks."""
+def trial(
+    work: Callable[[], Report], on_a_loop: bool, without: Collection[str] = (), late: bool = False
+) -> Report:
+    """Its loop never runs what it is given. `without` are variables that its environment lacks.
+
+    With `late`, the code is known to load a variable or set a handler, perhaps after an effect. It
+    then writes to copies of files, and its other effects are let through until it has done so.
+    """
     reading, writing = os.pipe()
     with warnings.catch_warnings(action="ignore"):  # Python warns if there are other threads.
         # The worker must not take it for a process that the call has left behind.
@@ -53,7 +67,7 @@ def trial(work: Callable[[], Report], on_a_loop: bool, without: Collection[str] 
         try:
             for name in without:
                 del os.environ[name]
-            _try(work, on_a_loop, writing)
+            _try(work, on_a_loop, writing, late)
         finally:
             os._exit(1)
     os.close(writing)
@@ -67,7 +81,7 @@ def trial(work: Callable[[], Report], on_a_loop: bool, without: Collection[str] 
         return Report("ends its process")
 
 
-def _try(work: Callable[[], Report], on_a_loop: bool, pipe: int) -> NoReturn:
+def _try(work: Callable[[], Report], on_a_loop: bool, pipe: int, late: bool) -> NoReturn:
     before, handlers = dict(os.environb), _handlers()
 
     def finish(report: Report) -> NoReturn:
@@ -84,17 +98,52 @@ def _try(work: Callable[[], Report], on_a_loop: bool, pipe: int) -> NoReturn:
             finish(Report("uses a file or a connection that was already open"))
         return watch
 
+    def before_effect(what: str) -> None:
+        has_loaded = dict(os.environb) != before or _handlers() != handlers
+        if not late or what == effects.CHANGED_FILE or (has_loaded and what != effects.NEW_FILE):
+            finish(Report(what))
+
     gc.disable()  # The finalizers of the parent's garbage are the parent's to run.
     _spoil_descriptors(pipe)
-    resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
+    if late:
+        _divert_writes()
+    else:
+        resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
     sys.dont_write_bytecode = True
     asyncio._set_running_loop(asyncio.SelectorEventLoop() if on_a_loop else None)
-    effects.listen(lambda what: finish(Report(what)))
+    effects.listen(before_effect)
     sys.settrace(watch)
     try:
         finish(work())
     except BaseException as error:
         finish(Report(f"raises {type(error).__name__}: {error}"))
+
+
+def _divert_writes() -> None:
+    """A file opened for writing is a nameless copy from then on, and none is changed."""
+    plain = io.open
+    copies: dict[str, IO[bytes]] = {}
+
+    def diverted(file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
+        if isinstance(file, int) or options.get("opener"):
+            return plain(file, mode, *args, **options)
+        if (path := os.path.realpath(os.fsdecode(file))) not in copies:
+            if set(mode).isdisjoint("wxa+"):
+                return plain(file, mode, *args, **options)
+            copies[path] = tempfile.TemporaryFile(buffering=0)  # noqa: SIM115
+            if "w" not in mode and os.path.isfile(path):
+                with plain(path, "rb") as original:
+                    shutil.copyfileobj(original, copies[path])
+        descriptor = os.dup(copies[path].fileno())
+        os.lseek(descriptor, 0, os.SEEK_SET)
+        if "w" in mode:
+            copies[path].truncate(0)
+        return plain(descriptor, mode, *args, **options)
+
+    tempfile.gettempdir()  # It writes and deletes a file, the first time.
+    builtins.open = io.open = diverted
+    for name in _CHANGES_TO_FILES:
+        setattr(os, name, lambda *_, **__: None)
 
 
 def _is_of_the_trials_making(error: BaseException) -> bool:

@@ -75,6 +75,17 @@ def present_parts(value: Any) -> list[Any]:
     return [*layout.items(value), *chain(*({} if layout.whole else attributes(value)).items())]
 
 
+def changeable_parts(value: Any) -> list[Any]:
+    met, waiting = {id(value)}, [value]
+    for item in waiting:
+        for part in present_parts(item):
+            if type(part) not in SCALARS and id(part) not in met:
+                met.add(id(part))
+                waiting.append(part)
+    found = (each for each in waiting if not isinstance(each, type | Enum | ModuleType))
+    return [each for each in found if (layout := layout_of(type(each))) and layout.fill]
+
+
 def module_key(image: Image, name: str) -> str:
     return HOME if name == image.home else name
 

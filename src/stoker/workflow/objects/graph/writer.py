@@ -7,7 +7,7 @@ import logging
 import sys
 import typing
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from datetime import tzinfo
 from enum import Enum, Flag
 from functools import cached_property
@@ -34,6 +34,7 @@ from stoker.workflow.objects.kinds import (
     kind_of,
 )
 from stoker.workflow.objects.places import Data, Place, is_dunder
+from stoker.workflow.rules import current_rules
 
 Hide = Callable[[Any, str, bool], list[Any] | None]
 """Given text or bytes, its variable, and whether that is outside the object: a secret's items."""
@@ -62,12 +63,19 @@ class Writer:
         """Each variable, the number of nodes once it was written, and its size if it is text."""
         self.unordered: list[Any] = []
         """The built-in sets whose order is the object's to keep."""
+        self.left_out: list[Any] = []
+        """The resources in cached properties."""
         self._waiting: deque[tuple[Any, bool, bool]] = deque()
         self._spaces: dict[int, list[tuple[Node, Any]]] = {}
         self._exempt: set[int] = set()
         self._title, self._outside = "", False
         self._inner = False
         """It is writing the private parts of a library's value."""
+
+    @property
+    def ids(self) -> Collection[int]:
+        """Of the values that it has written."""
+        return self._numbers.keys()
 
     def holds(self, value: Any) -> bool:
         return id(value) in self._numbers
@@ -291,24 +299,48 @@ class Writer:
         if cls is not layout.base:
             node.cls = self._value(cls)
         if not layout.whole and (held := layouts.attributes(value)):
+            if isinstance(value, logging.LogRecord):
+                held |= self._formatted(value)
             self._exempt.update(id(part) for name, part in held.items() if is_dunder(name))
             node.attributes = self._values(chain(*self._kept(value, held)))
         if not layout.whole and id(value) not in self._image.places:
             self._note_space(node, value)
         return node
 
+    def _formatted(self, record: logging.LogRecord) -> dict[str, Any]:
+        """Text takes the place of what cannot be saved, as when `logging` sends a record away."""
+        found: dict[str, Any] = {}
+        if type(record.exc_info) is tuple:
+            text = record.exc_text or logging.Formatter().formatException(record.exc_info)
+            found |= {"exc_info": None, "exc_text": text}
+        if not can_be_saved(self._image, [record.msg, record.args]):
+            found |= {"msg": record.getMessage(), "args": ()}
+        return found
+
     def _note_space(self, node: Node, value: Any) -> None:
         if (space := layouts.space_of(value)) is not None:
             self._spaces.setdefault(id(space), []).append((node, space))
 
     def _kept(self, owner: Any, attributes: Mapping[Any, Any]) -> list[tuple[Any, Any]]:
-        """A `cached_property` makes its resource again."""
+        """A `cached_property` makes its resource again. Only under rules 3 is it watched inside,
+        which an object of the app's own class needs."""
         package = self._image.package
-        return [
-            (name, value)
+        kept = {
+            name: value
             for name, value in attributes.items()
             if type(value) in layouts.SCALARS
             or can_be_copied(type(value), package)
             or type(inspect.getattr_static(type(owner), str(name), None)) is not cached_property
-            or kind_of(value, package) is not Kind.RESOURCE
-        ]
+            or not is_a_resource(value, package)
+            or (kind_of(value, package) is not Kind.RESOURCE and current_rules() < 3)
+        }
+        self.left_out += (value for name, value in attributes.items() if name not in kept)
+        return list(kept.items())
+
+
+def can_be_saved(image: Image, value: Any) -> bool:
+    try:
+        Writer(image).add("", value, "")
+    except Unsavable:
+        return False
+    return True
