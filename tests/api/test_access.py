@@ -13,7 +13,7 @@ from stoker.api.server import serve
 from stoker.client import AsyncClient
 from stoker.cluster.configuration.credentials import issue_certificates, tls_files
 from stoker.config import split_address
-from stoker.errors import ConfigError, Conflict, Forbidden, Unauthorized
+from stoker.errors import BadRequest, ConfigError, Conflict, Forbidden, Unauthorized
 from tests.api.rig import TENANTS, TOKENS
 
 
@@ -62,15 +62,35 @@ async def test_a_tenant_can_neither_see_nor_touch_anothers_session(url):
         for route in ROUTES:
             if "{id}" in route.path and route.handler.__name__ != "open_session":
                 assert (await http.request(route.method, path_of(route), json=1)).status == 404
-        with pytest.raises(Conflict):
-            await bob.open("echo", id="s")
         with pytest.raises(Forbidden):
             await bob.session("s", tenant="ann").status()
         with pytest.raises(Forbidden):
             await bob.list(tenant="ann")
         assert await bob.list() == []
+        await (await bob.open("echo", id="s")).delete()
         await session.send("bye")
         assert await session.result() == 0
+
+
+async def test_only_operators_see_that_two_tenants_have_one_id(url):
+    async with (
+        AsyncClient(url, token=TOKENS["ann"]) as ann,
+        AsyncClient(url, token=TOKENS["bob"]) as bob,
+        AsyncClient(url, token=TOKENS["ops"]) as ops,
+    ):
+        for tenant in ann, bob:
+            assert (await (await tenant.open("echo", id="s")).status()).id == "s"
+        with pytest.raises(BadRequest):
+            await bob.session("s~bob").status()
+        for options in {}, {"tenant": "cy"}:
+            with pytest.raises(Conflict):
+                await ops.open("echo", id="s", **options)
+        with pytest.raises(BadRequest):
+            await ops.open("echo", id="t~bob")
+        listed = [(status.id, status.tenant) for status in await ops.list()]
+        assert listed == [("s", "ann"), ("s~bob", "bob")]
+        assert [(await ops.session(id).status()).tenant for id, _ in listed] == ["ann", "bob"]
+        assert (await ops.session("s", tenant="bob").status()).tenant == "bob"
 
 
 async def test_the_fleet_is_for_operators(url):

@@ -142,7 +142,9 @@ async def test_an_open_goes_on_if_another_client_got_there_first(rig):
     async with AsyncClient(front) as client:
         assert await (await client.open("same", {"value": 1}, id="s")).result() == 1
         with pytest.raises(Conflict):
-            await client.open("same", {"value": 1}, id="s", tenant="other")
+            await client.open("same", {"value": 2}, id="s")
+        other = await client.open("same", {"value": 1}, id="s", tenant="other")
+        assert (await other.status()).tenant == "other"
 
 
 def test_tombstones_are_bounded_and_what_is_forgotten_is_never_taken_for_unused(monkeypatch):

@@ -1,19 +1,17 @@
 """What one tenant can still learn of another, and what a change of tenants still disturbs."""
 
-import contextlib
 from collections import Counter
 from pathlib import Path
 
 import pytest
 
-import stoker
 from stoker import sim
 from stoker.client import AsyncClient
 from stoker.cluster import admin
 from stoker.config import InstanceConfig, TenantConfig
 from tests.cluster import conftest
 from tests.cluster.test_folders import status_without_a_token
-from tests.host.rig import Parrot, make_app, simulated, turn
+from tests.host.rig import Parrot, make_app, turn
 
 command, ready = conftest.stoker, conftest.ready
 TWO = {name: TenantConfig(token_sha256=name * 64) for name in "ab"}
@@ -21,17 +19,6 @@ TWO = {name: TenantConfig(token_sha256=name * 64) for name in "ab"}
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@known("all tenants share one space of session ids")
-@simulated(tenants=TWO)
-async def test_a_tenant_cannot_tell_which_ids_another_has(c):
-    await c.client(tenant="a").open("mirror", id="taken")
-    opened = []
-    for id in "taken", "free":
-        with contextlib.suppress(stoker.Conflict):
-            opened.append(await c.client(tenant="b").open("mirror", id=id))
-    assert len(opened) != 1
 
 
 @known("a default salt is optional, so an engine with no way to part tenants shares its cache")

@@ -126,12 +126,12 @@ def tell_openings_apart(patch):
 
 
 def open_a_generation_again(patch):
-    patch.setattr("stoker.host.serving.service._require_unused", lambda shard, request: None)
+    patch.setattr("stoker.host.serving.naming.require_unused", lambda shard, request: None)
     tell_openings_apart(patch)
 
 
 def take_any_session_for_the_one_meant(patch):
-    patch.setattr("stoker.host.serving.service._is_meant", lambda session, request: True)
+    patch.setattr("stoker.host.serving.naming.is_meant", lambda session, request: True)
 
 
 def confirm_for_a_sender_that_has_left(patch):

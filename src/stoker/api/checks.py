@@ -50,6 +50,13 @@ def check_name(what: str, name: str) -> str:
     return name
 
 
+def check_session_key(key: str) -> str:
+    """An id, or the `ID~TENANT` by which an operator names a second tenant's session of one."""
+    for name in key.split("~", 1):
+        check_name("session id", name)
+    return key
+
+
 def too_large(what: str) -> TooLarge:
     return TooLarge(f"{what} is over the limit of {VALUE_BYTES_MAX // MIB} MiB")
 

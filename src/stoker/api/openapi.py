@@ -71,7 +71,8 @@ def _operation(route: Route, schemas: Schemas) -> dict[str, Any]:
 def _parameters(route: Route) -> list[dict[str, Any]]:
     parameters: list[dict[str, Any]] = []
     for name in re.findall(r"{(\w+)}", route.path):
-        pattern = {"pattern": f"^{NAME_PATTERN}$"} if name.endswith("id") else {}
+        tenant = f"(~{NAME_PATTERN})?" if name == "id" else ""
+        pattern = {"pattern": f"^{NAME_PATTERN}{tenant}$"} if name.endswith("id") else {}
         schema = {"type": "string", **pattern}
         parameters.append({"name": name, "in": "path", "required": True, "schema": schema})
     query = msgspec.json.schema(route.query)["$defs"][route.query.__name__]

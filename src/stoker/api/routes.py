@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from stoker.api import bodies, queries
 from stoker.api.access import CALLER
 from stoker.api.budget import FREE_BYTES
-from stoker.api.checks import check_message, check_name
+from stoker.api.checks import check_message, check_name, check_session_key
 from stoker.api.exchange import (
     PARSERS,
     ROOM,
@@ -95,7 +95,9 @@ def _route(
 
 
 def _session(request: web.Request, query: queries.Scoped) -> tuple[str, str | None]:
-    return check_name("session id", request.match_info["id"]), request[CALLER].scope(query.tenant)
+    id, caller = request.match_info["id"], request[CALLER]
+    id = check_session_key(id) if caller.operator else check_name("session id", id)
+    return id, caller.scope(query.tenant)
 
 
 def _pinned(question: Q, query: queries.OfSession) -> Q:
@@ -177,7 +179,9 @@ async def open_session(request: web.Request, query: queries.Writing) -> web.Stre
     session, tenant = _session(request, query)
     agent, args, ticket = await parse(request, bodies.read_opening, await read_body(request))
     tenant = tenant or request[CALLER].tenant
-    question = requests.Open(session, tenant, agent, args, ticket, query.stream)
+    # An operator's later requests may name no tenant, and would reach the other session.
+    exclusive = request[CALLER].operator
+    question = requests.Open(session, tenant, agent, args, ticket, query.stream, exclusive)
     return await _answer(request, _pinned(question, query))
 
 
@@ -185,7 +189,9 @@ async def open_session(request: web.Request, query: queries.Writing) -> web.Stre
 async def get_generation(request: web.Request, query: queries.OfGeneration) -> web.StreamResponse:
     """Get the name of this life of the id. A request that carries it reaches no later session of
     that id, and opens at most one, however late a copy of it arrives."""
-    question = requests.ReadGeneration(*_session(request, query), query.opening)
+    session, tenant = _session(request, query)
+    tenant = tenant or (request[CALLER].tenant if query.opening else None)
+    question = requests.ReadGeneration(session, tenant, query.opening)
     return await _answer(request, question)
 
 

@@ -15,7 +15,7 @@ from msgspec import Raw, UnsetType
 from msgspec.structs import replace
 
 from stoker.api.bodies import Body, Emitted, EventPage, SessionPage, Status, Timeline
-from stoker.api.checks import PAGE_SESSIONS_MAX, check_name
+from stoker.api.checks import PAGE_SESSIONS_MAX, check_name, check_session_key
 from stoker.client.errors import ClientClosed, InDoubt, SessionFailed, why_stopped
 from stoker.client.failover import Doubt, Failover
 from stoker.client.links import DirectLink, HttpLink, Link, session_of
@@ -101,7 +101,7 @@ class AsyncClient:
 
     def session(self, id: str, *, tenant: str | None = None) -> AsyncSession:
         """A handle on a session that is already open. Nothing is sent."""
-        return AsyncSession(self, check_name("session id", id), self._tenant_or(tenant))
+        return AsyncSession(self, check_session_key(id), self._tenant_or(tenant))
 
     async def open(
         self,

@@ -243,7 +243,7 @@ class Relay:
         """Through the door, under the first id that is no other tenant's."""
         ticket, ids = self._tickets.pop(name, ""), self._ids(name)
         while True:
-            opening = rq.Open(next(ids), tenant, AGENT, self._args, ticket)
+            opening = rq.Open(next(ids), tenant, AGENT, self._args, ticket, exclusive=True)
             try:
                 status = await patiently(self._sessions, opening)
             except Conflict:

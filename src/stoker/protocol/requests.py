@@ -49,6 +49,8 @@ class Open(SessionRequest):
     """A JSON object of the agent's arguments, by name."""
     ticket: str = ""
     stream: bool = False
+    exclusive: bool = False
+    """Another tenant's session with this id is a `Conflict`, as it is with no `tenant`."""
 
 
 class Send(SessionRequest):

@@ -157,7 +157,7 @@ class Sessions:
             self._turns.begin(session, since=history.turn_at)
             tree.spans_from = history.turn_at
         start = Start(
-            session.id, opened.uid, opened.tenant, ROOT, opened.agent, opened.args, opened.at
+            session.name, opened.uid, opened.tenant, ROOT, opened.agent, opened.args, opened.at
         )
         if self._agents.add(session, tree, start, None).cancelled:
             tree.cancelled_unseen = history.journals[ROOT][-1].index == CANCEL_INDEX

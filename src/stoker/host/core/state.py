@@ -21,6 +21,7 @@ from stoker.host.storage.records import ROOT, Emitted, Record, Row
 from stoker.policy.interface import AgentInfo, Dispatcher, StepInfo, TurnInfo
 from stoker.protocol.outcomes import Entry, Failure, Result, Suspicion
 from stoker.protocol.requests import GATEWAY_AGENT, Provisional, Span, State
+from stoker.protocol.sharding import id_in
 from stoker.workflow.calls import Call, ChatState, Ended
 
 SKEW_S = 1.0
@@ -187,6 +188,11 @@ class Session:
             return "parked"
         working = self.turn is not None or self.unsettled or (self.tree and self.tree.busy)
         return "working" if working else "waiting"
+
+    @property
+    def name(self) -> str:
+        """The id that its tenant knows it by. `id` is the key that it is stored under."""
+        return id_in(self.id)
 
     @property
     def is_gateway(self) -> bool:

@@ -20,7 +20,7 @@ from stoker.ledger.directory import Directory
 from stoker.limits import NAME_CHARS_MAX
 from stoker.protocol import requests as rq
 from stoker.protocol.pinning import Change, Poll, generation_in, pin_change, poll_one_session
-from stoker.protocol.sharding import shard_of
+from stoker.protocol.sharding import id_in, shard_of
 
 OWNER_WAIT_S = 5.0
 """How long a request waits for its shard to have an owner that serves."""
@@ -60,7 +60,8 @@ class FrontDesk:
             return await self._list(request)
         if not isinstance(request, rq.SessionRequest):
             return overview.merge(request, *await self._gather(request))
-        if not _SESSION_ID.fullmatch(request.session):
+        id = request.session if isinstance(request, rq.Open) else id_in(request.session)
+        if not _SESSION_ID.fullmatch(id):
             raise BadRequest(
                 f"a session id has 1 to {NAME_CHARS_MAX} letters, digits or characters of ._:@-"
             )

@@ -10,7 +10,6 @@ from itertools import chain, islice
 
 from stoker.errors import (
     Conflict,
-    Gone,
     NotFound,
     Refused,
     Stale,
@@ -21,12 +20,13 @@ from stoker.errors import (
 from stoker.host.core import events
 from stoker.host.core.state import Session
 from stoker.host.runtime import Runtime
+from stoker.host.serving import naming
 from stoker.host.serving.door import Door
 from stoker.host.serving.views import Listing, status_of, timeline_of
 from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.shard import BARRIER, ENDINGS, Shard
 from stoker.host.shards.steward import Steward
-from stoker.host.shards.tombstones import generation_of, uid_of
+from stoker.host.shards.tombstones import uid_of
 from stoker.host.storage.history import message_digest
 from stoker.host.storage.records import ROOT, Opened, Row
 from stoker.limits import INBOX_MESSAGES_MAX, MIB, SESSION_BYTES_MAX, VALUE_BYTES_MAX
@@ -70,12 +70,16 @@ class Service:
 
     async def serve(self, steward: Steward, request: rq.SessionRequest) -> rq.Reply:
         try:
-            return await self._serve(steward, request)
+            reply = await self._serve(steward, request)
         except (ShardMoved, Stale, Unavailable):
             raise
         except StokerError:
-            await self._barrier(steward.shard, request.session)
+            await self._barrier(steward.shard, naming.key_of(steward.shard, request))
             raise
+        status = reply.status if isinstance(reply, rq.Events | rq.Timeline) else reply
+        if isinstance(status, rq.SessionStatus):
+            status.id = request.session
+        return reply
 
     def served(self) -> list[Shard]:
         shards = self._rt.shards.values()
@@ -179,18 +183,29 @@ class Service:
                 return found
             await self._barrier(shard, id)
 
+    async def _find_own(
+        self, steward: Steward, request: rq.SessionRequest, load: bool
+    ) -> Session | Row | None:
+        """The tenant's session of this id. It is under `_key_of` until the next await."""
+        while True:
+            key = naming.key_of(steward.shard, request)
+            found = await self._find(steward, key, load=False)
+            if found is not None and request.tenant not in (None, found.tenant):
+                found = None
+            elif isinstance(found, Row) and (load or not found.generation):
+                await self._find(steward, key, load=True)
+                continue
+            elif load and isinstance(found, Session):
+                found.touched_s = self._rt.now()
+            if key == naming.key_of(steward.shard, request):
+                return found
+
     async def _look_up(
         self, steward: Steward, request: rq.SessionRequest, load: bool
     ) -> Session | Row:
-        found = await self._find(steward, request.session, load=False)
-        if isinstance(found, Row) and request.tenant in (None, found.tenant):
-            if load or not found.generation:
-                found = await self._find(steward, request.session, load=True)
-        elif load and isinstance(found, Session):
-            found.touched_s = self._rt.now()
-        if found is None or request.tenant not in (None, found.tenant):
+        if (found := await self._find_own(steward, request, load)) is None:
             raise NotFound(f"there is no session {request.session!r}")
-        if not _is_meant(found, request):
+        if not naming.is_meant(found, request):
             raise NotFound(f"session {request.session!r} was deleted, and another now has its id")
         return found
 
@@ -201,16 +216,17 @@ class Service:
 
     async def _generation(self, steward: Steward, request: rq.ReadGeneration) -> rq.Generation:
         """For an id with no known past it needs no proof, since `_open` checks it anyway."""
-        shard, id = steward.shard, request.session
+        shard = steward.shard
         try:
-            generation = _generation_of(await self._look_up(steward, request, load=False))
+            generation = naming.generation_in(await self._look_up(steward, request, load=False))
         except NotFound:
             if not request.opening:
                 raise
             generation = shard.tombstones.new_generation(self._rt.rng)
-            if not (request.for_change or shard.tombstones.was_deleted(id)):
+            used = any(map(shard.tombstones.was_deleted, naming.tombstone_names(request)))
+            if not (request.for_change or used):
                 return rq.Generation(generation)
-        await self._barrier(shard, id)
+        await self._barrier(shard, naming.key_of(shard, request))
         return rq.Generation(generation)
 
     # Writing
@@ -218,44 +234,44 @@ class Service:
     async def _open(self, steward: Steward, request: rq.Open) -> rq.SessionStatus:
         rt, tenant = self._rt, request.tenant or ""
         _check_size(request.args)
-        session, waited_s = await self._find(steward, request.session, load=True), 0.0
+        session, waited_s = await self._find_own(steward, request, load=True), 0.0
         while session is None:
-            _require_unused(steward.shard, request)
+            key = naming.free_key(steward.shard, request)
             program = self._program_for(request.agent)
             if not waited_s:
                 await rt.executor.check_args(tenant, program.version, request.agent, request.args)
-                if session := await self._find(steward, request.session, load=True):
+                if session := await self._find_own(steward, request, load=True):
                     break  # A copy of this request got there first.
-                _require_unused(steward.shard, request)
+                key = naming.free_key(steward.shard, request)
             try:
                 moment_s = self._door.admit(request.session, tenant, request.ticket, waited_s)
-            except Refused:
-                steward.shard.tombstones.watch(request.session)  # Room is made by deleting.
+            except Refused:  # Room is made by deleting.
+                steward.shard.tombstones.watch(naming.tombstone_names(request)[0])
                 raise
             if moment_s:
                 await asyncio.sleep(moment_s)
                 waited_s += moment_s
-                session = await self._find(steward, request.session, load=True)
+                session = await self._find_own(steward, request, load=True)
                 continue
             uid = uid_of(request.session, request.generation)
             opened = Opened(
                 uid, tenant, request.agent, request.args, program.version, LOOP_RULES, rt.wall()
             )
-            rt.handle(events.Open(steward.shard.state, request.session, opened))
-            session = steward.shard.sessions[request.session]
+            rt.handle(events.Open(steward.shard.state, key, opened))
+            session = steward.shard.sessions[key]
         assert isinstance(session, Session)
-        if not _is_meant(session, request):
-            _require_unused(steward.shard, request)
+        if not naming.is_meant(session, request):
+            naming.require_unused(steward.shard, request)
         opened = session.history.opened
         if (opened.tenant, opened.agent) != (tenant, request.agent) or not _same(
             opened.args, request.args
         ):
-            raise Conflict(f"the id {request.session!r} belongs to a session opened differently")
-        if not _is_meant(session, request):
+            raise naming.opened_differently(request)
+        if not naming.is_meant(session, request):
             raise Stale(f"another request has opened session {request.session!r} meanwhile")
         if request.stream:
             rt.handle(events.Listen(session))
-        await self._barrier(steward.shard, request.session)
+        await self._barrier(steward.shard, session.id)
         await self._await_replay(steward.shard, session)
         return self._status(session)
 
@@ -271,7 +287,7 @@ class Service:
         rt.handle(events.Wake(session))
         await self._await_replay(shard, session, REPLAY_WAIT_S)
         if not session.root_replayed:
-            raise Unavailable(f"session {session.id!r} is still being replayed: send again")
+            raise Unavailable(f"session {session.name!r} is still being replayed: send again")
         if session.tree is not None and session.tree.receivers:
             receiver = session.tree.receivers[0]
             await rt.executor.check_message(receiver.owner, receiver.call.index, value)
@@ -283,12 +299,12 @@ class Service:
     def _check_room(self, session: Session, request: rq.Send) -> None:
         value = request.value
         if session.finishing:
-            raise Conflict(f"session {session.id!r} has ended")
+            raise Conflict(f"session {session.name!r} has ended")
         if request.deferrable and _is_crowded(session, len(value)):
-            raise Unavailable(f"session {session.id!r} has no room until its calls under way end")
+            raise Unavailable(f"session {session.name!r} has no room until its calls under way end")
         if session.unclaimed_messages >= INBOX_MESSAGES_MAX:
             if session.is_gateway:  # which reads them all in time
-                raise Unavailable(f"session {session.id!r} has yet to take its earlier requests")
+                raise Unavailable(f"session {session.name!r} has yet to take its earlier requests")
             raise TooLarge(f"a session may have {INBOX_MESSAGES_MAX} unread messages")
         if session.exceeds(SESSION_BYTES_MAX, len(value)):
             raise TooLarge(f"a session may hold {SESSION_BYTES_MAX} bytes")
@@ -300,7 +316,7 @@ class Service:
         steward.delete(session)
         while steward.is_deleting(session):
             if (left_s := deadline_s - self._rt.now()) <= 0:
-                raise Unavailable(f"session {session.id!r} is closed, and still being deleted")
+                raise Unavailable(f"session {session.name!r} is closed, and still being deleted")
             await self._await_news(shard, session.id, left_s)
         await self._barrier(shard, session.id)
 
@@ -321,7 +337,7 @@ class Service:
 
     async def _poll(self, steward: Steward, request: rq.ReadEvents) -> rq.Events:
         """A poll that waits is mostly ended by the commit that it needs, and so costs none."""
-        shard, id, now = steward.shard, request.session, self._rt.now
+        shard, id, now = steward.shard, naming.key_of(steward.shard, request), self._rt.now
         deadline_s, fresh_seq = now() + request.wait_s, shard.log.unbuilt
         # Most working sessions have a poll, so one does not hurry a replay until its time is up.
         while id in shard.backlog and (left_s := deadline_s - now()) > 0:
@@ -330,6 +346,7 @@ class Service:
             found = await self._look_up(steward, request, load=False)
             if isinstance(found, Row) and (found.events > request.after or found.state in _OVER):
                 found = await self._session(steward, request)
+            id = naming.key_of(shard, request)
             if isinstance(found, Session) and found.waking and deadline_s < now() + STATUS_WAIT_S:
                 await self._await_replay(shard, found)
             page = rq.Events([], status_of(self._rt, id, found), [], request.tokens_after or 0)
@@ -368,23 +385,7 @@ def _require_owned(shard: Shard) -> None:
 
 def _require_resident(shard: Shard, session: Session) -> None:
     if shard.sessions.get(session.id) is not session:
-        raise ShardMoved(f"session {session.id!r} has left this host's memory")
-
-
-def _generation_of(found: Session | Row) -> str:
-    return found.generation if isinstance(found, Row) else generation_of(found.uid)
-
-
-def _is_meant(found: Session | Row, request: rq.SessionRequest) -> bool:
-    return request.generation in ("", _generation_of(found))
-
-
-def _require_unused(shard: Shard, request: rq.Open) -> None:
-    if not shard.tombstones.is_unused(request.session, request.generation):
-        raise Gone(
-            f"session {request.session!r} may have run and been deleted since this request was "
-            "first sent, so it was not opened. To run it again, open it anew"
-        )
+        raise ShardMoved(f"session {session.name!r} has left this host's memory")
 
 
 def _is_crowded(session: Session, more: int) -> bool:

@@ -15,6 +15,7 @@ from stoker.host.shards.tombstones import generation_of
 from stoker.host.storage.records import Row
 from stoker.protocol.outcomes import Failure, Timing
 from stoker.protocol.requests import ListSessions, SessionStatus, Span, Timeline
+from stoker.protocol.sharding import id_in
 
 
 def status_of(
@@ -85,12 +86,13 @@ class Listing:
         rt, query, rows, sessions = self._rt, self._query, shard.rows, shard.sessions
         now = rt.now()
         ids: Iterable[str] = sessions if query.state == "working" else chain(rows, sessions)
+        shown = str if query.tenant is None else id_in
         if query.order == "id":
             after = query.after
             last = self.page[-1].id if len(self.page) == query.limit else "\x7f"
-            ids = sorted([id for id in ids if after < id < last])
+            ids = sorted([id for id in ids if after < shown(id) < last], key=shown)
         entries: Iterable[tuple[str, Session | Row]] = (
-            (id, found)
+            (shown(id), found)
             for id in ids
             if query.tenant in (None, (found := rows.get(id) or sessions[id]).tenant)
             and (query.state is None or query.state == found.state)

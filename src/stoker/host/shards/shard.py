@@ -40,6 +40,9 @@ class Shard:
     def recovering(self) -> bool:
         return not self.backlog.known or bool(self.backlog.sessions)
 
+    def has(self, id: str) -> bool:
+        return id in self.sessions or id in self.rows or id in self.backlog.sessions
+
     def tenant_of(self, id: str) -> str | None:
         found = self.sessions.get(id) or self.rows.get(id)
         return found.tenant if found else None

@@ -24,6 +24,7 @@ from stoker.host.storage.log import Chore, ShardLog
 from stoker.host.storage.records import Row, row_key
 from stoker.host.storage.slicing import drive
 from stoker.ledger.interface import Ledger, Range, Write
+from stoker.protocol.sharding import id_in, own_key
 
 logger = logging.getLogger(__name__)
 
@@ -141,7 +142,7 @@ class Steward:
             failure = error.with_traceback(None)
         except Exception as error:
             logger.exception("session %s could not be read", id)
-            failure = Unreadable(f"session {id!r} could not be read from the ledger: {error!r}")
+            failure = Unreadable(f"session {id_in(id)!r} cannot be read from the ledger: {error!r}")
         finally:
             del self._loading[id]
             outcome.set_result(failure)
@@ -309,7 +310,8 @@ class Steward:
 
     def _deletion(self, number: int, rows: dict[str, Row | None], purge: bool) -> Chore:
         shard = self.shard
-        tombstone, put = shard.tombstones.prepare(number, rows)
+        names = [own_key(id_in(id), shard.tenant_of(id) or "") for id in rows]
+        tombstone, put = shard.tombstones.prepare(number, names)
 
         def on_deleted() -> None:
             if not shard.owned:

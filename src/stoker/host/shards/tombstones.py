@@ -26,10 +26,10 @@ _RANDOM_DIGITS = 10
 class Tombstone(Struct, array_like=True, gc=False):
     """Written in the transaction that deletes some sessions."""
 
-    stored_format: ClassVar[int] = 2
+    stored_format: ClassVar[int] = 3
     number: int
     digests: list[int]
-    """Of their ids."""
+    """Of the `own_key` of each, so that it tells no other tenant. In format 2, of their ids."""
 
 
 def _digest(id: str) -> int:

@@ -1,0 +1,53 @@
+"""Which of a shard's sessions a request means, from its id, its tenant and its generation."""
+
+from stoker.errors import Conflict, Gone
+from stoker.host.core.state import Session
+from stoker.host.shards.shard import Shard
+from stoker.host.shards.tombstones import generation_of
+from stoker.host.storage.records import Row
+from stoker.protocol import requests as rq
+from stoker.protocol.sharding import own_key
+
+
+def generation_in(found: Session | Row) -> str:
+    return found.generation if isinstance(found, Row) else generation_of(found.uid)
+
+
+def is_meant(found: Session | Row, request: rq.SessionRequest) -> bool:
+    return request.generation in ("", generation_in(found))
+
+
+def key_of(shard: Shard, request: rq.SessionRequest) -> str:
+    """Where the tenant's session of this id is, if it has one."""
+    if request.tenant is not None and shard.has(key := own_key(request.session, request.tenant)):
+        return key
+    return request.session
+
+
+def free_key(shard: Shard, request: rq.Open) -> str:
+    """For a tenant that has no session of this id."""
+    require_unused(shard, request)
+    if not shard.has(request.session):
+        return request.session
+    if request.exclusive or request.tenant is None:
+        raise opened_differently(request)
+    return own_key(request.session, request.tenant)
+
+
+def opened_differently(request: rq.Open) -> Conflict:
+    return Conflict(f"the id {request.session!r} belongs to a session opened differently")
+
+
+def tombstone_names(request: rq.SessionRequest) -> tuple[str, str]:
+    """What a tombstone calls the session, and what one of format 2 does."""
+    return own_key(request.session, request.tenant or ""), request.session
+
+
+def require_unused(shard: Shard, request: rq.Open) -> None:
+    tombstones, since = shard.tombstones, request.generation
+    name, old_name = tombstone_names(request)
+    if not tombstones.is_unused(name, since) or tombstones.was_deleted(old_name, since):
+        raise Gone(
+            f"session {request.session!r} may have run and been deleted since this request was "
+            "first sent, so it was not opened. To run it again, open it anew"
+        )
