@@ -57,6 +57,11 @@ class Members(LocalCluster):
         finally:
             await reader.close()
 
+    async def renew_client(self):
+        """For one that knows the present addresses, and has seen nothing."""
+        await self.client.close()
+        self.client = EtcdLedger(self.config.ledgers[0], self.config.tls)
+
     def crash(self, *names):
         """Kill them, and wait until nothing in their process groups can still touch a disk."""
         groups = {self.children[name].pid for name in names if name in self.children}
@@ -113,6 +118,13 @@ class Members(LocalCluster):
     async def waits(self, name, reason):
         report = (await self.reports())[name]
         return report and reason in report.waiting
+
+    async def stays_out(self, name, until):
+        """Until its supervisor next complains, which takes many rounds of deciding."""
+        log = self.data / "logs" / f"{name}.log"
+        before = log.read_text().count("not starting yet")
+        await until(lambda: log.read_text().count("not starting yet") > before)
+        return await self.waits(name, "may hold the newest writes")
 
     async def stamped(self):
         """Whether every member's disk says which ledger it belongs to, and which etcd wrote it."""

@@ -133,14 +133,6 @@ async def test_a_bare_majority_carries_on_through_restarts_that_were_seen(make_m
     assert await cluster.read() == cluster.confirmed
 
 
-async def stays_out(trio, until):
-    """Until its supervisor next complains, which takes many rounds of deciding."""
-    log = trio.data / "logs" / f"{B}.log"
-    before = log.read_text().count("not starting yet")
-    await until(lambda: log.read_text().count("not starting yet") > before)
-    return await trio.waits(B, SILENT)
-
-
 @pytest.mark.parametrize("between", ["witnessed", "barrier", "no majority"])
 async def test_a_disk_saved_at_a_clean_stop_proves_nothing_after_a_later_start(
     trio, until, between
@@ -158,7 +150,7 @@ async def test_a_disk_saved_at_a_clean_stop_proves_nothing_after_a_later_start(
     trio.crash(B, C)
     trio.roll_back(B)
     trio.start(B)
-    assert await stays_out(trio, until)
+    assert await trio.stays_out(B, until)
 
 
 @pytest.mark.parametrize("swapped", ["before the stop", "after the stop"])
@@ -176,7 +168,7 @@ async def test_a_clean_stop_does_not_vouch_for_another_log(trio, until, swapped)
         (old,) = wal.segments(trio.data / f"{B}.saved/etcd")
         old.replace(trio.data / B / "etcd/member/wal" / old.name)
     trio.start(B)
-    assert await stays_out(trio, until)
+    assert await trio.stays_out(B, until)
 
 
 @pytest.mark.parametrize("elections", [0, 3])

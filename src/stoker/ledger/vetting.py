@@ -14,8 +14,9 @@ IDENTITY_KEY = b"cluster/identity"
 
 def same_ledger(theirs: Collection[str], ours: Iterable[str]) -> bool:
     """Whether two lists of peer addresses describe one ledger. They differ by a member while one
-    is being replaced, so it is enough that most of theirs are ours."""
-    return 2 * len(set(theirs).intersection(ours)) > len(theirs)
+    is being replaced, so it is enough that most of theirs are ours, or one of a rescued two."""
+    shared = len(set(theirs).intersection(ours))
+    return 2 * shared > len(theirs) or (shared, len(theirs)) == (1, 2)
 
 
 class Vetting:

@@ -2,13 +2,18 @@
 
 Raft assumes that a member remembers what it confirmed. One with an old or empty disk does not, and
 cannot tell. Together with a member that merely lags, it can elect a leader that lacks confirmed
-writes. So a member starts in one of three ways only:
+writes. So a member starts in one of four ways only:
 
 - The others have committed a *barrier* without it. Every majority then includes a member that holds
   all that was ever confirmed, so whatever this one forgot no longer matters.
 - No majority is running, and every member has reported its log. Exactly a majority then runs, with
   the freshest log among them. An election needs all their votes, so that log wins.
 - Running members vouch that its disk is the one that it stopped on. See `witnesses`.
+- The ledger has two voters, and the other has run throughout. Every write needed that one, so its
+  word is as good as a barrier.
+
+A member that is forced to start alone begins another history, whose terms and indexes say nothing
+of the old one's. So it adds a mark to its `founding`, and disks without the mark never count again.
 """
 
 from collections.abc import Collection, Mapping
@@ -16,6 +21,9 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from msgspec import Struct
+
+RESCUE = "+"
+"""In a `founding`, it comes before the mark of each start alone."""
 
 
 class Log(Struct, frozen=True):
@@ -35,6 +43,8 @@ class Log(Struct, frozen=True):
     """It is a running etcd's account, which ends at the last entry that was applied."""
     promoted: bool = False
     """Its end shows that the member was given a vote."""
+    alone: bool = False
+    """It was started alone, and has not seen a second voter since."""
 
     @property
     def readable(self) -> bool:
@@ -123,6 +133,8 @@ def after_barrier(me: Report, barrier: Barrier) -> Start | Wait:
         return Start.TAKE_SEAT if seat.learner else Start.FOUND
     if not log.readable:
         return Start.REJOIN
+    if log.cluster_id == barrier.cluster_id and supersedes(barrier.founding, log.founding):
+        return Start.REJOIN
     if log.used and _of_several_clusters([log, barrier]):
         return Wait(
             "its disk belongs to another cluster. Move its data folder away to join this one"
@@ -155,6 +167,20 @@ def by_override(word: Start, reports: Mapping[str, Report | None]) -> Start | Wa
     return word
 
 
+def supersedes(founding: str, earlier: str) -> bool:
+    """Whether it names a history that was started alone from the earlier one."""
+    return bool(earlier) and founding.startswith(earlier + RESCUE)
+
+
+def rescuers(log: Log | None, reports: Mapping[str, Report | None]) -> list[str]:
+    """The members whose disks have left this one's history behind."""
+    return [
+        member
+        for member, each in reports.items()
+        if log and each and each.log and supersedes(each.log.founding, log.founding)
+    ]
+
+
 def majority_runs(reports: Mapping[str, Report | None]) -> bool:
     return len(_voting(reports)) > len(reports) // 2
 
@@ -174,10 +200,19 @@ def starters(reports: Mapping[str, Report | None]) -> list[str] | Wait:
         return list(known)
 
     logs = _attributable(known, majority)
+    superseded = {member for member, log in logs.items() if rescuers(log, known)}
+    logs = {member: log for member, log in logs.items() if member not in superseded}
+    running = [member for member in running if member not in superseded]
     fit = {member: log for member, log in logs.items() if not known[member].unfit}
     stopped = [member for member in fit if member not in running]
     stopped.sort(key=lambda member: (fit[member].term, fit[member].index, member), reverse=True)
     chosen = running + stopped[: majority - len(running)]
+    if len(chosen) < majority and superseded:
+        return Wait(
+            f"the disks of {', '.join(sorted(superseded))} are from before a start alone, which "
+            f"leaves no majority. Run `stoker ledger force-start --alone` for the newest of "
+            f"{', '.join(logs)}"
+        )
     if len(chosen) < majority:
         return Wait(
             f"only {len(chosen)} of {len(reports)} members have a usable disk, so confirmed writes "
@@ -185,13 +220,19 @@ def starters(reports: Mapping[str, Report | None]) -> list[str] | Wait:
         )
     voters = {member: log for member, log in logs.items() if member in fit or known[member].delayed}
     if _of_several_clusters(voters.values()):
-        owners = (f"{m} to {log.founding[:8]}-{log.cluster_id:x}" for m, log in voters.items())
+        owners = (f"{member} to {_ledger_of(log)}" for member, log in voters.items())
         return Wait(
             f"the members' disks belong to different clusters: {', '.join(owners)}. "
             "Move the stray one away"
         )
     ours = [fit[member] for member in chosen if member in fit]
     for member, log in logs.items():
+        if log.alone and member in chosen and any(each.commit > log.index for each in ours):
+            # It would elect itself, whatever the others hold.
+            return Wait(
+                f"the disk of {member} is from when it ran alone, and lacks later writes. "
+                "See `stoker ledger force-start --help`"
+            )
         if member in voters and member not in fit:
             # Its last entries may be confirmed ones, whose other copies were on an old disk.
             if not any(each.holds(log.term, log.index) for each in ours):
@@ -213,13 +254,18 @@ def _attributable(reports: Mapping[str, Report], majority: int) -> dict[str, Log
     founded, or has never run under a release that stamps its disks."""
     logs = {member: each.log for member, each in reports.items() if each.log and each.log.readable}
     blank = [member for member, log in logs.items() if not log.founding]
-    if len(blank) >= majority or len(blank) == len(logs):
+    rescued = any(RESCUE in log.founding for log in logs.values())
+    if not rescued and (len(blank) >= majority or len(blank) == len(logs)):
         return logs
     return {
         member: log
         for member, log in logs.items()
         if log.founding or not log.used or reports[member].running
     }
+
+
+def _ledger_of(log: Log) -> str:
+    return f"{RESCUE.join(part[:8] for part in log.founding.split(RESCUE))}-{log.cluster_id:x}"
 
 
 def _of_several_clusters(views: Collection[Log | Barrier]) -> bool:

@@ -5,6 +5,7 @@ import errno
 import mmap
 import os
 import re
+import secrets
 import shutil
 import tempfile
 import time
@@ -18,7 +19,7 @@ from msgspec.structs import replace
 from stoker.errors import ConfigError
 from stoker.ledger.binary import Version
 from stoker.ledger.durable import durable_file
-from stoker.ledger.supervisor.admission import Log, Start
+from stoker.ledger.supervisor.admission import RESCUE, Log, Start
 from stoker.ledger.supervisor.wal import read_log, segments
 from stoker.protocol import stored
 
@@ -37,6 +38,8 @@ class Stamp(Struct, frozen=True):
     """Where the other members knew it."""
     members: int = 0
     """How many its ledger has."""
+    alone: bool = False
+    """See `Log.alone`."""
     checksum: int = 0
     """Of the rest. Earlier releases wrote none."""
 
@@ -64,8 +67,10 @@ class Folder:
 
     def read_log(self) -> Log | None:
         """Of a stopped member."""
-        log = read_log(self.data)
-        return replace(log, founding=self.read_stamp().founding) if log and log.readable else log
+        log, stamp = read_log(self.data), self.read_stamp()
+        if not (log and log.readable):
+            return log
+        return replace(log, founding=stamp.founding, alone=stamp.alone)
 
     def fingerprint(self) -> list[tuple[int, ...] | None]:
         """Changes if anything that was read from a stopped member's disk may have."""
@@ -105,6 +110,11 @@ class Folder:
             with durable_file(self._stamp) as file:
                 file.write(stored.encode(stamp))
         return stamp
+
+    def mark_rescue(self, members: int) -> None:
+        """Before etcd makes the disk its ledger's only voter."""
+        founding = self.read_stamp().founding + RESCUE + secrets.token_hex(8)
+        self.amend_stamp(founding=founding, alone=True, members=members)
 
     def leave_override(self, start: Start) -> None:
         draft = self._override.with_suffix(".draft")

@@ -21,7 +21,7 @@ from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.ledger.snapshot import OWN_PREFIX
 from stoker.ledger.supervisor import reports
-from stoker.ledger.supervisor.admission import Barrier, Seat
+from stoker.ledger.supervisor.admission import RESCUE, Barrier, Seat
 from stoker.ledger.supervisor.member import url
 from stoker.ledger.wire import etcd_pb2 as pb
 from stoker.protocol import stored
@@ -72,6 +72,19 @@ class Membership:
         done = await self.ledger.txn([Guard(_FOUNDING_KEY, None)], [draw], [Range.key(draw.key)])
         return decode(*done.reads[0][0], str)
 
+    async def announce_rescue(self, stamped: str) -> str:
+        """Give the ledger the mark of this disk's start alone, which members that join then stamp.
+        Returns what `founding` will. Other members may still run the old ledger, and are not asked.
+        """
+        founding = await self.own.look_up(_FOUNDING_KEY, "", _TIMEOUT_S)
+        root, _, marks = stamped.partition(RESCUE)
+        if not founding.endswith(RESCUE + marks):  # A disk whose stamp was lost has no root.
+            founding = stamped if root else (founding or secrets.token_hex(16)) + stamped
+            put = pb.PutRequest(key=_FOUNDING_KEY, value=stored.encode(founding))
+            request = pb.TxnRequest(success=[pb.RequestOp(put=put)])
+            await self.own.call("KV/Txn", request, pb.TxnResponse, _TIMEOUT_S)
+        return founding
+
     async def barrier(self) -> Barrier:
         """Commit an entry. Call it only while this member is stopped.
 
@@ -94,9 +107,33 @@ class Membership:
         )
         return [each for each in asked if isinstance(each, Barrier)]
 
+    async def partners_word(self, name: str) -> Barrier | None:
+        """What stands for a barrier, if that member and this stopped one are the only voters.
+
+        A third voter is a learner first, and the partner knows that to be committed before it
+        confirms the promotion. So a partner that has applied all it knows of would list it.
+        """
+        position = [member.name for member in self._config.members].index(name)
+        channel = self.ledger.channels[position]
+        status = await channel.status()
+        if not status or status.is_learner or status.raft_applied_index < status.raft_index:
+            return None
+        listing = await _listed_members(channel)
+        if not len(listing.members) == len(_voters(listing)) == 2:
+            return None
+        # A disk that forgot nothing has every entry that was committed.
+        barrier = await self._as_seen_by(channel, listing, status.raft_index)
+        checked = await reports.is_checked(self._config.members[position], self._tls, _TIMEOUT_S)
+        return barrier if checked else None
+
     async def _barrier_at(self, channel: Channel) -> Barrier:
         listing = await _current_members(channel)
         recorded = await channel.look_up(self._record_key, 0, _TIMEOUT_S)
+        return await self._as_seen_by(channel, listing, recorded)
+
+    async def _as_seen_by(
+        self, channel: Channel, listing: pb.MemberListResponse, recorded: int
+    ) -> Barrier:
         founding = await channel.look_up(_FOUNDING_KEY, "", _TIMEOUT_S)
         mine = _at(self._peer_url, listing)
         seat = Seat(mine.id, mine.is_learner, bool(mine.client_urls)) if mine else None
@@ -175,7 +212,7 @@ class Membership:
     async def claim_address(self) -> int:
         """Returns the number of voters. A disk that is forced to start alone keeps the peer address
         that it had, which is wrong if it has moved."""
-        listing = await self.own.call("Cluster/MemberList", pb.Empty(), pb.MemberListResponse, 2.0)
+        listing = await _listed_members(self.own)
         if len(listing.members) == 1 and not _at(self._peer_url, listing):
             await self._move(self.own, listing.members[0], self._peer_url)
         return len(_voters(listing))
@@ -241,6 +278,10 @@ class Membership:
 async def _current_members(channel: Channel) -> pb.MemberListResponse:
     """A list is one member's own view, so the member first proves that it is current."""
     await channel.commit_nothing()
+    return await _listed_members(channel)
+
+
+async def _listed_members(channel: Channel) -> pb.MemberListResponse:
     return await channel.call("Cluster/MemberList", pb.Empty(), pb.MemberListResponse, 2.0)
 
 

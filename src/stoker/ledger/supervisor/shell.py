@@ -22,6 +22,7 @@ from stoker.ledger.supervisor.admission import (
     after_barrier,
     by_override,
     majority_runs,
+    rescuers,
     without_majority,
 )
 from stoker.ledger.supervisor.folder import Folder
@@ -176,7 +177,7 @@ class Supervisor:
         if self._short_of_space:
             return Wait(f"{self._folder.path} has under {FREE_BYTES_MIN >> 20} MiB free")
         if barrier is None:
-            return await self._decide_without_majority()
+            return await self._decide_without_majority(membership)
         counted = self._folder.read_stamp().members
         if wait := self._miscounted({} if counted else await self._gather()):
             return wait
@@ -194,9 +195,14 @@ class Supervisor:
                 await self._witnesses.dismiss(self._member.name)
         return verdict
 
-    async def _decide_without_majority(self) -> Start | Wait:
+    async def _decide_without_majority(self, membership: Membership) -> Start | Wait:
         name, strangers = self._member.name, list[LedgerMember]()
         gathered = await self._gather(strangers.append)
+        if rescued := ", ".join(rescuers(self._log, gathered)):
+            return Wait(
+                f"its disk is from before a start alone, and it copies {rescued} once that runs. "
+                "To give up all that was written since, move those data folders away"
+            )
         word = self._folder.override() if self._log and self._log.readable else None
         # `force-start --alone` has made sure that the members which a moved disk names are down.
         applies = word is Start.ALONE or not self._moved
@@ -224,7 +230,22 @@ class Supervisor:
         if stuck and fit and (stop := self._witnesses.at_hand(gathered)):
             self._vouching = True
             return Start.RESUME if await self._witnesses.vouch(stop) else verdict
+        if fit and verdict is not Start.FOUND and await self._has_partner(membership, gathered):
+            return Start.RESUME
         return verdict
+
+    async def _has_partner(
+        self, membership: Membership, gathered: Mapping[str, Report | None]
+    ) -> bool:
+        """Whether it may resume as one of only two voters, as after a rescue or a replacement."""
+        for name, report in gathered.items():
+            if not report or report.unchecked:
+                continue
+            barrier = await membership.partners_word(name)
+            if barrier and after_barrier(Report(self._log), barrier) is Start.RESUME:
+                await self._witnesses.dismiss(self._member.name, barrier.unseated)
+                return True
+        return False
 
     async def _gather(
         self, on_stranger: Callable[[LedgerMember], None] = lambda member: None
@@ -261,8 +282,9 @@ class Supervisor:
             raise LedgerUnavailable("its disk has just changed")
         self._folder.drop_override()
         if start is Start.ALONE:
+            self._folder.mark_rescue(len(self._ledger.members))
             await asyncio.to_thread(commit_whole_log, self._folder.data)
-            self._folder.amend_stamp(members=len(self._ledger.members))
+            await self._read_disk()
         log.info("starting etcd", extra={"how": start.name.lower()})
         return version, command(peers) + (["--force-new-cluster"] if start is Start.ALONE else [])
 

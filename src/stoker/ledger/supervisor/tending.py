@@ -176,8 +176,11 @@ class Run:
             return
         voters = 0 if status.is_learner else await self._membership.claim_address()
         stamp = folder.amend_stamp(etcd=version, peer_url=url(self._member.peer, self._tls))
-        if not stamp.founding:
-            folder.amend_stamp(founding=await self._membership.founding())
+        if stamp.alone and voters < count:
+            founding = await self._membership.announce_rescue(stamp.founding)
+            folder.amend_stamp(founding=founding, alone=voters == 1)
+        elif stamp.alone or not stamp.founding:
+            folder.amend_stamp(founding=await self._membership.founding(), alone=False)
         if voters == count:
             folder.amend_stamp(members=count)
             self._stamped = True
