@@ -78,6 +78,25 @@ async def test_an_agent_s_prompts_are_salted_too(c, monkeypatch):
     assert len({*seen, ""}) == 3
 
 
+@pytest.mark.parametrize("private", [False, True])
+@simulated(hosts=1)
+async def test_a_session_stays_private_once_its_tenant_is_revoked(c, private, monkeypatch):
+    seen, complete = [], Parrot.complete
+
+    def watching(engine, completion):
+        seen.append(bool(completion.cache_salt) and not completion.salt_optional)
+        return complete(engine, completion)
+
+    monkeypatch.setattr(Parrot, "complete", watching)
+    c.config.tenants["bank"] = TenantConfig(private_cache=private)
+    session = await c.client(tenant="bank", timeout_s=60).open("talker")
+    c.kill("host-0")
+    del c.config.tenants["bank"]
+    c.start("host-0")
+    await turn(session, "the offer")
+    assert seen == [private]
+
+
 def test_a_private_cache_is_never_optional():
     salt, optional = salts(a=True, b=False).of("a")
     assert salt and not optional

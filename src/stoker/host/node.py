@@ -125,6 +125,9 @@ class Host:
     async def ask(self, request: rq.Request) -> rq.Reply:
         if not self._running:
             raise Unavailable("this host is not running")
+        tenants = self._ctx.cluster.tenants
+        if type(request) is rq.Open and (tenant := tenants.get(request.tenant or "")):
+            request = replace(request, private=tenant.private_cache)
         return await self._desk.ask(request)
 
     @property

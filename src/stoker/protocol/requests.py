@@ -51,6 +51,8 @@ class Open(SessionRequest):
     stream: bool = False
     exclusive: bool = False
     """Another tenant's session with this id is a `Conflict`, as it is with no `tenant`."""
+    private: bool = False
+    """Its tenant has `private_cache`. The first host to get the request sets this."""
 
 
 class Send(SessionRequest):

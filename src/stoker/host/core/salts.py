@@ -12,11 +12,14 @@ class Salts:
         self._tenants = config.tenants
         self._salts = {name: _salt(name, t.token_sha256) for name, t in config.tenants.items()}
 
-    def of(self, tenant: str) -> tuple[str, bool]:
-        """The salt, or nothing, and whether an engine without salts may serve the prompt anyway."""
+    def of(self, tenant: str, was_private: bool = False) -> tuple[str, bool]:
+        """The salt, or nothing, and whether an engine without salts may serve the prompt anyway.
+
+        `was_private` holds for a tenant that this host's file has lost, or has yet to get.
+        """
         known = self._tenants.get(tenant)
-        if known is not None and known.private_cache:
-            return self._salts[tenant], False
+        if was_private if known is None else known.private_cache:
+            return self._salts.get(tenant) or _salt(tenant, ""), False
         if len(self._tenants) > 1:
             return self._salts.get(tenant) or _salt(tenant, ""), True
         return "", False

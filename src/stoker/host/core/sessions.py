@@ -112,7 +112,7 @@ class Sessions:
         shard.rows.pop(id, None)
         session = shard.sessions[id] = Session(
             id, opened.uid, opened.tenant, shard, history, row, self._state.now,
-            salt=self._salts.of(opened.tenant),
+            salt=self._salts.of(opened.tenant, opened.private),
             unclaimed_messages=len(history.inbox),
             finishing=history.finished is not None,
             parked=Failure("Parked", history.halted) if history.halted else None,

@@ -255,8 +255,9 @@ class Service:
                 continue
             uid = uid_of(request.session, request.generation)
             opened = Opened(
-                uid, tenant, request.agent, request.args, program.version, LOOP_RULES, rt.wall()
-            )
+                uid, tenant, request.agent, request.args, program.version, LOOP_RULES, rt.wall(),
+                request.private,
+            )  # fmt: skip
             rt.handle(events.Open(steward.shard.state, key, opened))
             session = steward.shard.sessions[key]
         assert isinstance(session, Session)

@@ -35,6 +35,8 @@ class Opened(_Record, tag=1):
     version: str
     loop_rules: int
     at: float
+    private: bool = False
+    """Its tenant had `private_cache`, which holds on a host whose file lacks that tenant."""
 
 
 class Posted(_Record, tag=2):
