@@ -10,6 +10,8 @@
 
 A carrier's class is changed when it gets a message, so that other tasks and gathers pay nothing.
 
+**What I got wrong.** My first version searched for each message's holders as a group, and the search assumes that groups share nothing. So a held `gather` of two receives gave its first message twice. 24,000 random programs missed it, as none left such a `gather` waiting, and a comparison of 33 small programs with rules 2 found it. The random programs now nest asyncio's wrappers at random.
+
 **Limits.** A message that comes back can be read after a later one. One that served only as a signal, in a `wait` that timed out or also returned a failure, comes again: a repeat was judged better than a loss.
 
 **Tests.** `test_a_receive_that_a_wait_reports_as_done_stays_done` and the tests after it in `tests/workflow/test_receives.py`, `test_random_mail.py` and `test_like_asyncio.py`.

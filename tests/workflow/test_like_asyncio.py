@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import inspect
 import math
+import re
 import selectors
 from collections import Counter
 from random import Random
@@ -163,6 +164,37 @@ class Program:
             both = asyncio.gather(self.world.receive(), self.world.call(f"{name} fetch"))
             await self.world.call(f"{name} risky")
             self.note(name, (await both)[0])
+
+    async def pair(self, name):
+        with self.may_give_up():
+            both = asyncio.shield(asyncio.gather(self.world.receive(), self.world.receive()))
+            await self.world.call(f"{name} risky")
+            await self.plain(f"{name} third")
+            self.note(name, *await both)
+
+    def nest(self, chance, depth=0):
+        """Receives and calls, under any of asyncio's wrappers."""
+        kinds = ["receive", "call", "gather", "gather", "shield", "wait_for"]
+        match chance.choice(kinds[: 2 if depth == 3 else None]):
+            case "receive":
+                return self.world.receive()
+            case "call":
+                return self.world.call(str(chance.random()))
+            case "gather":
+                return asyncio.gather(*(self.nest(chance, depth + 1) for _ in range(2)))
+            case "shield":
+                return asyncio.shield(self.nest(chance, depth + 1))
+            case "wait_for":
+                return asyncio.ensure_future(asyncio.wait_for(self.nest(chance, depth + 1), 1000))
+
+    async def nested(self, name):
+        chance = Random(f"{self.script.seed} {name}")
+        with self.may_give_up():
+            ahead = self.nest(chance)
+            if chance.random() < 0.5:
+                await self.timed(f"{name} meanwhile")
+            outcome = await asyncio.gather(ahead, self.world.call(f"{name} risky"))
+            self.note(name, *re.findall(r"message \d+", repr(outcome)))
 
     async def completed(self, name):
         with self.may_give_up():

@@ -500,3 +500,15 @@ def test_a_receive_whose_await_an_exception_skipped_yields_to_later_ones(mishap,
     send(d, "first", "second")
     d.confirm_cancels()
     assert d.result == ["first", "second"]
+
+
+def test_a_gather_that_is_held_keeps_all_of_its_messages():
+    async def main():
+        both = asyncio.gather(stoker.receive(), stoker.receive())
+        return [await stoker.receive(), await both]
+
+    d = Driver(main)
+    send(d, "a", "b")
+    assert not d.run.ended
+    send(d, "c")
+    assert d.result == ["c", ["a", "b"]]

@@ -673,3 +673,16 @@ def test_clean_up_that_counts_on_cancelled_work_fails_and_says_why(start, cancel
         assert d.run.ended.status is Status.CANCELLED
     else:
         assert "awaited a task or call that had been cancelled" in d.failure.message
+
+
+@ENDS
+def test_a_task_s_clean_up_keeps_an_older_task_that_it_waits_for(how):
+    async def use(machine):
+        try:
+            await asyncio.sleep(1000)
+        finally:
+            await machine
+            await echo("destroy")
+
+    d = end(how, lambda: asyncio.create_task(use(asyncio.create_task(pipeline()))))
+    assert finish(d) == ["build", "deploy", "destroy"] and d.run.ended

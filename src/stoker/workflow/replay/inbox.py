@@ -240,11 +240,12 @@ class Inbox(Boundary):
                 doubtful[claim] = [*loan.holders, *[claim.future] * stays_done]
         if not doubtful:
             return
-        groups = list(filter(None, doubtful.values()))
+        holders = {id(each): [each] for group in doubtful.values() for each in group}
         roots = [*self._loop.roots(), *self._book.open.values(), *map(_callbacks, self._line)]
-        lost = set(map(id, out_of_reach(groups, roots, True, is_dead_end))) if groups else set()
+        unreached = out_of_reach(list(holders.values()), roots, True, is_dead_end)
+        lost = {id(each) for (each,) in unreached}
         for claim, group in doubtful.items():
-            if group and id(group) not in lost:
+            if not lost.issuperset(map(id, group)):
                 continue
             if claim.loan is None:
                 self._leave(claim)

@@ -1,7 +1,7 @@
 """Stops an agent's ordinary work at once, and lets its clean-up finish.
 
 From the instant that the sweep begins, only what is spared runs: clean-up, what it starts and what
-it waits for. All else is cancelled once, each task before those that it made, and the calls last.
+it waits for. All else is cancelled once: the tasks, and then the calls.
 Any change needs a new `LOOP_RULES`. See journal/bug-stopped-agent-goes-on.md.
 """
 
@@ -21,6 +21,7 @@ from stoker.workflow.replay.stints import Dismissal, Stint, begin_stint, current
 from stoker.workflow.replay.waiters import callbacks_of, is_done, is_shielded, waiter_behind
 
 ENDING = "the agent is ending"
+_ONE_AT_A_TIME = 64
 _AWAITED = {
     CoroutineType: "cr_await",
     GeneratorType: "gi_yieldfrom",
@@ -224,12 +225,16 @@ class Sweep:
             due += needs.pop(id(each), ())
 
     def cancel_tasks(self, loop: AgentLoop, main: Task) -> bool:
-        """Cancel the ordinary tasks whose makers have had their say. False if there are none."""
+        """Cancel the next ordinary tasks. False if there are none.
+
+        A task goes before those that its clean-up may want: the ones that it made, and older ones.
+        """
         ordinary = [task for task in _tasks_of(loop) if not task.stint.spared]
         makers = set(map(hash, ordinary))
-        for task in [main] if main in ordinary else ordinary:
-            if task.maker not in makers:
-                task.cancel(Dismissal(ENDING))
+        due = [main] if main in ordinary else [t for t in ordinary if t.maker not in makers]
+        # Each round costs a search of all tasks, so many of them go in few rounds.
+        for task in due[-1 - (len(loop.tasks) // _ONE_AT_A_TIME) ** 2 :]:
+            task.cancel(Dismissal(ENDING))
         return bool(ordinary)
 
     def cancel_calls(self, calls: list[Work]) -> bool:
