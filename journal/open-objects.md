@@ -6,7 +6,7 @@ Each has a test in `tests/known/test_objects.py`.
 
 A type that `mimetypes.add_type` registers, or a cookie that a client stores, is lost at a restore.
 
-The attempt was to compare the globals of every library, by identity and length. With httpx imported that is about 10,000 variables. `add_type` changed `mimetypes._db` and its four tables. But `mimetypes.init()` with a lookup changed the same five, and `re.match`, `tempfile.gettempdir` and parsing one URL each changed a global too. Nothing in a change says whether it is a cache. Refusing them all refuses nearly every method. Saving them all would write one release's private state into another's, and cannot reach what C keeps. So a fix needs knowledge of each library, which SQLite now has.
+The attempt was to compare the globals of every library, by identity and length. With httpx imported that is about 10,000 variables. `add_type` changed `mimetypes._db` and its four tables. But `mimetypes.init()` with a lookup changed the same five, and `re.match`, `tempfile.gettempdir` and parsing one URL each changed a global too. Nothing in a change says whether it is a cache. Refusing them all refuses nearly every method. Saving them all would write one release's private state into another's, and cannot reach what C keeps. So a fix needs knowledge of each library, which SQLite now has. Cookies are left alone on purpose: many servers set one on every reply, so refusing them would stop ordinary clients, and saving them would put logins in the ledger.
 
 ## A resource that is not opened again
 

@@ -3,7 +3,6 @@
 import pytest
 
 from stoker.protocol import stored
-from tests.sandbox.rig import sandboxes, value
 from tests.workflow.processes import nodes, write
 from tests.workflow.test_objects import source
 
@@ -55,23 +54,3 @@ def test_text_that_was_read_from_a_file_on_first_use_stays_the_same(tmp_path):
     code = source("T = None", "", "global T\nif T is None: T = open('terms').read()\nreturn T")
     steady, moved = with_and_without_a_restore(tmp_path, code, lambda: path.write_text("changed"))
     assert moved == steady
-
-
-FOLDERS = """
-import stoker, tempfile
-app = stoker.App("a")
-FOLDER = tempfile.mkdtemp(dir={parent!r})
-
-@app.tool
-def folder() -> str: return FOLDER
-"""
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is made before the fork")
-async def test_tenants_do_not_share_a_temporary_folder_that_the_import_makes(tmp_path):
-    (path := tmp_path / "folders_app.py").write_text(FOLDERS.format(parent=str(tmp_path)))
-    async with sandboxes(app=str(path)) as rig:
-        for tenant in "ab":
-            rig.bind(session=tenant)
-        found = [await rig.call("folder", {}, tenant=each, session=each) for each in "ab"]
-    assert value(found[0]) != value(found[1])

@@ -59,6 +59,14 @@ def api_or_fail(why):
     if _api is None:
         raise RuntimeError(why)
 
+TASKS, _file = set(), None
+
+def reopened():
+    global _file
+    if _file is None or _file.closed:
+        _file = open(os.devnull)
+    return _file
+
 def api():
     global _api
     if _api is None:
@@ -113,7 +121,11 @@ class Shared:
         gc.collect()
         return self.own and sum(type(each) is Shared for each in gc.get_objects())
 
-    async def pid(self) -> int: return os.getpid()
+    async def pid(self) -> int:
+        TASKS.add(task := asyncio.create_task(asyncio.sleep(0)))
+        task.add_done_callback(TASKS.discard)
+        await task
+        return reopened() and os.getpid()
 
     async def revoke(self) -> int: return (Right(3) & ~Right.WRITE).value
 

@@ -79,4 +79,5 @@ def gains_only_resources(image: Image, change: Change) -> bool:
         old_ids, new_ids = set(map(id, first)), set(map(id, now))
         gained = [value for value in now if id(value) not in old_ids]
         lost = [value for value in first if id(value) not in new_ids]
-    return bool(gained) and all(map(is_one, gained + lost)) and not can_be_saved(image, gained)
+    moved = gained or lost
+    return bool(moved) and all(map(is_one, gained + lost)) and not can_be_saved(image, moved)

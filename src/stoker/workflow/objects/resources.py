@@ -289,7 +289,10 @@ class Resources:
         if change.key is INSIDE or change.place.library or type(change.value) is ModuleType:
             return False
         blocks = [each for each in self._setups if change.name in each.stores]
-        if not blocks or any(each.reads_arguments or each.reads_self for each in blocks):
+        if not blocks:
+            setters = [f.__code__ for f in self._users(change)[0] if setups.stores(f, change.name)]
+            return not setters or any(c.co_argcount or setups.has_arguments(c) for c in setters)
+        if any(each.reads_arguments or each.reads_self for each in blocks):
             return True
         return bool(self._lone_openers(change))
 
