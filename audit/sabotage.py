@@ -7,7 +7,7 @@ from pathlib import Path
 import stoker
 from stoker.ledger.binary import find_etcd
 
-_BARRIER = "await self._barrier(steward.shard, request.session)"
+_BARRIER = "await self._barrier(steward.shard, naming.key_of(steward.shard, request))"
 EDITS = {
     "fence": [("host/storage/committer.py", ".txn(guards, writes)", ".txn([], writes)")],
     "early-ack": [
@@ -39,7 +39,7 @@ EDITS = {
         ("engines/endings.py", "if meaning in _KEPT:", "if meaning in (*_KEPT, ABORT):")
     ],
     "class-state": [("workflow/objects/image.py", "if variables or inside:", "if False:")],
-    "tenants": [("host/serving/service.py", " or request.tenant not in (None, found.tenant)", "")],
+    "tenants": [("host/serving/service.py", "request.tenant not in (None, found.tenant)", "False")],
     "supervisor": [
         (
             "ledger/supervisor/shell.py",

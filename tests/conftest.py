@@ -2,7 +2,6 @@
 
 import asyncio
 import inspect
-import os
 
 import pytest
 from hypothesis import HealthCheck, settings
@@ -10,6 +9,7 @@ from hypothesis import HealthCheck, settings
 from stoker.errors import ConfigError
 from stoker.host.core.machine import HostCore
 from stoker.ledger.binary import find_etcd
+from tests.needs import cannot_run
 
 settings.register_profile(
     "seeded", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow]
@@ -31,11 +31,11 @@ def hosts_check_their_invariants(monkeypatch):
 
 @pytest.fixture(scope="session")
 def etcd():
-    """The etcd program's path. Without it the test is skipped, or in CI it fails."""
+    """The etcd program's path."""
     try:
         return find_etcd()
     except ConfigError as error:
-        (pytest.fail if os.environ.get("CI") else pytest.skip)(str(error))
+        cannot_run(str(error))
 
 
 @pytest.fixture(scope="session")

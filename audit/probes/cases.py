@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import csv
 import decimal
 import enum
 import hashlib
@@ -51,7 +52,7 @@ _journal = Journal()
 _large = ["x" * 100] * 20_000
 _bytes = bytearray(2 << 20)
 _lazy = None
-_add = [].append
+_add = _lines.append
 _tickets = itertools.count()
 _local = threading.local()
 _context = ContextVar("context", default=0)
@@ -200,6 +201,9 @@ class Habits:
     async def library_table(self, n: int) -> Any:
         mimetypes.suffix_map[f".{n}"] = ".txt"
         return len(mimetypes.suffix_map)
+
+    async def csv_limit(self, n: int) -> Any:
+        return csv.field_size_limit(n)
 
     async def decimal_precision(self, n: int) -> Any:
         decimal.getcontext().prec += n

@@ -9,6 +9,10 @@ from audit.runs import beside
 
 PAUSE_S_MAX = 15
 """Twice the longest limit in the docs: this tells a pause from waiting for the fault to heal."""
+PROMISED_S = {"host": 3, "sandbox": 7, "ledger": 2, "global": 0.05}
+"""By the role of the node that has the fault. The docs give no figure for a model server."""
+CLIENT_S = 3
+"""For a turn of 0.2 s, and four tries of 0.7 s at a host that does not answer."""
 
 
 class Crowd:
@@ -148,7 +152,9 @@ async def single_faults(lab):
             async with fault(node):
                 await asyncio.sleep(20)
                 longest_s = crowd.longest_turn_s(since)
-            lab.expect(f"{node.name} {what}: {longest_s:.1f} s", longest_s < PAUSE_S_MAX, True)
+            kind = "ledger" if role in plan.names("ledger") else role
+            limit_s = PROMISED_S[kind] + CLIENT_S if kind in PROMISED_S else PAUSE_S_MAX
+            lab.expect(f"{node.name} {what}: {longest_s:.1f} s", longest_s < limit_s, True)
         await lab.wire.ready()
         await lab.members_running()
 

@@ -10,7 +10,6 @@ import time
 from audit.model import HALVES
 from audit.probes import cases
 from audit.probes.onebox import one_box
-from audit.runs import beside
 
 
 @contextlib.asynccontextmanager
@@ -99,17 +98,9 @@ async def changed_files(outer):
 
 
 async def changed_files_and_lost_workers(outer):
-    """While a host lives its agents run its code. If it ends instead, it gets the old file back."""
-
-    async def undo_after_exit(lab, path):
-        def exited():
-            return any(e["kind"] == "exit" and e["name"] == lab.box.name for e in lab.record())
-
-        await lab.until(exited, 300)
-        shutil.copy(cases.__file__, path)
-
+    """The host lives on, so its sessions must not change their answers or stop."""
     for change, scope in itertools.product(("EDITION = 2", "EDITION = ("), ("workers", "all")):
-        async with _cases(outer) as (lab, path), beside(undo_after_exit(lab, path)):
+        async with _cases(outer) as (lab, path):
             ids = [await lab.open("edition") for _ in range(3)]
             await lab.send(ids[0], 4_000_000)
             editions = [await lab.result(ids[0])]

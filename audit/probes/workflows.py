@@ -11,8 +11,6 @@ from audit.runs import beside
 MIB = 1 << 20
 SILENCE_S = 20
 """A request that has been silent for this long is also sent elsewhere."""
-AGREEMENT_S = 2
-"""The docs take clocks that differ by less than this to agree."""
 
 
 async def retries(lab):
@@ -268,7 +266,7 @@ async def one_wrong_clock(lab):
                 (await lab.status(id)).get("state") for id in (ended, late, nap, idle, asleep)
             ]
             lab.expect("  nothing is closed or deleted", states, ["done"] * 3 + ["waiting"] * 2)
-            rung = [15 - AGREEMENT_S <= entry["t"] - since < 35 for entry in lab.noted(label)]
+            rung = [15 <= entry["t"] - since < 35 for entry in lab.noted(label)]
             lab.expect("  only the timer that is due rings", rung, [True])
 
 

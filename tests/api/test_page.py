@@ -11,6 +11,7 @@ from stoker.protocol import requests
 from stoker.protocol.outcomes import Status, Timing
 from stoker.protocol.signals import Load
 from tests.api.rig import TENANTS, TOKENS, Meddling
+from tests.needs import cannot_run
 from tests.observe.figures import healthy
 
 CHROMIUM = (
@@ -18,8 +19,13 @@ CHROMIUM = (
 )
 MARKUP = '<img src="x" onerror="document.title = 1"><b>bold</b>'
 
-pytestmark = pytest.mark.skipif(not CHROMIUM, reason="needs `chromium` on the PATH")
 expect.set_options(timeout=60_000)
+
+
+@pytest.fixture(autouse=True, scope="module")
+def chromium():
+    if not CHROMIUM:
+        cannot_run("needs `chromium` on the PATH")
 
 
 @pytest.fixture

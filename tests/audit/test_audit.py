@@ -9,6 +9,7 @@ import pytest
 from audit import checks, network, record, sabotage, suite
 from audit.probes import PROBES
 from audit.schedule import PROFILES
+from tests.needs import cannot_run
 
 ROOT = Path(__file__).parents[2]
 SEED = 76
@@ -16,9 +17,11 @@ SEED = 76
 
 
 def test_a_short_storm_breaks_no_promise_and_each_check_can_fail(etcd, tmp_path):
+    if not network.available():
+        cannot_run("its cuts need network namespaces")
     folder = tmp_path / "run"
     command = [sys.executable, "-m", "audit", "run", folder, "--seconds=20", "--users=8"]
-    command += [f"--seed={SEED}", *([] if network.available() else ["--no-cuts"])]
+    command += [f"--seed={SEED}"]
     done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
 

@@ -8,7 +8,7 @@ from stoker.bench.analysis.report import write_report
 from stoker.bench.analysis.summary import passed, summarise
 from stoker.bench.planning.plan import Plan
 from stoker.bench.records import WHOLE, Seen, step_id
-from stoker.bench.runs import Sample, Struck
+from stoker.bench.runs import UNREAD, Sample, Struck
 from tests.bench.tiny import Story
 
 
@@ -285,3 +285,11 @@ def test_a_faults_stall_leaves_out_only_time_without_a_majority(tmp_path, victim
     story.run(opening, 30, 1.5)
     story.deliver(opening, 31.5)
     assert story.report()["faults"][0]["longest_stall_s"] == approx(stall_s)
+
+
+def test_a_run_whose_final_reading_timed_out_is_invalid(tmp_path):
+    story = Story(tmp_path)
+    story.course.errors = ["session 1: lost", UNREAD, UNREAD]
+    report = write_report(story.course, story.findings(), tmp_path)
+    assert not passed(report)
+    assert report["invalid"] == [UNREAD]

@@ -11,6 +11,7 @@ from stoker.bench.faults.privacy import namespace_prefix
 from stoker.errors import ConfigError
 from tests.faults import playing, storm
 from tests.faults.playing import EVERY, fault
+from tests.needs import cannot_run
 
 
 @pytest.fixture(scope="session")
@@ -18,7 +19,7 @@ def namespaces():
     try:
         namespace_prefix()
     except ConfigError as error:
-        pytest.skip(str(error))
+        cannot_run(str(error))
 
 
 @pytest.fixture

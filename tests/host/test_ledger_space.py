@@ -94,12 +94,11 @@ async def test_a_tenant_that_fills_its_share_stops_only_itself(c, agent, args, c
             assert await turn(quiet, n) == n
         await asyncio.sleep(1)
     await settle(c)
-    ceiling = 0.8 * QUOTA + 2 * args["size"]  # and four values that came at once, compressed
-    assert 0.6 * QUOTA < c.ledgers[0].store.used_bytes < ceiling
+    assert 0.6 * QUOTA < c.ledgers[0].store.used_bytes < 0.8 * QUOTA
 
     await crash_hosts(c)
     await asyncio.sleep(100)
-    assert c.ledgers[0].store.used_bytes < ceiling
+    assert c.ledgers[0].store.used_bytes < 0.8 * QUOTA
     cause = "enant 'noisy' has filled its share of the ledger's space"
     assert cause in await refusal(c, "noisy") and cause in warnings(c)
     assert cause in (await noisy[0].status()).error.message
@@ -114,7 +113,7 @@ async def test_a_tenant_that_fills_its_share_stops_only_itself(c, agent, args, c
         await session.delete()
     await reach(lambda: not warnings(c), within_s=10)
     assert await (await c.user.open("once", {}, tenant="noisy")).result()
-    assert c.ledgers[0].store.used_bytes < 0.01 * QUOTA and peak[0] < 1.1 * QUOTA
+    assert c.ledgers[0].store.used_bytes < 0.01 * QUOTA and peak[0] < QUOTA
 
 
 @pytest.mark.parametrize("tidy", [False, True])

@@ -5,6 +5,7 @@ import subprocess
 import pytest
 
 from stoker.ledger.supervisor.sockets import SILENCE_S, Sockets
+from tests.needs import cannot_run
 
 
 def test_a_childs_connections_get_a_limit_and_stay_usable():
@@ -23,7 +24,7 @@ def test_a_childs_connections_get_a_limit_and_stay_usable():
             with contextlib.closing(Sockets(child.pid)) as sockets:
                 sockets.limit_new()
         except OSError as error:
-            pytest.skip(f"descriptors cannot be borrowed here: {error}")
+            cannot_run(f"descriptors cannot be borrowed here: {error}")
         for each in (listener, dialled):
             assert each.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == 1000 * SILENCE_S
             assert each.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)

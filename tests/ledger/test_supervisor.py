@@ -23,6 +23,7 @@ from stoker.ledger.retry import patiently
 from stoker.ledger.supervisor import wal
 from stoker.ledger.supervisor.wal import read_log
 from stoker.ledger.wire import etcd_pb2 as pb
+from tests.needs import cannot_run
 
 A, B, C = "ledger-0-0", "ledger-0-1", "ledger-0-2"
 
@@ -356,7 +357,7 @@ async def test_a_member_with_a_full_disk_waits_for_room_and_keeps_its_seat(make_
     script = 'mount -t tmpfs -o size=400m none "$0" && exec "$@"'
     on_small_disk = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, str(disk)]
     if not shutil.which("unshare") or await (await spawn(*on_small_disk, "true")).wait():
-        pytest.skip("this user cannot have a mount of its own")
+        cannot_run("this user cannot have a mount of its own")
     trio.launches[B] = Launch(on_small_disk)
     await trio.bring_up()
     before = await trio.member_id(B)

@@ -10,6 +10,7 @@ import pytest
 from stoker.cluster.machine.local import Launch
 from stoker.errors import ConfigError
 from stoker.ledger.binary import Version, check_upgrade, etcd_version
+from tests.needs import cannot_run
 
 OLDER = Path(__file__).parents[2] / ".tools/etcd-older/bin/etcd"
 B = "ledger-0-1"
@@ -28,7 +29,7 @@ def script(path, text):
 @pytest.fixture
 def two_versions(etcd):
     if not OLDER.exists() or etcd_version(etcd).series != (3, 5):
-        pytest.skip("needs etcd 3.5, and 3.4 from `scripts/get-etcd.sh older`")
+        cannot_run("needs etcd 3.5, and 3.4 from `scripts/get-etcd.sh older`")
 
 
 @pytest.fixture

@@ -14,6 +14,7 @@ import pytest
 
 from stoker.limits import LEASE_WAIT_S
 from stoker.sandbox import killing
+from tests.needs import cannot_run
 from tests.sandbox.freezer import Freezer
 from tests.sandbox.rig import alive, doomed, pids_in, until
 from tests.sandbox.tools_app import TREE_SIZE, WRITERS
@@ -52,7 +53,7 @@ async def freezer(request, start_holder):
     try:
         made = Freezer(request.param)
     except OSError as error:
-        pytest.skip(str(error))
+        cannot_run(str(error))
     yield made
     await made.close()
 

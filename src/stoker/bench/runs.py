@@ -11,6 +11,9 @@ from stoker.errors import ConfigError
 POOLED = "pooled"
 """Not a policy but a yardstick: `blind`, on servers that share every block for ever, at no cost."""
 
+UNREAD = "the open sessions could not all be read again"
+"""An error that leaves answers unchecked, so the run shows nothing."""
+
 
 class Job(Struct, kw_only=True):
     """`scenario` and `cap` are already scaled."""

@@ -9,7 +9,7 @@ from stoker.bench.analysis.figures import Figures, figures, measured, rounded, s
 from stoker.bench.analysis.findings import Findings
 from stoker.bench.planning.plan import Plan
 from stoker.bench.records import place_of
-from stoker.bench.runs import Course
+from stoker.bench.runs import UNREAD, Course
 
 LAG_MAX_S = 0.5
 """In scenario seconds, at the 99th percentile."""
@@ -28,6 +28,7 @@ def write_report(course: Course, findings: Findings, out: Path) -> Figures:
         for who, lag_s in lags_s.items()
         if lag_s * job.speed > LAG_MAX_S
     ]
+    invalid += [UNREAD] if UNREAD in course.errors else []
     report = {
         "name": job.scenario.name,
         "mode": "sim" if job.sim else "real",

@@ -12,6 +12,7 @@ from stoker.bench.kit import Kit
 from stoker.bench.planning.plan import Plan
 from stoker.bench.planning.work import Session, Turn
 from stoker.bench.records import Seen, digest, step_id
+from stoker.bench.runs import UNREAD
 from stoker.errors import Refused, StokerError
 from stoker.limits import RETRY_AFTER_MAX_S
 
@@ -103,7 +104,7 @@ class Users:
             async with asyncio.timeout(_AUDIT_S):
                 await _at_once(visit.audit() for visit in self._visits.values() if self._audits)
         except TimeoutError:
-            self._progress.errors.append("the open sessions could not all be read again")
+            self._progress.errors.append(UNREAD)
 
     async def _open_early(self, seat: int) -> None:
         with contextlib.suppress(Refused):
