@@ -294,13 +294,16 @@ def test_a_list_that_becomes_a_set_keeps_each_times_zone(door):
     assert structure(door(set[datetime], times)) == structure(set(times))
 
 
-def test_a_tree_with_a_validator_is_not_written_again_at_each_level():
+@pytest.mark.parametrize("validates", [True, False])
+def test_a_tree_with_a_validator_is_not_written_again_at_each_level(validates):
     written = []
 
     class Node(BaseModel):
         link: Path | None = None
         name: Annotated[str, pydantic.PlainSerializer(lambda name: written.append(1) or name)]
         kids: list["Node"] = []
+        if validates:
+            _check = pydantic.model_validator(mode="after")(lambda self: self)
 
     tree = Node(name="leaf")
     for _ in range(20):
@@ -308,7 +311,7 @@ def test_a_tree_with_a_validator_is_not_written_again_at_each_level():
     data = codec_for(Node).encode(tree, "it")
     written.clear()
     assert structure(codec_for(Node).decode(data, "it")) == structure(tree)
-    assert len(written) <= 21
+    assert len(written) == 21 * validates
 
 
 @pytest.mark.parametrize("consumer", [stoker.emit, echo, lambda ask: echo(echo(ask))])

@@ -197,7 +197,8 @@ class StatefulObject(Owned):
         if name not in self._methods:
             raise AttributeError(
                 f"an agent can only call the public methods of {self._name} "
-                f"({', '.join(self._methods)}), and {name!r} is not one"
+                f"({', '.join(self._methods)}), and {name!r} is not one. A property, or a static "
+                "or cached method, is for the object's own use: call it from a plain method"
             )
         method = self._methods[name]
         return BoundTool(method, method._limits, self)

@@ -25,7 +25,7 @@ from msgspec import NODEFAULT, UNSET, Struct, structs
 from stoker.workflow.encoding import records
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.records import UNIONS, types_within
-from stoker.workflow.encoding.values import Owned, assign, is_open_dict, self_contained
+from stoker.workflow.encoding.values import Owned, assign, from_plain, is_open_dict, self_contained
 from stoker.workflow.encoding.writing import BINARY, LONG_NEGATIVE, Sealed, parse
 
 _PYDANTIC = ("pydantic", "pydantic_core", "annotated_types")
@@ -101,19 +101,11 @@ def _hook(kind: Any, plain: Any) -> Any:
         return kind.part.read(plain)
     if is_model(kind):
         return _validate(plain, kind.model_validate_json, kind.model_validate)
-    if isinstance(kind, type) and issubclass(kind, Owned):
-        if not _MANNER.get().sealed:
-            return kind._from_plain(plain)
+    if isinstance(kind, type) and issubclass(kind, Owned) and _MANNER.get().sealed:
         sealed: Sealed = object.__new__(_sealed_class(kind))
         sealed.plain = plain
         return sealed
-    if isinstance(kind, type) and issubclass(kind, PurePath):
-        return kind(plain)
-    if is_open_dict(kind) and isinstance(plain, dict):
-        return kind(plain)
-    if kind is object:
-        return plain
-    raise TypeError(f"JSON cannot be read as {kind!r}")
+    return from_plain(kind, plain)
 
 
 @records.remembered

@@ -6,7 +6,7 @@ import copy
 import dataclasses
 import typing
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import cached_property, lru_cache
 from types import MemberDescriptorType, UnionType
@@ -22,6 +22,7 @@ SETS = (set, frozenset)
 UNIONS = (typing.Union, UnionType)
 BYTES = (bytes, bytearray, memoryview)
 _TEXT_RULES = ("to_lower", "to_upper", "strip_whitespace")
+_NOT_FOR_READING = ("serialization", "metadata", "default", "computed_fields")
 _WRAPPERS = (typing.Required, typing.NotRequired, typing.Final)
 
 T = TypeVar("T")
@@ -178,11 +179,24 @@ def may_rearrange(kind: Any) -> bool:
     kind = typing.get_origin(kind) or kind
     if not isinstance(kind, type):
         return False
-    schema = repr(getattr(kind, "__pydantic_core_schema__", ""))
-    signs = "'function-", "'post_init': '", "'post_init': True", "'custom_init': True"
-    return (
-        runs_own_code(kind) or hasattr(kind, "__attrs_attrs__") or any(s in schema for s in signs)
-    )
+    schema = getattr(kind, "__pydantic_core_schema__", {})
+    return runs_own_code(kind) or hasattr(kind, "__attrs_attrs__") or _calls_out(schema)
+
+
+def _calls_out(schema: Any) -> bool:
+    """Whether Pydantic's core schema runs any code on reading but that for a path or a URL."""
+    if isinstance(schema, list | tuple):
+        return any(map(_calls_out, schema))
+    if not isinstance(schema, Mapping):
+        return False
+    if not isinstance(kind := schema.get("type"), str):  # Its keys are the names of fields.
+        return _calls_out([*schema.values()])
+    if kind.startswith("function-"):
+        function = schema["function"]["function"]
+        is_path = getattr(function, "__qualname__", "").endswith("<locals>.path_validator")
+        return not is_path and getattr(function, "__module__", "") != "pydantic.networks"
+    inner = [part for key, part in schema.items() if key not in _NOT_FOR_READING]
+    return bool(schema.get("post_init") or schema.get("custom_init")) or _calls_out(inner)
 
 
 def needs_base64(kind: Any) -> bool:

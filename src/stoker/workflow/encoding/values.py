@@ -85,7 +85,7 @@ def _to_plain(value: Any) -> Any:
     raise TypeError(f"a {type(value).__name__} is not JSON, a dataclass or a Pydantic model")
 
 
-def _from_plain(kind: Any, plain: Any) -> Any:
+def from_plain(kind: Any, plain: Any) -> Any:
     if is_model(kind):
         return validate(msgspec.json.encode(plain), kind.model_validate_json, kind.model_validate)
     if isinstance(kind, type) and issubclass(kind, Owned):
@@ -307,7 +307,7 @@ class Codec:
         """No value so far has needed `to_json`'s hook, which takes time to set up."""
         self._decode: Callable[[Any], Any]
         try:
-            self._decode = msgspec.json.Decoder(kind, dec_hook=_from_plain).decode
+            self._decode = msgspec.json.Decoder(kind, dec_hook=from_plain).decode
             self._sort = _holds_set(msgspec.inspect.type_info(kind), [])
         except TypeError:
             # Only Pydantic can tell the members of a union of models apart.
