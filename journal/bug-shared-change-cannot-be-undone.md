@@ -8,7 +8,7 @@
 
 **Fix.** Nothing outside the class is undone any more. The worker compares before and after each step, and ends with a code of its own at the first change. The node runs its calls again for free, and gives the class a process for each object. The change is then saved there, or refused as for any object. A shared worker does the same when it is given a snapshot with state outside the object. One watch now serves all the classes of a worker, since two would take each other's first-use tables for strays.
 
-A wrong guess about a first-use block now costs memory, where it used to cost an answer. So the rule could become stricter: a resource that no first-use block made counts as a change, unless the function that sets it takes no arguments. Nineteen ordinary programs were tried. Two lost their sharing at first: one with `if s is None or s.closed`, and one whose callback took a finished task out of a global set.
+A wrong guess about a first-use block now costs memory, where it used to cost an answer. So the rule could become stricter: a resource that no first-use block made counts as a change, unless the function that sets it takes no arguments. Nineteen ordinary programs were tried. Two lost their sharing at first: one with `if s is None or s.closed`, and one whose callback took a finished task out of a global set. The second also showed that the watch kept every task that it had ever accepted.
 
 **Rejected.** Refusing and then replacing the worker would let one tenant kill it on every call. Refusing when there is one thread and moving otherwise would make an answer depend on whether a name had been looked up earlier. A worker for each tenant would not stop the loss at a restore.
 

@@ -14,7 +14,7 @@ from contextlib import contextmanager
 from typing import NoReturn
 
 from stoker.workflow.objects import imports
-from stoker.workflow.objects.differences import Change, changes_in
+from stoker.workflow.objects.differences import INSIDE, Change, changes_in, gains_only_resources
 from stoker.workflow.objects.graph.writer import Unsavable
 from stoker.workflow.objects.image import Image
 from stoker.workflow.objects.resources import Resources
@@ -63,24 +63,31 @@ class Commons:
 
     def _check(self) -> None:
         resources = self._resources
-        if changes := changes_in(self._image):
-            try:
-                data = resources.to_save(changes)
-                resources.insides.check()
-            except Unsavable as error:
-                stop_sharing(f"{error.title} was changed")
-            data = [change for change in data if not resources.is_loaded(change)]
-            for change in (*data, *filter(resources.may_be_one_callers, changes)):
-                stop_sharing(f"{change.title} was changed")
+        changes = changes_in(self._image)
+        try:
+            data = resources.to_save(changes) if changes else []
+            resources.insides.check()
+        except Unsavable as error:
+            stop_sharing(f"{error.title} was changed")
+        data = [change for change in data if not resources.is_loaded(change)]
+        for change in (*data, *filter(resources.may_be_one_callers, changes)):
+            stop_sharing(f"{change.title} was changed")
+        if changes:
             self._accept(changes)
         if setting := self._settings.changed():
             stop_sharing(f"{setting} was changed")
 
     def _accept(self, changes: list[Change]) -> None:
+        """The image never forgets, so it does not take in the resources that come and go in a
+        container, such as tasks. `insides` watches those."""
+        image = self._image
+        lasting = (c for c in changes if c.key is not INSIDE or not gains_only_resources(image, c))
+        grown = [change.place for change in lasting]
         for change in changes:
             change.accept()
-        self._image.extend(change.place for change in changes)
-        self._resources.insides.forget_covered()
+        if grown:
+            image.extend(grown)
+            self._resources.insides.forget_covered()
 
     def _look_again(self) -> None:
         self._modules = len(sys.modules)

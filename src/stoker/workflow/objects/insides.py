@@ -9,8 +9,8 @@ import sys
 import weakref
 from collections import deque
 from collections.abc import Callable, Collection
-from functools import cache, cached_property, partial
-from types import ModuleType
+from functools import cache, cached_property
+from types import FunctionType, ModuleType
 from typing import Any
 
 from stoker.workflow.objects import setups
@@ -32,13 +32,18 @@ class Inside(Image):
         vars(self).update(vars(whole))
         self._whole, self._value, self.title = whole, value, title
         self.places, self.watched, self.routes, self._foreign = {}, [], {}, []
-        self.functions, self.names = list(whole.functions), set(whole.names)
-        self.changes = setups.Changes(set(whole.changes.assigned), set(whole.changes.edited))
         self._assigned_in, self._set_freely = {}, set()
         self._waiting = [deque(), deque(), deque()]
         self._add(value, None, "")
         self._walk()
         self.extend()
+
+    def _of_a_function(self, function: FunctionType) -> Place:
+        """What is known of the app's code is shared with `whole`, unless it has code of its own."""
+        if self.functions is self._whole.functions:
+            self.functions, self.names = list(self.functions), set(self.names)
+            self.changes = setups.Changes(*map(set, self.changes))
+        return super()._of_a_function(function)
 
     def _modules(self) -> list[tuple[str, ModuleType]]:
         return []
@@ -63,8 +68,8 @@ class Inside(Image):
 class Insides:
     def __init__(self, image: Image) -> None:
         self._image = image
-        self._watched: dict[int, tuple[Inside, Callable[[], bool]]] = {}
-        """By the id of each resource outside the object, with whether that is still in use."""
+        self._watched: dict[int, tuple[Inside, Place]] = {}
+        """By the id of each resource outside the object, with what holds it."""
 
     def begin_call(self) -> None:
         _listeners()[:] = [self._watch_cached]
@@ -83,7 +88,7 @@ class Insides:
         for each in () if place.library else place.read_items() if key is INSIDE else [value]:
             if self._wants(each):
                 inside = _CACHED.get(id(each)) or Inside(self._image, each, change.title)
-                self._watched[id(each)] = inside, partial(_holds, place, each)
+                self._watched[id(each)] = inside, place
 
     def _watch_cached(self, owner: Any, name: str, value: Any) -> None:
         """The resource keeps its own watch, so that it is freed even if it holds its owner."""
@@ -98,7 +103,9 @@ class Insides:
 
     def check(self, held: Collection[int] = ()) -> None:
         """Raises `Unsavable`. `held` has the ids of the values that the snapshot holds."""
-        self._watched = {key: each for key, each in self._watched.items() if each[1]()}
+        holders = {place for _, place in self._watched.values()}
+        in_use = {id(each) for p in holders for each in (*p.read().values(), *p.read_items())}
+        self._watched = {key: each for key, each in self._watched.items() if key in in_use}
         for inside, _ in self._watched.values():
             _check(inside, held)
 
@@ -120,10 +127,6 @@ _AFRESH = (
 def check_cached(writer: Writer) -> None:
     for inside in filter(None, map(_CACHED.get, map(id, writer.left_out))):
         _check(inside, writer.ids)
-
-
-def _holds(place: Place, value: Any) -> bool:
-    return any(each is value for each in (*place.read().values(), *place.read_items()))
 
 
 def _check(inside: Inside, held: Collection[int]) -> None:
