@@ -22,14 +22,10 @@ MARKUP = '<img src="x" onerror="document.title = 1"><b>bold</b>'
 expect.set_options(timeout=60_000)
 
 
-@pytest.fixture(autouse=True, scope="module")
-def chromium():
-    if not CHROMIUM:
-        cannot_run("needs `chromium` on the PATH")
-
-
 @pytest.fixture
 async def page():
+    if not CHROMIUM:
+        cannot_run("needs `chromium` on the PATH")
     async with async_playwright() as playwright:
         browser = await playwright.chromium.launch(executable_path=CHROMIUM)
         page, troubles = await browser.new_page(viewport={"width": 1400, "height": 900}), []

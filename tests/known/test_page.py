@@ -18,7 +18,7 @@ from tests.host.rig import Parrot
 from tests.host.test_deploys import drain
 from tests.observe.figures import ledger
 
-rig, page, needs_a_browser = conftest.rig, test_page.page, test_page.pytestmark
+rig, page = conftest.rig, test_page.page
 
 app = stoker.App("page")
 
@@ -130,7 +130,6 @@ async def opened(rig, *ids):
             await client.open("echo", id=id)
 
 
-@needs_a_browser
 @known("only the order by id has a next page")
 async def test_a_list_that_is_cut_says_so(rig, page):
     await opened(rig, *(f"s{n}" for n in range(101)))
@@ -139,7 +138,6 @@ async def test_a_list_that_is_cut_says_so(rig, page):
     assert await page.locator("main .more, main p").count()
 
 
-@needs_a_browser
 @known("the overview ignores that its list is incomplete")
 async def test_an_incomplete_list_is_not_shown_as_an_empty_one(rig, page):
     async def meddle(request, ask):
@@ -151,7 +149,6 @@ async def test_an_incomplete_list_is_not_shown_as_an_empty_one(rig, page):
     assert "No session yet." not in await page.locator("main").inner_text()
 
 
-@needs_a_browser
 @known("a long id pushes the time out of its card")
 async def test_the_slowest_sessions_times_fit_a_laptop_s_window(rig, page):
     await opened(rig, id := "a-session-with-a-long-id-" * 4)
@@ -162,7 +159,6 @@ async def test_the_slowest_sessions_times_fit_a_laptop_s_window(rig, page):
     assert time["x"] + time["width"] <= outline["x"] + outline["width"]
 
 
-@needs_a_browser
 @known("the page keeps the latest event by its number, whichever session had the id")
 async def test_a_reused_id_does_not_show_the_last_session_s_event(rig, page):
     async with AsyncClient(rig.host) as client:
@@ -177,7 +173,6 @@ async def test_a_reused_id_does_not_show_the_last_session_s_event(rig, page):
     assert "of the first" not in await page.locator("main").inner_text()
 
 
-@needs_a_browser
 @known("the last view stays, marked live, until the next one loads")
 async def test_another_session_is_not_shown_as_live_while_the_host_is_frozen(rig, page):
     asked = asyncio.Event()

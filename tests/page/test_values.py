@@ -7,7 +7,7 @@ from playwright.async_api import expect
 from stoker.client import AsyncClient
 from tests.api import conftest, test_page
 
-rig, page, pytestmark = conftest.rig, test_page.page, test_page.pytestmark
+rig, page = conftest.rig, test_page.page
 
 VALUES = [
     2**63 - 1,
