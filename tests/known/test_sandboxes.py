@@ -35,7 +35,8 @@ async def test_an_import_that_each_worker_runs_reads_the_data_of_the_old_release
 async def test_a_call_imports_what_a_program_of_an_earlier_call_has_written(tmp_path):
     release(tmp_path, 1)
     async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
-        await evaluate(rig, f"os.system('echo EDITION = 22 > {tmp_path}/late.py')")
+        (tmp_path / "generate").write_text(f"echo EDITION = 22 > {tmp_path}/late.py")
+        await evaluate(rig, f"os.system('sh {tmp_path}/generate')")
         said = value(await evaluate(rig, "__import__('late').EDITION"))
     assert said == 22
 

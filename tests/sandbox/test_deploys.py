@@ -149,6 +149,30 @@ async def test_nor_is_what_a_program_of_the_same_call_has_written(tmp_path):
         assert value(await evaluate(rig, how)) == 333
 
 
+@pytest.mark.parametrize(
+    "how",
+    [
+        "os.system('echo EDITION=333 >{}/package/inner.py')",
+        "os.system('cd {}/package && echo EDITION=333 >inner.py')",
+        "__import__('subprocess').call(['sh', '-c', 'sed -i s/1/333/ i*'], cwd='{}/package')",
+    ],
+)
+async def test_nor_is_what_an_earlier_program_was_told_to_write(how, tmp_path):
+    release(tmp_path, 1)
+    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
+        assert value(await evaluate(rig, how.format(tmp_path))) == 0
+        await lose_every_process(rig)
+        assert value(await evaluate(rig, "__import__('package.inner').inner.EDITION")) == 333
+
+
+async def test_a_program_that_reads_the_app_s_folder_lets_no_release_in(tmp_path):
+    release(tmp_path, 1)
+    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
+        value(await evaluate(rig, f"os.system('ls {tmp_path}')"))
+        write(tmp_path / "late.py", "EDITION = 22")
+        assert value(await evaluate(rig, "__import__('late').EDITION")) == 1
+
+
 @pytest.mark.parametrize("how", ["open({!r}, 'w').write('N = 22')", "os.system('echo N=22 > {}')"])
 async def test_an_import_can_generate_its_own_modules(how, tmp_path):
     write(made := tmp_path / "made.py", "N = 1")
