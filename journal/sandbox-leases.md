@@ -129,3 +129,12 @@ starts at most. Not waiting for the second `exec` would be faster, but a caller 
 
 A hypervisor that hides the lost time defeats any lease, and TCP's timers stand still while a machine is suspended. A process that leaves
 its group is covered by the patrol within 0.5 s, not at once. Effects already handed to another service need the fence number.
+
+## Two things that are not settled
+
+Under a freezer, a daemon that has only just left its process group has no alarm. Closing that gap means covering the group before `setsid` or `setpgid` returns.
+A PID namespace does not help, since its processes die only when its first one has exited, after the thaw. A seccomp listener in the fuse could hold both calls until the alarm is set. It was not built:
+a signal can then make `setpgid` fail with `EINTR` in any shell, and a process tree can have only one such listener, so ordinary tools would answer differently.
+
+`test_a_paused_holder_is_dead_before_the_host_stops_waiting[every process]` once hung, and its output was not kept. It did not hang again with eight copies at a time on two cores.
+A reading of the order in which the node, the forker and the reapers stop and kill each other found no state in which one waits for ever.

@@ -254,9 +254,11 @@ async def test_a_node_whose_workers_no_longer_start_stops_serving(change, why, t
         needed.write_text(change)
         await kill_forker_and_all_workers(worker)
         await until(lambda: why in caplog.text and not rig.boxes.serving)
+        assert "a tool worker cannot start" in rig.ctx.warnings["import"]
         needed.write_text("")
         assert value(await until_settled(rig, step("echo", {"text": "back"}))) == "back"
         await until(lambda: rig.boxes.serving)
+        assert "import" not in rig.ctx.warnings
 
 
 async def test_calls_run_again_for_free_if_the_reaper_is_killed(started):

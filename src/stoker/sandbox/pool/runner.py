@@ -324,6 +324,7 @@ class WorkerPool:
         reason = f"a tool worker cannot start: {reason}"
         if self._routines and reason != self._broken:
             log.error("%s", reason)
+            self._ctx.warnings["import"] = f"On this node, {reason.rstrip('.')}."
         self._broken = reason
 
     # What workers report.
@@ -378,6 +379,7 @@ class WorkerPool:
             return self._dismiss(worker)
         crew = self._crew_of(worker)
         self._broken, self._load_kills, worker.ready = "", 0, True
+        self._ctx.warnings.pop("import", None)
         crew.starting -= 1
         took_s = self._now() - worker.idle_since
         self._hand_all(crew.joined(worker, self._now()))
