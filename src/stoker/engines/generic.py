@@ -187,7 +187,7 @@ class OpenAIEngine:
                 except (ReplyTooLarge, OSError) as fault:
                     error = EngineError(ENGINE_DOWN, str(fault) or "no answer", Retry.FREE)
                 if error:
-                    self.takes_salt = None
+                    self.takes_salt, self._unread = None, True
                 self._release_s, self._release_error = began_s, error
             return self._release_error
 

@@ -2,7 +2,8 @@
 
 The makers' wheel has kernels for GPUs only. So this runs the model with `transformers`, one
 request at a time, and keeps keys and values in the blocks that vLLM's scheduler hands out. A wrong
-cache hit therefore gives a wrong reply. Of the sampling options it knows only the temperature.
+cache hit therefore gives a wrong reply. Of the sampling options it knows only the temperature
+and `allowed_token_ids`.
 """
 
 from dataclasses import dataclass
@@ -22,6 +23,7 @@ class Running:
     blocks: list[int]
     computed: int
     temperature: float
+    allowed: list[int] | None
 
 
 class Worker(WorkerBase):
@@ -72,6 +74,7 @@ class Worker(WorkerBase):
                 list(new.block_ids[0]),
                 new.num_computed_tokens,
                 new.sampling_params.temperature,
+                new.sampling_params.allowed_token_ids,
             )
         old = step.scheduled_cached_reqs
         for name, blocks in zip(old.req_ids, old.new_block_ids, strict=True):
@@ -106,6 +109,10 @@ class Worker(WorkerBase):
     def sample(self, request, logits):
         if request.computed < len(request.tokens):
             return []
+        if request.allowed:
+            mask = torch.full_like(logits, -torch.inf)
+            mask[..., request.allowed] = 0
+            logits = logits + mask
         if request.temperature:
             token = torch.multinomial((logits / request.temperature).softmax(-1), 1)
         else:
