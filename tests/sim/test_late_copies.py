@@ -21,6 +21,7 @@ from tests.sim.trial import run_trial
 
 SEEDS = 24
 LATE_S_MAX = 12.0
+PASSED_ON_COPIES = 4
 
 
 class Echoing:
@@ -43,13 +44,13 @@ class Echoing:
 
 def echo_what_hosts_pass_on(patch, trial, tasks):
     """A host names the generation for a plain client, and then passes its change on to the owner.
-    That request, too, gets a second copy."""
+    That request, too, gets late copies."""
     rng = Random(trial.rng.random())
     outside = copy_context()  # The copy is on the wire, so it outlives the host that sent it.
 
     def pin(change, generation):
         pinned = pin_change(change, generation)
-        if pinned.session.startswith("lodger"):
+        for _ in range(PASSED_ON_COPIES if pinned.session.startswith("lodger") else 0):
             with suppress(RuntimeError):  # The lodgers have all left.
                 tasks.create_task(land_late(trial, rng, replace(pinned)), context=outside.copy())
         return pinned
