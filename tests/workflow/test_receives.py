@@ -512,3 +512,30 @@ def test_a_gather_that_is_held_keeps_all_of_its_messages():
     assert not d.run.ended
     send(d, "c")
     assert d.result == ["c", ["a", "b"]]
+
+
+def test_the_clean_up_of_a_failing_group_s_task_keeps_its_turn():
+    heard = []
+
+    async def confirm():
+        try:
+            await asyncio.Event().wait()
+        finally:
+            heard.append(await stoker.receive(str))
+
+    async def fail():
+        async with asyncio.TaskGroup() as group:
+            group.create_task(confirm())
+            await echo("fails")
+
+    async def main():
+        failing = asyncio.create_task(fail())
+        await echo("busy")
+        return await asyncio.gather(failing, stoker.receive(str))
+
+    d = Driver(main)
+    busy, fails = waiting(d, Kind.TOOL)
+    d.fail(fails)
+    d.answer(busy)
+    send(d, "yes")
+    assert heard == ["yes"]

@@ -88,10 +88,8 @@ def interest_in(future: asyncio.Future[Any], followed: list[Any] | None = None) 
 
 
 def interest_of(waiter: Any, followed: list[Any]) -> Interest:
-    if waiter is None:
+    if waiter is None or isinstance(waiter, asyncio.TaskGroup):
         return Interest.WAITING
-    if isinstance(waiter, asyncio.TaskGroup):
-        return Interest.NONE if waiter._aborting else Interest.WAITING  # type: ignore[attr-defined]
     if isinstance(waiter, asyncio.Queue):
         taking = not all(map(is_done, waiter._getters))  # type: ignore[attr-defined]
         return Interest.WAITING if taking else Interest.DORMANT
