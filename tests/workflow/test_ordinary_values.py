@@ -341,3 +341,13 @@ def test_each_wait_for_gives_a_new_copy(source):
     d.answer(0, [1])
     d.confirm_cancels()
     assert d.result == [1]
+
+
+def test_one_await_reads_a_result_once():
+    doc, made = counted()
+
+    async def main():
+        await tool_of(gives=doc)()
+
+    answer(Driver(main), 0, b"{}")
+    assert len(made) == 1

@@ -6,7 +6,7 @@ import asyncio
 import sys
 from collections.abc import Generator, Sequence
 from functools import lru_cache
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any, Protocol, TypeVar
 from weakref import WeakKeyDictionary
 
@@ -17,7 +17,7 @@ from stoker.workflow.calls import Call, Kind, Start
 from stoker.workflow.encoding.holes import Outcome
 from stoker.workflow.encoding.values import Owned
 from stoker.workflow.failures import CallFailed
-from stoker.workflow.replay.loop import Numbered
+from stoker.workflow.replay.loop import AgentLoop, Numbered
 from stoker.workflow.replay.stints import Dismissal, Stint, is_spared
 
 T = TypeVar("T")
@@ -108,7 +108,10 @@ class Future(Numbered, Owned, asyncio.Future[T]):
         value, data = super().result(), getattr(self, "_data", None)
         if not isinstance(data, Outcome) or not data.mutable:
             return value
-        awaited = getattr(self, "_awaited", False) or _is_for_wait_for(sys._getframe(1))
+        if (asker := _asker(sys._getframe(1))) is AgentLoop.run_callbacks.__code__:
+            return value  # A task that wakes asks only to learn whether it failed.
+        # In Python 3.11 `wait_for` asks for the result, where later it awaits.
+        awaited = getattr(self, "_awaited", False) or asker is asyncio.wait_for.__code__
         if awaited and not hasattr(self, "_given"):
             self._given = True
             return value
@@ -161,11 +164,11 @@ class Future(Numbered, Owned, asyncio.Future[T]):
         raise TypeError("a future has no text yet: await it, or pass it as an argument of its own")
 
 
-def _is_for_wait_for(caller: FrameType) -> bool:
-    """In Python 3.11 it asks for `result`, where later it awaits. A subclass may be in between."""
+def _asker(caller: FrameType) -> CodeType:
+    """The code that has called `result`, through that of any subclass."""
     if caller.f_code.co_name == "result" and caller.f_back is not None:
         caller = caller.f_back
-    return caller.f_code is asyncio.wait_for.__code__
+    return caller.f_code
 
 
 class Work:
