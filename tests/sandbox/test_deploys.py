@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from stoker.protocol.outcomes import Retry
-from tests.sandbox.rig import failure, kill_forker_and_all_workers, on, sandboxes, value
+from tests.sandbox.rig import failure, kill_forker_and_all_workers, on, sandboxes, until, value
 
 APP = """
 import importlib, os, runpy, sys, time, stoker
@@ -179,6 +179,30 @@ async def test_an_import_can_generate_its_own_modules(how, tmp_path):
     release(tmp_path, 1, f"import os\n{how.format(str(made))}\nimport made")
     async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
         assert value(await evaluate(rig, "connection.made.N")) == 22
+
+
+READS_DATA = """
+import pathlib
+FILE = open(__file__)
+DATA = (pathlib.Path(__file__).parent / "texts/edition.txt").read_text()
+"""
+
+
+@pytest.mark.parametrize("deployed", [True, False])
+async def test_an_import_does_not_mix_old_code_with_a_new_release_s_data(deployed, tmp_path):
+    release(tmp_path, 1, READS_DATA)
+    write(data := tmp_path / "texts/edition.txt", "1")
+    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
+        await rig.until_no_worker_is_starting()
+        worker = value(await evaluate(rig, "os.getpid()"))
+        write(data, "22")
+        if deployed:
+            release(tmp_path, 22, READS_DATA)
+        await kill_forker_and_all_workers(worker)
+        if deployed:
+            await until(lambda: str(data) in rig.ctx.warnings.get("import", ""), 20)
+            write(data, "1")
+        assert value(await evaluate(rig, "connection.DATA")) == ("1" if deployed else "22")
 
 
 FOUND_BY_A_HOOK = """

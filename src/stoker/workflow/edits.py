@@ -18,6 +18,7 @@ from pathlib import PurePath
 from typing import Any
 
 from stoker.workflow.copies import CODE_SUFFIXES, Copies, loaded_modules, read_code
+from stoker.workflow.datafiles import DataFiles
 from stoker.workflow.filestore import FileStore
 
 _STARTS = ("subprocess.Popen", "os.system", "os.posix_spawn")
@@ -40,6 +41,7 @@ class Edits:
         self._store, self._copies = store, copies
         self._own_marks: set[str] = set()
         """The store may refuse them."""
+        self._data = DataFiles(store, copies)
         self.in_tools = False
         self._searched: set[str] = set()
         self._imported: list[tuple[str, str]] = []
@@ -68,6 +70,12 @@ class Edits:
             for path in map(os.fsdecode, args[: 2 if event == "os.rename" else 1]):
                 if is_a_folder or path.endswith(CODE_SUFFIXES):
                     self._mark(path)
+        elif not self.in_tools:
+            self._data.reading(os.fsdecode(args[0]))
+
+    def another_releases_data(self) -> str | None:
+        """A file that this import has read, and that has changed along with the app's code."""
+        return self._data.changed[0] if self._data.changed and self._is_deployed() else None
 
     def _note_names(self, command: Any, folder: str) -> None:
         """A folder that is searched for modules says too little: it holds the whole app."""
@@ -115,7 +123,7 @@ class Edits:
         root = PurePath(path).parents[module.count(".") + path.endswith("/__init__.py")]
         return any(root == PurePath(os.path.abspath(e)) for e in set(sys.path) - self._searched)
 
-    def _is_deployed(self, but: str) -> bool:
+    def _is_deployed(self, but: str = "") -> bool:
         return any(
             path != but
             and self._copies.code(path) not in (None, read_code(path))

@@ -24,6 +24,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import unquote, urlsplit
 
+from stoker.errors import ConfigError
 from stoker.workflow.app import App
 from stoker.workflow.copies import (
     SITES,
@@ -68,6 +69,11 @@ class Sources:
 
     def load(self, spec: str) -> App:
         app = load_app(spec, self.folder)
+        if self._edits and (path := self._edits.another_releases_data()):
+            raise ConfigError(
+                f"the app's import reads {path}, which has changed along with its code since this "
+                "node started. Restart the node"
+            )
         self._copy_what_is_in_reach()
         return app
 
