@@ -4,6 +4,7 @@ import pytest
 
 from stoker.config import LedgerConfig
 from stoker.ledger.interface import LedgerUnavailable
+from stoker.ledger.snapshot import HOLDS
 from stoker.ledger.supervisor.upkeep import Upkeep, compaction_due
 from stoker.ledger.wire import etcd_pb2 as pb
 
@@ -93,3 +94,24 @@ async def test_pages_that_a_copy_pinned_do_not_put_off_the_next_compaction(tmp_p
         leader.in_use = in_use
         await upkeep.step(await leader.status())
     assert compaction_due(30, upkeep._used_bytes, upkeep._compacted_bytes)
+
+
+async def test_a_full_ledger_is_compacted_though_a_lapsed_hold_cannot_be_deleted(tmp_path):
+    compacted = []
+
+    class Full:
+        async def txn(self, guards, writes):
+            raise LedgerUnavailable("database space exceeded")
+
+        async def call(self, method, request, reply, timeout_s):
+            if method == "KV/Compact":
+                return compacted.append(request.revision)
+            return reply(header=pb.Header(revision=9), kvs=[pb.KeyValue(key=HOLDS, value=b"\1")])
+
+        async def status(self):
+            return None
+
+    upkeep = Upkeep(LedgerConfig(members=[]), Full(), Full(), tmp_path)
+    for now in (0, 31):
+        await upkeep._compact(now)
+    assert compacted == [9]

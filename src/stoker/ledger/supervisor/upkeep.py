@@ -129,7 +129,8 @@ class Upkeep:
         self._holds_seen = {it.mod_revision: seen.get(it.mod_revision, now) for it in reply.kvs}
         for hold in reply.kvs:
             if now - self._holds_seen[hold.mod_revision] >= _HOLD_S:
-                await self._ledger.txn([Guard(hold.key, hold.value)], [Range.key(hold.key)])
+                with contextlib.suppress(LedgerUnavailable):  # A full 3.4 refuses even this.
+                    await self._ledger.txn([Guard(hold.key, hold.value)], [Range.key(hold.key)])
             elif not self._full:
                 revision = min(revision, held_revision(hold.key, hold.value))
         if reply.kvs and not revision:
