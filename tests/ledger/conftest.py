@@ -49,6 +49,11 @@ class Members(LocalCluster):
             await patiently(partial(self.client.txn, [], [put]), 60)
             self.confirmed[put.key] = put.value
 
+    async def put_bare(self, key, value):
+        """As an earlier release did."""
+        request = pb.TxnRequest(success=[pb.RequestOp(put=pb.PutRequest(key=key, value=value))])
+        await patiently(partial(self.client.channel.call, "KV/Txn", request, pb.TxnResponse, 10))
+
     async def read(self):
         """Through a new client, since one that has seen more would refuse an older ledger."""
         reader = EtcdLedger(self.config.ledgers[0], self.config.tls)

@@ -15,7 +15,6 @@ from stoker.ledger.retry import patiently
 from stoker.ledger.sqlite import SqliteLedger
 from stoker.ledger.supervisor.comparison import Verdict, judge
 from stoker.ledger.vetting import IDENTITY_KEY
-from stoker.ledger.wire import etcd_pb2 as pb
 from stoker.protocol import stored
 
 A, B, C = "ledger-0-0", "ledger-0-1", "ledger-0-2"
@@ -52,17 +51,11 @@ async def test_a_file_ledger_refuses_a_damaged_value_and_reads_an_earlier_format
     await ledger.close()
 
 
-async def put_bare(members, key, value):
-    """As an earlier release did."""
-    request = pb.TxnRequest(success=[pb.RequestOp(put=pb.PutRequest(key=key, value=value))])
-    await patiently(partial(members.client.channel.call, "KV/Txn", request, pb.TxnResponse, 10))
-
-
 async def test_guards_hold_on_values_with_and_without_a_checksum(make_members, monkeypatch):
     monkeypatch.setattr("stoker.ledger.steering.Steering.deadline_s", lambda self, size: 60)
     single = make_members(1)
     await single.bring_up()
-    await put_bare(single, b"old", one := stored.encode(1))
+    await single.put_bare(b"old", one := stored.encode(1))
     ledger, two = single.client, stored.encode(2)
     await ledger.txn([], [Put(b"new", one)])
     write, read = [Put(b"old", two)], [Range.key(b"old")]
@@ -86,7 +79,7 @@ async def bill(members):
 async def test_a_flipped_bit_is_found_before_the_member_answers(make_members, count, stopped, text):
     cluster = make_members(count)
     await cluster.bring_up()
-    await put_bare(cluster, b"data/old", old := stored.encode("of an earlier format"))
+    await cluster.put_bare(b"data/old", old := stored.encode("of an earlier format"))
     cluster.confirmed[b"data/old"] = old
     await bill(cluster)
     harmed = cluster.members[-1]  # Of equal logs, its is the first to start.
@@ -114,7 +107,7 @@ async def test_damage_to_what_names_the_ledger_costs_only_the_damaged_member_its
 
 
 async def test_a_member_in_doubt_votes_but_serves_no_client_until_a_third_decides(trio):
-    await put_bare(trio, b"data/old", old := stored.encode("it has no checksum"))
+    await trio.put_bare(b"data/old", old := stored.encode("it has no checksum"))
     trio.confirmed[b"data/old"] = old
     await bill(trio)
     trio.crash(C)

@@ -35,10 +35,15 @@ def seal(key: bytes, value: bytes) -> bytes:
     return value if key.startswith(_SUPERVISORS_PREFIX) else _head(key, value) + value
 
 
+def is_bare(key: bytes, data: bytes) -> bool:
+    """Whether it was stored in an earlier format, and is still to get its checksum."""
+    earlier = data[:1] in _EARLIER_FORMATS and data[1:2] != _MARK[1:]
+    return earlier and not key.startswith(_SUPERVISORS_PREFIX)
+
+
 def unseal(key: bytes, data: bytes) -> bytes:
     """Raises `Damaged`."""
-    earlier = data[:1] in _EARLIER_FORMATS and data[1:2] != _MARK[1:]
-    if earlier or key.startswith(_SUPERVISORS_PREFIX):
+    if is_bare(key, data) or key.startswith(_SUPERVISORS_PREFIX):
         return data
     value = data[_HEAD_BYTES:]
     if data[:_HEAD_BYTES] != _head(key, value):

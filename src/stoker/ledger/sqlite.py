@@ -5,11 +5,12 @@ import shutil
 import sqlite3
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
 from stoker.errors import ConfigError
-from stoker.ledger.checksums import seal, unseal
+from stoker.ledger.checksums import is_bare, seal, unseal
 from stoker.ledger.interface import (
     Committed,
     Guard,
@@ -32,6 +33,9 @@ _SETUP = """
     CREATE TABLE IF NOT EXISTS items (key BLOB PRIMARY KEY, value BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS revision AS SELECT 1 AS revision;
 """
+_SEALED = 3
+"""The file's `user_version` once every value has a checksum."""
+_SEALED_AT_ONCE = 16
 
 
 class SqliteLedger:
@@ -57,6 +61,12 @@ class SqliteLedger:
 
     async def read(self, ranges: Sequence[Range]) -> list[Items]:
         return await self._run(lambda: [self._scan(span) for span in ranges])
+
+    async def seal_old_values(self) -> None:
+        """A few at a time, so that other calls get their turns."""
+        after: bytes | None = b""
+        while after is not None:
+            after = await self._run(partial(self._seal_some, after))
 
     async def health(self) -> Health:
         return await self._run(self._health)
@@ -87,6 +97,19 @@ class SqliteLedger:
                         db.execute("DELETE FROM items WHERE key >= ? AND key < ?", write)
             revision = self._number("SELECT revision FROM revision")
             return Committed(ok, revision, [self._scan(span) for span in reads])
+
+    def _seal_some(self, after: bytes) -> bytes | None:
+        """Returns the last key that it came to, or None at the end."""
+        if self._number("PRAGMA user_version") >= _SEALED:
+            return None
+        query = "SELECT key, value FROM items WHERE key > ? ORDER BY key LIMIT ?"
+        with self._db as db:
+            items: Items = db.execute(query, (after, _SEALED_AT_ONCE)).fetchall()
+            sealed = [(seal(key, data), key) for key, data in items if is_bare(key, data)]
+            db.executemany("UPDATE items SET value = ? WHERE key = ?", sealed)
+            if not items:
+                db.execute(f"PRAGMA user_version = {_SEALED}")
+        return items[-1][0] if items else None
 
     def _scan(self, span: Range) -> Items:
         query = "SELECT key, value FROM items WHERE key >= ? AND key < ? ORDER BY key"

@@ -23,6 +23,7 @@ from stoker.gateway.routes import mount
 from stoker.host.execution.executor import WorkerSpec
 from stoker.host.node import Host
 from stoker.ledger.etcd import EtcdLedger
+from stoker.ledger.sealing import seal_old_values
 from stoker.net.tcp import TcpEndpoint
 from stoker.observe.garbage import collect_garbage
 from stoker.policy.registry import load_policy
@@ -79,6 +80,8 @@ async def run_nodes(
         while not all(host.ready for host in hosts):  # noqa: ASYNC110
             await asyncio.sleep(0.05)
         on_ready()
+        for ledger in ledgers if hosts else ():
+            tasks.create_task(seal_old_values(ledger))
 
 
 def _has_workers(node: NodeConfig) -> bool:
