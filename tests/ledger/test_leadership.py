@@ -1,12 +1,15 @@
 """A leader whose disk is slow hands the lead to a member whose disk is not."""
 
 import asyncio
+import os
 import signal
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 
 import pytest
 
+from stoker.cluster.machine.local import Launch
 from stoker.cluster.members import find_member
+from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.supervisor.folder import Folder
 from stoker.ledger.supervisor.leadership import SLOW_S, Leadership, faster_disks
 from stoker.ledger.supervisor.membership import Membership
@@ -65,3 +68,33 @@ async def test_a_commit_that_times_out_counts_as_a_slow_one(trio, monkeypatch, u
         await asyncio.wait([timing])
         run._open_log.close()
     assert leading and commit_s > SLOW_S
+
+
+async def test_a_supervisor_hands_the_lead_over_when_its_etcds_syncs_are_slow(
+    make_members, etcd, tmp_path, until
+):
+    """The syncs are really delayed, by `strace`, and the supervisor is left to notice."""
+    trio, program = make_members(), tmp_path / "slow.sh"
+    delay = "-D -f --seccomp-bpf -e trace=fdatasync -e inject=fdatasync:delay_enter=200000"
+    program.write_text(
+        f'#!/bin/sh\ncase "$*" in *--version) exec {etcd} "$@";; esac\n'
+        f'exec strace {delay} -o /dev/null {etcd} "$@"\n'
+    )
+    program.chmod(0o700)
+    slow = trio.members[0]
+    trio.launches = {slow: Launch(env={"STOKER_ETCD": os.fspath(program)})}
+    await trio.bring_up()
+    request, log = pb.MemberRequest(id=await trio.member_id(slow)), trio.data / f"logs/{slow}.log"
+
+    async def handed_over():
+        """Gives it the lead whenever another has it."""
+        leader = await trio.ledger_leader()
+        if leader in (None, slow):
+            return False
+        if "its disk is slow" in log.read_text():
+            return True
+        with suppress(LedgerUnavailable):
+            channel = trio.client.channels[trio.members.index(leader)]
+            await channel.call("Maintenance/MoveLeader", request, pb.Ack, 5)
+
+    await until(handed_over)

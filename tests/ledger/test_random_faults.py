@@ -8,9 +8,19 @@ from random import Random, randrange
 
 import pytest
 
+from stoker.cluster.machine.local import Launch
+from stoker.cluster.members import force_start
 from stoker.ledger.supervisor import wal
 
 ROUNDS = int(os.environ.get("LEDGER_FAULT_ROUNDS", "3"))
+SHORT_OF_SPACE = """
+import os, shutil
+real = shutil.disk_usage
+def usage(path):
+    return real(path)._replace(free=0) if os.path.exists(f"{path}.full") else real(path)
+shutil.disk_usage = usage
+"""
+"""Shows a supervisor a full disk while there is a file of that name beside its folder."""
 
 
 async def one_round(cluster, rng):
@@ -92,12 +102,51 @@ async def damaging_round(cluster, rng):
         assert (await cluster.copy_of(name)).items() >= confirmed.items()
 
 
+async def misleading_round(cluster, rng):
+    """A minority lags and a minority goes back in time, so few disks have the last writes. Those
+    may be short of space, and a member is given a `force-start` that nothing calls for."""
+    everyone, data = cluster.members, cluster.data
+    old, lagging = (rng.sample(everyone, len(everyone) // 2) for _ in range(2))
+    force_start(cluster.config, forced := rng.choice(everyone), alone=rng.random() < 0.5)
+    while (data / forced / "force-start").exists():  # noqa: ASYNC110
+        await asyncio.sleep(0.05)
+    cluster.crash(*old)
+    for name in old:
+        cluster.save_disk(name)
+    await cluster.bring_up(*old)
+    cluster.crash(*lagging)
+    await cluster.write(10)
+    cluster.crash(*everyone)
+    full = [data / f"{name}.full" for name in everyone if rng.random() < 0.4]
+    for mark in full:
+        mark.touch()
+    last = rng.choice(everyone)
+    cluster.start(*(name for name in everyone if name != last))
+    await asyncio.sleep(rng.uniform(0, 2))
+    for name in old:
+        if rng.random() < 0.3:
+            (data / f"{name}.saved/etcd/stamp").write_bytes(b"")
+        cluster.swap_disk(name)
+        cluster.wipe(f"{name}.saved")
+        cluster.wipe(f"{name}.swapped")
+    cluster.start(last)
+    await asyncio.sleep(3 if full else 0)
+    for mark in full:
+        mark.unlink()
+    await cluster.wait_ready()
+
+
 @pytest.mark.timeout(60 + 120 * ROUNDS)
-@pytest.mark.parametrize("faults", [one_round, damaging_round])
+@pytest.mark.parametrize("faults", [one_round, damaging_round, misleading_round])
 @pytest.mark.parametrize("count", [3, 5])
-async def test_nothing_confirmed_is_lost_and_it_always_recovers(make_members, count, faults):
+async def test_nothing_confirmed_is_lost_and_it_always_recovers(
+    make_members, tmp_path, count, faults
+):
     print("seed", seed := randrange(1 << 32))
     cluster, rng = make_members(count), Random(seed)
+    (tmp_path / "sitecustomize.py").write_text(SHORT_OF_SPACE)
+    path = os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")]))
+    cluster.launches = dict.fromkeys(cluster.members, Launch(env={"PYTHONPATH": path}))
     await cluster.bring_up()
     await cluster.write(1)
 

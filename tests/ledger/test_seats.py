@@ -20,8 +20,8 @@ class Killed(Exception):
     pass
 
 
-async def rejoin_until_killed(cluster, name, changes):
-    """Does what its supervisor would, and dies once it has made this many changes."""
+def doomed(cluster, name, changes):
+    """A member's `Membership`, which dies once it has made this many changes."""
 
     class Doomed(Membership):
         left = changes
@@ -32,9 +32,14 @@ async def rejoin_until_killed(cluster, name, changes):
             if not self.left:
                 raise Killed
 
+    return aclosing(Doomed(*members.find_member(cluster.config, name), None))
+
+
+async def rejoin_until_killed(cluster, name, changes):
+    """Does what its supervisor would."""
     cluster.crash(name)
     Folder(cluster.data / name).mark_learner(Folder(cluster.data / name).read_log())
-    async with aclosing(Doomed(*members.find_member(cluster.config, name), None)) as membership:
+    async with doomed(cluster, name, changes) as membership:
         with suppress(Killed):
             await patiently(membership.reseat, 60)
 
@@ -71,6 +76,28 @@ async def test_one_of_five_rejoins_past_another_that_died_at_any_step(make_membe
     await five.bring_up(A, dead)
     assert await voters(five) == len(await five.seats()) == 5
     assert await five.copy_of(dead) == await five.copy_of(second) == five.confirmed
+
+
+@pytest.mark.parametrize("changes", [1, 2])
+@pytest.mark.parametrize("count", [3, 5])
+async def test_a_replacement_survives_a_crash_of_all_after_each_step(make_members, count, changes):
+    cluster = make_members(count)
+    await cluster.bring_up()
+    cluster.crash(B)
+    cluster.wipe(B)
+    await cluster.write(5)
+    new = members.find_member(cluster.config, B)[1]
+    new.peer, new.client, new.supervisor = (f"127.0.0.1:{free_port()}" for _ in range(3))
+    async with doomed(cluster, B, changes) as membership:
+        with suppress(Killed):
+            await patiently(membership.evict_strangers, 60)
+    assert await voters(cluster) >= count - 1
+    await cluster.write(5)
+    cluster.crash(*cluster.members)
+    await cluster.renew_client()
+    await cluster.bring_up()
+    assert await voters(cluster) == len(await cluster.seats()) == count
+    assert await cluster.copy_of(B) == cluster.confirmed
 
 
 async def test_one_of_five_rejoins_past_a_frozen_member(make_members):

@@ -1,0 +1,49 @@
+"""Which supervisors must answer before a member resumes, since they may keep a token of its."""
+
+from contextlib import nullcontext
+
+import msgspec
+import pytest
+
+from stoker.cluster.configuration.layout import plan
+from stoker.config import ClusterConfig
+from stoker.ledger.interface import LedgerUnavailable
+from stoker.ledger.supervisor import reports
+from stoker.ledger.supervisor.folder import Folder
+from stoker.ledger.supervisor.tending import Setting
+from stoker.ledger.supervisor.witnesses import Stop, Witnesses
+
+
+@pytest.mark.parametrize(
+    ("count", "silent", "removed", "named", "resumes"),
+    [
+        (3, [], [], [1], True),
+        (3, [2], [], [1], False),
+        (3, [2], [2], [1], True),
+        (3, [2], [2], [], True),
+        (3, [2], [2], [2], False),
+        (3, [1], [2], [], False),
+        (5, [4], [], [3, 4], True),
+        (5, [3, 4], [], [1, 2], False),
+        (5, [3, 4], [4], [1, 2], True),
+        (5, [3, 4], [4], [1, 4], False),
+        (5, [2, 3, 4], [2, 3, 4], [1], True),
+    ],
+)
+async def test_a_removed_member_may_stay_silent_unless_the_disk_names_it(
+    tmp_path, monkeypatch, count, silent, removed, named, resumes
+):
+    (ledger,) = plan(ClusterConfig(app="unused", data=str(tmp_path)), members=count).ledgers
+    names = [member.name for member in ledger.members]
+
+    async def take_token(witness, tls, whose):
+        return None if names.index(witness.name) in silent else ""
+
+    monkeypatch.setattr(reports, "take_token", take_token)
+    (folder := Folder(tmp_path)).data.mkdir()
+    file = folder.data / "stop"
+    file.write_bytes(msgspec.json.encode(Stop("nonce", [names[n] for n in named])))
+    witnesses = Witnesses(Setting(ledger, ledger.members[0], folder, None))
+    with nullcontext() if resumes else pytest.raises(LedgerUnavailable, match="does not answer"):
+        await witnesses.dismiss(names[0], {names[n] for n in removed})
+    assert file.exists() != resumes
