@@ -10,7 +10,7 @@
 
 A carrier's class is changed when it gets a message, so that other tasks and gathers pay nothing.
 
-**What I got wrong.** My first version searched for each message's holders as a group, and the search assumes that groups share nothing. So a held `gather` of two receives gave its first message twice. 24,000 random programs missed it, as none left such a `gather` waiting, and a comparison of 33 small programs with rules 2 found it. The random programs now nest asyncio's wrappers at random.
+**What I got wrong.** My first version searched for each message's holders as a group, and the search assumes that groups share nothing. So a held `gather` of two receives gave its first message twice. 24,000 random programs missed it, as none left such a `gather` waiting, and a comparison of 33 small programs with rules 2 found it. The random programs now nest asyncio's wrappers at random. They then found that Python 3.11's `wait_for`, when cancelled, asks whether its future is done. My `done` took that for a poll and gave it a queued message, so the cancellation was dropped.
 
 **Limits.** A message that comes back can be read after a later one. One that served only as a signal, in a `wait` that timed out or also returned a failure, comes again: a repeat was judged better than a loss.
 

@@ -539,3 +539,17 @@ def test_the_clean_up_of_a_failing_group_s_task_keeps_its_turn():
     d.answer(busy)
     send(d, "yes")
     assert heard == ["yes"]
+
+
+def test_a_queued_message_does_not_make_wait_for_swallow_a_cancellation():
+    async def main():
+        first = stoker.receive(str)
+        task = asyncio.create_task(asyncio.wait_for(stoker.receive(str), 600))
+        await first
+        task.cancel()
+        await asyncio.wait([task])
+        return [task.cancelled(), await asyncio.wait_for(stoker.receive(str), 0)]
+
+    d = Driver(main, b'{"$unread": ["first", "second"]}')
+    d.confirm_cancels()
+    assert d.result == [True, "second"]

@@ -117,7 +117,7 @@ class Carrier(_Base):
         if caller.f_code in _SKIP_WHAT_IS_DONE:
             return False  # From Python 3.12 it would leave no callback to show that it waits.
         is_asked = not _is_asyncio_s(caller)
-        if is_asked or caller.f_code is asyncio.wait_for.__code__:
+        if is_asked or _will_not_wait(caller):
             self._poll()
         if _succeeded(self):
             if is_asked or (caller.f_code is _WAIT and _got_what_it_waited_for(caller)):
@@ -187,6 +187,11 @@ def _is_in_the_agent_s_code(task: asyncio.Task[Any]) -> bool:
             return True
         step = step.cr_await if is_coroutine else step.gi_yieldfrom
     return type(step).__name__ != "FutureIter"  # Else it drives an async generator, for instance.
+
+
+def _will_not_wait(frame: FrameType) -> bool:
+    """It is `wait_for` with no time. At other times it would drop a cancellation for a value."""
+    return frame.f_code is asyncio.wait_for.__code__ and frame.f_locals["timeout"] <= 0
 
 
 def _got_what_it_waited_for(wait: FrameType) -> bool:
