@@ -29,6 +29,19 @@ def test_a_result_says_where_its_time_went(rig):
     assert [(t.instance, t.queued_s, t.service_s) for t in timings] == [("a", 0, 2), ("a", 2, 0.5)]
 
 
+def test_a_result_says_how_much_of_its_wait_went_to_warming_its_prompt(rig):
+    rig.run("a", "first")
+    rig.run("a", "second", prompt([], b'{"role":"user","content":"long"}'))
+    rig.tick(3.0)
+    for chat in "chat", "another":
+        warmed = ok()
+        warmed.timing.service_s = 2.0
+        rig.boards["a"].controllers["a"].on_warmed(Warm(chat, Transcript([])), warmed, rig.now)
+    rig.finish("a", "first")
+    rig.finish("a", "second")
+    assert [done.result.timing.warmed_s for done in rig.told(Done)] == [0, 2]
+
+
 def test_a_result_is_kept_and_repeated_until_it_is_dropped(rig):
     rig.run("a", "step")
     rig.finish("a", "step")

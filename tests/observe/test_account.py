@@ -99,9 +99,15 @@ def test_a_timeouts_timer_is_not_on_the_path():
 
 def test_time_that_is_not_on_record_is_not_called_work():
     turn = account(span("0.0", 0, 9, kind="agent"), span("0.1", 9, 9.1, 0, service_s=0.1))
-    assert (
-        turn.why == "This turn took 9.1 s. There is no record of 9.0 s of it, as after a takeover."
-    )
+    assert turn.why == "This turn took 9.1 s. There is no record of 9.0 s of it."
+
+
+def test_a_prompt_that_was_warmed_in_slices_was_recomputed_and_not_queued():
+    timing = {"service_s": 1, "queued_s": 9, "warmed_s": 8, "cached_tokens": 90}
+    turn = account(span("0.0", 0, 10, kind="model", **timing))
+    assert astuple(turn.critical) == (1, 8, 1, 0, 0)
+    assert "8.0 s on 1 prompt that the cache no longer held" in turn.why
+    assert turn.futures[0].cached_tokens is None
 
 
 def test_a_long_chain_needs_no_recursion():

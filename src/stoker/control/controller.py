@@ -124,6 +124,10 @@ class Controller:
             return {shard: [k for k in keys if k not in failures] for shard, keys in held.items()}
         return held
 
+    def queued(self, shards: Iterable[int]) -> list[str]:
+        steps = (step for shard in shards for step in self._shards[shard].values())
+        return [step.key for step in steps if step.phase is QUEUED]
+
     def on_directive(self, directive: Directive, now: float) -> None:
         """Takes effect at the next event or tick."""
         self._scheduler.on_directive(directive, now)
@@ -135,7 +139,7 @@ class Controller:
         if step is None:
             return
         timing = result.timing
-        timing.instance, timing.moves = self.name, step.moves
+        timing.instance, timing.moves, timing.warmed_s = self.name, step.moves, step.warmed_s
         timing.queued_s, timing.service_s = step.since_s - step.arrived_s, now - step.since_s
         if step.transcript is not None:
             if result.status is Status.OK:
@@ -181,6 +185,9 @@ class Controller:
     def on_warmed(self, order: Warm, result: Result, now: float) -> None:
         if result.suspicion is not None:
             self._chats.forget(order.chat)
+        for step in self.steps():
+            if step.chat == order.chat and step.phase is QUEUED:
+                step.warmed_s += min(result.timing.service_s, now - step.arrived_s)
         self._scheduler.warmed(order, result, now)
         self._advance(now)
 
@@ -309,7 +316,7 @@ class Controller:
             step.chat, step.transcript, step.streamed_chars = work.chat, transcript, 0
         else:
             step = Held(run.key, run.session, work.name, run.hint, now, movable)
-        step.run, step.attempt, step.phase = run, run.attempt, QUEUED
+        step.run, step.attempt, step.phase, step.warmed_s = run, run.attempt, QUEUED, 0.0
         return step
 
     def _take(self, offer: Offer, now: float) -> bool:

@@ -25,7 +25,7 @@ class Held(Job):
 
     __slots__ = (
         "attempt", "move", "phase", "repeats", "result", "run", "since_s", "streamed_chars",
-        "told_epoch",
+        "told_epoch", "warmed_s",
     )  # fmt: skip
 
     run: Run
@@ -39,6 +39,7 @@ class Held(Job):
     result: Result
     told_epoch: int
     repeats: int
+    warmed_s: float
 
 
 def fence_of(run: Run) -> int:

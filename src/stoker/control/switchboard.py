@@ -126,7 +126,8 @@ class Switchboard:
             for name, controller in self.controllers.items()
             if shards and (held := controller.on_sync(shards, now))
         }
-        self.outbox.append(Send(sender, Holding(sync.round, keys, sync.takeover)))
+        queued = [key for name in keys for key in self.controllers[name].queued(keys[name])]
+        self.outbox.append(Send(sender, Holding(sync.round, keys, sync.takeover, queued)))
 
     def _on_publish(self, publish: Publish, now: float) -> None:
         if supersedes(publish, self._published):

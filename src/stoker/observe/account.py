@@ -2,12 +2,15 @@
 
 from __future__ import annotations
 
+from bisect import bisect_right, insort
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
+from math import inf
+from operator import attrgetter
 from typing import Literal
 
 from msgspec import Struct
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from stoker.observe.wording import counted, duration
 from stoker.protocol.outcomes import Status, Timing
@@ -44,8 +47,8 @@ class Split(Struct, gc=False):
 
 class Future(Struct, gc=False):
     """One call. Times are seconds from the turn's start. An agent's own calls have its `id` as
-    their `agent`, and hold its time. `gated_s` and `queued_s` are parts of `split.waiting_s`;
-    the rest of it went to failed attempts and the network."""
+    their `agent`, and hold its time. `gated_s`, `unplaced_s` and `queued_s` are parts of
+    `split.waiting_s`. The rest of it went to failed attempts, or its cause is not recorded."""
 
     id: str
     agent: str
@@ -64,6 +67,7 @@ class Future(Struct, gc=False):
     prompt_tokens: int
     cached_tokens: int | None
     critical: bool = False
+    unplaced_s: float = 0.0
 
     @property
     def title(self) -> str:
@@ -82,25 +86,53 @@ class Account(Struct):
 
 
 def account_for(timeline: Timeline) -> Account:
-    finished = timeline.status.state != "working"
-    spans = [span for span in timeline.spans if _matters(span, finished)]
+    status = timeline.status
+    finished, spans = status.state != "working", _without_timeouts(timeline.spans)
+    spans = [span for span in spans if _matters(span, finished)]
     began = min((span.ready_at for span in spans), default=timeline.now)
     last_heard = max((span.committed_at or span.ready_at for span in spans), default=began)
     now = last_heard if finished else max(timeline.now, last_heard)
+    if finished and any(span.status is None for span in spans):  # It was stopped from outside.
+        now = max(status.updated_at, now)
+        spans = [each if each.status is not None else _cut_off(each) for each in spans]
     futures = _without_idle_timers(_futures(spans, began, now))
     path = _critical_path(futures)
     for future in path:
         future.critical = True
     account = Account(began, now - began, finished, "", _sum(path), futures)
-    account.why = _why(account, path, max(account.length_s, timeline.status.turn_s))
+    account.why = _why(account, path, max(account.length_s, status.turn_s))
+    if status.state == "parked":
+        account.why = "This turn stopped when its session was parked. The calls before are shown."
     return account
+
+
+def _cut_off(span: Span) -> Span:
+    return replace(span, status=Status.CANCELLED)
 
 
 def _matters(span: Span, finished: bool) -> bool:
     """Waiting for the user is not part of a turn, nor is a timer that outlasts it."""
     if span.kind == "sleep":
-        return span.status is Status.OK or (span.status is None and not finished)
+        return span.status is not None or not finished
     return span.kind != "receive"
+
+
+def _without_timeouts(spans: list[Span]) -> list[Span]:
+    """A timer is a timeout if it ended with another call, and one of the two was cancelled."""
+    ends: defaultdict[tuple[str, bool], list[float]] = defaultdict(list)
+    for span in spans:
+        if span.kind != "sleep" and span.finished_at is not None:
+            insort(ends[span.agent, span.status is Status.CANCELLED], span.finished_at)
+
+    def is_timeout(timer: Span) -> bool:
+        if timer.kind != "sleep" or (at := timer.finished_at) is None:
+            return False
+        rivals = [True, False] if timer.status is Status.CANCELLED else [True]
+        since, until = max(at - GAP_S_MIN, timer.ready_at), at + GAP_S_MIN
+        lists = (ends[timer.agent, cancelled] for cancelled in rivals)
+        return any(bisect_right(each, since) < bisect_right(each, until) for each in lists)
+
+    return [span for span in spans if not is_timeout(span)]
 
 
 def _without_idle_timers(futures: list[Future]) -> list[Future]:
@@ -139,6 +171,10 @@ def _future(span: Span, after: list[str], start_s: float, end_s: float, split: S
     timing = span.timing or _NO_TIMING
     held = span.kind in STEP_KINDS and span.status is None and span.timing is None
     gated_s = split.waiting_s if held else min(timing.gated_s, split.waiting_s)
+    unsent = span.status is None and not timing.instance
+    unsent_s = split.waiting_s if unsent else min(max(span.unsent_s, gated_s), split.waiting_s)
+    queued_s = inf if span.finished_at is None else timing.queued_s - timing.warmed_s
+    cached = timing.cached_tokens >= 0 and not timing.warmed_s
     return Future(
         id=f"{span.agent}.{span.index}",
         agent=span.agent,
@@ -151,11 +187,12 @@ def _future(span: Span, after: list[str], start_s: float, end_s: float, split: S
         split=split,
         instance=timing.instance,
         gated_s=gated_s,
-        queued_s=min(timing.queued_s, split.waiting_s - gated_s),
+        unplaced_s=unsent_s - gated_s,
+        queued_s=max(min(queued_s, split.waiting_s - unsent_s), 0.0),
         moves=timing.moves,
         attempts=timing.attempts,
         prompt_tokens=timing.prompt_tokens,
-        cached_tokens=timing.cached_tokens if timing.cached_tokens >= 0 else None,
+        cached_tokens=timing.cached_tokens if cached else None,
     )
 
 
@@ -169,28 +206,40 @@ def _split(span: Span, before_s: float, commit_s: float) -> Split:
         return Split(commit_s=before_s + commit_s)
     timing = span.timing or _NO_TIMING
     if span.status is Status.CANCELLED or (span.finished_at is None and timing.instance):
-        gated_s = min(timing.gated_s, before_s)
-        return Split(waiting_s=gated_s, under_way_s=before_s - gated_s, commit_s=commit_s)
-    served_s = min(timing.service_s, before_s)
-    recomputing_s = min(timing.recompute_s, served_s)
+        queued_s = (span.queued_at or span.ready_at) - span.ready_at
+        waiting_s = min(max(timing.gated_s, span.unsent_s, queued_s), before_s)
+        return Split(waiting_s=waiting_s, under_way_s=before_s - waiting_s, commit_s=commit_s)
+    served_s = min(timing.service_s + timing.warmed_s, before_s)
+    recomputing_s = min(timing.recompute_s + timing.warmed_s, served_s)
     return Split(before_s - served_s, recomputing_s, served_s - recomputing_s, 0.0, commit_s)
 
 
 def _critical_path(futures: list[Future]) -> list[Future]:
-    """From each agent's last call back through whichever dependency ended last, and so on down."""
+    """From each agent's last call back through whichever dependency ended last, and so on down.
+    After a restart or a timeout no dependency is on record, and the call before stands in."""
     by_agent: defaultdict[str, dict[str, Future]] = defaultdict(dict)
     for future in futures:
         by_agent[future.agent][future.id] = future
     path, agents = [], [ROOT]
     while agents:
         calls = by_agent[agents.pop()]
-        link = _last(calls.values())
+        link, by_end = _last(calls.values()), sorted(calls.values(), key=attrgetter("end_s"))
         while link is not None:
             path.append(calls.pop(link.id))
             if link.kind == "agent":
                 agents.append(link.id)
-            link = _last(calls[before] for before in link.after if before in calls)
+            before = _last(calls[id] for id in link.after if id in calls)
+            link = before or _pop_before(link, by_end, calls)
     return path
+
+
+def _pop_before(link: Future, by_end: list[Future], calls: Container[str]) -> Future | None:
+    while by_end:
+        each = by_end.pop()
+        ended = each.end_s - each.split.commit_s < link.start_s + GAP_S_MIN
+        if ended and each.start_s < link.start_s and each.id in calls:
+            return each
+    return None
 
 
 def _last(futures: Iterable[Future]) -> Future | None:
@@ -230,16 +279,15 @@ def _why(account: Account, path: list[Future], turn_s: float) -> str:
         else:
             words.append(f"A call of {step.name} was cancelled after {age}.")
     if incomplete:
-        words.append(f"There is no record of {duration(gap_s)} of it, as after a takeover.")
+        words.append(f"There is no record of {duration(gap_s)} of it.")
     return " ".join(words)
 
 
 def _causes(path: list[Future]) -> list[tuple[float, str]]:
     """Each way to lose time, with its cost in seconds."""
     instance, queued_s = _largest((each.instance, each.queued_s) for each in path)
-    rest = [(each, each.split.waiting_s - each.gated_s - each.queued_s) for each in path]
-    unplaced = [(each.name, rest_s) for each, rest_s in rest if each.outcome == "pending"]
-    rest = [(each, rest_s) for each, rest_s in rest if each.outcome != "pending"]
+    rest = [(it, it.split.waiting_s - it.gated_s - it.unplaced_s - it.queued_s) for it in path]
+    unplaced = [(each.name, each.unplaced_s) for each in path]
     retried = [(each.name, rest_s) for each, rest_s in rest if each.attempts > 1]
     retries = counted(sum(each.attempts - 1 for each in path), "failed attempt")
     redone = [each for each in path if each.split.recomputing_s]
@@ -261,7 +309,7 @@ def _causes(path: list[Future]) -> list[tuple[float, str]]:
         (sum(rest_s for _, rest_s in retried), f"on {retries}, most of {_largest(retried)[0]}"),
         (
             sum(rest_s for each, rest_s in rest if each.attempts <= 1),
-            "between its host and the instances: a slow network, a busy process or a takeover",
+            "between its host and the instances, for a cause that is not recorded",
         ),
         (sum(contexts), f"on {counted(len(contexts), 'prompt')} that the cache no longer held"),
         (sum(states), f"restoring state on a sandbox, {counted(len(states), 'time')}"),

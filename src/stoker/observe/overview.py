@@ -19,6 +19,7 @@ WINDOW_S = 30.0
 LATE_SHARE_MAX = 0.01
 """The promise is about the 99th percentile."""
 SHORT_STEPS_MIN = 100
+FAILED_SHARE_MAX = 0.1
 HIT_RATE_GAP_MAX = 0.15
 LEDGER_FILL_MAX = 0.6
 
@@ -202,6 +203,7 @@ def summarise(
     )
     overview.warnings += _of_ledgers(overview.ledgers)
     overview.warnings += _of_hosts(overview, stats.shards, nodes)
+    overview.warnings += _of_failures(overview, window)
     overview.warnings += _of_fleet(overview)
     overview.warnings += dict.fromkeys(text for host in stats.hosts for text in host.warnings)
     return overview
@@ -296,6 +298,19 @@ def _of_hosts(overview: Overview, shards: int, nodes: Sequence[NodeConfig]) -> I
         yield "No global controller is acting. Sessions carry on under the last policy."
     if parked := overview.sessions.get("parked"):
         yield f"Parked sessions: {parked:,}. See `stoker list --state parked`."
+
+
+def _of_failures(overview: Overview, window: Window) -> Iterator[str]:
+    """A few failures are an app's own business. The window is empty until someone looks."""
+    kept = overview.sessions.get("failed", 0), overview.sessions.get("done", 0)
+    recent = window.growth("sessions_failed"), window.growth("sessions_done")
+    for (failed, done), which in (recent, "have just ended"), (kept, "have ended and are kept"):
+        if failed > FAILED_SHARE_MAX * (failed + done):
+            yield (
+                f"{failed:,} of the {failed + done:,} sessions that {which} failed. "
+                "See `stoker list --state failed`."
+            )
+            return
 
 
 def _of_fleet(overview: Overview) -> Iterator[str]:

@@ -187,6 +187,10 @@ class Span(Struct, array_like=True, gc=False):
     committed_at: float | None = None
     status: Status | None = None
     timing: Timing | None = None
+    unsent_s: float = 0.0
+    """From when it was ready until this host first sent it, the gate included."""
+    queued_at: float | None = None
+    """When its instance last said that it had not begun."""
 
 
 class Timeline(Struct, tag=True, tag_field="type"):

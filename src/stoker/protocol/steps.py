@@ -178,6 +178,8 @@ class Holding(Wire):
     keys: dict[str, dict[int, list[str]]]
     """Instance, then shard."""
     takeover: int | None = None
+    queued: list[str] = []
+    """Those of the keys that have not begun."""
 
 
 class Advise(Wire):

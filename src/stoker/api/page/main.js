@@ -82,6 +82,8 @@ function route() {
   document.getElementById("to-overview").setAttribute("aria-current", !name);
   document.getElementById("to-sessions").setAttribute("aria-current", Boolean(name));
   loaded = false;
+  main.replaceChildren(h("p.empty", "Loading…"));
+  showLink("", "");
   tip(null, null);
   refresh();
 }

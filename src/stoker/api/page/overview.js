@@ -16,7 +16,8 @@ export function overviewView(options) {
   return {
     fallback: "#/sessions",
     async load(get) {
-      [overview, slowest] = await Promise.all([get("overview"), getSlowest(get).catch(() => null)]);
+      const listing = getSlowest(get).catch(() => ({ sessions: [], complete: false }));
+      [overview, slowest] = await Promise.all([get("overview"), listing]);
       history.push({ ...overview, pools: null });
       if (history.length > SAMPLES_MAX) history.shift();
     },
@@ -37,10 +38,12 @@ export function overviewView(options) {
 /** The oldest turns under way. A quiet cluster fills the list with turns that have ended. */
 async function getSlowest(get) {
   const path = `sessions?order=slowest&limit=${SLOWEST}`;
-  const { sessions: working } = await get(`${path}&state=working`);
-  if (working.length === SLOWEST) return working;
-  const ended = (await get(path)).sessions.filter(({ state }) => state !== "working");
-  return [...working, ...ended].slice(0, SLOWEST);
+  const working = await get(`${path}&state=working`);
+  if (working.sessions.length === SLOWEST) return working;
+  const all = await get(path);
+  const ended = all.sessions.filter(({ state }) => state !== "working");
+  const sessions = [...working.sessions, ...ended].slice(0, SLOWEST);
+  return { sessions, complete: working.complete && all.complete };
 }
 
 const withCode = (text) =>
@@ -72,7 +75,8 @@ function figures(now) {
       count(live(now)),
       "",
       live,
-      `${count(sessions.working ?? 0)} working · ${count(sessions.waiting ?? 0)} waiting`,
+      `${count(sessions.working ?? 0)} working · ${count(sessions.waiting ?? 0)} waiting · ` +
+        `${count(sessions.failed ?? 0)} failed`,
     ),
     figure(
       "Work",
@@ -137,19 +141,20 @@ function sparkline(samples) {
   );
 }
 
-function slowestCard(sessions) {
-  const longest = Math.max(...(sessions ?? []).map((each) => each.turn_s));
-  const rows = (sessions ?? []).map((each) => [
+function slowestCard({ sessions, complete }) {
+  const longest = Math.max(...sessions.map((each) => each.turn_s));
+  const rows = sessions.map((each) => [
     sessionLink(each.id),
     h("span.id", each.tenant),
     each.state === "working" ? count(each.pending) : badge(each.state),
     h("div.inline", meter(each.turn_s / longest), duration(each.turn_s)),
   ]);
-  const whenEmpty = sessions ? "No session yet." : "The hosts did not list their sessions.";
+  const whenEmpty = complete ? "No session yet." : "The hosts did not list their sessions.";
   return card(
     "Slowest sessions",
     h("a", { href: "#/sessions" }, "All sessions"),
-    table(["Session", "Tenant", ">Pending", ">Turn"], rows, whenEmpty),
+    h("div.slowest", table(["Session", "Tenant", ">Pending", ">Turn"], rows, whenEmpty)),
+    !complete && rows.length > 0 && h("p.dim", "Some hosts did not answer, so some are missing."),
   );
 }
 

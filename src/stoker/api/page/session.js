@@ -15,11 +15,14 @@ export function sessionView(id, redraw) {
   let status, turn, latest;
   return {
     async load(get) {
+      const shown = status?.generation;
       ({ status, turn } = await get(`sessions/${id}/timeline`, parseSparingValues));
+      if (status.generation !== shown) latest = undefined;
       timeline.show(turn);
       if (status.events > (latest?.seq ?? 0)) {
         const path = `sessions/${id}/events?after=${status.events - 1}`;
-        latest = (await get(path, parseSparingValues)).events.at(-1);
+        const page = await get(`${path}&generation=${status.generation}`, parseSparingValues);
+        latest = page.events.at(-1);
       }
     },
     render: (width) => [

@@ -36,6 +36,13 @@ export function sessionsView(options) {
             { href: `#/sessions?${query({ after: page.sessions.at(-1).id })}` },
             "Next page",
           ),
+        chosen.order !== "id" &&
+          page.sessions.length === PAGE &&
+          h(
+            "a.more",
+            { href: `#/sessions?${query({ order: "id" })}` },
+            `These are the slowest ${PAGE}. List them all by id`,
+          ),
       ),
     ],
   };

@@ -116,7 +116,9 @@ class Agents:
         """The entry has committed."""
         agent = tree.live[entry.agent]
         if (future := agent.futures.get(entry.index)) is not None:
-            future.span.committed_at = session.wall(self._state.now, self._state.wall)
+            span = future.span  # Its agent may be parked before it has had the entry.
+            span.finished_at, span.status, span.timing = entry.at, entry.status, entry.timing
+            span.committed_at = session.wall(self._state.now, self._state.wall)
             agent.steps_done += entry.timing is not None
             if future.call.kind is _AGENT:
                 if (child := tree.live.get(f"{entry.agent}.{entry.index}")) is not None:

@@ -193,6 +193,8 @@ class Dispatch:
         session, call = step.session, step.future.call
         shard = session.shard
         self._attempts += 1
+        if not step.sends:
+            step.future.span.unsent_s = self._state.now - step.ready_s
         step.instance = instance
         step.attempt = shard.epoch << 40 | self._attempts
         step.sends += not whole

@@ -67,7 +67,7 @@ class Proposals:
         entry.timing, entry.finish_reason = result.timing, result.finish_reason
         entry.state, entry.state_version = result.state, result.state_version
         if result.cache_shared:  # These would tell one tenant what another has asked.
-            entry.timing = replace(result.timing, cached_tokens=-1, recompute_s=0.0)
+            entry.timing = replace(result.timing, cached_tokens=-1, recompute_s=0.0, warmed_s=0.0)
         self.offer(session, entry)
 
     def refuse_if_full(self, future: Future, size: int) -> bool:

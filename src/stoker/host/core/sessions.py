@@ -347,7 +347,8 @@ class Sessions:
                 notify(self._outbox, session)
             case Restarted() if session.tree is not None and not session.finishing:
                 self._agents.restart(session.tree, record)
-            case Finished():
+            case Finished(ending):
+                self._state.counters[f"sessions_{ending}"] += 1
                 tree = session.tree
                 self._turns.end(session, finished=tree is not None and tree.live[ROOT].ending)
                 self._unload(session, for_good=True)

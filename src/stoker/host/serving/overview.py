@@ -13,12 +13,15 @@ ClusterRequest = rq.ListSessions | rq.ReadStats | rq.Drain
 
 
 def instance_stats(runtime: Runtime) -> list[rq.InstanceStats]:
+    """One that was drained, has gone and is not in the file was removed on purpose."""
+    configured = {each.name for each in runtime.config.instances}
     return [
         rq.InstanceStats(
             name, server.node.member.name, server.instance.pool, server.instance.slots,
             "lost" if server.lost else "draining" if server.draining else "up", server.load,
         )
         for name, server in runtime.fleet.servers.items()
+        if name in configured or not (server.lost and server.draining)
     ]  # fmt: skip
 
 

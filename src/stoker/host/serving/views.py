@@ -47,10 +47,14 @@ def status_of(
 def timeline_of(runtime: Runtime, session: Session) -> Timeline:
     for agent in session.tree.live.values() if session.tree else ():
         for future in agent.futures.values():
-            if (step := future.step) is not None and step.phase is not GATED:
+            step = future.step
+            if step is not None and step.phase is not GATED:
                 future.span.timing = Timing(
                     step.instance or "", gated_s=step.gated_s, attempts=max(step.sends, 1)
                 )
+    for queue in session.tree.held.values() if session.tree else ():
+        for future in queue:
+            future.span.timing = Timing()
     under_way = session.turn is not None or any(span.finished_at for span in session.spans)
     spans = session.spans[:] if under_way else runtime.timelines.get(session.uid)
     return timeline_with(runtime, session, spans)

@@ -67,6 +67,9 @@ class Rounds:
                     if (count := count + sum(map(len, shards.values()))) >= SLICE_KEYS:
                         count = 0
                         await asyncio.sleep(SLICE_GAP_S)
+                steps = self._rt.state.steps
+                for step in filter(None, map(steps.get, holding.queued)):
+                    step.future.span.queued_at = self._rt.wall_of(step.session)
                 node.answered_round = max(node.answered_round, holding.round)
 
     async def await_claims(self, shard: Shard) -> None:

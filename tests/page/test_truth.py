@@ -1,7 +1,8 @@
-"""What the page, `stoker status` and `stoker show` still say that is false."""
+"""The page, `stoker status` and `stoker show` name true causes, and say what they do not know."""
 
 import asyncio
 import contextlib
+import time
 
 import pytest
 from playwright.async_api import expect
@@ -21,10 +22,6 @@ from tests.observe.figures import ledger
 rig, page = conftest.rig, test_page.page
 
 app = stoker.App("page")
-
-
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @app.tool
@@ -49,6 +46,10 @@ async def job(how: str) -> None:
                 await work(600)
         await work(0)
         await stoker.receive()
+    elif how == "block":
+        time.sleep(60)  # noqa: ASYNC251
+    elif how == "crowd":
+        await asyncio.gather(*(work(600) for _ in range(100)))
     elif how == "long":
         await work(600)
 
@@ -71,17 +72,16 @@ async def warnings_after(c, action):
     return summarise(stats, [ledger()], window, c.config.nodes).warnings
 
 
-@known("the overview counts no failures")
 def test_a_cluster_whose_sessions_all_fail_does_not_look_healthy():
     async def fail(c):
         for _ in range(20):
             await c.user.open("job", {"how": "fail"})
         await asyncio.sleep(10)
 
-    assert play(lambda c: warnings_after(c, fail(c)))
+    (warning,) = play(lambda c: warnings_after(c, fail(c)))
+    assert "20 of the 20 sessions" in warning
 
 
-@known("a node's entry in the directory is never removed")
 def test_a_node_that_was_drained_and_removed_is_not_missed():
     async def remove(c):
         await drain(c, "instances-1")
@@ -91,18 +91,17 @@ def test_a_node_that_was_drained_and_removed_is_not_missed():
     assert not play(lambda c: warnings_after(c, remove(c)))
 
 
-@known("time that a timeline does not explain is put down to a takeover, the network or a timer")
 @pytest.mark.parametrize(
-    ("how", "then", "falsehood"),
+    ("how", "then", "truth"),
     [
-        ("sleep", "cancel", "takeover"),
-        ("long", "close", "takeover"),
-        ("restart", "status", "takeover"),
-        ("fan", "result", "takeover"),
-        ("timeout", "status", "of sleep"),
+        ("sleep", "cancel", "9.0 s in 1 call of sleep"),
+        ("long", "close", "A call of work was cancelled after 9.0 s"),
+        ("restart", "status", "2.0 s in 2 calls of work"),
+        ("fan", "result", "waiting for an instance that can serve work"),
+        ("timeout", "status", "A call of work was cancelled after 3.0 s"),
     ],
 )
-def test_a_turn_is_blamed_on_its_true_cause(how, then, falsehood):
+def test_a_turn_is_blamed_on_its_true_cause(how, then, truth):
     async def story(c):
         session = await c.user.open("job", {"how": how})
         await asyncio.sleep(10)
@@ -110,18 +109,33 @@ def test_a_turn_is_blamed_on_its_true_cause(how, then, falsehood):
         await asyncio.sleep(1)
         return (await session.timeline()).turn.why
 
-    assert falsehood not in play(story)
+    why = play(story)
+    assert truth in why and "takeover" not in why and "no record" not in why
 
 
-@known("a call's queueing, like the warming of its context, is known only once it has ended")
+def test_a_wait_for_drained_sandboxes_is_not_blamed_on_the_network():
+    async def story(c):
+        for name in "box-0", "box-1":
+            await drain(c, name)
+        session = await c.user.open("job", {"how": "once"})
+        await asyncio.sleep(7)
+        await c.user.drain("box-0", undo=True)
+        await session.result()
+        return (await session.timeline()).turn.why
+
+    assert "waiting for an instance that can serve work" in play(story)
+
+
 def test_a_queued_call_shows_its_wait_so_far():
     async def story(c):
-        for _ in range(40):
-            session = await c.user.open("job", {"how": "long"})
-        await asyncio.sleep(30)
-        return (await session.timeline()).turn.critical
+        session = await c.user.open("job", {"how": "crowd"})
+        await asyncio.sleep(31)
+        loads = [each.load for each in (await c.user.stats()).instances]
+        return (await session.timeline()).turn.futures[1:], sum(load.running for load in loads)
 
-    assert play(story).waiting_s > 10
+    futures, running = play(story)
+    assert 0 < running <= 16 and len(futures) == 100
+    assert sum(each.split.waiting_s > 27 for each in futures) == 100 - running
 
 
 async def opened(rig, *ids):
@@ -130,7 +144,6 @@ async def opened(rig, *ids):
             await client.open("echo", id=id)
 
 
-@known("only the order by id has a next page")
 async def test_a_list_that_is_cut_says_so(rig, page):
     await opened(rig, *(f"s{n}" for n in range(101)))
     await page.goto(f"{rig.url}/#/sessions")
@@ -138,7 +151,6 @@ async def test_a_list_that_is_cut_says_so(rig, page):
     assert await page.locator("main .more, main p").count()
 
 
-@known("the overview ignores that its list is incomplete")
 async def test_an_incomplete_list_is_not_shown_as_an_empty_one(rig, page):
     async def meddle(request, ask):
         missing = isinstance(request, requests.ListSessions)
@@ -149,7 +161,6 @@ async def test_an_incomplete_list_is_not_shown_as_an_empty_one(rig, page):
     assert "No session yet." not in await page.locator("main").inner_text()
 
 
-@known("a long id pushes the time out of its card")
 async def test_the_slowest_sessions_times_fit_a_laptop_s_window(rig, page):
     await opened(rig, id := "a-session-with-a-long-id-" * 4)
     await page.set_viewport_size({"width": 1280, "height": 800})
@@ -159,7 +170,6 @@ async def test_the_slowest_sessions_times_fit_a_laptop_s_window(rig, page):
     assert time["x"] + time["width"] <= outline["x"] + outline["width"]
 
 
-@known("the page keeps the latest event by its number, whichever session had the id")
 async def test_a_reused_id_does_not_show_the_last_session_s_event(rig, page):
     async with AsyncClient(rig.host) as client:
         first = await client.open("echo", id="s")
@@ -173,7 +183,6 @@ async def test_a_reused_id_does_not_show_the_last_session_s_event(rig, page):
     assert "of the first" not in await page.locator("main").inner_text()
 
 
-@known("the last view stays, marked live, until the next one loads")
 async def test_another_session_is_not_shown_as_live_while_the_host_is_frozen(rig, page):
     asked = asyncio.Event()
 
@@ -189,3 +198,14 @@ async def test_another_session_is_not_shown_as_live_while_the_host_is_frozen(rig
     await page.evaluate("location.hash = '#/session/second'")
     await asked.wait()
     assert "first" not in await page.locator("main").inner_text()
+
+
+def test_a_parked_sessions_finished_call_is_not_shown_as_pending():
+    async def story(c):
+        session = await c.user.open("job", {"how": "block"})
+        await asyncio.sleep(10)
+        return await session.timeline()
+
+    timeline = play(story)
+    assert timeline.status.state == "parked" and "parked" in timeline.turn.why
+    assert [each.outcome for each in timeline.turn.futures] == ["ok"]
