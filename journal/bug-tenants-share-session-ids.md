@@ -10,6 +10,8 @@
 
 Tombstones now name the id *and* the tenant. I had missed that at first: a tenant could have read a generation, waited, and learnt from `Gone` that someone else had deleted that id.
 
+**What a tester found in that.** Both sessions had the uid `ID~GENERATION`, so two tenants that used one generation shared their steps' results. Reading on, I found worse: a new owner finds a step's session from its key, so a takeover dropped the second tenant's running steps and ran them again. My test of takeovers had had no long step. The uid now begins with the key, and a tombstone also names the uid.
+
 **What I dropped.** Putting the tenant in every key is the cleaner rule, but an operator's request with no tenant would need an index, and could be ambiguous, and a listing would have equal ids across a page's end. So operators see keys, and still get a conflict when they open a taken id. Otherwise their next request, if it named no tenant, would reach the other tenant's session.
 
 **Cost.** Tombstones are of format 3. A tenant can still learn from a generation how many deletions its shard has seen.

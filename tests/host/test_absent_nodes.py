@@ -10,6 +10,7 @@ from stoker.errors import ConfigError
 from stoker.ledger.directory import Directory, Member
 from stoker.ledger.memory import MemoryLedger
 from tests.host.rig import crash_hosts, make_app, reach, simulated, turn
+from tests.host.test_deploys import drain
 
 
 async def deploy(c, but):
@@ -188,3 +189,40 @@ async def test_a_rollback_is_served(c, rest):
     await asyncio.sleep(2)
     await reach(lambda: all(h.ready for h in c.hosts.values()), 5 if rest == "rolled back" else 65)
     assert (await turn(await c.user.open("talker", {}), "a")).endswith("@1")
+
+
+async def restart_all_on(c, app):
+    c.app = app
+    for name in reversed(list(c.running)):
+        await c.fault("kill", "host", [name], 0.3)
+        await asyncio.sleep(3)
+
+
+@simulated(hosts=3, shards=6)
+async def test_a_version_that_was_rolled_back_can_be_adopted_again(c):
+    old = c.app
+    await restart_all_on(c, make_app(c.runs, "2", [old]))
+    await asyncio.sleep(70)
+    await restart_all_on(c, old)
+    await asyncio.sleep(70)
+    sessions, _ = await miss_a_deploy(c, keep_previous=True)
+    await asyncio.sleep(10)
+    assert not c.hosts["host-2"].shards
+    assert {(await session.status()).state for session in sessions} == {"waiting"}
+
+
+@pytest.mark.parametrize("drained", [False, True])
+@simulated(hosts=3, shards=6)
+async def test_a_retired_hosts_last_beat_delays_a_rollback_at_most_once(c, drained):
+    old = c.app
+    await restart_all_on(c, make_app(c.runs, "2", [old]))
+    await asyncio.sleep(70)
+    if drained:
+        await drain(c, "host-2")
+    c.kill("host-2")
+    await restart_all_on(c, old)
+    await asyncio.sleep(0 if drained else 70)
+    for _ in range(2):
+        async with asyncio.timeout(5):
+            assert (await turn(await c.user.open("talker", {}), "a")).endswith("@1")
+        await c.fault("kill", "host", ["host-0", "host-1"], 0.3)

@@ -83,3 +83,32 @@ async def test_no_refusal_names_the_key(c):
     with pytest.raises(StokerError, match="session 'x' has ended"):
         await session.send(1)
     assert (await session.timeline()).status.id == "x"
+
+
+@simulated(tenants=TWO)
+async def test_the_second_session_of_an_id_keeps_its_running_step_through_a_takeover(c):
+    first = await c.client(tenant="a").open("mirror", id="x")
+    second = await c.client(tenant="b").open("once", {"seconds": 30}, id="x")
+    await first.delete()
+    await asyncio.sleep(2)
+    await crash_hosts(c)
+    assert await second.result() == "once@1"
+    assert c.runs["began once"] == 1
+
+
+@simulated(tenants=TWO, hosts=1)
+async def test_one_generation_never_gives_two_tenants_the_same_steps(c):
+    host = c.hosts["host-0"]
+    generation = (await host.ask(rq.ReadGeneration("x", "a", True))).generation
+
+    def opening(tenant):
+        args = b'{"label": "%b", "seconds": 5}' % tenant.encode()
+        return rq.Open("x", tenant, "once", args, generation=generation)
+
+    for tenant in "ab":
+        await host.ask(opening(tenant))
+    results = [await c.client(tenant=name).session("x").result() for name in "ab"]
+    assert results == ["a@1", "b@1"]
+    await host.ask(rq.Close("x", "a", delete=True))
+    with pytest.raises(Gone):
+        await host.ask(opening("c"))

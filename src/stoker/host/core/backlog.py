@@ -126,5 +126,5 @@ class Backlog:
 
 
 def session_of(key: str) -> str:
-    """A step's key begins with its session's uid, and that with the id, which has no tilde."""
-    return key.partition("~")[0]
+    """A step's key begins with its session's uid, which is its key, a tilde and a generation."""
+    return key.rpartition("~")[0]

@@ -3,7 +3,7 @@
 from stoker.errors import Conflict, Gone
 from stoker.host.core.state import Session
 from stoker.host.shards.shard import Shard
-from stoker.host.shards.tombstones import generation_of
+from stoker.host.shards.tombstones import generation_of, uid_of
 from stoker.host.storage.records import Row
 from stoker.protocol import requests as rq
 from stoker.protocol.sharding import own_key
@@ -46,7 +46,8 @@ def tombstone_names(request: rq.SessionRequest) -> tuple[str, str]:
 def require_unused(shard: Shard, request: rq.Open) -> None:
     tombstones, since = shard.tombstones, request.generation
     name, old_name = tombstone_names(request)
-    if not tombstones.is_unused(name, since) or tombstones.was_deleted(old_name, since):
+    used = (old_name, uid_of(request.session, since))  # The second, by any tenant.
+    if not tombstones.is_unused(name, since) or any(tombstones.was_deleted(n, since) for n in used):
         raise Gone(
             f"session {request.session!r} may have run and been deleted since this request was "
             "first sent, so it was not opened. To run it again, open it anew"

@@ -253,7 +253,7 @@ class Service:
                 waited_s += moment_s
                 session = await self._find_own(steward, request, load=True)
                 continue
-            uid = uid_of(request.session, request.generation)
+            uid = uid_of(key, request.generation)
             opened = Opened(
                 uid, tenant, request.agent, request.args, program.version, LOOP_RULES, rt.wall(),
                 request.private,

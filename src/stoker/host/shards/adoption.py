@@ -18,13 +18,12 @@ REPLACED_MAX = 16
 def review(known: Adoption, own: Sequence[str], watches: Collection[Watch], now: float) -> Adoption:
     """The latest adoption, which may be a new one of `own[0]`. Lists have the newest first."""
     last, version = max(known, *(watch.beat.adopted for watch in watches)), own[0]
-    if version == last.version or (version in last.replaced and _is_awaited(last, watches, now)):
+    if version == last.version or (_has_missed(last, own) and _is_awaited(last, watches, now)):
         return last
     present = (w for w in watches if not w.dead or (w.proven and now - w.fit_s < RETURNING_S))
-    lists = [watch.beat.versions for watch in watches if watch.beat.versions]
-    behind = any(each[0] == last.version and version in each for each in lists)
-    if behind or any(version not in watch.beat.versions for watch in present):
+    if any(version not in watch.beat.versions for watch in present):
         return last
+    lists = [watch.beat.versions for watch in watches if watch.beat.versions]
     older = dict.fromkeys([last.version, *own, *(each[0] for each in lists), *last.replaced])
     replaced = tuple(each for each in older if each not in ("", version))
     return Adoption(last.serial + 1, version, replaced[:REPLACED_MAX])
@@ -34,8 +33,11 @@ def passed_over(last: Adoption, watches: Collection[Watch], now: float) -> set[s
     """The incarnations of the hosts that must leave every shard to the others."""
     if not _is_awaited(last, watches, now):
         return set()
-    beats = (watch.beat for watch in watches if last.version not in watch.beat.versions)
-    return {beat.incarnation for beat in beats if set(beat.versions[:1]) & set(last.replaced)}
+    return {watch.beat.incarnation for watch in watches if _has_missed(last, watch.beat.versions)}
+
+
+def _has_missed(last: Adoption, versions: Sequence[str]) -> bool:
+    return last.version not in versions and any(each in last.replaced for each in versions[:1])
 
 
 def _is_awaited(last: Adoption, watches: Collection[Watch], now: float) -> bool:

@@ -54,13 +54,14 @@ class Beat(Struct, array_like=True):
     """The latest that it knows of."""
     shift_s: float | None = None
     """How far the time that it uses is ahead of `wall`, once that is settled."""
+    draining: bool = False
 
 
 @dataclass(slots=True)
 class Watch:
     beat: Beat
     fit_s: float
-    """When it was first seen, or last seen alive and fit."""
+    """When it was last seen alive and fit, or else first seen, unless it was draining then."""
     silent_s: float = 0.0
     dead: bool = False
     proven: bool = False
@@ -142,7 +143,7 @@ class Heartbeat:
             name = key[len(_BEATS) :].decode()
             beat, watch = stored.decode(value, Beat), self.watches.get(name)
             if watch is None or watch.beat.incarnation != beat.incarnation:
-                watch = self.watches[name] = Watch(beat, now)
+                watch = self.watches[name] = Watch(beat, -inf if beat.draining else now)
             elif watch.beat.count != beat.count:
                 if (watch.silent_s or watch.dead) and self._may_be_starved(beat):
                     self.patience.heard_after(inf if watch.dead else watch.silent_s, now)

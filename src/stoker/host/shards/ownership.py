@@ -158,7 +158,7 @@ class Ownership:
         proven = self._holder.proven_reach(self._now()) if able else {}
         beat = Beat(ctx.incarnation, ctx.endpoint.address, heartbeat.count, fit, self._home, proven)
         beat.cut_off, beat.recovering = self.cut_off, self._holder.recovering()
-        beat.wall, beat.shift_s = ctx.wall(), self._clock.shift_s
+        beat.wall, beat.shift_s, beat.draining = ctx.wall(), self._clock.shift_s, not able
         beat.versions, beat.adopted = self._versions, self._adopted
         return beat
 

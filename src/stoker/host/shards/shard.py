@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import get_args
 
 from stoker.host.core.state import ShardState
-from stoker.host.shards.tombstones import Tombstones
+from stoker.host.shards.tombstones import Tombstones, uid_of
 from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Ending
 
@@ -42,6 +42,10 @@ class Shard:
 
     def has(self, id: str) -> bool:
         return id in self.sessions or id in self.rows or id in self.backlog.sessions
+
+    def uid_of(self, id: str) -> str:
+        session = self.sessions.get(id)
+        return session.uid if session else uid_of(id, self.rows[id].generation)
 
     def tenant_of(self, id: str) -> str | None:
         found = self.sessions.get(id) or self.rows.get(id)

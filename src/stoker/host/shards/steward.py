@@ -311,6 +311,7 @@ class Steward:
     def _deletion(self, number: int, rows: dict[str, Row | None], purge: bool) -> Chore:
         shard = self.shard
         names = [own_key(id_in(id), shard.tenant_of(id) or "") for id in rows]
+        names += map(shard.uid_of, rows)
         tombstone, put = shard.tombstones.prepare(number, names)
 
         def on_deleted() -> None:

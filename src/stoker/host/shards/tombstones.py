@@ -29,7 +29,8 @@ class Tombstone(Struct, array_like=True, gc=False):
     stored_format: ClassVar[int] = 3
     number: int
     digests: list[int]
-    """Of the `own_key` of each, so that it tells no other tenant. In format 2, of their ids."""
+    """Of the `own_key` and the uid of each, which tell another tenant nothing. In format 2, of
+    their ids."""
 
 
 def _digest(id: str) -> int:
