@@ -87,13 +87,14 @@ async def test_no_refusal_names_the_key(c):
 
 @simulated(tenants=TWO)
 async def test_the_second_session_of_an_id_keeps_its_running_step_through_a_takeover(c):
-    first = await c.client(tenant="a").open("mirror", id="x")
-    second = await c.client(tenant="b").open("once", {"seconds": 30}, id="x")
-    await first.delete()
+    sessions = []
+    for id in "abcdefgh":
+        await c.client(tenant="a").open("mirror", id=id)
+        sessions.append(await c.client(tenant="b").open("once", {"seconds": 30}, id=id))
     await asyncio.sleep(2)
     await crash_hosts(c)
-    assert await second.result() == "once@1"
-    assert c.runs["began once"] == 1
+    assert {await session.result() for session in sessions} == {"once@1"}
+    assert c.runs["began once"] == len(sessions)
 
 
 @simulated(tenants=TWO, hosts=1)
