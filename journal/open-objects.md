@@ -21,3 +21,7 @@ It is read again after a restore, and may differ. One program, `if T is None: T 
 ## An `__init__` of format 2 that loads twice
 
 If it loads variables, then uses the network or starts a process, and then loads more, an upgraded object lacks the later ones. The snapshot says only that something was loaded. Going on to the end would repeat the effects of every `__init__` that begins with `load_dotenv()`, which is far more common.
+
+## A class's own bytes that look like format 1
+
+If a session of rules 1 has them, and its `restore` writes a file, the trial in `bug-own-bytes-taken-for-format-1.md` is stopped, and the bytes count as Stoker's. Letting it write could give it Stoker's bytes to put in the object's files.

@@ -54,3 +54,14 @@ def test_text_that_was_read_from_a_file_on_first_use_stays_the_same(tmp_path):
     code = source("T = None", "", "global T\nif T is None: T = open('terms').read()\nreturn T")
     steady, moved = with_and_without_a_restore(tmp_path, code, lambda: path.write_text("changed"))
     assert moved == steady
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trial stops at the file")
+def test_an_upgrade_gives_restore_its_own_bytes_even_if_it_writes_a_file(tmp_path):
+    body = (
+        "def __init__(self): self.n = 0\ndef snapshot(self): return stored.encode({'n': '21'})\n"
+        "def restore(self, saved): open('file', 'w').close(); self.n = 21"
+    )
+    write(tmp_path, main=source("from stoker.protocol import stored", body, "return self.n"))
+    with nodes(1) as [node]:
+        assert node.run(tmp_path, ["a"], stored.encode({"n": "21"}), rules=1)[0] == [21]
