@@ -1,0 +1,23 @@
+# Open in the ledger
+
+The tests are in `tests/known/test_ledger.py`. In the first two, A stays up, B restarts and C is away, and one disk may go back in time.
+
+## B loses power, or its supervisor is killed
+
+**No rule is safe if C left just before.** In one run, C died and B restarted on a whole disk. In another, A was cut off, B and C confirmed a write, C died, and B's disk went back to the same bytes as in the first run. A and B are in the same state in both, so a rule that resumes in the first loses the write in the second. Only C, a counter that cannot go back, or an operator can tell them apart.
+
+**If C left long before,** A and B could take it out of the voters, and either could then restart in any way. That half is built: one of two voters resumes beside the other. But Stoker does not remove C by itself. While C has no seat, it cannot stand in for A or B. If it was only cut off, and B dies as it returns, A and C are a majority that cannot commit, where today they carry on. If B's disk is lost, A and C need `force-start --alone`, where today they need nothing. So the removal trades one stall for two, and C must copy the whole ledger after each absence. With five, a second removal would shrink the quorum. An operator who knows that C is gone removes it with `stoker ledger replace`.
+
+**A note in `/run`** would cover a supervisor that is killed with no reboot. It trails the log, so it would vouch for a disk that went back by less than that. It was not built.
+
+## B stopped cleanly beside both, and its witness has died
+
+The witness is A or C, and is chosen at the stop. Suppose that B could resume beside either. A and C are cut off from each other, so each sees what it would if the other had died. B resumes beside C, and they confirm a write. B's disk goes back to its image from the stop, B now reaches only A, and resumes beside it. The write is lost. So at any moment only one may be the witness, and that one can die.
+
+A witness that stops *cleanly* could pass the token on. That was not built: with five, two witnesses' tokens could end up with one member, and such a witness can itself resume, which restores the majority.
+
+## A leader behind a flaky link keeps the lead
+
+**Found by** a tester of the core. When a tenth of the leader's packets reset their connections, enough heartbeats get through to put an election off, and sessions paused for 6 to 14 s. Nothing is lost. The lead is handed over only for a slow disk, and clients steer back to the leader.
+
+No fix was tried. Steering away is not enough, since followers forward each write over the same link. The leader's supervisor would have to count its failed calls to each peer, and hand over when no majority is clean. It must then tell its own bad link from one dead peer and one flaky one, or the lead would go round.
