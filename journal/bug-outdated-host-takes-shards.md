@@ -14,8 +14,8 @@
 - Refusing an adoption while any stored beat had the last version. A dead host's beat then held it up for a minute, which is the very case.
 - Ranking hosts by all the versions that were ever needed. Each deploy that drops an old version would then pile every shard on the last host to be restarted.
 
-**What a tester found in that.** I had forbidden adopting a version that any stored beat listed as `previous`. So a rollback was never adopted while a retired host's beat stood, and every restart then waited a minute. And a version that had been rolled back was never adopted again, because the hosts that had it also had the old one. Now only a host that *lacks* the adopted version waits, and a drained host's last beat is not waited for.
+**What a tester found in that.** I had forbidden adopting a version that any stored beat listed as `previous`. So a rollback was never adopted while a retired host's beat stood, and every restart then waited a minute. And a version that had been rolled back was never adopted again, because the hosts that had it also had the old one. Now only a host that *lacks* the adopted version waits, and a drained host's last beat is not waited for. Also, a host's first beat overwrote the adoption that it alone had recorded, so it now reads its last beat first.
 
 **Cost.** A rollback cannot be told from a missed deploy. In a rolling rollback the hosts that still have the newer version carry every shard, and if the last of them is drained or lost, and not started again, the others wait 60 s.
 
-**Test.** The last four tests of `tests/host/test_absent_nodes.py`.
+**Test.** The last five tests of `tests/host/test_absent_nodes.py`.

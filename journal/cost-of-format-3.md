@@ -4,6 +4,10 @@ I measured the fixes together, not one by one: `stoker bench no-op --set run.war
 
 I did not find which fix costs what. The p99 is too large for a constant cost a step, so I suspect a bug. The suspects are the new checks on values, the second commit of a plain send, the gate that now orders turns, and the replacing of stalled workers. `peak` was not run, and later commits changed the checks on values again.
 
+## The later fixes
+
+The same command, three times alternately, on `0ea8d84` against `7cc15f0`: a median of 1,487 steps a CPU-second (1,223 to 1,566) against 1,437 (1,281 to 1,480). That is within the noise. One of the later commit's runs was invalid, since its load generator fell behind. `no-op` has no stateful objects, no second ledger and no streamed replies, so the fixes to those were not measured.
+
 ## Where it goes
 
 I was wrong to suspect a bug in scheduling. In `no-op` each host's agent worker now runs at 100% of a core, and the load is a closed loop, so the p99 is the queue in front of that worker. In one 5 s sample of a worker (py-spy, on a busy machine), 36 of every 71 samples were in the comparison that checks a value against what it decodes to. The workload hands each agent a large nested plan, which is walked when the session opens, when a child is called and when the child starts. That is the price of the check, and I left it.

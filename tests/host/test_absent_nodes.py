@@ -226,3 +226,18 @@ async def test_a_retired_hosts_last_beat_delays_a_rollback_at_most_once(c, drain
         async with asyncio.timeout(5):
             assert (await turn(await c.user.open("talker", {}), "a")).endswith("@1")
         await c.fault("kill", "host", ["host-0", "host-1"], 0.3)
+
+
+@simulated()
+async def test_the_only_host_that_had_a_deploy_remembers_it_through_a_restart(c):
+    old = c.app
+    c.kill("host-1")
+    await restart_all_on(c, make_app(c.runs, "2", [old]))
+    await asyncio.sleep(70)
+    sessions = [await c.user.open("talker", {}) for _ in range(12)]
+    await c.fault("kill", "host", ["host-0"], 0.3)
+    await asyncio.sleep(0.1)
+    start(c, "host-1", old)
+    await asyncio.sleep(10)
+    assert not c.hosts["host-1"].shards
+    assert {(await session.status()).state for session in sessions} == {"waiting"}

@@ -80,6 +80,7 @@ class Heartbeat:
         self.patience = Patience(SUSPECT_S)
         self._ctx = ctx
         self._ledger = ledger
+        self._key = _BEATS + ctx.node.name.encode()
         self._strain = Strain()
         self._confirmed_s = -1e9
         self._gaps_s = deque([0.0], maxlen=3)
@@ -107,6 +108,11 @@ class Heartbeat:
     def confirmed(self) -> bool:
         return self.silent_s < CONFIRMED_S
 
+    async def last_adoption(self) -> Adoption:
+        """Of this node's earlier process, whose beat the first of this one replaces."""
+        (found,) = (await self._ledger.txn([], [], [Range.key(self._key)])).reads
+        return stored.decode(found[0][1], Beat).adopted if found else Adoption()
+
     async def beat(self, beat: Beat, reads: list[Range]) -> list[Items]:
         """Write the beat, and read the other hosts' with `reads`. Raises `LedgerUnavailable`."""
         asked_s, cpu_s = self._now(), self._ctx.cpu_s()
@@ -114,7 +120,7 @@ class Heartbeat:
         if self.count:
             self._strain.on_work(gap_s, cpu_s - self._beaten[1])
         beat.strained = self._strain.strained
-        put = Put(_BEATS + self._ctx.node.name.encode(), stored.encode(beat))
+        put = Put(self._key, stored.encode(beat))
         try:
             reply = await self._ledger.txn([], [put], [Range.prefix(_BEATS), *reads])
         except LedgerUnavailable as error:

@@ -131,6 +131,9 @@ class Ownership:
         return [heartbeat for heartbeat in self.heartbeats if heartbeat.confirmed]
 
     async def _beat(self, heartbeat: Heartbeat) -> None:
+        if not heartbeat.count:
+            earlier = await heartbeat.last_adoption()
+            self._adopted = max(self._adopted, earlier)
         asked_s, reads = self._now(), [Range.prefix(HEADS), Range.prefix(CLOCKS)]
         try:
             heads, clocks = await heartbeat.beat(self._describe(heartbeat), reads)
