@@ -15,6 +15,8 @@
 
 **Wrong guesses.** I first meant to add the wait for a slot to `gated_s`, but the governor steers by that. The old test of a queued call never queued one: the door had held its sessions back.
 
+A tester then found that a first prompt, which is also sent in slices, was said to be one that the cache "no longer" held. The sentence no longer claims that it ever did.
+
 **Cost.** A node's answer to each `Sync` also lists its queued keys, and each stored step has one more number. Neither was measured alone. The figures for a warmed context were checked on a controller and an account, not against a real engine.
 
 **Tests.** `tests/page/test_truth.py`, `tests/observe/test_account.py` and `tests/control/test_controller.py`.

@@ -55,7 +55,7 @@ def test_the_path_goes_through_the_agent_that_ended_last_and_its_dependency():
         ({"service_s": 2, "queued_s": 8, "instance": "box-7"}, "in queues, the most on box-7"),
         ({"service_s": 2, "attempts": 3}, "8.0 s on 2 failed attempts"),
         ({"service_s": 2}, "8.0 s between its host and the instances"),
-        ({"service_s": 10, "recompute_s": 8, "kind": "model"}, "1 prompt that the cache no longer"),
+        ({"service_s": 10, "recompute_s": 8, "kind": "model"}, "1 prompt that the cache did not"),
         ({"service_s": 10, "recompute_s": 8, "kind": "method"}, "8.0 s restoring state"),
         ({"service_s": 2, "commit_s": 8}, "8.0 s waiting for the ledger"),
         ({"service_s": 9.9}, "its own work, above all 9.9 s in 1 call of a-tool"),
@@ -106,7 +106,7 @@ def test_a_prompt_that_was_warmed_in_slices_was_recomputed_and_not_queued():
     timing = {"service_s": 1, "queued_s": 9, "warmed_s": 8, "cached_tokens": 90}
     turn = account(span("0.0", 0, 10, kind="model", **timing))
     assert astuple(turn.critical) == (1, 8, 1, 0, 0)
-    assert "8.0 s on 1 prompt that the cache no longer held" in turn.why
+    assert "8.0 s on 1 prompt that the cache did not hold" in turn.why
     assert turn.futures[0].cached_tokens is None
 
 

@@ -311,7 +311,7 @@ def _causes(path: list[Future]) -> list[tuple[float, str]]:
             sum(rest_s for each, rest_s in rest if each.attempts <= 1),
             "between its host and the instances, for a cause that is not recorded",
         ),
-        (sum(contexts), f"on {counted(len(contexts), 'prompt')} that the cache no longer held"),
+        (sum(contexts), f"on {counted(len(contexts), 'prompt')} that the cache did not hold"),
         (sum(states), f"restoring state on a sandbox, {counted(len(states), 'time')}"),
         (sum(each.split.commit_s for each in path), "waiting for the ledger to commit"),
     ]
