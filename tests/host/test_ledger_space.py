@@ -116,6 +116,18 @@ async def test_a_tenant_that_fills_its_share_stops_only_itself(c, agent, args, c
     assert c.ledgers[0].store.used_bytes < 0.01 * QUOTA and peak[0] < QUOTA
 
 
+@pytest.mark.parametrize("size", [100_000, 1_000_000])
+@simulated(tenants=TENANTS)
+async def test_a_paused_tenant_keeps_no_place_at_the_door(c, size):
+    await limit_ledger(c)
+    opens = (c.user.open("keeper", {"size": size}, tenant="noisy") for _ in range(48))
+    await asyncio.gather(*opens)
+    await settle(c)
+    await asyncio.sleep(30)
+    assert "has filled its share" in warnings(c)
+    assert await refusal(c, "quiet") is None
+
+
 @pytest.mark.parametrize("tidy", [False, True])
 @simulated(tenants=TENANTS)
 async def test_a_paused_session_can_be_cancelled_and_the_others_then_go_on(c, tidy):

@@ -47,10 +47,21 @@ class Office:
         async def tests(seconds: float) -> None:
             await asyncio.sleep(seconds)
 
+        @app.tool
+        async def bash(command: str) -> None:
+            await asyncio.sleep(float(command.split()[1]))
+
         async def generate(seconds):
             await model.ask("go on", max_tokens=round(seconds * TOKENS_A_S))
 
-        uses = {"shell": shell, "tests": tests, "model": generate}
+        async def beside_a_server(seconds):
+            server = tests(600)
+            await asyncio.sleep(30)
+            await tests(seconds)
+            server.cancel()
+
+        uses = {"shell": shell, "tests": tests, "model": generate, "served": beside_a_server}
+        uses["script"] = lambda seconds: bash(f"sleep {seconds}")
 
         @app.agent
         async def lane(tenant: str, use: str, seconds: float, steps: int) -> None:

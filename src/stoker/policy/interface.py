@@ -74,6 +74,8 @@ class StepInfo:
     cache_salt: str = ""
     """Prompts share cached prefixes only if this is the same. Placement must not show a tenant
     what another salt's prompts begin with."""
+    args: bytes = b""
+    """A tool's encoded arguments, or a model call's options."""
 
 
 class Advising(NamedTuple):

@@ -3,6 +3,8 @@
 Durations are in the workload's seconds: real ones times the cluster's `speed`.
 """
 
+from enum import IntEnum
+
 from msgspec import Struct
 
 
@@ -19,6 +21,20 @@ class Instance(Struct, frozen=True):
     """Whether the engine obeys ranks."""
 
 
+class Record(IntEnum):
+    """What a session's last runs of a tool or model were like."""
+
+    LONG = -1
+    """The last with arguments like these was long."""
+    NONE = 0
+    MIXED = 1
+    """At least one was long."""
+    LIKELY_BRIEF = 2
+    """All were short, but none had arguments like these."""
+    BRIEF = 3
+    """Those with arguments like these were short."""
+
+
 class Hint(Struct, array_like=True, gc=False):
     """Host to local controller, with each step."""
 
@@ -28,6 +44,8 @@ class Hint(Struct, array_like=True, gc=False):
     """Lowest goes first. Under `aware`, the seconds that the step can wait at no harm."""
     resuming: bool = False
     """The agent has been waiting for a person or for other agents."""
+    tenant: str = ""
+    record: Record = Record.NONE
 
 
 class Advice(Struct, array_like=True, gc=False):

@@ -68,6 +68,8 @@ class Dispatch:
         self._short_s = SHORT_STEP_S / state.config.speed
         self._fresh: list[Step] = []
         self._paused: dict[Step, None] = {}
+        self._set_aside: set[Step] = set()
+        """Their results wait for space. The policy takes them for ended, as they are no load."""
         self._drops: defaultdict[Node, list[Drop]] = defaultdict(list)
         self._drops_bytes = 0
 
@@ -97,7 +99,9 @@ class Dispatch:
         move(self._state, step, OVER)
         if drop and step.instance is not None:
             self._drop(step.instance, step.key, step.session.shard.number)
-        if step.announced:
+        if step in self._set_aside:
+            self._set_aside.remove(step)
+        elif step.announced:
             self._policy.step_ended(step, step.result, self._state.now)
 
     def finish_answered(self, steps: list[Step]) -> None:
@@ -113,6 +117,8 @@ class Dispatch:
                 drop = Drop(instance, step.key, shard.number, shard.epoch)
                 self._drops[servers[instance].node].append(drop)
                 self._drops_bytes += _DROP_BYTES + result.size
+            if self._set_aside:
+                self._take_up(step)
             step.agent.steps_done += 1
             self._policy.step_ended(step, result, now)
             if (service_s := result.timing.service_s) <= self._short_s:
@@ -160,6 +166,17 @@ class Dispatch:
         else:
             move(self._state, step, GATED)
 
+    def _put_aside(self, step: Step) -> None:
+        sent = step.announced and step.instance is not None and step.phase is not GATED
+        if sent and step not in self._set_aside:
+            self._set_aside.add(step)
+            self._policy.step_ended(step, None, self._state.now)
+
+    def _take_up(self, step: Step) -> None:
+        if step in self._set_aside:
+            self._set_aside.remove(step)
+            self._policy.step_ready(step, self._state.now)
+
     # Sending
 
     def route(self, step: Step) -> None:
@@ -196,6 +213,8 @@ class Dispatch:
         if not step.sends:
             step.future.span.unsent_s = self._state.now - step.ready_s
         step.instance = instance
+        if self._set_aside:
+            self._take_up(step)
         step.attempt = shard.epoch << 40 | self._attempts
         step.sends += not whole
         step.move, step.if_lost = 0, None
@@ -297,7 +316,9 @@ class Dispatch:
                 return
         if result.status is OK:
             if not state.paused or state.may_store(step.session, result.size):
-                self._accept(step, done, result)  # Or the controller repeats it later.
+                self._accept(step, done, result)
+            else:  # The controller repeats it later.
+                self._put_aside(step)
         elif self.current(done.key, done.attempt):
             self._on_failure(step, done, result)
         elif step.instance != done.instance or step.phase is not SENT:
@@ -430,6 +451,9 @@ class Dispatch:
                 server = self._servers.get(step.instance)
                 if not server or server.lost or server.node.answered_round > step.claimed_round + 1:
                     self.recall(step)
+        for step in state.steps.values() if state.paused else ():
+            if step.phase is SETTLED and not state.may_store(step.session, 0):
+                self._put_aside(step)
         state.round += 1
 
     def recall_from(self, lost: set[str]) -> None:

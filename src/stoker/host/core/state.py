@@ -312,7 +312,7 @@ class Step(StepInfo):
     def __init__(self, info: AgentInfo, future: Future) -> None:
         owner, call = future.owner, future.call
         self.agent, self.name, self.ready_s = info, call.name, future.ready_s
-        self.stateful = call.object is not None
+        self.stateful, self.args = call.object is not None, call.args
         self.home = self.instance = self.notes = None
         if (chat := call.chat) is None:
             self.pool, self.cache_salt = SANDBOX_POOL, ""

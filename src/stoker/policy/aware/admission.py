@@ -13,7 +13,7 @@ from stoker.policy.aware.progress import TurnNotes
 from stoker.policy.aware.switches import Switches
 from stoker.policy.aware.window import THINKING_S, Window
 from stoker.policy.fleet import Fleet
-from stoker.policy.interface import Setting
+from stoker.policy.interface import Setting, TurnInfo
 from stoker.protocol.signals import Directive, Summary
 
 DIRECTIVE_LIFE_S = 3.0
@@ -88,10 +88,11 @@ class Admission:
             self._population.places -= 1
         return wait_s
 
-    def turn_opened(self, session: str, turn: TurnNotes, under_way: bool) -> None:
+    def turn_opened(self, info: TurnInfo, under_way: bool) -> None:
         """It takes its first step on this host, and so its family is known."""
+        turn: TurnNotes = info.notes
         self._fan_out.add(turn.fan_out)
-        self.window.turn_opened(session, under_way)
+        self.window.turn_opened(info, under_way)
         turn.opened = True
 
     def turn_began(self, first: bool, idle_s: float) -> None:
@@ -101,10 +102,11 @@ class Admission:
         if not first:
             self._freed.add(-1)
 
-    def turn_ended(self, session: str, turn: TurnNotes, finished: bool, now: float) -> None:
+    def turn_ended(self, info: TurnInfo, finished: bool, now: float) -> None:
+        turn: TurnNotes = info.notes
         self._turns -= 1
         if turn.opened:
-            self.window.turn_ended(session, now)
+            self.window.turn_ended(info, now)
         if finished and turn.steps:
             self._freed.add(1)
             self._steps.add(turn.steps)

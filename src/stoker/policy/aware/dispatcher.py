@@ -8,6 +8,7 @@ from stoker.policy.aware import SHORT_S
 from stoker.policy.aware.admission import Admission
 from stoker.policy.aware.gate import Stop
 from stoker.policy.aware.progress import AgentNotes, Sessions, TurnNotes
+from stoker.policy.aware.records import Records
 from stoker.policy.aware.room import kind_of
 from stoker.policy.aware.routing import Router
 from stoker.policy.aware.switches import Switches
@@ -40,6 +41,7 @@ class AwareDispatcher(StickyDispatcher):
         self._room = self._window.room
         self._router = Router(self.fleet, self._switches.sharing)
         self._sessions = Sessions()
+        self._records = Records()
 
     def instance_down(self, name: str, now: float) -> None:
         self._admission.instance_down(name, now * self._speed)
@@ -69,7 +71,7 @@ class AwareDispatcher(StickyDispatcher):
 
     def turn_ended(self, turn: TurnInfo, finished: bool, now: float) -> None:
         notes: TurnNotes = turn.notes
-        self._admission.turn_ended(turn.session, notes, finished, now * self._speed)
+        self._admission.turn_ended(turn, finished, now * self._speed)
         if finished and notes.session and notes.steps:
             notes.session.family.turn_steps.add(notes.steps)
         if finished and notes.session and notes.chat:
@@ -117,7 +119,7 @@ class AwareDispatcher(StickyDispatcher):
                 stop = _turn_stop(turn) if opening else Stop.NEW_AGENT
             if not turn.opened:
                 crowded = opening
-                self._admission.turn_opened(step.agent.turn.session, turn, not opening)
+                self._admission.turn_opened(step.agent.turn, not opening)
         resuming = opening
         if agent.children_since_s is not None:
             family.children.ended(now * self._speed - agent.children_since_s)
@@ -164,14 +166,14 @@ class AwareDispatcher(StickyDispatcher):
         agent: AgentNotes = step.agent.notes
         beyond = agent.active + agent.turn.running - PROMPT_CALLS
         yields_s = beyond * YIELD_S if beyond > 0 else 0.0
-        if type(step.notes) is Waits:
-            return Hint(step.notes.typical_s, yields_s)
-        hint: Hint = step.notes
+        hint: Hint = Hint(step.notes.typical_s) if type(step.notes) is Waits else step.notes
+        if self._switches.priority:
+            hint.tenant, hint.record = step.agent.turn.tenant, self._records.of(step)
         hint.priority = yields_s
         if step.transcript is not None:
             if (running := agent.turn.running) <= LAST_AGENTS:
                 hint.priority -= HEAD_START_S / max(running, 1)
-        elif hint.expected_s and agent.turn.session:
+        elif hint is step.notes and hint.expected_s and agent.turn.session:
             if hint.expected_s > SHORT_S:
                 waited_s = (now - step.ready_s) * self._speed
                 hint.priority += agent.slack_s(now * self._speed) - waited_s
@@ -198,6 +200,7 @@ class AwareDispatcher(StickyDispatcher):
             ideal_s = 0.0
         elif member:
             ideal_s /= member.slowness
+        self._records.ran(step, ideal_s)
         agent.stepped(ideal_s, (now - step.ready_s) * speed)
         if step.transcript is not None:
             agent.chat, agent.home = step.chat, timing.instance or step.instance or ""

@@ -15,12 +15,14 @@ from stoker.policy.aware.gauges import Gauges
 from stoker.policy.aware.keeper import UNADVISED, Keeper
 from stoker.policy.aware.lane import Lane
 from stoker.policy.aware.mirror import Context
+from stoker.policy.aware.reserve import Reserve
+from stoker.policy.aware.slots import FairQueue, Place
 from stoker.policy.aware.switches import Switches
 from stoker.policy.base import BaseScheduler
 from stoker.policy.interface import CacheOrder, Job, Setting, Warm
 from stoker.policy.queues import KeyedHeap
 from stoker.protocol.outcomes import Result, Status
-from stoker.protocol.signals import Advice, Instance, Load
+from stoker.protocol.signals import Advice, Instance, Load, Record
 from stoker.protocol.transcript import Transcript
 
 PATIENCE = 8.0
@@ -81,11 +83,14 @@ class ModelScheduler(BaseScheduler):
         self._keeper = Keeper(instance, self._switches)
         self._mirror = self._keeper.mirror
         self._gauges = Gauges(instance, self._lane, self._keeper)
+        self._reserve = Reserve(instance.slots)
+        """For the sessions whose replies have been brief."""
+        self._ready = FairQueue(self._reserve.holdings, favours_brief=True)
         self._cold: KeyedHeap[Job] = KeyedHeap()
         """Jobs that are being warmed in slices, or are to be."""
         self._late_if_sliced = Mean(1000)
         self._queued = 0
-        """In both heaps."""
+        """In both queues."""
         self._warms: dict[Warm, Request] = {}
         self._sent: dict[Request, None] = {}
         """Those of jobs."""
@@ -124,12 +129,12 @@ class ModelScheduler(BaseScheduler):
         common = self._late_if_sliced.value > COLD_SHARE
         if common and LAST_SHARE * request.cold_s < self._lane.usual_decode_s:
             request.unsliced = LAST_SHARE * cold
-        queue = self._cold if self._needs_slice(request, cold) else self.queue
+        queue = self._cold if self._needs_slice(request, cold) else self._ready
         queue.put(job, self._count_waiting(job, cold))
         self._queued += 1
 
     def remove(self, job: Job, now: float) -> None:
-        if self.queue.discard(job) or self._cold.discard(job):
+        if self._ready.discard(job) or self._cold.discard(job):
             self._queued -= 1
             self._waiting_s -= job.notes.waiting_s
             self._leave(job.notes.context, now * self._speed)
@@ -143,19 +148,22 @@ class ModelScheduler(BaseScheduler):
         while self._cold and free > 0 and not self._slicing:
             key, job = self._cold.peek()
             if not self._needs_slice(job.notes, self._cold_tokens(job)):
-                self.queue.put(self._cold.pop(), key)
+                self._ready.put(self._cold.pop(), key)
             elif self._may_put_off(job, time):
                 job.notes.put_off_s = PUT_OFF_S
                 self._cold.put(job, self._count_waiting(job, self._cold_tokens(job)))
-            elif free == 1 and self.queue and self.queue.peek()[0] < key:
+            elif free == 1 and (first := self._first_ready(free)) and first[0][2] < key:
                 break
             else:
                 self._slice(job.notes.context, time)
                 self._cold.put(job, self._count_waiting(job, self._cold_tokens(job)))
                 free -= 1
-        if not self.queue or free <= 0:
+        if free <= 0 or not (first := self._first_ready(free)):
             return None
-        job = self.queue.pop()
+        self._ready.discard(job := first[1])
+        self._reserve.holdings.started(job)
+        if job.hint.record is Record.BRIEF:
+            self._reserve.tool(job).running += 1
         self._queued -= 1
         self._waiting_s -= job.notes.waiting_s
         self._sent[job.notes] = None
@@ -166,6 +174,9 @@ class ModelScheduler(BaseScheduler):
         request: Request = job.notes
         context, lane, time = request.context, self._lane, now * self._speed
         del self._sent[request]
+        self._reserve.holdings.ended(job)
+        if job.hint.record is Record.BRIEF:
+            self._reserve.tool(job).ended(result.timing.service_s * self._speed if result else None)
         if self._ended(request, result, time) and result:
             timing = result.timing
             cached = timing.cached_tokens if timing.cached_tokens >= 0 else request.cached
@@ -225,6 +236,7 @@ class ModelScheduler(BaseScheduler):
             self.offers({}, now)
         self._keeper.advance(time)
         self._lane.review(time)
+        self._reserve.review(time)
         if self._waiting_s > SHED_S and self._switches.migration:
             self._shed(now)
         return self._gauges.read(self.running, self._queued, self._waiting_s, time)
@@ -239,13 +251,19 @@ class ModelScheduler(BaseScheduler):
                 self.enqueue(job, now)
         return [(job, peer) for job, peer in offers.items() if peer in peers]
 
+    def accepts(self, job: Job, now: float) -> bool:
+        return self.running + len(self._ready) < self.instance.slots
+
     def check_invariants(self, running: Sequence[Job]) -> None:
         warms = self._warms.values()
-        requests = [*warms, *(job.notes for job in [*self.queue, *self._cold, *running])]
+        requests = [*warms, *(job.notes for job in [*self._ready, *self._cold, *running])]
         self._keeper.check_invariants(request.context for request in requests)
         assert set(self._sent) == {job.notes for job in running}
-        assert self._queued == len(self.queue) + len(self._cold)
+        assert self._queued == len(self._ready) + len(self._cold)
         assert self.running == len(running) + len(warms) <= self.instance.slots
+
+    def _first_ready(self, free: int) -> tuple[Place, Job] | None:
+        return self._ready.first(favoured_only=not self._reserve.spares(free))
 
     def _rebook(self, lost_s: float, common: int, time: float) -> None:
         """Steps that went as warm ones since the cache was lost have only `common` tokens of it.
@@ -264,7 +282,7 @@ class ModelScheduler(BaseScheduler):
     def _better_peer(self, request: Request, cached: int, time: float) -> str | None:
         """Only a job that finds no slot, or much to prefill, is worth moving."""
         context, lane = request.context, self._lane
-        steps = self.running + len(self.queue)
+        steps = self.running + len(self._ready)
         lost = request.count > 4 and cached < request.known * 0.8
         huge = (request.tokens - cached) * lane.prefill_s > 1.0
         slot_wait_s = (steps / self.instance.slots - 1) * lane.reply_tokens * lane.pace
@@ -287,7 +305,7 @@ class ModelScheduler(BaseScheduler):
 
     def _peer_for(self, context: Context, waiting_s: float, time: float) -> str | None:
         staying_s = self._lane.backlog_s(time) + waiting_s - 2 * self._kept_s(context)
-        steps, slots = self.running + len(self.queue), self.instance.slots
+        steps, slots = self.running + len(self._ready), self.instance.slots
         return better_peer(self._gauges.last, steps, slots, staying_s, self._peers.values())
 
     def _kept_s(self, context: Context) -> float:

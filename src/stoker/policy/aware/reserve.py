@@ -1,14 +1,15 @@
-"""The slots that a sandbox keeps for short steps, and each tool's part of them."""
+"""The slots that an instance keeps for short steps, and each tool's part of them."""
 
 from __future__ import annotations
 
-from collections import defaultdict
 from dataclasses import dataclass, field
 from math import exp, sqrt
 
+from stoker.policy.aware import SHORT_S
 from stoker.policy.aware.estimates import Rate
+from stoker.policy.aware.slots import FairQueue, Holdings
 from stoker.policy.interface import Job
-from stoker.policy.queues import KeyedHeap
+from stoker.protocol.signals import Record
 
 DEVIATIONS = 1.5
 """The slots kept for short steps are their mean use, and so many standard deviations."""
@@ -19,13 +20,19 @@ SPAN_S, SPAN_MIN_S = 30.0, 4.0
 
 @dataclass(slots=True, eq=False)
 class Tool:
-    """One tool's runs that are taken for short."""
+    """One tool's runs that are taken for short, by the sessions that have one kind of record."""
 
-    queue: KeyedHeap[Job] = field(default_factory=KeyedHeap)
+    queue: FairQueue
+    record: Record
     running: int = 0
     use: Rate = field(default_factory=lambda: Rate(SPAN_S))
     kept: float = 0.0
     first_s: float | None = None
+
+    def ended(self, service_s: float | None) -> None:
+        self.running -= 1
+        if service_s is not None and service_s <= 2 * SHORT_S:
+            self.use.add(max(service_s, 0.0))
 
     def slots_used(self, now: float) -> float:
         """The mean over the span, or since its first run if that was later."""
@@ -36,15 +43,24 @@ class Tool:
 
 class Reserve:
     """A tool that is new, or has been brief so far, may turn out to run for minutes. So one that
-    already has as many runs as there are kept slots leaves the other tools' parts free."""
+    already has as many runs as there are kept slots leaves the other tools' parts free. Half of
+    what is kept for sessions with a brief record is never given to a worse record, and none of it
+    to a call whose like was long."""
 
     def __init__(self, slots: int) -> None:
-        self.tools: defaultdict[str, Tool] = defaultdict(Tool)
+        self.holdings = Holdings()
+        self._tools: dict[tuple[str, Record], Tool] = {}
         self._slots = slots
         self._size = 0
 
+    def tool(self, job: Job) -> Tool:
+        key = job.name, job.hint.record
+        if key not in self._tools:
+            self._tools[key] = Tool(FairQueue(self.holdings), job.hint.record)
+        return self._tools[key]
+
     def review(self, now: float) -> None:
-        uses = {tool: tool.slots_used(now) for tool in self.tools.values()}
+        uses = {tool: tool.slots_used(now) for tool in self._tools.values()}
         mean, spread = sum(uses.values()), sum(map(sqrt, uses.values()))
         margin = DEVIATIONS * sqrt(mean)
         self._size = min(round(mean + margin), self._slots // SHARE_MAX)
@@ -56,7 +72,12 @@ class Reserve:
         """Whether any of the free slots is kept for no tool."""
         if free > self._size:
             return True
-        return free > round(sum(max(t.kept - t.running, 0.0) for t in self.tools.values()))
+        return free > round(sum(max(t.kept - t.running, 0.0) for t in self._tools.values()))
 
     def admits(self, tool: Tool, free: int) -> bool:
-        return tool.running < self._size or self.spares(free)
+        if self.spares(free):
+            return True
+        better = (t for t in self._tools.values() if t.record > max(tool.record, Record.MIXED))
+        part = 1.0 if tool.record is Record.LONG else 0.5
+        sure = sum(max(t.kept * part - t.running, 0.0) for t in better)
+        return tool.running < self._size and free > round(sure)

@@ -10,21 +10,23 @@ from math import exp, inf, log, sqrt
 
 from stoker.policy.aware import MOVES_MAX, SHORT_S
 from stoker.policy.aware.estimates import Mean
-from stoker.policy.aware.reserve import Reserve, Tool
+from stoker.policy.aware.reserve import SHARE_MAX, Reserve, Tool
+from stoker.policy.aware.slots import FairQueue, Holdings, Place
 from stoker.policy.aware.switches import Switches
 from stoker.policy.base import BaseScheduler
 from stoker.policy.interface import Job, Setting
 from stoker.policy.queues import KeyedHeap
 from stoker.protocol.outcomes import Result, Status
-from stoker.protocol.signals import Instance, Load
+from stoker.protocol.signals import Instance, Load, Record
 
 BEARABLE_SLOTS, BEARABLE_QUEUE = 0.91, 0.43
 """Short steps need free slots. A queue of long ones wastes none, and is ordered by slack."""
 HEAD_START_S = 20.0
 STANDSTILL_S = 5.0
-"""A session that has had no long job running for this long gets the next slot."""
-PASSED_OVER_S = 2.0
-"""When short jobs have taken every slot that came free for this long, a long one gets the next."""
+"""A session whose long jobs have not moved for this long gets the next slot."""
+PASSED_OVER_S, BEYOND_SHARE_S = 2.0, 60.0
+"""When short jobs have taken every slot that came free for this long, a long one gets the next.
+The second is for a tenant whose long jobs have a quarter of the slots already."""
 OFFERS_MAX = 3
 """A short job that finds no slot is offered to so many peers in turn, and again each tick."""
 PACE_SAMPLES = 400
@@ -77,13 +79,15 @@ class Pace:
 
 
 class Standstills:
-    """The sessions whose long jobs all wait. Order by slack alone would pass some over for as long
-    as others keep coming."""
+    """When each session that has long jobs waiting is due a slot. Order by slack alone would pass
+    some over for as long as others keep coming. One with a job running uses up its slack first."""
 
     def __init__(self) -> None:
         self._waiting: dict[str, KeyedHeap[Job]] = {}
         self._running: Counter[str] = Counter()
-        self._since: KeyedHeap[str] = KeyedHeap()
+        self._since: dict[str, float] = {}
+        """When it began to wait, or one of its jobs last started."""
+        self._due: KeyedHeap[str] = KeyedHeap()
 
     def wait(self, job: Job, deadline_s: float, now: float) -> None:
         self._waiting.setdefault(job.session, KeyedHeap()).put(job, deadline_s)
@@ -100,20 +104,26 @@ class Standstills:
         self._running[job.session] += change
         if not self._running[job.session]:
             del self._running[job.session]
+        if change > 0:
+            self._since.pop(job.session, None)
         self._review(job.session, now)
 
     def overdue(self, now: float) -> Job | None:
-        if self._since:
-            since_s, session = self._since.peek()
-            if now - since_s >= STANDSTILL_S:
+        if self._due:
+            due_s, session = self._due.peek()
+            if now >= due_s:
                 return self._waiting[session].peek()[1]
         return None
 
     def _review(self, session: str, now: float) -> None:
-        if session in self._running or session not in self._waiting:
-            self._since.discard(session)
-        elif session not in self._since:
-            self._since.put(session, now)
+        if session not in self._waiting:
+            self._since.pop(session, None)
+            self._due.discard(session)
+            return
+        due_s = self._since.setdefault(session, now) + STANDSTILL_S
+        if session in self._running:
+            due_s = max(due_s, self._waiting[session].peek()[0])
+        self._due.put(session, due_s)
 
 
 class SandboxScheduler(BaseScheduler):
@@ -124,8 +134,10 @@ class SandboxScheduler(BaseScheduler):
         self._reserve = Reserve(instance.slots)
         self._wanting: dict[Tool, None] = {}
         """The tools that have short jobs queued."""
-        self._long: KeyedHeap[Job] = KeyedHeap()
-        self._fresh: KeyedHeap[Job] = KeyedHeap()
+        self._long_share = max(instance.slots // SHARE_MAX, 1)
+        self._long_holdings = Holdings(self._long_share - 1)
+        self._long = FairQueue(self._long_holdings)
+        self._fresh = FairQueue(self._long_holdings)
         """The long jobs that have only just come."""
         self._standstills = Standstills()
         self._long_running = 0
@@ -145,7 +157,7 @@ class SandboxScheduler(BaseScheduler):
             if not (free > 0 and self._reserve.spares(free)):
                 self._fresh.put(job, deadline_s)
             return
-        tool = self._reserve.tools[job.name]
+        tool = self._reserve.tool(job)
         tool.queue.put(job, deadline_s)
         self._wanting[tool] = None
         if free <= 0:
@@ -161,18 +173,18 @@ class SandboxScheduler(BaseScheduler):
     def next_job(self, now: float) -> Job | None:
         if (free := self.instance.slots - self.running) <= 0:
             return None
-        long_fits = bool(self._long) and self._reserve.spares(free)
-        long_first = long_fits and (now - self._passed_over_s) * self._speed >= PASSED_OVER_S
-        if not long_first and self._wanting and (tool := self._next_tool(free)):
-            job = tool.queue.pop()
-            tool.running += 1
-            if long_fits:
+        long = self._next_long(now) if self._long and self._reserve.spares(free) else None
+        if not (long and self._has_yielded_enough(long, now)) and (job := self._next_short(free)):
+            self._dequeue(job)
+            self._reserve.tool(job).running += 1
+            self._reserve.holdings.started(job)
+            if long:
                 self._passed_over_s = min(self._passed_over_s, now)
-            if not tool.queue:
-                del self._wanting[tool]
-        elif long_fits:
-            job, self._passed_over_s = self._next_long(now), inf
+        elif long:
+            job, self._passed_over_s = long, inf
+            self.remove(job, now)
             self._long_running += 1
+            self._long_holdings.started(job)
             self._standstills.count_running(job, 1, now * self._speed)
         else:
             return None
@@ -188,12 +200,11 @@ class SandboxScheduler(BaseScheduler):
         self._pace.ended(job, service_s)
         if self._is_long(job):
             self._long_running -= 1
+            self._long_holdings.ended(job)
             self._standstills.count_running(job, -1, now * self._speed)
             return
-        tool = self._reserve.tools[job.name]
-        tool.running -= 1
-        if service_s is not None:
-            tool.use.add(max(0.0, min(service_s, 2 * SHORT_S)))
+        self._reserve.tool(job).ended(service_s)
+        self._reserve.holdings.ended(job)
 
     def load(self, now: float) -> Load:
         self._reserve.review(now * self._speed)
@@ -225,23 +236,28 @@ class SandboxScheduler(BaseScheduler):
         return offers
 
     def accepts(self, job: Job, now: float) -> bool:
-        tool, free = self._reserve.tools[job.name], self.instance.slots - self.running
+        tool, free = self._reserve.tool(job), self.instance.slots - self.running
         return free > len(tool.queue) and self._reserve.admits(tool, free)
 
     def _dequeue(self, job: Job) -> bool:
-        tool = self._reserve.tools[job.name]
+        tool = self._reserve.tool(job)
         found = tool.queue.discard(job)
         if not tool.queue:
             self._wanting.pop(tool, None)
         return found
 
-    def _next_tool(self, free: int) -> Tool | None:
-        best = None
+    def _next_short(self, free: int) -> Job | None:
+        best: tuple[Place, Job] | None = None
         for tool in self._wanting:
-            earlier = best is None or tool.queue.peek()[0] < best.queue.peek()[0]
-            if earlier and self._reserve.admits(tool, free):
-                best = tool
-        return best
+            first = tool.queue.first()
+            if first and (best is None or first[0] < best[0]) and self._reserve.admits(tool, free):
+                best = first
+        return best[1] if best else None
+
+    def _has_yielded_enough(self, long: Job, now: float) -> bool:
+        within = self._long_holdings.slots[long.hint.tenant] < self._long_share
+        passed_over_s = (now - self._passed_over_s) * self._speed
+        return passed_over_s >= (PASSED_OVER_S if within else BEYOND_SHARE_S)
 
     def _look_elsewhere(self, job: Job) -> None:
         """Its notes are the peers that have declined it."""
@@ -251,19 +267,23 @@ class SandboxScheduler(BaseScheduler):
             self._unplaced.append(job)
 
     def _is_long(self, job: Job) -> bool:
-        return job.hint.expected_s > SHORT_S and self._switches.priority
+        hint = job.hint
+        return hint.expected_s > SHORT_S and hint.record != Record.BRIEF and self._switches.priority
 
     def _next_long(self, now: float) -> Job:
         """Any run may turn out short, so one that has only just come gets a head start: it is
         better to keep a few waiting for long than all for a while."""
-        deadline_s, job = self._long.peek()
-        while self._fresh:
-            fresh_deadline_s, fresh = self._fresh.peek()
+        first = self._long.first()
+        assert first
+        (held, _, deadline_s), job = first
+        while first := self._fresh.first():
+            (fresh_held, _, fresh_deadline_s), fresh = first
             if (now - fresh.arrived_s) * self._speed <= SHORT_S:
-                if fresh_deadline_s - HEAD_START_S < deadline_s:
+                if (fresh_held, fresh_deadline_s - HEAD_START_S) < (held, deadline_s):
                     job = fresh
                 break
-            self._fresh.pop()
-        job = self._standstills.overdue(now * self._speed) or job
-        self.remove(job, now)
+            self._fresh.discard(fresh)
+        overdue = self._standstills.overdue(now * self._speed)
+        if overdue and self._long_holdings.place(overdue.hint.tenant, False, 0.0)[0] <= held:
+            return overdue
         return job

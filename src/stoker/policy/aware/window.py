@@ -7,7 +7,7 @@ far beyond the limit wait before their first step: one step of such a turn is la
 
 from __future__ import annotations
 
-from collections import OrderedDict, defaultdict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Collection
 from math import inf, sqrt
 
@@ -45,6 +45,8 @@ class Window:
         self._door = door
         self._turns = 0
         """Those that have a step ready, or have had."""
+        self._tenants: Counter[str] = Counter()
+        """The same turns, by tenant."""
         self._opening = Pauses(OPENING_S * speed, 1.0, _thinking())
         self._answered = Pauses(ANSWERED_S * speed, 0.0, _thinking())
         self._size, self._working_max = 1.0, inf
@@ -60,22 +62,28 @@ class Window:
     def admitted(self, now: float) -> None:
         self._opening.began(object(), now)
 
-    def turn_opened(self, session: str, under_way: bool) -> None:
+    def turn_opened(self, turn: TurnInfo, under_way: bool) -> None:
         self._turns += 1
+        self._tenants[turn.tenant] += 1
         if under_way:  # on another host, so its load has shown
             self._settled.value += 1
             self._size += 1
             self._working_max += 1
-        elif not self._answered.ended(session):
+        elif not self._answered.ended(turn.session):
             self._opening.ended()
 
-    def turn_ended(self, session: str, now: float) -> None:
+    def turn_ended(self, turn: TurnInfo, now: float) -> None:
         self._turns -= 1
-        self._answered.began(session, now)
+        self._tenants[turn.tenant] -= 1
+        if not self._tenants[turn.tenant]:
+            del self._tenants[turn.tenant]
+        self._answered.began(turn.session, now)
 
     def holds(self, step: StepInfo, now: float) -> bool:
         """Asked of a turn's first step, and of any other while the turn is held."""
         turn = step.agent.turn
+        if turn not in self.held and self._is_modest(turn):
+            return False
         if not self.held:
             if self._turns <= self._working_max:
                 return False
@@ -129,6 +137,10 @@ class Window:
         self.small.update(directive, use, now)
         self._size = max(size, least)
         self._working_max = max(min(working_max, self.small.working_max), 2 * least)
+
+    def _is_modest(self, turn: TurnInfo) -> bool:
+        """Its tenant's turns, the held ones included, are within an equal share of the limit."""
+        return self._tenants[turn.tenant] * len(self._tenants) <= self._working_max
 
     def _soon(self, now: float) -> float:
         return self._opening.soon(now) + self._answered.soon(now)

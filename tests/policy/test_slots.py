@@ -1,0 +1,83 @@
+"""Short steps and modest tenants get their slots, whatever else waits for one."""
+
+import asyncio
+
+import pytest
+
+from tests.policy.office import in_office
+
+
+@in_office(slots=4, model_slots=12)
+async def test_a_modest_tenants_calls_pass_anothers_backlog(office):
+    user, bulk = await office.admitted("user"), await office.admitted("bulk", 4)
+    await office.work(user, "model", 1.5, agents=3)
+    await office.work(bulk, "model", 3, agents=12)
+    await asyncio.sleep(45)
+    assert office.p99("user") <= 3
+
+
+@pytest.mark.parametrize("use", ["shell", "model"])
+@in_office(slots=16)
+async def test_short_steps_do_not_wait_behind_long_ones_of_the_same_name(office, use):
+    askers, builders = await office.admitted("asker", 4), await office.admitted("builder", 8)
+    await office.work(askers, use, 0.5)
+    await asyncio.sleep(5)
+    await office.work(builders, use, 20, agents=4)
+    await asyncio.sleep(65)
+    assert office.p99("asker") <= 3
+
+
+@in_office(slots=8)
+async def test_a_modest_tenants_turn_passes_a_crowd_that_wakes(office):
+    user, crowd = await office.admitted("user"), await office.admitted("crowd", 80)
+    await office.work(crowd, "shell", 1, steps=3)
+    await office.work(user, "shell", 1, steps=3)
+    await asyncio.sleep(40)
+    assert office.p99("user") <= 3
+
+
+@pytest.mark.parametrize("use", ["shell", "model"])
+@in_office(slots=12, model_slots=12)
+async def test_a_modest_tenant_passes_a_backlog_of_steps_as_short_as_its_own(office, use):
+    user, bulk = await office.admitted("user"), await office.admitted("bulk", 4)
+    await office.work(user, use, 1, agents=3)
+    await office.work(bulk, use, 1.3, agents=15)
+    await asyncio.sleep(45)
+    assert office.p99("user") <= 3 and office.done("bulk") > 200
+
+
+@pytest.mark.parametrize("tenant", ["user", "batch"])
+@in_office(slots=4)
+async def test_a_session_with_one_long_tool_running_gets_a_slot_for_a_second(office, tenant):
+    [session], batch = await office.admitted("user"), await office.admitted(tenant, 10)
+    await office.work([session], "tests", 4, agents=4, steps=5)
+    await asyncio.sleep(25)
+    await office.work([session], "served", 8, steps=1)
+    await office.work(batch, "tests", 8.5)
+    await asyncio.sleep(100)
+    assert [end is not None for _, seconds, end in office.steps["user"] if seconds == 8] == [True]
+
+
+@in_office(slots=16)
+async def test_long_steps_take_only_a_share_from_a_stream_of_short_ones(office):
+    user, batch = await office.admitted("user"), await office.admitted("batch")
+    await office.work(batch, "tests", 5, agents=12, steps=1)
+    await asyncio.sleep(10)
+    await office.work(user, "shell", 0.5, agents=20)
+    await asyncio.sleep(6)
+    await office.work(batch, "tests", 90, agents=16, steps=1)
+    await asyncio.sleep(100)
+    assert office.p99("user") <= 3 and office.done("batch") >= 12 + 4
+
+
+@pytest.mark.parametrize("use", ["shell", "model"])
+@in_office(slots=16)
+async def test_sessions_that_mix_short_and_long_steps_do_not_take_the_kept_slots(office, use):
+    askers, builders = await office.admitted("team", 4), await office.admitted("team", 8)
+    await office.work(askers, use, 0.5)
+    await office.work(builders, use, 0.4, steps=1)
+    await asyncio.sleep(5)
+    await office.work(builders, use, 20, agents=4)
+    await asyncio.sleep(65)
+    short = [(end or office.now()) - at for at, s, end in office.steps["team"] if s == 0.5]
+    assert max(short) <= 1.5 and office.done("team") >= len(short) + 16
