@@ -1,7 +1,30 @@
-# Open: long steps and paused tenants
+# Open: scheduling
 
-A tester of scheduling found these. No fix has been tried, and none has a test yet.
+Each has a test in `tests/known/test_fairness.py` or `tests/known/test_pauses.py`. All figures here are simulated.
 
-1. Beside another tenant's batch, a session with one long tool running had no slot for a second after 60 s; it used to take about 20 s. `Standstills` now covers movable jobs, so some session is always overdue, and one with a long job running never ages.
-2. With 24 sessions paused for space, another tenant gets 429 on an idle fleet. The fix hid only adopted steps, so turns that were already open keep their places. Its test checks the door only after a takeover.
-3. One session's 90 s builds take a slot every 2 s until they hold 12 of 16, and another tenant's short steps reach 5.2x at p99. They used to stay at 1.6x, while the builds starved.
+## Users beside wide batch jobs
+
+In `noisy-tenant` at scale 0.01, shortened to 600, 900 and 600 s, the users' short steps take 4.3x before slots were shared among tenants and 5.9x after, on one seed. No stall is over 35 s.
+The batch's agents start cold, a hundred at a time, and make some steps late. The governor lowers its target to 0.4 within 800 s. The budget is then about what the users alone need, so the largest of them are held at the gate.
+
+| Tried, one run each | Result |
+|---|---|
+| Count the lateness of any turn of over 32 agents as incurable | 3.5x, and the target falls at half the pace. Not kept: a fleet with only wide turns would have no feedback from lateness |
+| Leave out only the wide turns of a tenant beyond its share, from the late steps and from their total | The target fell as fast as before. Stopped early |
+| The same, with cold prompts warmed in the order of tenants' slots | No visible change. Stopped early |
+| Let the budget rise by only 1% a tick while more agents are held than run | 4.8x |
+
+The next thing to try is a floor for the budget: what the tenants that do not fan out have lately used.
+
+## A crowd that opens before it speaks
+
+Counting a silent session as a whole place for 10 s would refuse the crowd. It would also refuse, for that long, every program that opens some dozens of sessions on a small idle fleet before it sends to any.
+`test_sessions_that_open_and_wait_soon_take_no_place` requires the opposite. This was not built.
+
+## Long calls that look like short ones
+
+Nothing is pre-empted, so a call that looks like its session's short ones can take a kept slot and hold it. Only a declared duration, or running more calls than there are slots, could cure that.
+
+## Not tried
+
+The door's one rate for all pools, its refusals on an idle fleet, the gate's trickle of one turn in 10 s, contexts that overflow the caches, lost caches, and the pauses for processes, replays and the ledger.

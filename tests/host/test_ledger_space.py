@@ -128,6 +128,20 @@ async def test_a_paused_tenant_keeps_no_place_at_the_door(c, size):
     assert await refusal(c, "quiet") is None
 
 
+@pytest.mark.parametrize("seed", [3, 7])
+@simulated(tenants=TENANTS)
+async def test_large_results_that_come_together_do_not_all_pass_the_pause(c, seed):
+    await limit_ledger(c)
+    quiet = await c.user.open("mirror", {}, tenant="quiet")
+    opens = (c.user.open("keeper", {"size": 1_000_000}, tenant="noisy") for _ in range(24))
+    await asyncio.gather(*opens)
+    for n in range(20):
+        await turn(quiet, n)
+        await asyncio.sleep(1)
+    await settle(c)
+    assert c.ledgers[0].store.used_bytes < 0.85 * QUOTA
+
+
 @pytest.mark.parametrize("tidy", [False, True])
 @simulated(tenants=TENANTS)
 async def test_a_paused_session_can_be_cancelled_and_the_others_then_go_on(c, tidy):

@@ -7,6 +7,7 @@ import pytest
 from stoker.bench.harness import run_job
 from stoker.bench.runs import make_job
 from tests.policy.office import in_office
+from tests.policy.test_admission import full_host
 
 LONG_CONTEXTS = """
 name = "long-contexts"
@@ -117,6 +118,24 @@ async def test_a_full_pool_does_not_shut_the_door_on_a_tenant_that_uses_another(
 async def test_the_door_does_not_refuse_a_burst_that_an_idle_fleet_could_serve(office):
     await asyncio.sleep(2)
     assert None not in await asyncio.gather(*(office.open("user") for _ in range(200)))
+
+
+@known("with no room at the gate, only one turn goes every 10 s")
+def test_no_turn_waits_over_a_minute_at_the_gate():
+    host, _ = full_host()
+    held = {host.call(host.agent()) for _ in range(20)}
+    for _ in range(60):
+        host.now += 1
+        held.difference_update(host.dispatcher.released(host.now))
+    assert not held
+
+
+@known("a batch tenant's cold starts and late steps lower the budget that all tenants share")
+def test_users_short_steps_stay_prompt_beside_wide_batch_jobs(tmp_path):
+    times = ["run.warmup_s=200", "run.measure_s=200", "run.drain_s=150"]
+    job = make_job("noisy-tenant", times, sim=True, scale=0.003)
+    report = run_job(job, tmp_path / "out", lambda line: None, False)
+    assert report["short_steps"]["by_kind"]["coding"]["p99"] <= 3
 
 
 def short_steps(folder, scenario):

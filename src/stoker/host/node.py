@@ -76,6 +76,7 @@ class Host:
         ours = builtin.versions() if builtin else {}
         self._rt = rt = Runtime(ctx, program.versions() | ours, workers)
         self._space = SpaceMonitor(ctx, lambda reasons: rt.handle(events.TenantsPaused(reasons)))
+        rt.after_result = self._space.review_growth
         self._door = Door(rt, self._space.quotas)
         self._holdings = Holdings(
             ctx, rt, self._spawn, self._draining, self._poke_hosts, self._space

@@ -26,6 +26,7 @@ from stoker.host.storage.log import ShardLog
 from stoker.host.storage.records import Item
 from stoker.host.timelines import Timelines
 from stoker.protocol.requests import Span
+from stoker.protocol.steps import Done
 from stoker.workflow.calls import Program
 
 _FLUSH = events.Flush()
@@ -58,6 +59,7 @@ class Runtime:
         self.shards: dict[int, Shard] = {}
         self.timelines = Timelines()
         self.on_turn_finished: Callable[[Session, list[Span]], None] | None = None
+        self.after_result: Callable[[], None] = lambda: None
         self._core = HostCore(self.state)
         self._committed: list[tuple[ShardState, list[Item], list[int]]] = []
         """The records of a transaction, until `after_commit`."""
@@ -87,6 +89,8 @@ class Runtime:
                 self.shards[effect.shard].log.append(effect.item, effect.weight)
             else:
                 self._performers[type(effect)](effect)
+        if type(event) is Done:
+            self.after_result()
 
     def wall_of(self, session: Session) -> float:
         return session.wall(self.now(), self.wall())

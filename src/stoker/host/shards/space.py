@@ -71,6 +71,11 @@ class SpaceMonitor:
             put = Put(usage_key(meter.log.shard), value)
             meter.log.add_chore(Chore([put], len(value), partial(self._on_stored, meter)))
 
+    def review_growth(self) -> None:
+        """Judge a result before the next is taken, since many can come in one turn of the loop."""
+        if self._grown:
+            self._review()
+
     def _on_stored(self, meter: UsageMeter) -> None:
         if self._storing.pop(meter, False):
             self.store(meter)
