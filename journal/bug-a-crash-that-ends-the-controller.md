@@ -10,7 +10,7 @@
 
 **Test.** `test_a_request_that_also_ends_the_controllers_node_fails`, and `test_no_step_fails_for_a_controller_that_is_killed_round_it`. Both are simulated.
 
-**Cost.** A new message, four times a second for each running step that was lost or aborted before. A step that is running at four losses of its node becomes a suspect, and suspects run one at a time on each server.
+**Cost.** A new message, four times a second for each running step that was lost or aborted before. A step that is running at four losses of its node becomes a suspect, and suspects [then ran one at a time](bug-unlucky-calls-run-one-at-a-time.md) on each server.
 
 **What is left.** The host keeps the count in memory, so it starts again at a takeover.
 

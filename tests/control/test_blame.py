@@ -159,3 +159,21 @@ def test_no_step_fails_for_a_controller_that_is_killed_round_it(gap_s):
             assert await answers == ["ok"] * 8
 
     sim.run(play())
+
+
+@pytest.mark.parametrize("restarts", [4, 5])
+def test_steps_that_were_only_unlucky_still_run_together(restarts, monkeypatch):
+    async def play():
+        sent, complete = asyncio.Queue(), Fragile.complete
+        monkeypatch.setattr(Fragile, "complete", lambda *a: sent.put_nowait(0) or complete(*a))
+        async with fleet(1) as (_, answer, cluster):
+            answers = asyncio.gather(*(answer(100) for _ in range(8)))
+            async with asyncio.timeout(400):
+                for _ in range(restarts):
+                    for _ in range(8):
+                        await sent.get()
+                    await asyncio.sleep(10)
+                    await restart_model_node(cluster, 0.5)
+                assert await answers == ["ok"] * 8
+
+    sim.run(play())

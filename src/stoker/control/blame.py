@@ -2,13 +2,16 @@
 
 A step that has lost several servers is a suspect, and each further attempt is a trial. The server
 must first stay up without it, for a random time that is long beside any that a server has lasted
-with it. No other suspect runs there meanwhile. A fault that has nothing to do with the request so
-falls in the wait, which clears the strikes, far more often than in the run.
+with it. A fault that has nothing to do with the request so falls in the wait, which clears the
+strikes, far more often than in the run. Once it has a strike, no other suspect runs beside it.
 
 A request may end its controller's node too. So while the engine has a step that was lost before,
 the controller keeps telling the host what a crash at that moment would mean.
 """
 
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from random import Random
 
 from msgspec.structs import replace
@@ -24,6 +27,29 @@ WAIT_GROWTH = 4.0
 long enough to prove something. A long step that was merely unlucky is so held up only briefly."""
 
 CLEAN = Suspicion()
+
+
+class Trials:
+    """Those of one server. Most suspects were only unlucky, so they run together until a strike."""
+
+    def __init__(self) -> None:
+        self._door, self._empty = asyncio.Lock(), asyncio.Event()
+        self._empty.set()
+        self.running, self._alone = 0, False
+
+    @asynccontextmanager
+    async def turn(self, suspicion: Suspicion) -> AsyncIterator[None]:
+        async with self._door:
+            if suspicion.strikes or self._alone:
+                await self._empty.wait()
+            self.running, self._alone = self.running + 1, bool(suspicion.strikes)
+            self._empty.clear()
+        try:
+            yield
+        finally:
+            self.running -= 1
+            if not self.running:
+                self._empty.set()
 
 
 def wait_s(suspicion: Suspicion, rng: Random) -> float:

@@ -16,6 +16,7 @@ from stoker.context import NodeContext
 from stoker.control.blame import (
     CLEAN,
     SUSPECT_CRASHES,
+    Trials,
     aborted,
     after_crash,
     crashed,
@@ -115,10 +116,9 @@ class EngineDriver:
         """Oldest first."""
         self._watched: dict[str, _Request] = {}
         """Those that have a suspicion. Each tick takes out the ones that have ended."""
-        self._trial = asyncio.Lock()
-        """Held while a suspect is with the engine."""
+        self._trials = Trials()
         self._tried_s = -inf
-        """When one last went down with it."""
+        """When the engine last went down with a suspect."""
         self._doubted = asyncio.Event()
         self._stalls = StallDetector()
         self._sign: asyncio.Task[None] | None = None
@@ -178,7 +178,7 @@ class EngineDriver:
         self._board.counters["suspects_tried"] += 1
         request.waited_s = wait_s(request.suspicion, self._rng)
         await asyncio.sleep(request.waited_s)
-        async with self._trial:
+        async with self._trials.turn(request.suspicion):
             if await self.engine.describe() is None:
                 return self._down()
             request.sent_s = request.silence.since_s = self._now()
@@ -197,7 +197,7 @@ class EngineDriver:
         if_lost = request.suspicion
         if request.sent_s <= now:
             if_lost = after_crash(if_lost, request.waited_s, now - request.sent_s + self._tick_s)
-        elif not self._trial.locked():
+        elif not self._trials.running:
             return
         self._board.controllers[self._name].on_trial(request.run, if_lost)
 
