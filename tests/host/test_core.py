@@ -97,6 +97,11 @@ async def test_a_session_stays_private_once_its_tenant_is_revoked(c, private, mo
     assert seen == [private]
 
 
+def test_an_unmarked_session_of_a_revoked_tenant_stays_out_of_the_last_tenant_s_cache():
+    left = salts(blog=False)
+    assert left.of("bank")[0] not in ("", left.of("blog")[0])
+
+
 def test_a_private_cache_is_never_optional():
     salt, optional = salts(a=True, b=False).of("a")
     assert salt and not optional

@@ -40,6 +40,31 @@ def test_two_tenants_never_share_an_engine_s_cache():
     assert prompts[0].cache_salt and not prompts[0].salt_optional
 
 
+@known("a session is marked as private only when it is opened")
+def test_a_session_that_became_private_stays_so_once_its_tenant_is_revoked():
+    prompts = []
+
+    class Watched(Parrot):
+        async def complete(self, completion):
+            prompts.append(completion)
+            return await super().complete(completion)
+
+    async def story():
+        instances = [InstanceConfig(name="model", pool="model"), InstanceConfig(name="box")]
+        config = sim.layout("rig", [instances], hosts=1, shards=2)
+        async with sim.SimCluster(config, make_app(Counter()), Watched) as c:
+            session = await c.client(tenant="bank", timeout_s=60).open("talker")
+            for tenants in ({"bank": TenantConfig(private_cache=True)}, {}):
+                c.kill("host-0")
+                c.config.tenants.clear()
+                c.config.tenants.update(tenants)
+                c.start("host-0")
+                await turn(session, "the offer")
+
+    sim.run(story())
+    assert [bool(p.cache_salt) and not p.salt_optional for p in prompts] == [True, True]
+
+
 @known("`up` applies tokens by restarting its nodes, which load the app that is on disk")
 async def test_a_new_token_deploys_nothing(etcd, command, ready, until, tmp_path):
     url = await ready(command("up", "app.py", "--port", "0", "--hosts", "1", "--sandboxes", "1"))

@@ -20,7 +20,7 @@ class Salts:
         known = self._tenants.get(tenant)
         if was_private if known is None else known.private_cache:
             return self._salts.get(tenant) or _salt(tenant, ""), False
-        if len(self._tenants) > 1:
+        if len(self._tenants) + (known is None) > 1:  # A tenant that is not listed is one more.
             return self._salts.get(tenant) or _salt(tenant, ""), True
         return "", False
 
