@@ -14,4 +14,4 @@
 
 **Wrong guesses and limits.** Fields whose names end in `url` seemed enough. llama.cpp's source shows that it hands `input_audio.data` to the same loader, so that must be base64.
 
-**A later code review** found that a bare path still passed in a field such as `image`, `video` or `file_data`. No engine that was read here loads a path from those, but other servers of the same API may. They must now be base64 or a `data:` URL too. A path made only of base64's letters cannot be told from media, and passes.
+**A later code review** found that a bare path still passed in a field such as `image`, `video` or `file_data`. No engine that was read here loads a path from those, but other servers of the same API may. They must now be base64 or a `data:` URL too. A path made only of base64's letters [still passed](bug-a-path-passes-for-base64.md).

@@ -30,6 +30,10 @@ def read(part, **settings):
         {"type": "image", "image": " FILE:///srv/a"},
         {"type": "image", "image": "/srv/a.png"},
         {"type": "video", "video": ["frames/1.jpg"]},
+        {"type": "image", "image": "/srv/uploads/tenant-b/scan_0042"},
+        {"type": "image", "image": "/" * 5000 + "srv/scan"},
+        {"type": "audio", "audio": "uploads/call"},
+        {"type": "input_audio", "input_audio": {"data": "//usr/share/call"}},
         {"type": "file", "file": {"file_data": "../a.pdf"}},
     ],
 )
@@ -45,6 +49,9 @@ def test_media_cannot_be_named_by_address_unless_the_operator_allows_it(part):
         {"type": "image_url", "image_url": {"url": "data:image/png;base64,AAAA", "detail": "low"}},
         {"type": "input_audio", "input_audio": {"data": "//uQAA==", "format": "mp3"}},
         {"type": "text", "text": URL},
+        {"type": "image", "image": "/9j/4AAQSkZJRgABAQ=="},
+        {"type": "audio", "audio": "/v8BAP7/" * 1000},
+        {"type": "file", "file": {"file_data": "aGVs/G8="}},
     ],
 )
 def test_media_in_the_request_and_text_about_addresses_are_passed_on(part):
