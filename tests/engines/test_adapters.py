@@ -267,6 +267,7 @@ async def test_a_server_is_described_only_while_it_can_serve():
         assert mock.instance is None
         props = {"total_slots": 4, "default_generation_settings": {"n_ctx": 2048}}
         mock.pages |= {"/health": {}, "/props": (401, nested("Invalid API Key"))}
+        mock.answers = [mock.pages["/props"]]
         assert await engine.describe() is None
         mock.pages["/props"] = props
         assert (await engine.describe()).cache_tokens == 8192

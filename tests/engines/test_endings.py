@@ -57,3 +57,19 @@ async def test_whole_replies_are_asked_for_once(version, extra):
         for _ in range(3):
             assert (await ask(engine, TOOLS)).finish_reason == "tool_calls"
     assert len(mock.chats) == 3 + extra
+
+
+@pytest.mark.parametrize("page", [{"version": "0.27.0"}, (404, "no"), (429, "later")])
+async def test_the_default_adapter_checks_a_server_that_says_it_is_a_vllm(page):
+    pages = {"/v1/models": {"data": [{"id": "p", "owned_by": "vllm"}]}, "/version": page}
+    async with engine_on(older(1, 2), pages=pages) as (engine, _):
+        result = await ask(engine, TOOLS, on_text=len)
+    assert len(json.loads(result.value)["tool_calls"]) == 2
+
+
+@pytest.mark.parametrize(("owner", "version"), [("vllm", "0.36.0"), ("other", "0.27.0")])
+async def test_the_default_adapter_asks_nothing_more_of_other_servers(owner, version):
+    pages = {"/v1/models": {"data": [{"owned_by": owner}]}, "/version": {"version": version}}
+    async with engine_on(older(2), pages=pages) as (engine, mock):
+        await ask(engine, TOOLS)
+    assert [set(chat) for chat in mock.chats] == [{"tools", "model", "stream", "messages"}]

@@ -55,9 +55,10 @@ async def test_a_proxys_answer_for_pages_that_it_does_not_route_is_no_death(kind
         assert await engine.describe() and (await ask(engine)).status is Status.OK
 
 
-async def test_a_vllm_that_is_dead_when_first_probed_is_down():
+@pytest.mark.parametrize("refusal", [(500, "oops"), (400, "Background loop has errored already")])
+async def test_a_vllm_that_is_dead_when_first_probed_is_down(refusal):
     pages = {"/health": (503, ""), "/version": {"version": "0.36.0"}}
-    async with engine_on(kind="vllm", pages=pages) as (engine, mock):
+    async with engine_on(refusal, kind="vllm", pages=pages) as (engine, mock):
         assert mock.instance is None and await engine.describe() is None
 
 
@@ -215,3 +216,49 @@ async def test_the_api_is_found_whatever_a_proxy_says_of_other_paths(status, lis
             assert (await ask(engine)).retry is not Retry.COUNTED
             mock.pages[f"{root}/v1/models"] = {"data": []}
             assert await engine.describe() and (await ask(engine)).status is Status.OK
+
+
+OTHER_PAGES = ("/health", "/version", "/props", "/server_info", "/get_server_info", "/metrics")
+
+
+@pytest.mark.parametrize("kind", ["openai", "vllm", "sglang", "llamacpp"])
+@pytest.mark.parametrize("status", [401, 500, 502, 503])
+@pytest.mark.parametrize("passed", [(), ("/v1/models",), ("/v1/models", "/version")])
+async def test_a_proxy_that_guards_other_pages_shuts_no_one_out(kind, status, passed):
+    served = {"/v1/models": {"data": []}, "/version": {"version": "0.36.0"}}
+    pages = {p: served[p] if p in passed else (status, "no") for p in (*served, *OTHER_PAGES)}
+    async with engine_on(kind=kind, pages=pages) as (engine, mock):
+        assert mock.instance and await engine.describe() and await engine.describe()
+    assert len(mock.chats) <= 1
+
+
+@pytest.mark.parametrize("kind", ["openai", "vllm", "sglang", "llamacpp"])
+async def test_a_key_that_requests_show_to_be_wrong_keeps_a_guarded_server_down(kind):
+    refusal = (401, "bad key")
+    pages = dict.fromkeys(("/v1/models", *OTHER_PAGES), refusal)
+    async with engine_on(refusal, kind=kind, pages=pages) as (engine, mock):
+        assert mock.instance is None
+        mock.answers = [said()]
+        assert await engine.describe()
+        mock.answers = [refusal]
+        await ask(engine)
+        assert await engine.describe() is None
+
+
+@pytest.mark.parametrize("status", [401, 429, 503])
+@pytest.mark.parametrize(("api", "other"), [("", "/v1"), ("/v1", "")])
+async def test_a_reply_settles_where_an_api_with_no_list_of_models_is(status, api, other):
+    root, missed = "/v1beta/openai", []
+
+    async def missing(request):
+        missed.append(request)
+        return web.Response(status=404)
+
+    pages = {f"{root}{other}/models": (status, "no"), f"{root}{other}/chat/completions": missing}
+    async with mocked(pages=pages | {f"{root}{api}/chat/completions": said()}) as mock:
+        engine = open_engine(InstanceConfig(name="m", pool="p", url=mock.url + root))
+        engine.aclose = engine.close
+        async with aclosing(engine):
+            for _ in range(4):
+                assert await engine.describe() and (await ask(engine)).status is Status.OK
+    assert len(missed) <= 2

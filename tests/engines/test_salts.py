@@ -1,5 +1,7 @@
 """What becomes of a tenant's salt on servers that lack salts, refuse them, or change."""
 
+import asyncio
+
 import pytest
 from aiohttp import web
 
@@ -60,3 +62,13 @@ async def test_a_change_of_release_that_no_probe_sees_is_noticed(kind):
         mock.pages |= versioned("1.0.1")
         assert (await ask(engine, cache_salt="c")).status is Status.OK
     assert len(mock.chats) == 2
+
+
+async def test_a_slow_version_page_takes_none_of_the_timeout():
+    async def slow(request):
+        await asyncio.sleep(1.2)
+        return web.json_response({"version": "1.0.1"})
+
+    async with engine_on(kind="sglang", pages=versioned("1.0.1")) as (engine, mock):
+        mock.pages["/server_info"] = slow
+        assert (await ask(engine, cache_salt="c", timeout_s=1)).status is Status.OK

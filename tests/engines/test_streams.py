@@ -266,3 +266,8 @@ async def test_a_piece_that_a_proxy_repeats_or_drops_shows_in_the_counts(kind, f
     async with engine_on(counting("1003", fault), kind=kind, pages=pages) as (engine, mock):
         assert json.loads((await ask(engine, on_text=len)).value)["content"] == "1003"
     assert len(mock.chats) == requests
+
+
+async def test_a_repeated_run_of_different_pieces_shows_in_the_total():
+    async with engine_on(counting("1234", [0, 1, 2, 1, 2, 3, 4])) as (engine, _):
+        assert json.loads((await ask(engine, on_text=len)).value)["content"] == "1234"

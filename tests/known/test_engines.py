@@ -2,12 +2,15 @@
 
 import asyncio
 import json
+from math import inf
 
 import pytest
 
 from stoker import sim
+from stoker.gateway.media import names_address
 from stoker.protocol.outcomes import Status
 from tests.control import test_blame as blame
+from tests.control.test_stalls import on_fleet
 from tests.engines.mock import DONE, ask, delta, either, engine_on, said, streamed
 
 
@@ -47,3 +50,20 @@ def test_a_request_that_also_ends_its_host_fails_at_last(monkeypatch):
 
     sim.run(play())
     assert len(crashes) < 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hang looks like a very long reply")
+def test_a_request_that_always_hangs_fails_within_half_an_hour():
+    async def main(fleet):
+        asking = asyncio.create_task(fleet.ask(inf))
+        ended, _ = await asyncio.wait([asking], timeout=1800)
+        asking.cancel()
+        await asyncio.wait([asking])
+        assert ended
+
+    on_fleet(1, main)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="this path is sound base64 too")
+def test_a_relative_path_in_a_field_of_any_bytes_is_refused():
+    assert names_address([{"type": "file", "file": {"file_data": "uploads/scan"}}])

@@ -99,7 +99,7 @@ async def test_a_default_salt_keeps_caches_apart_where_the_adapter_has_a_way(ser
 
 async def test_the_last_token_tells_whether_the_model_ended_a_reply(server, engine):
     if server.adapter != "vllm":
-        assert await engine.ends_reply(2) is None
+        assert engine.endings.true_unstreamed
         return
     last = []
     for limit in (2, 32):
@@ -107,7 +107,7 @@ async def test_the_last_token_tells_whether_the_model_ended_a_reply(server, engi
         body = {"messages": [question], "max_tokens": limit, "temperature": 0}
         reply = await server.call("v1/chat/completions", body | {"return_token_ids": True})
         last.append(json.loads(reply)["choices"][0]["token_ids"][-1])
-    assert [await engine.ends_reply(token) for token in last] == [False, True]
+    assert [await engine.endings.ends_reply(token) for token in last] == [False, True]
 
 
 async def test_a_stream_counts_its_pieces_and_they_add_up(server, engine, monkeypatch):

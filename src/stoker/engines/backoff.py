@@ -60,7 +60,10 @@ class Backoff:
         self._kind, self._words = OVERLOADED, ""
 
     def holds(self, chat: str, now: float) -> bool:
-        return now < self.until_s or (chat in self._chats and now < self._chats[chat][1])
+        return now < self.held_until_s(chat)
+
+    def held_until_s(self, chat: str) -> float:
+        return max(self.until_s, self._chats[chat][1]) if chat in self._chats else self.until_s
 
     def refused(self, chat: str, kind: str, words: str, wait_s: float | None, now: float) -> None:
         """A chat's own wait follows the server's, so that others come first."""

@@ -10,7 +10,8 @@ from typing import Any, Protocol
 from msgspec.structs import replace
 
 from stoker.control.executors import Completion
-from stoker.engines.backoff import Backoff, retry_after_s
+from stoker.engines.aborts import Endings
+from stoker.engines.backoff import GUESS_S, Backoff, retry_after_s
 from stoker.engines.endings import LENGTH
 from stoker.engines.failures import (
     BAD_GATEWAY,
@@ -38,6 +39,9 @@ CATCH_UP_S = 1.0
 DOUBTS_MAX = 2
 """How often a tool call that may be cut off is asked for again. If it still stops short, it is
 reported as `length`. It may be the model's own slip, which its agent must see to tell the model."""
+WAITS_MAX = 24
+"""How often a call's later request is sent again to a busy server that names no time. The waits
+between come to over a minute, which is the span of most limits."""
 NO_SALT = "no salt"
 """The quirk of vLLM's V0 engine, and of a proxy that refuses unknown fields."""
 _VAGUE = (ENGINE_ERROR, ENGINE_DOWN, UNAUTHORIZED)
@@ -48,12 +52,18 @@ class Adapter(Protocol):
     quirks: frozenset[str]
     known_quirks: tuple[str, ...]
     backoff: Backoff
-    true_endings: bool
+    endings: Endings
+    roots: tuple[str, ...]
     context_tokens: int
     proven: bool
 
     def send(
-        self, exchange: Exchange, completion: Completion, quirks: frozenset[str], now: float
+        self,
+        exchange: Exchange,
+        completion: Completion,
+        quirks: frozenset[str],
+        root: str,
+        now: float,
     ) -> int:
         """Asks for a stream if the exchange has a listener. Returns the prompt's size in bytes."""
 
@@ -65,7 +75,6 @@ class Adapter(Protocol):
     def note_stream(self, regular: bool, now: float) -> None: ...
     def explain(self, error: Exception) -> str: ...
     async def has_died(self, status: int) -> bool: ...
-    async def ends_reply(self, token: int) -> bool | None: ...
 
 
 class Call(asyncio.Future[Result]):
@@ -73,12 +82,14 @@ class Call(asyncio.Future[Result]):
 
     __slots__ = (
         "_adapter", "_answer", "_bytes", "_check", "_completion", "_doubts", "_exchange", "_first",
-        "_irregular", "_quirks", "_repairs", "_reply", "_salted", "_timer",
+        "_irregular", "_quirks", "_repairs", "_reply", "_roots", "_salted", "_timer", "_waits",
     )  # fmt: skip
 
     def start(self, adapter: Adapter, completion: Completion, now: float) -> None:
         self._adapter, self._completion, self._quirks = adapter, completion, adapter.quirks
-        self._doubts, self._irregular = 0, False
+        self._doubts, self._irregular, self._roots = 0, False, adapter.roots
+        self._waits = 0
+        """How many are left to this request. The first needs none: nothing is lost with it."""
         self._repairs: Repairs | None = None
         self._answer: tuple[Result, str] | None = None
         """The answer to a repaired chat, and its text, while earlier forms are tried again."""
@@ -97,16 +108,19 @@ class Call(asyncio.Future[Result]):
     def _send(self, stream: bool, now: float) -> None:
         completion = self._completion
         self._reply = Reply(completion) if stream else None
-        self._start_timer()
+        self._stop_timer()
         if completion.cache_salt and not completion.salt_optional:
             self._wait_for(self._send_checked())
         else:
             self._write(now)
 
+    def _stop_timer(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+
     def _start_timer(self) -> None:
         if (timeout_s := self._completion.timeout_s) is not None:
-            if self._timer:
-                self._timer.cancel()
+            self._stop_timer()
             due_s = self.get_loop().time() + timeout_s
             self._timer = self.get_loop().call_at(due_s, self._fall_due, due_s)
 
@@ -120,9 +134,10 @@ class Call(asyncio.Future[Result]):
 
     def _write(self, now: float) -> None:
         adapter, completion, reply = self._adapter, self._completion, self._reply
+        self._start_timer()
         self._salted = not completion.cache_salt or adapter.salts(self._quirks)
         self._exchange = Exchange(self._on_outcome, reply.feed_events if reply else None)
-        self._bytes = adapter.send(self._exchange, completion, self._quirks, now)
+        self._bytes = adapter.send(self._exchange, completion, self._quirks, self._roots[0], now)
 
     def _wait_for(self, check: Coroutine[Any, Any, None]) -> None:
         self._check = asyncio.create_task(check)
@@ -134,9 +149,19 @@ class Call(asyncio.Future[Result]):
 
     def _send_again(self, stream: bool = True) -> None:
         if not self.done():  # A listener may have cancelled it.
+            self._waits = WAITS_MAX
             if self._repairs:
                 self._completion = replace(self._completion, messages=self._repairs.messages)
             self._send(stream and self._reply is not None, self.get_loop().time())
+
+    async def _send_later(self) -> None:
+        """The call's own last request may have spent the allowance. Begun anew, it would again."""
+        self._stop_timer()
+        now, backoff = self.get_loop().time, self._adapter.backoff
+        await asyncio.sleep(GUESS_S)
+        while (left_s := backoff.held_until_s(self._completion.chat) - now()) > 0:  # noqa: ASYNC110
+            await asyncio.sleep(left_s)
+        self._send(self._reply is not None, now())
 
     def _on_outcome(self, outcome: Response | Exception) -> None:
         adapter, reply, text = self._adapter, self._reply, ""
@@ -158,7 +183,7 @@ class Call(asyncio.Future[Result]):
             result = reply.result(self._bytes, adapter.context_tokens)
         except Exception as error:
             return self._on_error(error.with_traceback(None), streaming)
-        if reply.unproven and not adapter.true_endings and not self.done():
+        if reply.unproven and not adapter.endings.true_unstreamed and not self.done():
             self._wait_for(self._check_ending(result, text, reply.last_token))
         else:
             self._on_reply(result, text, reply.in_doubt, streaming)
@@ -169,7 +194,7 @@ class Call(asyncio.Future[Result]):
         if self._reply:
             return self._ask_unstreamed()
         self._start_timer()
-        ended = None if token is None else await self._adapter.ends_reply(token)
+        ended = None if token is None else await self._adapter.endings.ends_reply(token)
         if ended is None:
             if self._first is None:
                 self._first = result, text
@@ -209,6 +234,8 @@ class Call(asyncio.Future[Result]):
         if not (self._repairs or self._quirks <= adapter.quirks):
             adapter.quirks |= self._quirks
         adapter.proven = True
+        if len(adapter.roots) > 1:
+            adapter.roots = self._roots[:1]
         adapter.backoff.answered(completion.chat, self.get_loop().time())
         if unheard and completion.on_text:
             completion.on_text(unheard)
@@ -249,16 +276,23 @@ class Call(asyncio.Future[Result]):
         refusal = error.kind == BAD_REQUEST or (
             error.kind == ENGINE_ERROR and error.status == SERVER_ERROR
         )
-        if refusal and not (self._reply and self._reply.begun) and self._try_otherwise(error):
+        begun = self._reply is not None and self._reply.begun
+        if refusal and not begun and self._try_otherwise(error):
             return
         adapter, now = self._adapter, self.get_loop().time()
         aborted = error.kind == ENGINE_ERROR and error.retry is Retry.FREE
-        misplaced = not adapter.proven and (error.status == NOT_FOUND or error.kind == UNAUTHORIZED)
-        if error.kind == QUOTA_SPENT or misplaced:
+        misplaced = error.status == NOT_FOUND or error.kind == UNAUTHORIZED
+        if misplaced and len(self._roots) > 1 and not begun:
+            self._roots = self._roots[1:]
+            return self._send_again()
+        if error.kind == QUOTA_SPENT or (misplaced and not adapter.proven):
             adapter.backoff.unusable(error.kind, adapter.explain(error), error.wait_s, now)
         elif error.kind == OVERLOADED or error.wait_s or aborted:
             chat = self._completion.chat
             adapter.backoff.refused(chat, error.kind, adapter.explain(error), error.wait_s, now)
+        if error.kind == OVERLOADED and error.status != BAD_GATEWAY and self._waits and not begun:
+            self._waits -= not error.wait_s
+            return self._wait_for(self._send_later())
         self._fail(error.kind, error, error.retry, error.kind in (BROKEN_STREAM, ENGINE_DOWN))
 
     def _try_otherwise(self, error: EngineError) -> bool:
@@ -308,8 +342,7 @@ class Call(asyncio.Future[Result]):
             self.set_result(result)
 
     def _stop(self) -> None:
-        if self._timer:
-            self._timer.cancel()
+        self._stop_timer()
         if self._check:
             self._check.cancel()
         if self._exchange:

@@ -13,6 +13,7 @@ from yarl import URL
 
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
+from stoker.engines.aborts import TOKEN_IDS, Endings
 from stoker.engines.backoff import Backoff, retry_after_s
 from stoker.engines.calls import NO_SALT, Call
 from stoker.engines.deltas import Fields
@@ -23,10 +24,14 @@ from stoker.engines.failures import (
     MESSAGE_CHARS_MAX,
     NO_PRIVATE_CACHE,
     NOT_FOUND,
+    OVERLOADED,
+    UNAUTHORIZED,
     EngineError,
     from_status,
 )
 from stoker.engines.http import Exchange, HttpClient, ReplyTooLarge, Response
+from stoker.engines.options import offered_tools
+from stoker.engines.releases import at_least
 from stoker.errors import ConfigError
 from stoker.policy.interface import Evict, Rank
 from stoker.protocol.outcomes import Result, Retry
@@ -39,7 +44,7 @@ IRREGULAR_MAX, UNSTREAMED_S = 3, 600.0
 """After so many irregular streams in a row, a server is asked for none for this long."""
 HEALTH = "health"
 _WRONG_KEY = 401
-_ABSENT = (403, NOT_FOUND, 405, 501)
+_ABSENT = (_WRONG_KEY, 403, NOT_FOUND, 405, 501)
 """What servers and their proxies say of a page that they do not serve."""
 _NO_USAGE = "stream_options"
 _API_VERSION = re.compile(r"/v\d+\w*(/|$)")
@@ -67,6 +72,7 @@ class Activity(NamedTuple):
 
 class _Model(msgspec.Struct):
     id: str = ""
+    owned_by: object = None
     max_model_len: int | None = None
 
 
@@ -74,8 +80,13 @@ class _Models(msgspec.Struct):
     data: list[_Model]
 
 
+class _Build(msgspec.Struct):
+    version: str = ""
+
+
 class OpenAIEngine:
-    """Sends standard fields only, because some servers reject any other."""
+    """Sends standard fields only, because some servers reject any other. The exception is for a
+    server that says that it is a vLLM, whose replies may need proof."""
 
     keepalive_s = 4.0
     """Under the 5 s after which vLLM, SGLang and llama.cpp close an idle connection."""
@@ -84,13 +95,11 @@ class OpenAIEngine:
     so it gets only optional salts, and may ignore them."""
     has_releases = False
     """Whether that depends on its release, which `_read_release` reads."""
-    true_endings = True
-    """Whether it says `tool_calls` only of a reply that the model ended."""
     counts_pieces = False
     """Whether it has `continuous_usage_stats`."""
     dead_statuses: tuple[int, ...] = (503,)
     """What `/health` says once the engine behind it has died."""
-    known_quirks: tuple[str, ...] = (_NO_USAGE,)
+    known_quirks: tuple[str, ...] = (_NO_USAGE, TOKEN_IDS)
     """Refusals that `send` can avoid, each named by the words that it holds. None of them
     changes what the model is asked."""
 
@@ -102,8 +111,8 @@ class OpenAIEngine:
             raise ConfigError(f"{config.name}: the variable {config.api_key_env} is not set")
         if not (self._key.isascii() and self._key.isprintable()):
             raise ConfigError(f"{config.name}: {config.api_key_env} is not one line of ASCII")
-        base, self._roots = _locate(config)
-        self._root = self._roots[0]
+        base, self.roots = _locate(config)
+        """The paths where its API may be, the likeliest first."""
         self._http = HttpClient(base, self._key, self.keepalive_s)
         self._passed: set[str] = set()
         """The pages that have ever answered. The failure of any other may be a proxy's."""
@@ -117,6 +126,10 @@ class OpenAIEngine:
         self._irregular, self._streams_from_s = 0, -inf
         self.proven = False
         """It has listed its models or given a reply, so its address and key are right."""
+        self._key_works = False
+        """A request has shown so, since a page said otherwise."""
+        self._says_vllm = False
+        self.endings = Endings(self._chat)
         self._cache: Cache | None = None
         self._trouble = ""
         self.context_tokens = 0
@@ -128,6 +141,10 @@ class OpenAIEngine:
         self._died = False
         self._outage = 0
         """The status that a request and its list of models both got, until either has another."""
+
+    @property
+    def _root(self) -> str:
+        return self.roots[0]
 
     async def describe(self) -> Instance | None:
         config = self._config
@@ -191,12 +208,9 @@ class OpenAIEngine:
                 self._release_s, self._release_error = began_s, error
             return self._release_error
 
-    async def ends_reply(self, token: int) -> bool | None:
-        """Whether the model ends a reply by writing this token. None: the server does not say."""
-        return None
-
     def may_stream(self, options: bytes, now: float) -> bool:
-        return now >= self._streams_from_s
+        trusted = self.endings.true_streamed or not offered_tools(options)
+        return trusted and now >= self._streams_from_s
 
     def note_stream(self, regular: bool, now: float) -> None:
         """Each irregular stream is paid for twice, and may end a gateway client's in an error."""
@@ -211,11 +225,20 @@ class OpenAIEngine:
         self._http.close()
 
     def send(
-        self, exchange: Exchange, completion: Completion, quirks: frozenset[str], now: float
+        self,
+        exchange: Exchange,
+        completion: Completion,
+        quirks: frozenset[str],
+        root: str,
+        now: float,
     ) -> int:
         """Joins what is already encoded. Our fields come last, and so win over the options."""
         stream = exchange.listener is not None
         fields = self._dialect(completion, quirks, stream)
+        # An older vLLM's stream leaves out the tokens that its parsers take.
+        needs_proof = not (stream or self.endings.true_unstreamed)
+        if needs_proof and TOKEN_IDS not in quirks and offered_tools(completion.options):
+            fields[TOKEN_IDS] = True
         dropped = NO_SALT in quirks and completion.salt_optional
         if completion.cache_salt and self.takes_salt is not False and not dropped:
             fields["cache_salt"] = completion.cache_salt
@@ -227,7 +250,7 @@ class OpenAIEngine:
         options = completion.options.strip()[1:-1].strip()
         ours = msgspec.json.encode(fields)[1:-1]
         opening = b'{%b%b,"messages":[' % (options + b"," if options else b"", ours)
-        prompt, path = b",".join(completion.messages), b"%bchat/completions" % self._root.encode()
+        prompt, path = b",".join(completion.messages), b"%bchat/completions" % root.encode()
         self._http.send(exchange, path, (opening, prompt, b"]}"), now)
         return len(prompt)
 
@@ -268,6 +291,7 @@ class OpenAIEngine:
 
     async def has_died(self, status: int = 0) -> bool:
         """Whether a request's `status` is the server's own state, and not that request's fault."""
+        self._key_works &= status != _WRONG_KEY
         died = self._died = await self._is_down(status)
         return died
 
@@ -307,10 +331,11 @@ class OpenAIEngine:
             return self._cache
         self._unread = False
         self.quirks -= {NO_SALT}
+        self.endings.forget_tokens()
         try:
             return await self._read_cache()
         except EngineError as error:
-            if error.status == _WRONG_KEY:
+            if (error.kind, error.status) == (UNAUTHORIZED, _WRONG_KEY):
                 raise
             self._unread = True
             return self._cache or Cache()
@@ -324,6 +349,26 @@ class OpenAIEngine:
                 if error.status == self._outage:
                     raise
         self._outage = 0
+
+    async def _check_key(self, doubt: EngineError) -> None:
+        """A proxy may say 401 of any page that it does not pass, so a request has the last word."""
+        if not self._key_works:
+            error = None if self._left_alone() else await self._prompt_refusal()
+            if self._left_alone() or (
+                error and (error.status == _WRONG_KEY or error.kind == OVERLOADED)
+            ):
+                raise doubt
+            self._key_works = True
+
+    async def _prompt_refusal(self) -> EngineError | None:
+        """Asks for one token. A busy server may take long to reply, but not to refuse."""
+        try:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(HEALTH_TIMEOUT_S):
+                    await self._chat()
+        except EngineError as error:
+            return error
+        return None
 
     async def _read(self, path: str) -> Response:
         response = await self._http.request(path.encode())
@@ -345,9 +390,7 @@ class OpenAIEngine:
         return response
 
     def _shows_down(self, path: str, error: EngineError) -> bool:
-        if path != HEALTH and error.status == _WRONG_KEY:
-            return True
-        dead = self.dead_statuses if path == HEALTH else ()
+        dead = self.dead_statuses if path == HEALTH else (_WRONG_KEY,)
         return path in self._passed and error.status in (BAD_GATEWAY, *dead)
 
     async def _check_health(self) -> bool:
@@ -357,26 +400,37 @@ class OpenAIEngine:
     async def _read_models(self) -> bool:
         """Whatever the adapter, the server may be a vLLM, which lists its context's length."""
         pages: dict[str, Response] = {}
-        for root in self._roots:
+        for root in self.roots:
             response = pages[root] = await self._http.request(b"%bmodels" % root.encode())
             if (models := _listed(response)) is not None:
-                self._roots = (root,)
+                self.roots = (root,)
+                self._note_owner(any(model.owned_by == "vllm" for model in models))
                 for model in models:
                     if model.id == self._model:
                         self.context_tokens = model.max_model_len or 0
                 break
         else:
-            self._root = min(pages, key=lambda root: _unlike_an_api(pages[root].status))
-        if len(self._roots) == 1:
-            (self._root,) = self._roots
+            by_likelihood = sorted(self.roots, key=lambda root: _unlike_an_api(pages[root].status))
+            self.roots = tuple(by_likelihood)
         path, response = f"{self._root}models", pages[self._root]
-        if response.status == 200 and len(self._roots) == 1:
+        if response.status == 200 and len(self.roots) == 1:
             self._passed.add(path)
             self.proven = True
         serves = response.status == 200 or path not in self._passed
         self._unread |= not serves
         self._judge(path, response)
+        if response.status == _WRONG_KEY:
+            await self._check_key(self._refusal(path, response))
         return serves
+
+    def _note_owner(self, is_vllm: bool) -> None:
+        if is_vllm != self._says_vllm and not self.has_releases:
+            self._says_vllm = is_vllm
+            self._unread = True
+            self.endings.note_vllm("" if is_vllm else None)
+
+    async def _read_vllm_version(self) -> str:
+        return (await self._ask("version", _Build) or _Build()).version
 
     async def _read_release(self) -> None:
         """Sets `takes_salt`. Raises `EngineError` if the server neither tells nor hides it."""
@@ -393,6 +447,14 @@ class OpenAIEngine:
         with suppress(EngineError, ReplyTooLarge, OSError):
             async with asyncio.timeout(HEALTH_TIMEOUT_S):
                 await self._check(HEALTH)  # `has_died` believes only a page that has passed.
+        if self._says_vllm:
+            version = ""
+            try:
+                with suppress(ReplyTooLarge, OSError):
+                    async with asyncio.timeout(HEALTH_TIMEOUT_S):
+                        version = await self._read_vllm_version()
+            finally:
+                self.endings.note_vllm(version)
         return Cache()
 
     def _dialect(self, completion: Completion, quirks: frozenset[str], stream: bool) -> Fields:
@@ -435,6 +497,8 @@ class OpenAIEngine:
         except EngineError as error:
             if error.status not in _ABSENT:
                 raise
+            if error.status == _WRONG_KEY:
+                await self._check_key(error)
             self._absent = error.status
             return None
 
@@ -461,13 +525,6 @@ def int32(priority: int) -> int:
     """Priorities rise with time, so they wrap round. That reorders the requests of one moment in
     over a year, where a limit would make all later ones equal."""
     return (priority + 2**31) % 2**32 - 2**31
-
-
-def at_least(version: str, release: tuple[int, int, int]) -> bool | None:
-    """None for a build from source, which says 0.0.0 or 0.1.dev, and for no version at all."""
-    match = re.match(r"(\d+)\.(\d+)\.(\d+)", version)
-    numbers = tuple(map(int, match.groups())) if match else ()
-    return numbers >= release if any(numbers) else None
 
 
 def _locate(config: InstanceConfig) -> tuple[URL, tuple[str, ...]]:

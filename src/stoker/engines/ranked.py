@@ -30,7 +30,7 @@ class RankedEngine(VllmEngine):
     """A server evicts only to start a request, so ranks ride on the next one at no cost."""
 
     keepalive_s = 60.0
-    takes_salt = true_endings = True
+    takes_salt = True
     has_releases = False
 
     def __init__(self, config: InstanceConfig) -> None:

@@ -3,7 +3,7 @@
 By its text, a piece that a proxy has repeated or dropped cannot be told from the model's words.
 """
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from stoker.engines.failures import IrregularStream
 
@@ -14,22 +14,21 @@ class Tally(Struct, gc=False):
     listed: int = 0
     """The tokens that the pieces list as theirs."""
     _pieces: int = 0
-    _twins: bool = False
-    """Two pieces in a row had the same bytes."""
+    _distinct: set[int] = field(default_factory=set)
+    """The hashes of the pieces' bytes."""
     _latest: bytes = b""
     _count: int = 0
 
     def add(self, event: bytes, count: int) -> None:
         """Of a piece that says something. `count` is its count of the tokens so far, or 0."""
-        twin = event == self._latest
-        if count and (twin or count < self._count):
+        if count and (event == self._latest or count < self._count):
             raise IrregularStream("a piece came twice, or out of order")
-        self._pieces, self._twins = self._pieces + 1, self._twins or twin
+        self._pieces += 1
+        self._distinct.add(hash(event))
         self._latest, self._count = event, count or self._count
 
     def check(self, tokens: int) -> None:
         """`tokens` is the count of the whole reply. A proxy may split a token into pieces."""
-        if tokens > 0 and (
-            self.listed not in (0, tokens) or (self._twins and self._pieces > tokens)
-        ):
+        repeated = self._pieces > max(tokens, len(self._distinct))
+        if tokens > 0 and (repeated or self.listed not in (0, tokens)):
             raise IrregularStream("its pieces do not add up to its count of tokens")

@@ -1,0 +1,67 @@
+"""An older vLLM says `tool_calls` of a reply that it aborted, so that reason needs proof."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+import msgspec
+from msgspec import Struct
+
+from stoker.engines.failures import EngineError
+from stoker.engines.http import ReplyTooLarge
+from stoker.engines.releases import at_least
+
+TOKEN_IDS = "return_token_ids"
+_TRUE_ENDINGS_SINCE = (0, 36, 0)
+"""Earlier releases say `tool_calls` of a stream that they abort, and may close its JSON."""
+_ABORTS_SINCE = (0, 10, 1)
+"""Earlier releases give no reply at all for a request that they abort."""
+_FORCED_S = 15.0
+
+
+class _Choice(Struct):
+    finish_reason: str
+    token_ids: list[int]
+
+
+class _Forced(Struct):
+    choices: tuple[_Choice]
+
+
+class Endings:
+    """What one server's `tool_calls` is worth. `chat` sends it a request with the given fields."""
+
+    def __init__(self, chat: Callable[..., Awaitable[bytes]]) -> None:
+        self._chat, self._lock = chat, asyncio.Lock()
+        self._tokens: dict[int, bool] = {}
+        self.true_streamed = self.true_unstreamed = True
+        """Whether it says so only of a reply that the model ended."""
+
+    def note_vllm(self, version: str | None) -> None:
+        """None: the server is no vLLM. Empty: it is one, of an unknown release."""
+        self.true_streamed = version is None or bool(at_least(version, _TRUE_ENDINGS_SINCE))
+        self.true_unstreamed = self.true_streamed or at_least(version or "", _ABORTS_SINCE) is False
+
+    def forget_tokens(self) -> None:
+        """A server that has restarted may have another model."""
+        self._tokens.clear()
+
+    async def ends_reply(self, token: int) -> bool | None:
+        """Whether the model ends a reply by writing this token. None: the server does not say.
+
+        A reply that may hold only this token stops after one if it does, and else goes on.
+        """
+        async with self._lock:
+            if token not in self._tokens:
+                try:
+                    async with asyncio.timeout(_FORCED_S):
+                        body = await self._chat(
+                            max_tokens=2, allowed_token_ids=[token], return_token_ids=True
+                        )
+                    (choice,) = msgspec.json.decode(body, type=_Forced).choices
+                except (EngineError, ReplyTooLarge, OSError, msgspec.DecodeError):
+                    return None
+                if (choice.finish_reason, choice.token_ids) == ("stop", [token]):
+                    self._tokens[token] = True
+                elif choice.token_ids[:1] == [token] and len(choice.token_ids) > 1:
+                    self._tokens[token] = False
+            return self._tokens.get(token)
