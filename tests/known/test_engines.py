@@ -11,6 +11,7 @@ from stoker.gateway.media import names_address
 from stoker.protocol.outcomes import Status
 from tests.control import test_blame as blame
 from tests.control.test_stalls import on_fleet
+from tests.engines import test_endings as endings
 from tests.engines.mock import DONE, ask, delta, either, engine_on, said, streamed
 
 
@@ -67,3 +68,10 @@ def test_a_request_that_always_hangs_fails_within_half_an_hour():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="this path is sound base64 too")
 def test_a_relative_path_in_a_field_of_any_bytes_is_refused():
     assert names_address([{"type": "file", "file": {"file_data": "uploads/scan"}}])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says that it is a vLLM")
+async def test_an_abort_of_an_older_vllm_that_a_proxy_disguises_is_not_committed():
+    async with engine_on(endings.older(1, 2)) as (engine, _):
+        result = await ask(engine, endings.TOOLS)
+    assert len(json.loads(result.value)["tool_calls"]) == 2
