@@ -9,7 +9,7 @@
 **Fix.** `workflow/hiding.py`. Each forker takes a mount namespace, with a user namespace if it needs one. It binds `/dev/null`, with devices
 forbidden, over each private file, so that even root gets an error and not an empty file, and puts an empty tmpfs over each ledger folder. Workers drop the capabilities
 that could undo that. The kernel's check for tracing then also closes `/proc/PID/root`, `fd` and `mem` of the node. A mount goes when its file is replaced from outside, so the forker
-looks every 50 ms, and `stoker certs` now writes the key in place. A node first tries all this in a throw-away process, and refuses to start if it fails and the cluster has TLS or tokens.
+looks every 50 ms, and `stoker certs` now writes the key in place. A node of a cluster with TLS or tokens first tries all this in a throw-away process, and refuses to start if it fails. An open cluster [hides nothing](bug-hiding-changes-ordinary-tools.md).
 
 **Tests.** `cluster/test_private_files.py`, as root and as an ordinary user. The sandbox's own tests were also run once with hiding on.
 

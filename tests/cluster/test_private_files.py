@@ -1,5 +1,6 @@
 """Tools and agents cannot read their node's key, its cluster's file or a ledger's folder."""
 
+import asyncio
 import os
 from contextlib import asynccontextmanager
 
@@ -128,3 +129,53 @@ async def test_it_starts_all_the_same_if(secured, tmp_path):
     config = layout(tmp_path, hide_node_files=not secured)
     async with running(config, WITHOUT_NAMESPACES, secured) as (_, ask):
         assert await ask("by_tool", paths=[config.app]) == [config.app]
+
+
+WITHOUT_SYS_ADMIN = ("setpriv", "--bounding-set=-sys_admin,-mknod") if os.getuid() == 0 else ()
+MOUNTS_A_VOLUME = (
+    *("unshare", "--map-root-user", "--mount", "sh", "-c"),
+    'volume=$1; shift; (while [ ! -e "$volume/wanted" ]; do sleep 0.05; done; '
+    'mount -t tmpfs volume "$volume"; touch "$volume/mounted" "$volume.$$") & exec "$@"',
+    "sh",
+)
+
+
+async def files_of_a_later_volume(folder, until, secured):
+    (volume := folder / "volume").mkdir()
+    config = layout(folder)
+    async with running(config, (*MOUNTS_A_VOLUME, str(volume)), secured) as (cluster, ask):
+        await ask("by_shell", script=f"touch {volume}/wanted")
+        await until(lambda: len(list(folder.glob("volume.*"))) == len(cluster.children))
+        return await ask("by_shell", script=f"ls {volume}")
+
+
+async def test_an_open_cluster_s_tools_see_a_volume_that_is_mounted_later(tmp_path, until):
+    assert await files_of_a_later_volume(tmp_path, until, secured=False) == "mounted\n"
+
+
+@pytest.mark.parametrize("prefix", [WITHOUT_SYS_ADMIN, USERS["an ordinary user"]])
+async def test_files_are_hidden_though_python_starts_with_a_thread(prefix, tmp_path):
+    (site := tmp_path / "site").mkdir()
+    (site / "sitecustomize.py").write_text(
+        "import threading; threading.Thread(target=threading.Event().wait, daemon=True).start()"
+    )
+    config = layout(tmp_path)
+    async with running(config, (*prefix, "env", f"PYTHONPATH={site}")) as (_, ask):
+        key, certificate = config.tls.key, config.tls.ca
+        for agent in ("by_tool", "by_agent"):
+            assert await ask(agent, paths=[key, certificate]) == [certificate]
+        assert await ask("by_shell", script=f"umount {key}; cat {key}") == ""
+
+
+async def test_a_user_namespace_changes_no_right_over_files(tmp_path):
+    script = (
+        f"cd $(mktemp -dp {tmp_path}); mkdir theirs; chown 1000:1000 theirs; touch theirs/new; "
+        "mknod null c 1 3; stat -c '%n %u' * */*; setpriv --reuid=2 --clear-groups id -u; "
+        "setpriv --dump | grep -c 'bounding.*mknod'"
+    )
+    outside = await asyncio.create_subprocess_exec(
+        *WITHOUT_SYS_ADMIN, "sh", "-c", script, stdout=asyncio.subprocess.PIPE
+    )
+    expected = (await outside.communicate())[0].decode()
+    async with running(layout(tmp_path), WITHOUT_SYS_ADMIN) as (_, ask):
+        assert await ask("by_shell", script=script) == expected

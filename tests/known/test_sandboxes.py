@@ -1,9 +1,15 @@
 """Known faults of sandboxes. One that needs a freezer is in sandbox/test_paused_holder.py."""
 
+import asyncio
+import os
+import sys
+from pathlib import Path
+
 import pytest
 
-from tests.sandbox.rig import on, sandboxes, value
-from tests.sandbox.test_deploys import evaluate, release
+from tests.cluster.test_private_files import files_of_a_later_volume, layout, running
+from tests.sandbox.rig import forker_of, kill_forker_and_all_workers, on, sandboxes, value
+from tests.sandbox.test_deploys import BY_PATH, evaluate, release, write
 from tests.sandbox.test_forking import ask_workers
 
 APP = """
@@ -45,3 +51,62 @@ async def test_a_call_imports_what_a_program_of_an_earlier_call_has_written(tmp_
 async def test_tenants_do_not_share_a_name_that_the_import_takes_from_random(tmp_path):
     said, *_ = await ask_workers(tmp_path, "import random; NAME = random.random()", "NAME", "ab")
     assert len(set(said)) > 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a tool's work")
+async def test_a_release_that_changes_only_a_late_module_is_not_loaded_by_its_path(tmp_path):
+    release(tmp_path, 1)
+    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
+        write(tmp_path / "late.py", "EDITION = 22")
+        said = value(await evaluate(rig, BY_PATH.format(tmp_path)))
+    assert said == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each worker runs all that follows")
+async def test_a_draw_does_not_repeat_the_rest_of_the_import(tmp_path):
+    at_import = "import uuid; RUN = uuid.uuid4(); open(HERE / 'starts', 'a').write('.')"
+    await ask_workers(tmp_path, at_import, "None", "ab")
+    assert len((tmp_path / "starts").read_text()) <= 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a forker is a new interpreter")
+async def test_a_forker_is_replaced_once_the_environment_is_gone(tmp_path, monkeypatch):
+    (link := tmp_path / "environment").symlink_to(sys.prefix)
+    monkeypatch.setattr(sys, "executable", str(link / Path(sys.executable).relative_to(sys.prefix)))
+    release(tmp_path / "app", 1)
+    async with sandboxes(app=str(tmp_path / "app/shop.py")) as rig:
+        worker = value(await evaluate(rig, "os.getpid()"))
+        link.unlink()
+        await kill_forker_and_all_workers(worker)
+        call = asyncio.create_task(evaluate(rig, "1"))
+        answered, _ = await asyncio.wait([call], timeout=5)
+        call.cancel()
+    assert answered and value(call.result()) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="private mounts do not propagate")
+async def test_tools_that_have_files_hidden_see_a_volume_that_is_mounted_later(tmp_path, until):
+    assert await files_of_a_later_volume(tmp_path, until, secured=True) == "mounted\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the forker covers it again")
+async def test_a_replaced_file_is_never_in_view(tmp_path):
+    async with running(layout(tmp_path)) as (cluster, ask):
+        forker = forker_of(int(await ask("by_shell", script="echo $PPID")))
+        forker.suspend()
+        try:
+            write(draft := tmp_path / "draft", cluster.config_path.read_text())
+            draft.replace(cluster.config_path)
+            seen = f"/proc/{forker.pid}/root{cluster.config_path}"
+            in_view = await asyncio.to_thread(os.path.isfile, seen)
+        finally:
+            forker.resume()
+    assert not in_view
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the host itself needs the key")
+async def test_the_app_s_code_in_a_host_s_own_process_cannot_read_the_cluster_s_file(tmp_path):
+    copy, file = tmp_path / "copy", tmp_path / "data/own name.toml"
+    async with running(layout(tmp_path, f"os.system('cat \"{file}\" >> {copy}')")):
+        pass
+    assert not copy.read_text()

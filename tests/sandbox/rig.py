@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import re
 import signal
+import tempfile
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
@@ -24,6 +25,7 @@ from stoker.sandbox.node import open_sandboxes
 APP = str(Path(__file__).with_name("tools_app.py"))
 ME, BOX = "me", "box"
 _keys = itertools.count()
+_DATA = tempfile.TemporaryDirectory()
 
 
 class CuttableLedger(MemoryLedger):
@@ -112,7 +114,8 @@ class Rig:
         self.ledger = CuttableLedger()
         instances = [InstanceConfig(name=BOX, slots=slots)]
         node = NodeConfig(name="n", role="instances", address="", instances=instances, workers=1)
-        cluster = ClusterConfig(app=app, tenants=dict.fromkeys(tenants, TenantConfig()))
+        tenants = dict.fromkeys(tenants, TenantConfig())
+        cluster = ClusterConfig(app=app, data=_DATA.name, tenants=tenants)
         self.ctx = NodeContext(cluster, node, ME, None, [self.ledger], None)
         self.boxes = make(self.ctx)
         self.freed = []

@@ -165,6 +165,50 @@ async def test_nor_is_what_an_earlier_program_was_told_to_write(how, tmp_path):
         assert value(await evaluate(rig, "__import__('package.inner').inner.EDITION")) == 333
 
 
+@pytest.mark.parametrize(
+    "how",
+    [
+        "__import__('concurrent.futures').futures.ThreadPoolExecutor().submit(os.system, '{}')"
+        ".result()",
+        "os.spawnl(os.P_WAIT, '{0}', '{0}')",
+    ],
+)
+async def test_nor_if_a_thread_or_a_fork_has_started_the_program(how, tmp_path):
+    release(tmp_path, 1)
+    write(script := tmp_path / "generate", f"#!/bin/sh\necho EDITION = 333 > {tmp_path}/late.py")
+    script.chmod(0o700)
+    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
+        said = await evaluate(rig, f"{how.format(script)} or __import__('late').EDITION")
+        assert value(said) == 333
+
+
+@pytest.mark.parametrize("writes", WRITES)
+async def test_nor_is_what_another_node_s_tool_has_written(writes, tmp_path):
+    release(tmp_path, 1)
+    app, late = str(tmp_path / "shop.py"), "__import__('late').EDITION"
+    async with sandboxes(app=app) as writer, sandboxes(app=app) as reader:
+        value(await evaluate(writer, writes.format(tmp_path)))
+        assert value(await evaluate(reader, late)) == 333
+    async with sandboxes(app=app) as restarted:
+        release(tmp_path, 22)
+        assert value(await evaluate(restarted, late)) == 333
+
+
+@pytest.mark.parametrize("is_a_link", [False, True])
+async def test_deleting_a_file_of_the_same_name_lets_no_release_in(
+    is_a_link, tmp_path, monkeypatch
+):
+    release(folder := tmp_path / "app", 1)
+    monkeypatch.chdir(folder)
+    (scratch := tmp_path / "scratch").mkdir()
+    namesake = scratch / "late.py"
+    namesake.symlink_to(folder / "late.py") if is_a_link else namesake.touch()
+    async with sandboxes(app=str(folder / "shop.py")) as rig:
+        value(await evaluate(rig, f"__import__('shutil').rmtree('{scratch}')"))
+        release(folder, 22)
+        assert value(await evaluate(rig, "__import__('late').EDITION")) == 1
+
+
 async def test_a_program_that_reads_the_app_s_folder_lets_no_release_in(tmp_path):
     release(tmp_path, 1)
     async with sandboxes(app=str(tmp_path / "shop.py")) as rig:

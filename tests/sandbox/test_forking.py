@@ -128,6 +128,7 @@ DRAWS = [
     "tempfile.TemporaryDirectory(dir=HERE)",
     "uuid.uuid4()",
     "secrets.token_hex()",
+    "pydantic.create_model('M', at=(str, pydantic.Field(default_factory=secrets.token_hex)))().at",
 ]
 
 
@@ -135,7 +136,7 @@ DRAWS = [
     ("draw", "tenants", "kinds"), [*((draw, "ab", WORKERS) for draw in DRAWS), (DRAWS[0], "a", 1)]
 )
 async def test_tenants_do_not_share_what_the_import_draws(draw, tenants, kinds, tmp_path):
-    at_import = f"import secrets, tempfile, uuid; DRAWN = {draw}"
+    at_import = f"import pydantic, secrets, tempfile, uuid; DRAWN = {draw}"
     said, *_ = await ask_workers(tmp_path, at_import, "DRAWN", tenants)
     assert len(set(said)) == kinds
 

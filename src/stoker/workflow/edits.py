@@ -1,9 +1,9 @@
-"""Tells the code that a node's own tools have written from that of a release that is copied in.
+"""Tells the code that tools have written from that of a release that is copied in.
 
 What a worker writes is seen. What a program writes is not, and is inferred: a tool has named the
-file or its package to a program, the file changed after the present call started one, or the call
-asks for it as one asks for code that is no part of the app. That is believed only while the modules
-of the app's import are as they were.
+file or its package to a program, the file changed after the worker started one in the present call,
+or the call asks for it as one asks for code that is no part of the app. That is believed only while
+the modules of the app's import are as they were.
 """
 
 import importlib
@@ -20,27 +20,33 @@ from typing import Any
 from stoker.workflow.copies import CODE_SUFFIXES, Copies, loaded_modules, read_code
 from stoker.workflow.datafiles import DataFiles
 from stoker.workflow.filestore import FileStore
+from stoker.workflow.marks import FILE_CLOCK_S, Marks
 
 _STARTS = ("subprocess.Popen", "os.system", "os.posix_spawn")
-_EVENTS = frozenset(("open", "os.remove", "os.rename", "shutil.rmtree", *_STARTS))
+_FORKS = ("os.fork", "os.forkpty", "os.exec")
+"""The forker makes these too, so they count only in tools."""
+_CHANGES = {"os.remove": 1, "os.rename": 2, "shutil.rmtree": 1}
+"""How many paths each has. After them come the descriptors of the folders that they start from."""
+_EVENTS = frozenset(("open", *_CHANGES, *_STARTS, *_FORKS))
 _WORD = re.compile(r"""[^\s"'=<>;|&(),]+""")
 _WORDS_MAX = 200
-_FILE_CLOCK_S = 0.01
-"""A file's times can be behind by a tick of the kernel."""
 
 _first_start: ContextVar[list[float]] = ContextVar("first_start")
-"""Holds the time at which the call, or the app's import, first started a program."""
+"""Holds the time at which the process first started a program since the call, or import, began."""
+_next_start = [[inf]]
+"""Holds the newest of those. A pool's thread has no context to say whose work it does."""
 
 
 def begin_call() -> None:
-    _first_start.set([inf])
+    if _next_start[0] != [inf]:
+        _next_start[0] = [inf]
+    _first_start.set(_next_start[0])
 
 
 class Edits:
-    def __init__(self, store: FileStore, copies: Copies) -> None:
+    def __init__(self, store: FileStore, copies: Copies, shared: str) -> None:
         self._store, self._copies = store, copies
-        self._own_marks: set[str] = set()
-        """The store may refuse them."""
+        self._marks = Marks(store, shared)
         self._data = DataFiles(store, copies)
         self.in_tools = False
         self._searched: set[str] = set()
@@ -59,17 +65,25 @@ class Edits:
         begin_call()
 
     def _note(self, event: str, args: tuple[Any, ...]) -> None:
-        if event in _STARTS:
-            if first := _first_start.get(None):
-                first[0] = min(first[0], time.time() - _FILE_CLOCK_S)
-            command = args[0 if event == "os.system" else 1]
-            folder = args[2] if event == "subprocess.Popen" else None
-            self._note_names(command, os.fsdecode(folder or os.curdir))
-        elif event != "open" or args[2] & (os.O_WRONLY | os.O_RDWR):
-            is_a_folder = event in ("os.rename", "shutil.rmtree") and os.path.isdir(args[0])
-            for path in map(os.fsdecode, args[: 2 if event == "os.rename" else 1]):
-                if is_a_folder or path.endswith(CODE_SUFFIXES):
-                    self._mark(path)
+        if event in _STARTS or (event in _FORKS and self.in_tools):
+            first = _next_start[0]
+            first[0] = min(first[0], time.time() - FILE_CLOCK_S)
+            if args:
+                command = args[0 if event == "os.system" else 1]
+                folder = args[2] if event == "subprocess.Popen" else None
+                self._note_names(command, os.fsdecode(folder or os.curdir))
+        elif count := _CHANGES.get(event):
+            paths = list(map(_from_folder, args[:count], args[count:]))
+            is_a_folder = os.path.isdir(paths[0]) and not os.path.islink(paths[0])
+            for folder, name in map(os.path.split, paths):
+                if is_a_folder or name.endswith(CODE_SUFFIXES):
+                    # A link itself changes, and not what it points to.
+                    self._mark_real(os.path.normpath(os.path.join(os.path.realpath(folder), name)))
+        elif event != "open":
+            return
+        elif args[2] & (os.O_WRONLY | os.O_RDWR):
+            if (path := os.fsdecode(args[0])).endswith(CODE_SUFFIXES):
+                self._mark(path)
         elif not self.in_tools:
             self._data.reading(os.fsdecode(args[0]))
 
@@ -90,23 +104,25 @@ class Edits:
                 self._mark(path, "named")
 
     def _mark(self, path: str, how: str = "written") -> None:
-        folder, name = os.path.split(real := os.path.realpath(path))
+        self._mark_real(os.path.realpath(path), how)
+
+    def _mark_real(self, real: str, how: str = "written") -> None:
+        folder, name = os.path.split(real)
         if self._copies.has_folder(folder) or real in self._store:
-            self._own_marks.add(mark := f"{how} {real}")
-            self._store.add({mark: b""})
+            # What an import writes is part of its release, which another node may not run.
+            self._marks.add(f"{how} {real}", for_all_nodes=self.in_tools)
         elif name == "__init__.py":  # Of a new package.
-            self._mark(folder, how)
+            self._mark_real(folder, how)
 
     def _is_marked(self, path: str, how: str = "written") -> bool:
         real = PurePath(os.path.realpath(path))
-        marks = (f"{how} {place}" for place in (real, *real.parents))
-        return any(mark in self._own_marks or mark in self._store for mark in marks)
+        return any(f"{how} {place}" in self._marks for place in (real, *real.parents))
 
     def made(self, path: str, module: str = "") -> bool:
         """Whether a tool is why this file is not as the node has it. `module` is being loaded."""
         if self._is_marked(path) or module in vars(importlib)["_RELOADING"]:
             return True
-        in_this_call = _changed_at(path) >= _first_start.get([inf])[0]
+        in_this_call = _changed_at(path) >= _first_start.get(_next_start[0])[0]
         by_a_program = in_this_call or self._is_marked(path, "named")
         if not (by_a_program or self._is_foreign(path, module)) or self._is_deployed(but=path):
             return False
@@ -130,6 +146,11 @@ class Edits:
             and not self._is_marked(path)
             for _, path in self._imported or loaded_modules()
         )
+
+
+def _from_folder(path: Any, descriptor: int | None) -> str:
+    start = "" if descriptor is None or descriptor < 0 else f"/proc/self/fd/{descriptor}"
+    return os.path.join(start, os.fsdecode(path))
 
 
 def _changed_at(path: str) -> float:

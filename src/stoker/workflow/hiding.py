@@ -5,7 +5,8 @@ make it by itself makes a user namespace too. Its workers then give up the capab
 they could take a cover off. Since they have fewer than the node, or none in its user namespace,
 the kernel also refuses them its memory, and its view of the files under /proc.
 
-Run as a program, which needs only the standard library, it says why this machine cannot do that.
+As a program it needs only the standard library. `try PATHS` says why this machine cannot do that,
+and `run COMMAND` runs a forker in a user namespace.
 """
 
 import ctypes
@@ -13,8 +14,11 @@ import errno
 import os
 import stat
 import sys
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+from typing import Any
 
 LOOK_S = 0.05
 """A file that is replaced loses its cover, so the forker looks this often."""
@@ -24,12 +28,14 @@ _INERT = 0xF
 """Read-only, with no devices, programs or set-user-id."""
 _REMOUNT, _BIND, _RECURSIVE, _SLAVE = 0x20, 0x1000, 0x4000, 0x80000
 _PR_CAPBSET_READ, _PR_CAPBSET_DROP, _CAPABILITY_VERSION = 23, 24, 0x20080522
+_PR_CAP_AMBIENT, _PR_CAP_AMBIENT_RAISE = 47, 2
+_SETPCAP, _SYS_ADMIN = 8, 21
 _UNCOVERING = {
     "DAC_READ_SEARCH": 2,
     "SYS_MODULE": 16,
     "SYS_RAWIO": 17,
     "SYS_PTRACE": 19,
-    "SYS_ADMIN": 21,
+    "SYS_ADMIN": _SYS_ADMIN,
     "PERFMON": 38,
     "BPF": 39,
 }
@@ -38,7 +44,7 @@ _libc = ctypes.CDLL(None, use_errno=True)
 
 
 class Covers:
-    """Make it in a process with one thread. With no paths it does nothing. Raises `OSError`."""
+    """Make it first, since it may start the program again. Raises `OSError`."""
 
     def __init__(self, paths: Sequence[str]) -> None:
         self._paths, self._uid = paths, os.geteuid()
@@ -59,18 +65,29 @@ class Covers:
 
     def seal(self) -> None:
         """In a new worker, before it has threads."""
-        if not self._paths:
-            return
-        for number in () if os.geteuid() else _UNCOVERING.values():
-            args = [ctypes.c_ulong(each) for each in (number, 0, 0, 0)]
-            if _libc.prctl(_PR_CAPBSET_READ, *args) == 1:  # Root's programs would have it again.
-                _call("prctl", _PR_CAPBSET_DROP, *args)
-        # An ordinary user has every capability in its namespace, and had none before.
-        kept = 0 if self._uid else ~sum(1 << number for number in _UNCOVERING.values())
-        header, sets = (ctypes.c_uint32 * 2)(_CAPABILITY_VERSION, 0), (ctypes.c_uint32 * 6)()
-        _call("capget", header, sets)
-        sets[:] = [bits & kept >> 32 * (at // 3) for at, bits in enumerate(sets)]
-        _call("capset", header, sets)
+        if self._paths:
+            # An ordinary user has every capability in its namespace, and had none before.
+            _keep_only(0 if self._uid else ~sum(1 << number for number in _UNCOVERING.values()))
+
+
+def _capabilities() -> tuple[Any, Any]:
+    """The sets are the effective, permitted and inheritable: their low words, then their high."""
+    header, sets = (ctypes.c_uint32 * 2)(_CAPABILITY_VERSION, 0), (ctypes.c_uint32 * 6)()
+    _call("capget", header, sets)
+    return header, sets
+
+
+def _keep_only(kept: int) -> None:
+    for number in () if os.geteuid() else range(64):  # Root's programs would have them again.
+        if not kept >> number & 1 and _libc.prctl(_PR_CAPBSET_READ, *_words(number)) == 1:
+            _call("prctl", _PR_CAPBSET_DROP, *_words(number))
+    header, sets = _capabilities()
+    sets[:] = [bits & kept >> 32 * (at // 3) for at, bits in enumerate(sets)]
+    _call("capset", header, sets)
+
+
+def _words(first: int, second: int = 0) -> list[ctypes.c_ulong]:
+    return [ctypes.c_ulong(each) for each in (first, second, 0, 0)]
 
 
 def _call(name: str, *args: object) -> None:
@@ -87,13 +104,65 @@ def _enter_namespace() -> None:
     if sys.platform != "linux":
         raise OSError(errno.ENOSYS, "only Linux has mount namespaces")
     if _libc.unshare(_NEWNS):
-        uid, gid = os.geteuid(), os.getegid()
-        _call("unshare", _NEWUSER | _NEWNS)
-        maps = {"setgroups": "deny", "uid_map": f"{uid} {uid} 1", "gid_map": f"{gid} {gid} 1"}
-        for name, text in maps.items():
-            with open(f"/proc/self/{name}", "w") as file:
-                file.write(text)
+        if len(os.listdir("/proc/self/task")) > 1:
+            # A process with threads gets no user namespace, and `site` may start one.
+            again = [sys.executable, *sys.orig_argv[1:]]
+            os.execv(sys.executable, [sys.executable, "-IS", __file__, "run", *again])
+        _enter_user_namespace()
     _mount("none", "/", None, _RECURSIVE | _SLAVE)  # The machine must not get the covers.
+
+
+def _enter_user_namespace() -> None:
+    """It has a mount namespace. Root keeps its rights over other users' files, and gains none."""
+    uid, gid, me = os.geteuid(), os.getegid(), Path("/proc/self").resolve()
+    sets = _capabilities()[1]
+    with _then_from_outside(partial(_map_every_id, me)):
+        _call("unshare", _NEWUSER | _NEWNS)
+    if not (me / "uid_map").read_text():
+        (me / "uid_map").write_text(f"{uid} {uid} 1")
+    if not (me / "gid_map").read_text():
+        (me / "setgroups").write_text("deny")
+        (me / "gid_map").write_text(f"{gid} {gid} 1")
+    if not uid:
+        _keep_only(sets[0] | sets[3] << 32 | 1 << _SYS_ADMIN | 1 << _SETPCAP)
+
+
+def _map_every_id(process: Path) -> None:
+    """Only one that may become any user can, and only from outside the namespace."""
+    for name in ("uid_map", "gid_map"):
+        spans = map(str.split, Path("/proc/self", name).read_text().splitlines())
+        with suppress(OSError):
+            (process / name).write_text("".join(f"{at} {at} {count}\n" for at, _, count in spans))
+
+
+@contextmanager
+def _then_from_outside(act: Callable[[], None]) -> Iterator[None]:
+    """A fork that is made before the block acts after it."""
+    waiting, done = os.pipe()
+    if not (pid := os.fork()):
+        try:
+            os.close(done)
+            os.read(waiting, 1)
+            act()
+        finally:
+            os._exit(0)
+    try:
+        yield
+    finally:
+        os.close(waiting)
+        os.close(done)
+        with suppress(ChildProcessError):  # SIGCHLD is ignored, and it has waited all the same.
+            os.waitpid(pid, 0)
+
+
+def _run(command: list[str]) -> None:
+    """The command keeps the right to mount."""
+    _enter_user_namespace()
+    header, sets = _capabilities()
+    sets[2] |= 1 << _SYS_ADMIN
+    _call("capset", header, sets)
+    _call("prctl", _PR_CAP_AMBIENT, *_words(_PR_CAP_AMBIENT_RAISE, _SYS_ADMIN))
+    os.execv(command[0], command)
 
 
 def _cover(path: str) -> None:
@@ -114,6 +183,8 @@ def _cover(path: str) -> None:
 
 if __name__ == "__main__":
     try:
-        Covers(sys.argv[1:]).seal()
+        if sys.argv[1] == "run":
+            _run(sys.argv[2:])
+        Covers(sys.argv[2:]).seal()
     except OSError as refusal:
         sys.exit(str(refusal))

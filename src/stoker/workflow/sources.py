@@ -4,7 +4,7 @@ Most modules are imported before the workers are forked. This is for the rest: a
 function, the part of the app's import that each worker runs, and a forker that has to start again.
 
 Python's finders and loaders, and the app's, work as ever. Only the files that they see are changed:
-where the node has a copy, they see that, unless one of the node's own tools has written the file.
+where the node has a copy, they see that, unless a tool has written the file.
 """
 
 import inspect
@@ -40,12 +40,15 @@ from stoker.workflow.loading import load_app
 
 
 class Sources:
-    """`descriptor` is of a file that the node keeps for as long as it lives. It starts empty."""
+    """`descriptor` is of a file that the node keeps for as long as it lives. It starts empty.
 
-    def __init__(self, descriptor: int, for_tools: bool = False) -> None:
+    `marks` is given where tools run: the folder in which nodes note what those have written.
+    """
+
+    def __init__(self, descriptor: int, marks: str = "") -> None:
         self.store = FileStore(descriptor)
         self._copies = Copies(self.store)
-        self._edits = Edits(self.store, self._copies) if for_tools else None
+        self._edits = Edits(self.store, self._copies, marks) if marks else None
         self.folder = os.fsdecode(self.store.get("cwd") or self.store.first("cwd", os.getcwdb()))
         """The working directory that the node started in, which may be gone."""
         self._change_what_finders_see()

@@ -6,6 +6,7 @@ import logging
 import secrets
 import time
 from collections.abc import Callable
+from functools import cache
 from pathlib import Path
 
 from stoker.api.server import serve
@@ -27,8 +28,11 @@ from stoker.ledger.sealing import seal_old_values
 from stoker.net.tcp import TcpEndpoint
 from stoker.observe.garbage import collect_garbage
 from stoker.policy.registry import load_policy
+from stoker.sandbox.killing.memory import shared_memory
 from stoker.sandbox.node import open_sandboxes
+from stoker.workflow.app import App
 from stoker.workflow.loading import load_app, search_beside
+from stoker.workflow.sources import Sources
 
 log = logging.getLogger(__name__)
 
@@ -88,6 +92,14 @@ def _has_workers(node: NodeConfig) -> bool:
     return node.role == "host" or any(each.pool == SANDBOX_POOL for each in node.instances)
 
 
+@cache
+def _pinned_app(spec: str) -> App:
+    """A host runs the app's code too. It is copied after the import, which may generate some."""
+    app = load_app(spec)
+    Sources(shared_memory(0)).pin(spec)
+    return app
+
+
 def _start(
     ctx: NodeContext, tasks: asyncio.TaskGroup, stack: contextlib.AsyncExitStack
 ) -> Host | None:
@@ -95,7 +107,7 @@ def _start(
     if ctx.node.role == "host":
         name, apps = ctx.node.name, (ctx.cluster.app, gateway_agent.__name__)
         workers = WorkerSpec(apps, name, ctx.cluster.trust_agents, ctx.hidden)
-        host = Host(ctx, load_app(ctx.cluster.app), gateway_agent.app, workers)
+        host = Host(ctx, _pinned_app(ctx.cluster.app), gateway_agent.app, workers)
         tasks.create_task(host.run())
     elif ctx.node.role == "global":
         tasks.create_task(GlobalNode(ctx).run())

@@ -16,8 +16,8 @@ _IN_DATA = (
 
 
 def private_files(config: ClusterConfig, file: Path | None) -> tuple[str, ...]:
-    """Raises `ConfigError` if they cannot be hidden, unless the cluster is open to all anyway."""
-    if not config.hide_node_files:
+    """Raises `ConfigError` if they cannot be hidden. A cluster that is open to all has none."""
+    if not (config.hide_node_files and (config.tls or config.token_holders)):
         return ()
     members = (member.name for ledger in config.ledgers for member in ledger.members)
     paths = [Path(config.data, name) for name in (*_IN_DATA, *members)]
@@ -25,12 +25,10 @@ def private_files(config: ClusterConfig, file: Path | None) -> tuple[str, ...]:
     paths += [Path(config.tls.key), authority_key_path(config.tls)] if config.tls else []
     names = tuple(dict.fromkeys(str(path.absolute()) for path in paths))
     # In a process apart, since one that fails halfway is left in a namespace with no user.
-    command = [sys.executable, "-IS", hiding.__file__, *names]
+    command = [sys.executable, "-IS", hiding.__file__, "try", *names]
     trial = subprocess.run(command, capture_output=True, text=True, check=False)
     if not trial.returncode:
         return names
-    if not (config.tls or config.token_holders):
-        return ()
     raise ConfigError(
         "tools and agents could read this node's key, its cluster's file and its ledger, since it "
         f"cannot make a mount namespace that hides them ({trial.stderr.strip()}). Allow it user "

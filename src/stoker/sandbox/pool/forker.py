@@ -18,7 +18,8 @@ class Forker:
 
     def __init__(self, cluster: ClusterConfig, hidden: tuple[str, ...]) -> None:
         tenants = str(len(cluster.tenants))
-        self._args = (cluster.app, repr(cluster.beat_s), tenants, json.dumps(hidden))
+        marks = os.path.abspath(os.path.join(cluster.data, "tools.wrote"))
+        self._args = (cluster.app, repr(cluster.beat_s), tenants, json.dumps(hidden), marks)
         self._sources: int | None = None
         """The file in which the first process leaves the app's source for those after it."""
         self._process: subprocess.Popen[bytes] | None = None

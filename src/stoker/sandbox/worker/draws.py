@@ -23,7 +23,7 @@ _SOURCES = (
 
 
 class Draws:
-    """Make it before the import. What a library draws for itself does not count."""
+    """Make it before the import. What a library draws as it is imported does not count."""
 
     def __init__(self, spec: str) -> None:
         self.first: str | None = None
@@ -47,9 +47,17 @@ class Draws:
         return noting
 
     def _is_the_apps(self, frame: FrameType | None) -> bool:
-        while frame and is_standard(frame.f_code.co_filename):
+        """Whether a statement at the top of one of the app's modules has led to it."""
+        while frame and not _begins_a_module(frame):
             frame = frame.f_back
         if frame is None or (path := frame.f_code.co_filename).startswith("<frozen"):
             return False
         package = str(frame.f_globals.get("__name__")).partition(".")[0]
-        return package != "stoker" and (package == self._package or not is_installed(path))
+        is_a_librarys = package == "stoker" or is_installed(path) or is_standard(path)
+        return package == self._package or not is_a_librarys
+
+
+def _begins_a_module(frame: FrameType) -> bool:
+    """A compiled module has no frame, so the import's own stands for it."""
+    name, path = frame.f_code.co_name, frame.f_code.co_filename
+    return path.startswith("<frozen importlib") or (name == "<module>" and not path.startswith("<"))

@@ -1,7 +1,8 @@
 """The forker's process: it has imported the app, and forks a worker for each request.
 
 Its arguments are the app, the hosts' commit period, the number of tenants, the files to hide, the
-node's socket, the file of the app's source, and the place in the app's import at which to fork.
+folder of tools' marks, the node's socket, the file of the app's source, and the place in the app's
+import at which to fork.
 A request says whether the worker is shared. It brings a socket for the worker's fate, which gets
 the line `pid N` and later `exit N`, and then the worker's descriptors. Each worker has a reaper
 between it and the forker.
@@ -185,7 +186,7 @@ def _redact_logs() -> None:
 
 
 def main() -> None:
-    spec, beat_s, tenants, hidden, node_fd, sources_fd, place = sys.argv[1:]
+    spec, beat_s, tenants, hidden, marks, node_fd, sources_fd, place = sys.argv[1:]
     signal.signal(signal.SIGTERM, lambda *_: None)
     covers = Covers(json.loads(hidden))
     node = socket.socket(fileno=int(node_fd))
@@ -193,7 +194,7 @@ def main() -> None:
     adopt_orphans()
     children.watch()
     _redact_logs()
-    sources = Sources(int(sources_fd), for_tools=True)
+    sources = Sources(int(sources_fd), marks)
     sys.path.append(sources.folder)  # Last, so that nothing in it can replace another module.
     load = partial(sources.load, sources.pin(spec))
     forker = _Forker(node, sources, covers)
