@@ -9,7 +9,7 @@ import pytest
 
 from tests.cluster.test_private_files import files_of_a_later_volume, layout, running
 from tests.sandbox.rig import forker_of, kill_forker_and_all_workers, on, sandboxes, value
-from tests.sandbox.test_deploys import BY_PATH, evaluate, release, write
+from tests.sandbox.test_deploys import BY_PATH, WRITES, evaluate, release, write
 from tests.sandbox.test_forking import ask_workers
 
 APP = """
@@ -110,3 +110,26 @@ async def test_the_app_s_code_in_a_host_s_own_process_cannot_read_the_cluster_s_
     async with running(layout(tmp_path, f"os.system('cat \"{file}\" >> {copy}')")):
         pass
     assert not copy.read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they have nowhere to share marks")
+async def test_nodes_with_data_folders_of_their_own_import_each_other_s_code(tmp_path, monkeypatch):
+    release(folder := tmp_path / "app", 1)
+    async with sandboxes(app=str(folder / "shop.py")) as writer:
+        monkeypatch.setattr("tests.sandbox.rig._DATA.name", str(tmp_path / "data"))
+        async with sandboxes(app=str(folder / "shop.py")) as reader:
+            await evaluate(writer, WRITES[0].format(folder))
+            said = value(await evaluate(reader, "__import__('late').EDITION"))
+    assert said == 333
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the audit event has no dir_fd")
+async def test_a_write_from_a_folder_s_descriptor_lets_no_release_in(tmp_path, monkeypatch):
+    release(folder := tmp_path / "app", 1)
+    monkeypatch.chdir(folder)
+    async with sandboxes(app=str(folder / "shop.py")) as rig:
+        elsewhere = f"os.open('{tmp_path}', os.O_RDONLY)"
+        await evaluate(rig, f"os.open('late.py', os.O_WRONLY | os.O_CREAT, dir_fd={elsewhere})")
+        release(folder, 22)
+        said = value(await evaluate(rig, "__import__('late').EDITION"))
+    assert said == 1
