@@ -51,6 +51,11 @@ With `hang+TROUBLE`, a server's first try never ends, and only its second has th
 _tries = Counter()
 
 
+async def version(_):
+    """Of a vLLM that keeps salts. Private calls go to no server that does not say."""
+    return web.json_response({"version": "0.36.0"})
+
+
 async def models(request):
     return web.json_response({"object": "list", "data": [{"id": "mock", "object": "model"}]})
 
@@ -115,6 +120,7 @@ def _chunk(content, finish=None):
 if __name__ == "__main__":
     server = web.Application(client_max_size=64 << 20)
     server.add_routes([web.get(path, models) for path in ("/v1/models", "/health")])
+    server.add_routes([web.get("/version", version)])
     server.add_routes([web.post("/v1/chat/completions", complete)])
     web.run_app(
         server, host=sys.argv[1], port=int(sys.argv[2]), handler_cancellation=True, print=None

@@ -34,7 +34,11 @@ async def access(lab):
         reply = await lab.call(method, path, tenant="blue")
         lab.expect(f"{method} {path} is for operators", reply.status, 403)
     same = await lab.call("PUT", session, {"agent": "echo", "args": {}}, "blue")
-    lab.expect("another tenant cannot rejoin a session", same.status, 409)
+    own = await lab.call("GET", session, tenant="red")
+    tenants = [same.body.get("tenant"), own.body["tenant"]]
+    lab.expect("another tenant gets a session of its own under that id", tenants, ["blue", "red"])
+    distinct = same.body.get("generation") != own.body["generation"]
+    lab.expect("  which is not the first", distinct, True)
     lab.expect(
         "an operator sees all", (await lab.call("GET", session, None, "operator")).status, 200
     )

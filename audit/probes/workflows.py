@@ -9,6 +9,8 @@ from audit.probes.operations import PAUSE_S_MAX, Crowd
 from audit.runs import beside
 
 MIB = 1 << 20
+READING_S = 0.25
+"""A host with a wrong clock reads the others' once a beat, so its time can lag by that much."""
 SILENCE_S = 20
 """A request that has been silent for this long is also sent elsewhere."""
 
@@ -266,8 +268,9 @@ async def one_wrong_clock(lab):
                 (await lab.status(id)).get("state") for id in (ended, late, nap, idle, asleep)
             ]
             lab.expect("  nothing is closed or deleted", states, ["done"] * 3 + ["waiting"] * 2)
-            rung = [15 <= entry["t"] - since < 35 for entry in lab.noted(label)]
-            lab.expect("  only the timer that is due rings", rung, [True])
+            after_s = [round(entry["t"] - since, 2) for entry in lab.noted(label)]
+            rung = [15 - READING_S <= seconds < 35 for seconds in after_s]
+            lab.expect(f"  only the timer that is due rings, after {after_s} s", rung, [True])
 
 
 PROBES = [

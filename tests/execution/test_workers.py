@@ -7,6 +7,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from random import Random
 from types import SimpleNamespace
 
@@ -266,6 +267,27 @@ async def test_a_dead_or_frozen_worker_costs_only_a_replay(core, tmp_path, monke
     gate.touch()
     await playing
     assert core.result(task) == [False, False] and len(core.of[task]) == 3
+
+
+async def test_a_worker_that_wakes_just_before_it_would_be_killed_is_not_taken_for_stuck(
+    core, tmp_path
+):
+    gate = tmp_path / "gate"
+    playing = asyncio.create_task(core.play(task := core.start("held", gate=str(gate))))
+    await eventually(gate.with_suffix(".reached").exists)
+    worker = worker_of(core, task)
+    process = psutil.Process(worker.pid)
+    process.suspend()
+    await eventually(lambda: process.status() == psutil.STATUS_STOPPED)
+    while worker.held_s < 2 * watchdog.BLOCKING_S_MAX - 0.05:
+        worker.look()
+    process.resume()
+    for _ in range(20):
+        worker.look()
+        time.sleep(0.01)  # noqa: ASYNC251
+    gate.touch()
+    await playing
+    assert core.result(task) == [False, False]
 
 
 @pytest.mark.parametrize("how", [*agents.BLOCKERS, *agents.WRECKERS])

@@ -102,7 +102,7 @@ class WorkerProcess:
         self._slot: mmap.mmap | None = None
         self._seen = _Slot()
         self._cpu_s: float | None = None
-        self._stuck = False
+        self._stuck = self._stopped = False
         self._confined = False
 
     def send(self, order: wire.Order) -> None:
@@ -191,14 +191,17 @@ class WorkerProcess:
     def _charge(self, process: psutil.Process) -> None:
         with process.oneshot():
             status, cpu_s = process.status(), sum(process.cpu_times()[:2])
-        if status != psutil.STATUS_RUNNING:
+        stopped = status == psutil.STATUS_STOPPED
+        if self._stopped and not stopped:  # The pause was not its step's doing.
+            self.held_s = 0.0
+        elif status != psutil.STATUS_RUNNING:
             self.held_s += LOOK_S
         elif self._cpu_s is not None:
             self.held_s += min(cpu_s - self._cpu_s, _CHARGE_S_MAX)
-        self._cpu_s = cpu_s
+        self._cpu_s, self._stopped = cpu_s, stopped
         self._confine(self.held_s >= CONFINE_S)
         if self.held_s >= 2 * watchdog.BLOCKING_S_MAX:
-            self._stuck = status != psutil.STATUS_STOPPED
+            self._stuck = not stopped
             self.end()
 
     def losses(self) -> list[tuple[Job, Loss, int]]:
