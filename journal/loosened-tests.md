@@ -9,7 +9,7 @@ A reading of the history listed twelve places where a test had been made easier,
 | A benchmark whose final reading timed out stayed valid | It is invalid now. |
 | The audit's `csv_limit` case, and a global bound method of a named list | Restored. |
 | The audit let a host end when its app's files had changed | Restored. |
-| The audit let a timer ring 2 s early | Restored. |
+| The audit let a timer ring 2 s early | With no allowance it failed once in two tries. A host with a wrong clock reads the others' once a beat, so its time can lag by 0.2 s, and no exact bound is possible. It now allows 0.25 s. |
 | `single_faults` allowed 15 s for every fault | Each role has the manual's limit, and 3 s for the probe's own client. Model servers keep 15 s, since the manual gives no figure. |
 | A silent model call may be copied | Kept. Copying is documented, and the replacement checks that no copy is early and that the first try wins. |
 | A batch of trials goes on with spare seeds | Kept. Every one of its own seeds is still judged, and the spare ones only add to them. |
