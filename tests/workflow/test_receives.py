@@ -553,3 +553,19 @@ def test_a_queued_message_does_not_make_wait_for_swallow_a_cancellation():
     d = Driver(main, b'{"$unread": ["first", "second"]}')
     d.confirm_cancels()
     assert d.result == [True, "second"]
+
+
+def test_a_variable_does_not_keep_a_message_that_came_after_its_receive_was_given_up_on():
+    async def main():
+        answer = stoker.receive(str)
+        with contextlib.suppress(stoker.CallFailed):
+            await asyncio.gather(asyncio.wait_for(answer, 600), echo())
+        await echo("recover")
+        return await stoker.receive(str)
+
+    d = Driver(main)
+    d.fail(waiting(d, Kind.TOOL)[0])
+    send(d, "first")
+    d.answer(waiting(d, Kind.TOOL)[0])
+    d.confirm_cancels()
+    assert d.result == "first"

@@ -38,6 +38,14 @@ class Receipt(Carrier, Future[Any]):
         if self._claim is not None and not is_done(self):
             self._claim.inbox.poll(self._claim)
 
+    def _has_mail(self) -> bool:
+        return self._claim is not None and bool(self._claim.inbox._queue)
+
+    def _offer(self) -> None:
+        claim = self._claim
+        if claim is not None and not is_done(self) and claim.inbox.is_next(claim):
+            self._poll()
+
     def exception(self) -> BaseException | None:
         self._poll()
         return super().exception()
@@ -90,6 +98,7 @@ class Claim(Work):
     __slots__ = (
         "awaited",
         "codec",
+        "disowned",
         "fetched",
         "inbox",
         "listed",
@@ -110,6 +119,8 @@ class Claim(Work):
         self.yields_from = math.inf
         """Its task met an exception before awaiting it, so the receives from this index pass it."""
         self.fetched = self.listed = False
+        self.disowned = False
+        """It was given up on before its message came, or cancelled since."""
         self.passed = False
         """A later receive has been given a message ahead of it."""
         self.loan: Loan | None = None
@@ -198,25 +209,40 @@ class Inbox(Boundary):
         """It is being cancelled. A message that nothing has heard of is the next receive's."""
         if (loan := claim.loan) is not None:
             if claim.was_read(self._book.fed) or claim.takers or claim.awaited:
+                claim.disowned = True
                 return
             self._give_back(claim, loan)
         self._close(claim)
         if self._fetch is not None and self._fetch.call.index == claim.call.index:
             self._fetch.future.cancel()
 
-    def note_exception(self, task: asyncio.Task[Any]) -> None:
+    def note_exception(self, task: asyncio.Task[Any], is_main: bool) -> None:
         """It may skip the `await` of a receive that the task has made, and leave its variable."""
         if self._noted == (noted := (hash(task), self._book.next_index)):
             return
         self._noted = noted
         for claim in self._line:
-            if claim.maker in (0, hash(task)) and not hasattr(claim.future, "_name"):
+            is_its_own = claim.maker == hash(task) if claim.maker else is_main
+            if is_its_own and not hasattr(claim.future, "_name"):
                 claim.yields_from = min(claim.yields_from, self._book.next_index)
 
     def poll(self, claim: Claim) -> None:
         self.join(claim)
         while claim.loan is None and claim.listed and self._lend(self._first(polled=claim)):
             pass
+
+    def is_next(self, claim: Claim) -> bool:
+        """A message is here, and no older receive lacks one."""
+        if not self._queue:
+            return False
+        oldest = next(filter(self._lacks_one, self._line), claim)
+        return claim.call.index <= oldest.call.index
+
+    def serve_calls(self) -> None:
+        """The run is ending, and a call whose message is here must start before that."""
+        for claim in self.claims:
+            if claim.listed and claim.live_takers():
+                self.poll(claim)
 
     def match(self) -> bool:
         """Nothing else of the agent can run. True: a receive has been given a message."""
@@ -236,7 +262,7 @@ class Inbox(Boundary):
             elif claim.was_read(self._book.fed):
                 self._close(claim)
             elif not (claim.takers or loan.is_on_its_way()):
-                stays_done = loan.needs_its_receive() or not claim.awaited
+                stays_done = loan.needs_its_receive() or not claim.disowned
                 doubtful[claim] = [*loan.holders, *[claim.future] * stays_done]
         if not doubtful:
             return
@@ -317,6 +343,7 @@ class Inbox(Boundary):
             self._close(claim)
             self._book.fail(claim, CallFailed("receive", type(error).__name__, str(error)))
         else:
+            claim.disowned = claim.interest() is Interest.ORPHANED
             claim.loan = Loan(message)
             claim.future._loans = [claim.loan]
             self._book.succeed(claim, value, data)

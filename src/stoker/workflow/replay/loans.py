@@ -98,6 +98,13 @@ class Carrier(_Base):
     def _poll(self) -> None:
         """The agent asks about it without waiting."""
 
+    def _has_mail(self) -> bool:
+        """It is a receive, and a message is in the queue."""
+        return False
+
+    def _offer(self) -> None:
+        """Like `_poll`, but it passes no older receive."""
+
     def result(self) -> Any:
         self._poll()
         value = super().result()
@@ -119,6 +126,10 @@ class Carrier(_Base):
         is_asked = not _is_asyncio_s(caller)
         if is_asked or _will_not_wait(caller):
             self._poll()
+        elif caller.f_code is asyncio.shield.__code__:
+            self._offer()
+        elif caller.f_code is _WAIT and not is_done(self) and self._has_mail():
+            _poll_in_order(caller.f_locals["fs"])
         if _succeeded(self):
             if is_asked or (caller.f_code is _WAIT and _got_what_it_waited_for(caller)):
                 self._take(caller)
@@ -163,6 +174,13 @@ class Carrier(_Base):
             if future not in loan.holders:
                 loan.holders.append(future)
                 future._loans.append(loan)
+
+
+def _poll_in_order(futures: Any) -> None:
+    """A `wait` beside a finished future never blocks, so its receives must be served as it ends."""
+    receives: list[Any] = [f for f in futures if isinstance(f, Carrier) and f._has_mail()]
+    for each in sorted(receives, key=lambda each: each._index):
+        each._poll()
 
 
 @cache

@@ -1,14 +1,17 @@
 """What tells an agent's clean-up from its ordinary work, once the agent is being stopped."""
 
 from contextvars import Context, ContextVar
+from typing import Any
 
 
 class Stint:
     """A task's work between two cancellations. Calls, tasks and callbacks begun in it share it."""
 
-    __slots__ = ("spared",)
+    __slots__ = ("lineage", "spared")
 
     def __init__(self, spared: bool = False) -> None:
+        self.lineage: tuple[int, Any] | None = None
+        """The hash of its task, and the lineage of the stint that made that task."""
         self.spared = spared
         """It is clean-up, or clean-up needs it, so it goes on although the agent is stopped."""
 

@@ -66,6 +66,7 @@ class Task(NumberedTask):
         """Its next step, which it may not take yet."""
         self._floor = 0
         super().__init__(coroutine, loop, name=name, context=self._context_used)
+        self.stint.lineage = hash(self), self.origin and self.origin.lineage
 
     @property
     def is_deferred(self) -> bool:
@@ -81,7 +82,9 @@ class Task(NumberedTask):
     def renew(self, spared: bool) -> None:
         """What it has begun so far is ordinary work, and what it begins now is clean-up."""
         if not self.stint.spared:
+            lineage = self.stint.lineage
             self.stint = begin_stint(self._context_used, spared=False)
+            self.stint.lineage = lineage
         if spared:
             self.spare()
 
@@ -114,6 +117,9 @@ class Task(NumberedTask):
         if is_done(self):
             return False
         if self._sweep.begun:
+            if msg is None and not self.stint.spared:  # As a `TaskGroup` passes a dismissal on.
+                msg = Dismissal(ENDING)
+                msg.unasked = False
             self.told = self.told or not self.stint.spared
             self.renew(spared=True)
         elif not (self.cancelling() and is_unwinding(self)):
@@ -157,25 +163,31 @@ def _arose_in_clean_up(error: Any) -> bool:
 
 
 class Sweep:
-    __slots__ = ("_begun_at", "begun")
+    __slots__ = ("begun",)
 
     def __init__(self) -> None:
         self.begun = False
-        self._begun_at = 0
 
     def begin(self, loop: AgentLoop, calls: list[Work], stopped: Task | None) -> None:
         """`stopped` is cancelled whatever it is doing, as by Ctrl-C under `asyncio.run`."""
-        self.begun, self._begun_at = True, loop.next_serial()
+        self.begun = True
         tasks = _tasks_of(loop)
         _start_over([task for task in tasks if task is not stopped])
         if stopped is not None:
             stopped.cancel(message := Dismissal(ENDING))
             message.unasked = False
+        futures: list[Any] = [*tasks, *(work.future for work in calls)]
+        _needs(futures)  # It adds those in between, such as a `gather`.
+        shielded = list(filter(is_shielded, futures))
+        for each in shielded:
+            shielded += getattr(each, "_children", ())
+        kept = set(map(id, shielded))
+        makers = {hash(each) for each in shielded if isinstance(each, Task)}
         for task in tasks:
-            if is_shielded(task):
+            if id(task) in kept or _descends(task.origin, makers):
                 task.spare()
         for work in calls:
-            if is_shielded(work.future):
+            if id(work.future) in kept or _descends(work.stint, makers):
                 work.stint = Stint(spared=True)
 
     def has_work(self, loop: AgentLoop, calls: list[Work]) -> bool:
@@ -203,8 +215,7 @@ class Sweep:
             needs[id(task.origin)].append(task)
         for lane in {id(work.lane): work.lane for work in calls if work.lane}.values():
             for earlier, later in pairwise(lane):
-                if later.future._serial < self._begun_at:  # A queue loses only its end.
-                    needs[id(later.future)].append(earlier.future)
+                needs[id(later.future)].append(earlier.future)  # A queue loses only its end.
         due: list[Any] = [t for t in tasks if t.stint.spared or is_spared(t.origin)]
         due += (work.future for work in calls if is_spared(work.stint))
         for work in calls:
@@ -242,6 +253,16 @@ class Sweep:
         ordinary = [work for work in calls if not is_spared(work.stint)]
         cancelled = [w.future.cancel(Dismissal(ENDING)) for w in ordinary[::-1] if not w.settled]
         return any(cancelled)
+
+
+def _descends(stint: Stint | None, makers: set[int]) -> bool:
+    """It is a stint of one of these tasks, or of a task that they started, however indirectly."""
+    lineage = stint.lineage if stint is not None and makers else None
+    while lineage is not None:
+        maker, lineage = lineage
+        if maker in makers:
+            return True
+    return False
 
 
 def _tasks_of(loop: AgentLoop) -> list[Task]:

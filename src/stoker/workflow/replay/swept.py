@@ -69,7 +69,7 @@ class SweptRun(Run):
         if self._mailbox is not None and args and isinstance(future := args[0], asyncio.Future):
             if future.cancelled() or future._exception is not None:
                 if told := task_woken_by(callback) or asyncio.current_task(self):
-                    self._mailbox.note_exception(told)
+                    self._mailbox.note_exception(told, told is self._main)
             elif isinstance(future, Carrier):
                 super().call_soon(future.tell, callback, context=context)
         return super().call_soon(callback, *args, context=context)
@@ -108,6 +108,8 @@ class SweptRun(Run):
         """No callback is ready. Make some ready if that is possible without an entry."""
         assert self._main is not None
         if self._sweep_due or (self._main.done() and not self._sweep.begun):
+            if self._mailbox is not None and self._has_returned():
+                self._mailbox.serve_calls()
             self._begin_sweep()
         if self._stirred and self._sweep_on():
             return True
@@ -160,6 +162,8 @@ class SweptRun(Run):
         """Its tasks go on until its function has ended, but a message would be lost on them."""
         assert self._main is not None
         if self._outcome is None:
+            if self._mailbox is not None and not self._asked_to_stop:
+                self._mailbox.serve_calls()
             for hole in holes:
                 hole.done()  # A message that is here is handed on as an argument.
             self._outcome = _CANCELLED if self._asked_to_stop else (Status.RESTARTED, args, holes)
