@@ -616,6 +616,9 @@ def test_a_chat_goes_on_once_the_agent_knows_that_an_add_failed(ending, truncate
         if ending == "is cancelled":
             running.cancel()
         await asyncio.gather(running, return_exceptions=True)
+        if ending == "fails":
+            with pytest.raises(stoker.CallFailed):
+                await chat.ask("blind")
         if truncates:
             chat.truncate(1)
         return await chat.copy().ask("next") + await chat.ask("next")
@@ -623,7 +626,7 @@ def test_a_chat_goes_on_once_the_agent_knows_that_an_add_failed(ending, truncate
     d = Driver(main)
     if ending == "fails":
         d.fail(0)
-    for index in (1, 2):
+    for index in (2, 3) if ending == "fails" else (1, 2):
         assert d.prompt(index) == (["first", "next"] if truncates else ["first", "kept", "next"])
         d.say(index, "a")
     assert d.result == "aa"

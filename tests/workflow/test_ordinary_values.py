@@ -351,3 +351,23 @@ def test_one_await_reads_a_result_once():
 
     answer(Driver(main), 0, b"{}")
     assert len(made) == 1
+
+
+def test_a_chat_is_not_asked_without_an_add_whose_failure_only_a_gather_has_seen():
+    async def main():
+        patch, chat = echo(), model.chat("first")
+        chat.add(patch)
+        checks = asyncio.gather(patch, return_exceptions=True)
+        await stoker.receive()
+        try:
+            return await chat.ask("blind")
+        except stoker.CallFailed:
+            return "failed"
+        finally:
+            await checks
+
+    d = Driver(main)
+    d.fail(0)
+    d.answer(1)
+    assert d.run.ended is not None, d.prompt(2)
+    assert d.result == "failed"

@@ -249,7 +249,7 @@ def _unpack(log: _Log, values: list[bytes]) -> None:
 
 
 class _Addition:
-    """An `add` that could fail. Until the agent knows that it has, later calls fail with it."""
+    """An `add` that could fail. Later calls fail with it, until one of those has been seen."""
 
     __slots__ = ("_known", "_sources", "edit")
 
@@ -343,7 +343,7 @@ class Chat(Owned):
 
     def add(self, *parts: Any) -> None:
         """Add messages without asking. If a future among them fails, none is added, and the chat's
-        calls fail too until the agent has seen that failure, or one that it caused."""
+        calls fail too until the agent has seen one of them fail."""
         holes: list[Future[Any]] = []
         drafts = draft(parts, holes)
         if not holes and not self._lane:

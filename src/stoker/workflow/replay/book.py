@@ -236,7 +236,8 @@ class Book:
                 return self._fail(work, CallFailed(work.call.name, "Cancelled", message), needed)
             if is_done(needed) and isinstance(error := self.unhandled.error_of(needed), CallFailed):
                 same = CallFailed(error.call, error.kind, error.message, error.traceback)
-                same._looks = error._looks
+                if not work.local:  # What a chat's edit inherits is news to that chat's next call.
+                    same._looks = error._looks
                 return self._fail(work, same, needed)
         raise AssertionError("no dependency failed")
 
