@@ -220,3 +220,11 @@ def test_a_database_takes_no_secret_of_the_node_to_the_ledger(node, tmp_path):
     write(tmp_path, main=database("x = os.environ['A_TOKEN']\n" + ADD))
     [answer], _ = node.run(tmp_path, ["a"], env={"A_TOKEN": "sk-0123456789"})
     assert "it holds the secret A_TOKEN" in answer
+
+
+def test_a_resource_in_a_cached_property_can_be_copied_and_pickled(tmp_path):
+    body = "@functools.cached_property\ndef twice(self): return numpy.vectorize(abs)"
+    use = "return int(pickle.loads(pickle.dumps(copy.deepcopy(self.twice)))(-1))"
+    write(tmp_path, main=source("import copy, pickle, numpy", body, use))
+    with nodes(1) as [node]:
+        assert node.run(tmp_path, [*"ab"])[0] == [1, 1]

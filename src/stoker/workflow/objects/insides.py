@@ -38,6 +38,10 @@ class Inside(Image):
         self._walk()
         self.extend()
 
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        """A resource holds its own watch, and a copy of that resource has none."""
+        return type(None), ()
+
     def _of_a_function(self, function: FunctionType) -> Place:
         """What is known of the app's code is shared with `whole`, unless it has code of its own."""
         if self.functions is self._whole.functions:
