@@ -15,3 +15,5 @@ A reading of the history listed twelve places where a test had been made easier,
 | A batch of trials goes on with spare seeds | Kept. Every one of its own seeds is still judged, and the spare ones only add to them. |
 | `unruly_crowds` judges only the other tenant, `unruly_veterans` has no trusted agents, and the `waking` profile is not in the suite | Not restored yet. Each would fail on a bug that the README lists. |
 | A removed fence goes unnoticed on seed 299591504 | Not looked at yet. |
+
+After these changes `single_faults` held for every fault in one run, as did `saved_or_refused`, `changed_files_and_lost_workers` and `one_wrong_clock`.

@@ -28,3 +28,7 @@ Nothing is pre-empted, so a call that looks like its session's short ones can ta
 ## Not tried
 
 The door's one rate for all pools, its refusals on an idle fleet, the gate's trickle of one turn in 10 s, contexts that overflow the caches, lost caches, and the pauses for processes, replays and the ledger.
+
+## A long step while only kept slots come free
+
+A tester kept one tenant's 3 s test out of a sandbox for over a minute, with another's stream of short calls and six builds. By reading, `next_job` considers a long job only while a slot that is not kept is free, so neither the bounds on its wait nor the tenants' shares are reached. No fix has been tried.

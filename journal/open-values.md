@@ -22,3 +22,18 @@ spells it in `tool(**call.args)`.
 
 Such an argument is checked whole for each call, and all the calls are filled in one step. A validator may look at the future's value and
 the rest together, so its work cannot be shared. The check would have to be spread over several steps, which changes when calls start.
+
+## Validators and notes
+
+A tester of values found these, and no fix has been tried. Zones are put on a value after its validators have run. So a time that a
+validator derives across a change of clocks is an hour off, a conversion to UTC can be undone, and the values under keys that a validator
+changes lose their zone. A list is refused when a field is normalised to another item's value, since that is taken for a move. Putting
+zones in the data before validation may remove all of these.
+
+Two leads are not reproduced: a serializer that drops `None` may turn an explicit `None` into an unset field, and a `__post_init__` that
+derives a time across a change of clocks may alter an event.
+
+## A large event or result parks its agent
+
+The same tester parked an agent by emitting or returning 250,000 small models with unset fields (8 MB), on a loaded machine. Rules 2 finish
+it. The likely cause, not profiled, is that notes are taken, and a result is read back, within the agent's step. No fix has been tried. Its test shows only that the result is read back.

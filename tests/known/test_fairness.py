@@ -152,3 +152,18 @@ def test_working_contexts_do_not_push_each_other_out_of_the_cache(tmp_path):
 @known("steps wait while the lost contexts are made again")
 def test_short_steps_stay_prompt_when_a_fifth_of_the_servers_lose_their_caches(tmp_path):
     assert short_steps(tmp_path, A_FIFTH_LOST)["p99"] <= 3
+
+
+@known("a long step is not considered while only the kept slots come free")
+@in_office(slots=8)
+async def test_a_tenant_with_no_slot_gets_one_beside_anothers_builds_and_short_calls(office):
+    user, (stream, builds) = await office.admitted("user"), await office.admitted("batch", 2)
+    await office.work(user, "tests", 3, agents=4, steps=2)
+    await asyncio.sleep(20)
+    await office.work([stream], "shell", 0.5, agents=24)
+    await asyncio.sleep(5)
+    await office.work([builds], "script", 600, agents=6, steps=1)
+    await asyncio.sleep(15)
+    await office.work(user, "tests", 3, steps=1)
+    await asyncio.sleep(90)
+    assert office.done("user") == 9

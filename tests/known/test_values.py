@@ -1,7 +1,9 @@
 """Values that still change on their way."""
 
 import asyncio
-from typing import Any
+from datetime import datetime, timedelta
+from typing import Annotated, Any
+from zoneinfo import ZoneInfo
 
 import pydantic
 import pytest
@@ -42,3 +44,39 @@ def test_the_calls_that_take_a_future_into_a_validated_record_share_the_work_of_
 
     answer(Driver(main), 0, b"{}")
     assert len(made) < 10
+
+
+Lower = Annotated[str, pydantic.AfterValidator(str.lower)]
+PARIS = datetime(2031, 3, 28, 9, tzinfo=ZoneInfo("Europe/Paris"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="zones come after validators")
+def test_a_validator_sees_the_zone_that_was_sent():
+    week = Annotated[datetime, pydantic.AfterValidator(lambda at: at + timedelta(days=7))]
+    assert by_send(week, PARIS).isoformat() == (PARIS + timedelta(days=7)).isoformat()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a changed field looks like a move")
+def test_a_list_whose_fields_are_normalised_is_not_refused():
+    shift = pydantic.create_model("Shift", label=(Lower, ...), at=(datetime, ...))
+    york = PARIS.astimezone(ZoneInfo("America/New_York"))
+    sent = [{"label": a, "at": b} for a, b in [("Bug", PARIS), ("bug", PARIS), ("bug", york)]]
+    try:
+        arrived = [each.label for each in by_send(list[shift], sent)]
+    except stoker.BadRequest as error:
+        arrived = error
+    assert arrived == ["bug"] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is all done in the agent's step")
+def test_a_large_result_of_models_is_not_read_back_in_the_agents_step():
+    doc, made = counted()
+    docs = [doc() for _ in range(100)]
+
+    async def main() -> list[doc]:
+        return docs
+
+    main.__annotations__ = {"return": list[doc]}
+    made.clear()
+    assert Driver(main).run.ended is not None
+    assert len(made) < len(docs)
