@@ -12,7 +12,7 @@ A reading of the history listed twelve places where a test had been made easier,
 | The audit let a timer ring 2 s early | With no allowance it failed once in two tries. A host with a wrong clock reads the others' once a beat, so its time can lag by 0.2 s, and no exact bound is possible. It now allows 0.25 s. |
 | `single_faults` allowed 15 s for every fault | Each role has the manual's limit, and 3 s for the probe's own client. Model servers keep 15 s, since the manual gives no figure. |
 | A silent model call may be copied | Kept. Copying is documented, and the replacement checks that no copy is early and that the first try wins. |
-| A batch of trials goes on with spare seeds | Kept. Every one of its own seeds is still judged, and the spare ones only add to them. |
+| A batch of trials goes on with spare seeds | Not restored yet. I had kept it, since every one of its own seeds is still judged. A review pointed out that the rare paths get twice the seeds. One batch reaches `attempts_absorbed` only once, so that path needs a trial of its own first. |
 | `unruly_crowds` judges only the other tenant, `unruly_veterans` has no trusted agents, and the `waking` profile is not in the suite | Not restored yet. Each would fail on a bug that the README lists. |
 | A removed fence goes unnoticed on seed 299591504 | Not looked at yet. |
 

@@ -327,3 +327,17 @@ def test_a_timeout_counts_while_the_session_is_looked_for():
         assert not c.calls["running"]
 
     run(scenario)
+
+
+def test_a_session_that_fails_under_a_waiting_request_ends_it_at_once(monkeypatch):
+    def broken(*_):
+        raise RuntimeError
+
+    async def scenario(c):
+        (waiting,) = await hang(c)
+        monkeypatch.setattr(agent._Desk, "take", broken)
+        for request in asyncio.create_task(c.ask(say("next"))), waiting:
+            with pytest.raises(Conflict, match="failed"):
+                await asyncio.wait_for(request, 2)
+
+    run(scenario)

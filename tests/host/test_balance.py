@@ -35,9 +35,14 @@ async def test_a_returning_host_replays_one_shard_at_a_time(c, monkeypatch):
 
 
 @simulated(shards=8, hosts=4, ledgers=[LedgerConfig(members=[])] * 2)
-async def test_a_dead_hosts_shards_move_at_once_on_every_ledger(c):
+async def test_a_dead_hosts_shards_move_at_once_on_every_ledger(c, monkeypatch):
     await reach(lambda: [host.stats().shards for host in c.hosts.values()] == [2, 2, 2, 2])
-    await asyncio.sleep(13)
+    await asyncio.sleep(3)
+    calls, call = [], c.ledgers[1].call
+    monkeypatch.setattr(c.ledgers[1], "call", lambda *a, **k: calls.append(a[0]) or call(*a, **k))
+    await asyncio.sleep(10)
+    for name in c.hosts:  # Five beats a second, and now and then the shards' use of space.
+        assert 45 <= calls.count(name) <= 60
     c.kill("host-1")
     await reach(lambda: sum(host.stats().shards for host in c.hosts.values()) == 8, within_s=1.6)
     await reach(lambda: all(host.ready for host in c.hosts.values()), within_s=0.3)

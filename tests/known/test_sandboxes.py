@@ -133,3 +133,23 @@ async def test_a_write_from_a_folder_s_descriptor_lets_no_release_in(tmp_path, m
         release(folder, 22)
         said = value(await evaluate(rig, "__import__('late').EDITION"))
     assert said == 1
+
+
+FOLDERS = """
+import stoker, tempfile
+app = stoker.App("a")
+FOLDER = tempfile.mkdtemp(dir={parent!r})
+
+@app.tool
+def folder() -> str: return FOLDER
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only listed tenants count")
+async def test_tenants_that_no_file_lists_do_not_share_the_imports_temporary_folder(tmp_path):
+    (path := tmp_path / "folders_app.py").write_text(FOLDERS.format(parent=str(tmp_path)))
+    async with sandboxes(app=str(path)) as rig:
+        for tenant in "ab":
+            rig.bind(session=tenant)
+        found = [await rig.call("folder", {}, tenant=each, session=each) for each in "ab"]
+    assert value(found[0]) != value(found[1])

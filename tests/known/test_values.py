@@ -1,7 +1,7 @@
 """Values that still change on their way."""
 
 import asyncio
-from datetime import datetime, timedelta
+from datetime import date, datetime, timedelta
 from typing import Annotated, Any
 from zoneinfo import ZoneInfo
 
@@ -9,7 +9,7 @@ import pydantic
 import pytest
 
 import stoker
-from tests.workflow.doors import answer, as_argument, by_send, tool_of
+from tests.workflow.doors import answer, as_argument, by_send, received, tool_of
 from tests.workflow.driver import Driver
 from tests.workflow.test_ordinary_values import counted
 
@@ -80,3 +80,15 @@ def test_a_large_result_of_models_is_not_read_back_in_the_agents_step():
     made.clear()
     assert Driver(main).run.ended is not None
     assert len(made) < len(docs)
+
+
+@pytest.mark.xfail(strict=True, reason="the journal holds the message, and not its defaults")
+def test_a_default_that_reads_a_changing_variable_is_the_same_in_a_replay():
+    today = [date(2031, 1, 1)]
+
+    class Note(pydantic.BaseModel):
+        day: date = pydantic.Field(default_factory=lambda: today[0])
+
+    live = received(Note, b"{}")
+    today[0] = date(2031, 1, 2)
+    assert received(Note, b"{}") == live

@@ -415,12 +415,15 @@ async def test_a_handler_may_format_to_a_dict_and_have_no_stream(base, tmp_path)
         assert value(said) == {"said": "hi"}
 
 
-async def test_compiled_code_that_has_been_replaced_is_refused(tmp_path):
+@pytest.mark.parametrize("same_size", [True, False])
+async def test_compiled_code_that_has_been_replaced_is_refused(tmp_path, same_size):
     compiled = Path(sys.modules["msgspec._core"].__file__)
     release(tmp_path, 1)
     shutil.copy(compiled, tmp_path / "package")
     async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
-        with (tmp_path / "package" / compiled.name).open("ab") as file:
+        with (tmp_path / "package" / compiled.name).open("r+b") as file:
+            code = file.read()
+            file.seek(code.index(b"GNU\0") + 4 if same_size else len(code))  # The build's id.
             file.write(b"another build")
         refused = failure(await evaluate(rig, "__import__('package._core').__name__"))
         assert "Restart the node" in refused.message

@@ -206,7 +206,10 @@ async def test_a_shared_object_can_leave_nothing_for_its_neighbours(app, how):
         assert "shared Shared" in rig.ctx.warnings
         after = value(await settled(rig, "look", {}, "next"))
         assert after == value(first) if first else "secret" not in str(after[:6])
-    if how in REFUSED:
+    if how in ("client", "secret"):
+        value(leak)
+        assert b"secret" not in leak.state
+    elif how in REFUSED:
         assert "cannot be saved" in failure(leak).message
     elif how in SAVED:
         async with sandboxes(app=app) as rig:  # This node has yet to learn that it cannot share.
