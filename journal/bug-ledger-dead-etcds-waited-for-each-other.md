@@ -6,8 +6,15 @@
 
 **Cause.** The proof of a stop was always left with other *running* members, and there were none.
 
-**Fix.** The proof needs memory that does not go back with the disk, and the supervisor's own will do. It keeps the digest of the log that its etcd left, and resumes if the log is still that one. It hands the proof to witnesses only when it exits itself, so no token is outstanding meanwhile. A start with no majority counts on exactly a majority running, so it takes these proofs back too. Since each now lies with one supervisor, that start needs all of them to answer, as they just did with their reports. A forced start takes back all that it can reach.
+**This is still open. The fix below was built, and then undone.**
 
-**Cost.** A supervisor that is killed between its etcd's death and the restart takes the proof with it.
+**What was tried.** The proof needs memory that does not go back with the disk, and the supervisor's own will do. It keeps the digest of the log that its etcd left, and resumes if the log is still that one. It hands the proof to witnesses only when it exits itself, so no token is outstanding meanwhile. A start with no majority counts on exactly a majority running, so it takes these proofs back too. Since each now lies with one supervisor, that start needs all of them to answer, as they just did with their reports. A forced start takes back all that it can reach.
 
-**Tests:** `test_a_bare_majority_carries_on_when_all_its_etcds_die` and the next in `tests/ledger/test_evidence.py`, `test_the_only_voter_resumes_when_its_etcd_dies` in `tests/ledger/test_rescue.py`, and the last two in `tests/ledger/test_witnesses.py`.
+**Why it was undone.** A tester of the ledger lost five confirmed messages with it, in two ways, and a stall is the smaller bug.
+
+- The digest was read when the supervisor noticed the exit. An old image that had been copied over the files by then, with the same inodes, was compared with itself. The guard on the log's index used the last poll, which can be a second old.
+- During an upgrade, supervisors of format 2 start with no majority and take no proof back. The upgraded one kept its own, and spent it beside an old disk once the freshest member had died.
+
+My wrong guess was that a supervisor which outlives its etcd has seen the log as etcd left it. It has seen only what was there when it looked. By reading, a token that is left with witnesses after a crash has the first flaw too. That has not been run.
+
+**Test:** `test_a_bare_majority_carries_on_when_all_its_etcds_die` in `tests/known/test_ledger.py`, which is expected to fail.

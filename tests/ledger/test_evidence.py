@@ -4,7 +4,6 @@ import os
 import signal
 from functools import partial
 
-import psutil
 import pytest
 
 from stoker.cluster.machine.local import Launch
@@ -132,40 +131,6 @@ async def test_a_bare_majority_carries_on_through_restarts_that_were_seen(make_m
     os.kill(cluster.pids(A)[1], signal.SIGKILL)  # Only its etcd.
     await cluster.write(5)
     assert await cluster.read() == cluster.confirmed
-
-
-async def lose_etcds(cluster, until, *names, meanwhile=lambda: None):
-    """All at once, under supervisors that live."""
-    processes = [cluster.pids(name)[:2] for name in names]
-    for supervisor, _ in processes:
-        os.kill(supervisor, signal.SIGSTOP)
-    for _, server in processes:
-        os.kill(server, signal.SIGKILL)
-        await until(lambda server=server: psutil.Process(server).status() == psutil.STATUS_ZOMBIE)
-    meanwhile()
-    for supervisor, _ in processes:
-        os.kill(supervisor, signal.SIGCONT)
-
-
-@pytest.mark.parametrize("count", [3, 5])
-async def test_a_bare_majority_carries_on_when_all_its_etcds_die(make_members, until, count):
-    cluster = make_members(count)
-    await cluster.bring_up()
-    cluster.crash(*cluster.members[count // 2 + 1 :])
-    await cluster.write(5)
-    await lose_etcds(cluster, until, *cluster.members[: count // 2 + 1])
-    await cluster.write(5)
-    assert await cluster.read() == cluster.confirmed
-
-
-async def test_a_supervisor_does_not_vouch_for_a_log_put_back_after_its_etcd_died(trio, until):
-    trio.crash(B)
-    trio.save_disk(B)
-    await trio.bring_up(B)
-    trio.crash(C)
-    await trio.write(5)
-    await lose_etcds(trio, until, B, meanwhile=partial(trio.swap_disk, B))
-    assert await trio.stays_out(B, until)
 
 
 @pytest.mark.parametrize("between", ["witnessed", "barrier", "no majority"])

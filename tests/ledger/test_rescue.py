@@ -114,15 +114,6 @@ async def test_a_rescued_disk_that_had_lost_its_stamp_is_marked_too(trio):
     assert rescued.startswith(old + "+")
 
 
-async def test_the_only_voter_resumes_when_its_etcd_dies(trio):
-    await trio.copy_of(A)
-    trio.crash(A, B, C)
-    await rescue(trio, A)
-    os.kill(trio.pids(A)[1], signal.SIGKILL)
-    await trio.write(5)
-    assert await trio.read() == trio.confirmed
-
-
 async def pair_up(cluster):
     """Leaves A and B as the only voters. B is at addresses that A's file does not have, and A's
     saved disk is from when it ran alone."""

@@ -8,7 +8,7 @@ writes. So a member starts in one of four ways only:
   all that was ever confirmed, so whatever this one forgot no longer matters.
 - No majority is running, and every member has reported its log. Exactly a majority then runs, with
   the freshest log among them. An election needs all their votes, so that log wins.
-- Supervisors vouch that its disk is the one that it stopped on. See `witnesses`.
+- Running members vouch that its disk is the one that it stopped on. See `witnesses`.
 - The ledger has two voters, and the other has run throughout. Every write needed that one, so its
   word is as good as a barrier.
 

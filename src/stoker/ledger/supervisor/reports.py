@@ -33,19 +33,19 @@ async def serving(
     tls: TlsConfig | None,
     report: Callable[[], Report | None],
     check_soon: Callable[[], None],
-    tokens: Callable[[], dict[str, bytes]],
+    tokens: Callable[[], dict[str, bytes] | None],
 ) -> AsyncIterator[None]:
-    """`tokens` gives the places for the tokens of the members that it can now be a witness for."""
+    """`tokens` gives the place for other members' tokens, or None while it can be no witness."""
 
     async def keep(request: web.Request) -> web.Response:
         token = request.query.get("token", "").encode()
-        if request.match_info["name"] not in (kept := tokens()):
+        if (kept := tokens()) is None or request.match_info["name"] not in kept:
             return web.Response(status=503)
         kept[request.match_info["name"]] = token
         return web.Response(body=_KEPT)
 
     async def hand_back(request: web.Request) -> web.Response:
-        kept, name = tokens(), request.match_info["name"]
+        kept, name = tokens() or {}, request.match_info["name"]
         token = kept.get(name, b"")
         kept.update({member: b"" for member in kept if name in (member, EVERYONE)})
         return web.Response(body=token)

@@ -23,7 +23,6 @@ from stoker.ledger.supervisor.admission import (
     by_override,
     majority_runs,
     rescuers,
-    starters,
     without_majority,
 )
 from stoker.ledger.supervisor.folder import Folder
@@ -82,21 +81,14 @@ class Supervisor:
         self._folder.prepare()
         answers = self._report, self._check_soon, self._tokens
         async with reports.serving(self._member, self._tls, *answers):
-            try:
-                await self._keep_running()
-            finally:
-                self._vouching = True
-                await self._witnesses.tell()
-
-    async def _keep_running(self) -> None:
-        while True:
-            await self._outlast_earlier_etcd()
-            await asyncio.to_thread(self._folder.clear_leftovers)
-            membership = Membership(self._ledger, self._member, self._tls)
-            async with contextlib.aclosing(membership):
-                served = await self._run_etcd(*await self._admitted(membership), membership)
-            await self._read_disk()
-            await asyncio.sleep(POLL_S if served else UPKEEP_S)
+            while True:
+                await self._outlast_earlier_etcd()
+                await asyncio.to_thread(self._folder.clear_leftovers)
+                membership = Membership(self._ledger, self._member, self._tls)
+                async with contextlib.aclosing(membership):
+                    served = await self._run_etcd(*await self._admitted(membership), membership)
+                await self._read_disk()
+                await asyncio.sleep(POLL_S if served else UPKEEP_S)
 
     def _vet_etcd(self) -> Version:
         """An etcd that fails to start costs the member its disk, so rule the program out first."""
@@ -131,9 +123,9 @@ class Supervisor:
         if self._run:
             self._run.check_soon()
 
-    def _tokens(self) -> dict[str, bytes]:
+    def _tokens(self) -> dict[str, bytes] | None:
         """Until a member has caught up since its start, its own disk may be an old one."""
-        return self._run.tokens if self._run and self._run.checked else self._witnesses.own
+        return self._run.tokens if self._run and self._run.checked else None
 
     def _report(self) -> Report | None:
         peers = tuple(member.peer for member in self._ledger.members)
@@ -218,7 +210,7 @@ class Supervisor:
             if isinstance(forced, Start):
                 log.warning("starting on an operator's word: confirmed writes may be lost")
                 with contextlib.suppress(LedgerUnavailable):
-                    await self._witnesses.dismiss(reports.EVERYONE)
+                    await self._witnesses.dismiss(name)
             return forced
         if self._moved:
             return Wait(
@@ -235,11 +227,6 @@ class Supervisor:
             return without_majority(name, await self._gather())
         stuck = None in gathered.values() and not majority_runs(gathered)
         fit = (me := gathered[name]) and not me.unfit
-        if fit and isinstance(starters(gathered), Wait) and not majority_runs(gathered):
-            self._vouching = True
-            if await self._witnesses.vouch_for_itself():
-                return Start.RESUME
-            self._vouching = False
         if stuck and fit and (stop := self._witnesses.at_hand(gathered)):
             self._vouching = True
             return Start.RESUME if await self._witnesses.vouch(stop) else verdict
@@ -305,12 +292,11 @@ class Supervisor:
         """Returns whether it ever answered."""
         self._run = run = Run(self._setting, membership, self._log, self._patience_s)
         proven, self._vouching = self._vouching, False
-        self._witnesses.keep("")
         try:
             code = await run.until_exit(version, command)
         finally:
             self._run = self._fingerprint = None
-            await self._keep_proof(run, proven)
+            await self._tell_witnesses(run, proven)
         self._waiting = f"its etcd exited with code {code}"
         log.error("etcd exited", extra={"code": code})
         now = asyncio.get_running_loop().time()
@@ -322,10 +308,10 @@ class Supervisor:
         self._patience_s = min(2 * self._patience_s, _PATIENCE_MAX_S) if run.hung else _PATIENCE_S
         return run.served
 
-    async def _keep_proof(self, run: Run, proven: bool) -> None:
+    async def _tell_witnesses(self, run: Run, proven: bool) -> None:
         """A log forgets nothing if it has caught up since the start, or was `proven` at it."""
         if (run.checked or proven) and run.digest and run.log:
             with contextlib.suppress(OSError):
                 left = await asyncio.to_thread(self._folder.read_log)
                 if left and left.index >= run.log.index:
-                    self._witnesses.keep(run.digest)
+                    await self._witnesses.tell(run.digest)

@@ -1,17 +1,15 @@
 """Lets a member whose etcd was seen to stop prove that its disk is the one that it stopped on.
 
 With that proof Raft is safe by itself, so the member needs neither a barrier nor every report. The
-proof must not go back in time with the disk, so it is kept in supervisors' memory:
+proof must not go back in time with the disk, so it is kept in other supervisors' memory:
 
-- When etcd exits, its supervisor keeps a digest of the log, and is its own witness while it lives.
-- When it exits too, it gives a token, which includes that digest, to as many running members as
-  make a majority with it. Its disk names those *witnesses*.
+- When etcd exits, its supervisor gives a token, which includes a digest of the log, to as many
+  running members as make a majority with it. Its disk names those *witnesses*.
 - It may start if all of them hand that token back, which they do only once.
 - Before it resumes in any other way, it takes its tokens back from enough members to include one of
   any set of witnesses. So a token never outlives the stop that it was made at. A member that the
   cluster has removed need not answer, unless the disk names it.
-- A start with no majority counts on exactly a majority running, so it takes back everyone's,
-  from every supervisor.
+- A start with no majority counts on exactly a majority running, so it takes back everyone's.
 """
 
 import asyncio
@@ -42,25 +40,9 @@ class Witnesses:
         self._peers = {each.name: each for each in ledger.members if each != member}
         self._needed = len(ledger.members) // 2
         self._file = self._folder.data / "stop"
-        self.own = {self._name: b""}
-        """The place for its own token, from which others can take it as they do any."""
 
-    def keep(self, digest: str) -> None:
-        """Of a log that holds all that this member ever confirmed. Empty once it starts again."""
-        self.own[self._name] = digest.encode()
-
-    def _take_own(self) -> str:
-        digest, self.own[self._name] = self.own[self._name], b""
-        return digest.decode()
-
-    async def vouch_for_itself(self) -> bool:
-        """Whether the log is as this supervisor saw its etcd leave it. This spends the proof."""
-        return bool(kept := self._take_own()) and kept == await self._digest()
-
-    async def tell(self) -> None:
-        """Pass the proof on, as the supervisor exits. Failure only costs the proof."""
-        if not (digest := self._take_own()):
-            return
+    async def tell(self, digest: str) -> None:
+        """Of a log that holds all that this member ever confirmed. Failure only costs the proof."""
         nonce = secrets.token_hex(16)
         told = (
             reports.leave_token(peer, self._tls, self._name, nonce + digest)
@@ -80,7 +62,8 @@ class Witnesses:
 
     async def vouch(self, stop: Stop) -> bool:
         """Whether the member may start now. This spends the proof."""
-        digest = await self._digest()
+        with contextlib.closing(OpenLog(self._folder.data)) as log:
+            digest = await asyncio.to_thread(log.digest)
         tokens = await self._take(stop.witnesses, self._name)
         if None not in tokens:
             self._file.unlink(missing_ok=True)
@@ -88,8 +71,6 @@ class Witnesses:
 
     async def spend(self) -> bool:
         """Whether the disk's own witnesses have vouched for it, so that no other need answer."""
-        if await self.vouch_for_itself():
-            return True
         stop = self._last_stop()
         return bool(stop and len(stop.witnesses) == self._needed > 0 and await self.vouch(stop))
 
@@ -99,14 +80,10 @@ class Witnesses:
         silent = [name for name, token in zip(self._peers, tokens, strict=True) if token is None]
         named = stop.witnesses if (stop := self._last_stop()) else []
         silent = [name for name in silent if name in named or name not in unseated]
-        if silent and (len(silent) >= self._needed or whose == reports.EVERYONE):
+        if silent and len(silent) >= self._needed:
             raise LedgerUnavailable(f"the supervisor of {', '.join(silent)} does not answer")
         with contextlib.suppress(OSError):
             self._file.unlink()
-
-    async def _digest(self) -> str:
-        with contextlib.closing(OpenLog(self._folder.data)) as log:
-            return await asyncio.to_thread(log.digest)
 
     def _last_stop(self) -> Stop | None:
         try:
