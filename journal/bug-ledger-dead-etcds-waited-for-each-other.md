@@ -15,6 +15,6 @@
 - The digest was read when the supervisor noticed the exit. An old image that had been copied over the files by then, with the same inodes, was compared with itself. The guard on the log's index used the last poll, which can be a second old.
 - During an upgrade, supervisors of format 2 start with no majority and take no proof back. The upgraded one kept its own, and spent it beside an old disk once the freshest member had died.
 
-My wrong guess was that a supervisor which outlives its etcd has seen the log as etcd left it. It has seen only what was there when it looked. By reading, a token that is left with witnesses after a crash has the first flaw too. That has not been run.
+My wrong guess was that a supervisor which outlives its etcd has seen the log as etcd left it. It has seen only what was there when it looked. The first loss outlived the undoing: `bug-ledger-image-copied-in-place.md` has it.
 
 **Test:** `test_a_bare_majority_carries_on_when_all_its_etcds_die` in `tests/known/test_ledger.py`, which is expected to fail.

@@ -1,6 +1,8 @@
 """With no majority running, a member starts only on evidence that is fresh, whole and its own."""
 
+import asyncio
 import os
+import shutil
 import signal
 from functools import partial
 
@@ -200,3 +202,23 @@ async def test_a_client_that_slept_through_a_rollback_of_all_disks_notices(trio,
     await other.close()
     with pytest.raises(LedgerUnavailable, match="gone back in time"):
         await patiently(partial(trio.client.txn, [], []), 3)
+
+
+async def test_a_log_that_lay_unwatched_after_its_etcd_died_proves_nothing(trio, until, tmp_path):
+    trio.crash(C)
+    await trio.write(1)
+    supervisor, server = trio.pids(B)[:2]
+    await asyncio.sleep(1.5)
+    os.kill(supervisor, signal.SIGSTOP)
+    shutil.copytree(trio.data / B, image := tmp_path / "image of a running member")
+    await trio.write(5)
+    os.kill(server, signal.SIGKILL)
+    await asyncio.sleep(2.5)
+    shutil.copytree(image, trio.data / B, dirs_exist_ok=True)
+    os.kill(supervisor, signal.SIGCONT)
+
+    async def noticed():
+        return "etcd exited" in (trio.data / f"logs/{B}.log").read_text()
+
+    await until(noticed)
+    assert await trio.stays_out(B, until)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 from collections.abc import AsyncIterator, Callable
 from typing import NamedTuple
 
@@ -31,6 +32,7 @@ POLL_S = 0.1
 UPKEEP_S = 1.0
 _STOP_GRACE_S = 1.5
 _CHECK_EVERY_S = 600.0
+_UNWATCHED_MAX_S = 2.0
 _CHECK_GAP_S = 2.0
 _ALERT_GAP_S = 30.0
 _SLOWEST_LOAD_BYTES_PER_S = 20e6
@@ -60,6 +62,7 @@ class Run:
         """Whether it is past the questions that a joining etcd asks of its peers."""
         self._votes = asyncio.Event()
         self._check_wanted = asyncio.Event()
+        self._alive_at = float("-inf")
         self._over = asyncio.Event()
         self.log = disk
         self.checked = False
@@ -84,6 +87,7 @@ class Run:
     async def until_exit(self, version: Version, command: list[str]) -> int:
         """Returns etcd's exit code. If cancelled, it stops etcd first."""
         etcd = await asyncio.create_subprocess_exec(*leashed(command), env=etcd_environment())
+        self._note_alive(etcd)
         ledger, data = self._membership.ledger, self._folder.data
         upkeep = Upkeep(self._ledger, ledger, self._membership.own, data)
         chores = [
@@ -110,8 +114,20 @@ class Run:
         finally:
             await _stop(etcd)
             with contextlib.suppress(OSError), contextlib.closing(self._open_log):
-                self.digest = self._open_log.digest()
+                digest = self._open_log.digest()
+                # Files that lay unwatched after etcd's last write may have been overwritten since.
+                if asyncio.get_running_loop().time() - self._alive_at < _UNWATCHED_MAX_S:
+                    self.digest = digest
         return await etcd.wait()
+
+    def _note_alive(self, etcd: asyncio.subprocess.Process) -> None:
+        """Until it has exited. The kernel is asked, since the loop hears of that later."""
+        loop = asyncio.get_running_loop()
+        now, peek = loop.time(), os.WEXITED | os.WNOHANG | os.WNOWAIT
+        with contextlib.suppress(ChildProcessError):
+            if etcd.returncode is None and os.waitid(os.P_PID, etcd.pid, peek) is None:
+                self._alive_at = now
+                loop.call_later(_UNWATCHED_MAX_S / 10, self._note_alive, etcd)
 
     async def _await_exit(self, etcd: asyncio.subprocess.Process) -> None:
         await etcd.wait()
