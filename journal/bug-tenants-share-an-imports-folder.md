@@ -16,4 +16,4 @@ nodes. With one tenant there is nobody to keep apart, so nothing changes.
 
 **Options that lost.** A forker for each tenant would keep one value for each, but spare workers have no tenant until their first call.
 
-**Still open.** A name made from `random`'s own generator, the time or the process id is not noticed, since no Python code runs for those (`known/test_sandboxes.py`).
+This fix has since been replaced: see `bug-tenants-share-what-the-import-draws.md`.

@@ -32,7 +32,7 @@ The causes are the tester's reading of the code.
 
 | what happens | cause |
 |---|---|
-| With `shared=True`, one tenant's requests carry another's token | `setups.find` misses a value of `self` that reaches a first-use block through a local or a `ContextVar` |
+| With `shared=True`, one object's requests carry another's token | `setups.find` misses a value of `self` that reaches a first-use block through a local or a `ContextVar` |
 | `umask` and `csv.field_size_limit` pass between shared objects | They are not among the watched settings |
 | A header that is set in the call that makes a client is lost, or shared, unless the guard is a bare `is None` | The client is first watched at the end of the call, so the header is in the baseline |
 | `client.auth` and an aiohttp session's header are lost. After a late import, `auth` makes each use fail after a restore | A value that cannot be saved is taken for the library's own. aiohttp keeps headers under another name |
@@ -41,5 +41,3 @@ The causes are the tester's reading of the code.
 | A shared object's attribute parts from the global record that it names | The object is saved against an image of its class alone |
 | A class is refused because it assigns an attribute with the name of one in a client (worked in format 2) | `Image._follow_names` goes by names, and `self.x += 1` counts as an assignment to something else |
 | A shared object's awaits are slow enough to time out (worked in format 2) | `begin_step` and `end_step` each compare the whole image |
-
-The first thing to try is that a shared worker never holds objects of two tenants. That needs no inspection of clients, and might make the comparison at each step needless. Objects of one tenant could still see each other's changes.

@@ -10,7 +10,7 @@ import pytest
 from tests.cluster.test_private_files import files_of_a_later_volume, layout, running
 from tests.sandbox.rig import forker_of, kill_forker_and_all_workers, on, sandboxes, value
 from tests.sandbox.test_deploys import BY_PATH, WRITES, evaluate, release, write
-from tests.sandbox.test_forking import ask_workers
+from tests.sandbox.test_tenants_apart import app_in, ask_all
 
 APP = """
 import pathlib, stoker
@@ -47,12 +47,6 @@ async def test_a_call_imports_what_a_program_of_an_earlier_call_has_written(tmp_
     assert said == 22
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that draw is not noticed")
-async def test_tenants_do_not_share_a_name_that_the_import_takes_from_random(tmp_path):
-    said, *_ = await ask_workers(tmp_path, "import random; NAME = random.random()", "NAME", "ab")
-    assert len(set(said)) > 1
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a tool's work")
 async def test_a_release_that_changes_only_a_late_module_is_not_loaded_by_its_path(tmp_path):
     release(tmp_path, 1)
@@ -60,13 +54,6 @@ async def test_a_release_that_changes_only_a_late_module_is_not_loaded_by_its_pa
         write(tmp_path / "late.py", "EDITION = 22")
         said = value(await evaluate(rig, BY_PATH.format(tmp_path)))
     assert said == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each worker runs all that follows")
-async def test_a_draw_does_not_repeat_the_rest_of_the_import(tmp_path):
-    at_import = "import uuid; RUN = uuid.uuid4(); open(HERE / 'starts', 'a').write('.')"
-    await ask_workers(tmp_path, at_import, "None", "ab")
-    assert len((tmp_path / "starts").read_text()) <= 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a forker is a new interpreter")
@@ -135,21 +122,8 @@ async def test_a_write_from_a_folder_s_descriptor_lets_no_release_in(tmp_path, m
     assert said == 1
 
 
-FOLDERS = """
-import stoker, tempfile
-app = stoker.App("a")
-FOLDER = tempfile.mkdtemp(dir={parent!r})
-
-@app.tool
-def folder() -> str: return FOLDER
-"""
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only listed tenants count")
-async def test_tenants_that_no_file_lists_do_not_share_the_imports_temporary_folder(tmp_path):
-    (path := tmp_path / "folders_app.py").write_text(FOLDERS.format(parent=str(tmp_path)))
-    async with sandboxes(app=str(path)) as rig:
-        for tenant in "ab":
-            rig.bind(session=tenant)
-        found = [await rig.call("folder", {}, tenant=each, session=each) for each in "ab"]
-    assert value(found[0]) != value(found[1])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a profile does not see Cython")
+async def test_tenants_do_not_share_a_name_from_numpy_s_global_generator(tmp_path):
+    app = app_in(tmp_path, "import numpy.random; DRAWN = numpy.random.rand()")
+    async with sandboxes(app=app) as rig:
+        assert len({drawn for _, drawn in await ask_all(rig, "ab", "DRAWN")}) == 2

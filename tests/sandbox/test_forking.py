@@ -34,12 +34,12 @@ time.sleep(0.05)
 """
 
 
-async def ask_workers(folder, at_import, expression, tenants=""):
+async def ask_workers(folder, at_import, expression):
     """What each of several workers makes of the expression, and how often things were imported."""
     (folder / "slow_library.py").write_text(LIBRARY)
     source = APP.format(at_import=textwrap.dedent(at_import), expression=expression)
     (folder / "forked.py").write_text(source)
-    async with sandboxes(app=str(folder / "forked.py"), tenants=tenants) as rig:
+    async with sandboxes(app=str(folder / "forked.py")) as rig:
         rig.bind()
         targets = [on(1, object_id=str(n)) for n in range(WORKERS)]
         calls = [rig.call("Box.get", target=target, timeout_s=60) for target in targets]
@@ -121,30 +121,6 @@ async def test_each_worker_makes_for_itself_what_cannot_be_shared(hazard, tmp_pa
 async def test_workers_draw_alike_only_from_a_seed(at_import, expression, kinds, tmp_path):
     said, *_ = await ask_workers(tmp_path, at_import, expression)
     assert len(set(said)) == kinds
-
-
-DRAWS = [
-    "tempfile.mkdtemp(dir=HERE)",
-    "tempfile.TemporaryDirectory(dir=HERE)",
-    "uuid.uuid4()",
-    "secrets.token_hex()",
-    "pydantic.create_model('M', at=(str, pydantic.Field(default_factory=secrets.token_hex)))().at",
-]
-
-
-@pytest.mark.parametrize(
-    ("draw", "tenants", "kinds"), [*((draw, "ab", WORKERS) for draw in DRAWS), (DRAWS[0], "a", 1)]
-)
-async def test_tenants_do_not_share_what_the_import_draws(draw, tenants, kinds, tmp_path):
-    at_import = f"import pydantic, secrets, tempfile, uuid; DRAWN = {draw}"
-    said, *_ = await ask_workers(tmp_path, at_import, "DRAWN", tenants)
-    assert len(set(said)) == kinds
-
-
-async def test_what_a_library_draws_for_itself_is_no_hazard(tmp_path):
-    at_import = "import multiprocessing, numpy.random, tempfile; tempfile.gettempdir()"
-    _, app_imports, _ = await ask_workers(tmp_path, at_import, "None", "ab")
-    assert app_imports == 1
 
 
 @pytest.mark.parametrize(

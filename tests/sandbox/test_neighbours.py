@@ -39,11 +39,11 @@ async def test_a_session_that_keeps_crashing_leaves_the_warm_workers_to_others()
     async with sandboxes() as rig:
         await rig.call("crash", {"how": "exit"})
         await rig.until_no_worker_is_starting()
-        warm = set(rig.boxes._runner._solo[False].workers)
+        warm = set(rig.boxes._runner._crews.crew_for("", False, False).workers)
         for _ in range(2 * crew.SPARES):
             assert failure(await rig.call("crash", {"how": "exit"})).kind == "Crashed"
         assert len(warm) >= crew.SPARES
-        assert warm <= set(rig.boxes._runner._solo[False].workers)
+        assert warm <= set(rig.boxes._runner._crews.crew_for("", False, False).workers)
 
 
 async def test_workers_share_one_session_and_so_one_part_of_the_cpu(started):

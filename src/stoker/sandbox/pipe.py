@@ -1,5 +1,6 @@
 """What a node and one of its workers say to each other."""
 
+import struct
 from typing import TypeVar
 
 from msgspec import Struct
@@ -14,8 +15,10 @@ SLOT_BYTES = 24
 """Memory that a shared worker's node can read: the number of the call that is running, a count that
 rises every `PULSE_S` while the loop turns, and how much work the loop has handed to threads."""
 PULSE_S = 0.4
-FORK_SHARED, FORK_SOLO = b"s", b"o"
-"""What a node asks its forker for."""
+FORK_SHARED, FORK_SOLO, END_FORKER = b"s", b"o", b"e"
+FIRST_FORKER = "first"
+FORK_REQUEST = struct.Struct("cQ")
+"""What a node asks its forker for, and the number of the tenant. The first has 0."""
 
 
 class Traits(Struct, array_like=True, frozen=True):
@@ -50,6 +53,8 @@ class Catalog(Wire, tag=3):
     """A worker's first words. `routines` are by version and name."""
 
     routines: dict[str, dict[str, Traits]]
+    drew: bool = False
+    """The import that it is a copy of has made something that no other tenant may have."""
 
 
 class Broken(Wire, tag=4):

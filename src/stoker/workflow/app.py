@@ -116,10 +116,10 @@ class App:
     ) -> Any:
         """Register a function that runs on any sandbox.
 
-        Each call has a worker process to itself. `shared=True` lets an async tool's calls share
-        one, which saves a few MB and a wake-up for each. It is off because a call that blocks or
-        crashes then delays other sessions' calls, or makes them run again. Turn it on for tools
-        that only wait, thousands at a time (journal/own-processes.md).
+        Each call has a worker process to itself. `shared=True` lets one tenant's calls of an
+        async tool share one, which saves a few MB and a wake-up for each. It is off because a call
+        that blocks or crashes then delays other sessions' calls, or makes them run again. Turn it
+        on for tools that only wait, thousands at a time (journal/own-processes.md).
 
         An async tool that is stopped is cancelled first, so that it can clean up. With
         `isolated=True` it is killed at once, as a plain `def` is.

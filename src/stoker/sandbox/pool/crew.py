@@ -33,8 +33,9 @@ class Crew(ABC):
 
     shared: bool
 
-    def __init__(self, stateful: bool) -> None:
-        self.stateful = stateful
+    def __init__(self, team: int, stateful: bool) -> None:
+        self.team, self.stateful = team, stateful
+        self.used_at = 0.0
         self.wanted = 0
         """How many workers should be ready for the next job."""
         self.starting = 0
@@ -53,6 +54,10 @@ class Crew(ABC):
     def retire(self, worker: Worker) -> None:
         """Give it no more work."""
 
+    @abstractmethod
+    def surplus(self, now: float, tight: bool) -> list[Worker]:
+        """Idle workers that should end."""
+
     @property
     @abstractmethod
     def lacking(self) -> int:
@@ -61,7 +66,8 @@ class Crew(ABC):
     @property
     def stranded(self) -> bool:
         """Its jobs need a new worker, or would."""
-        return bool(self.waiting or (self.wanted and self.starting == len(self.workers)))
+        is_expected = self.wanted and not self.team
+        return bool(self.waiting or (is_expected and self.starting == len(self.workers)))
 
     def dismiss(self, worker: Worker) -> None:
         self.retire(worker)
@@ -75,12 +81,12 @@ class Crew(ABC):
 
 
 class SharedCrew(Crew):
-    """A few workers, each of which runs many calls."""
+    """A few workers, each of which runs many calls of one tenant."""
 
     shared = True
 
-    def __init__(self, stateful: bool) -> None:
-        super().__init__(stateful)
+    def __init__(self, team: int, stateful: bool) -> None:
+        super().__init__(team, stateful)
         self._ready: deque[Worker] = deque()
 
     def take(self, job: Job) -> Worker | None:
@@ -111,6 +117,10 @@ class SharedCrew(Crew):
     def lacking(self) -> int:
         return self.wanted - len(self._ready)
 
+    def surplus(self, now: float, tight: bool) -> list[Worker]:
+        unwanted = () if self.wanted else self._ready
+        return [worker for worker in unwanted if not worker.jobs and (tight or not worker.objects)]
+
     def tend(self) -> list[Worker]:
         """Gives the workers that have long kept calls waiting for a loop that does not turn."""
         for worker in self._ready:
@@ -134,8 +144,8 @@ class SoloCrew(Crew):
 
     shared = False
 
-    def __init__(self, stateful: bool, kept_max: int) -> None:
-        super().__init__(stateful)
+    def __init__(self, team: int, stateful: bool, kept_max: int) -> None:
+        super().__init__(team, stateful)
         self._kept_max = kept_max
         self._spare: dict[Worker, None] = {}
         self._kept: dict[Worker, None] = {}
@@ -213,7 +223,7 @@ class SoloCrew(Crew):
         return len(self.waiting) + max(0, self.wanted - len(self._spare))
 
     def surplus(self, now: float, tight: bool) -> list[Worker]:
-        """Idle workers that should end. Objects that run nothing go first: a restore undoes it."""
+        """Objects that run nothing go first: a restore undoes it."""
         extra = islice(self._spare, max(0, len(self._spare) - self.wanted))
         spares = [each for each in extra if tight or now - each.idle_since > SPARE_IDLE_S]
         over = len(self._kept) - self._kept_max

@@ -6,35 +6,42 @@ import signal
 import socket
 import subprocess
 import sys
+from contextlib import suppress
 
 from stoker.config import ClusterConfig
 from stoker.sandbox.killing.memory import shared_memory
 from stoker.sandbox.killing.tether import Tether
-from stoker.sandbox.pipe import FORK_SHARED, FORK_SOLO
+from stoker.sandbox.pipe import END_FORKER, FIRST_FORKER, FORK_REQUEST, FORK_SHARED, FORK_SOLO
 
 
 class Forker:
     """Its process is started on first use, and again if it has died."""
 
     def __init__(self, cluster: ClusterConfig, hidden: tuple[str, ...]) -> None:
-        tenants = str(len(cluster.tenants))
         marks = os.path.abspath(os.path.join(cluster.data, "tools.wrote"))
-        self._args = (cluster.app, repr(cluster.beat_s), tenants, json.dumps(hidden), marks)
+        self._args = (cluster.app, repr(cluster.beat_s), json.dumps(hidden), marks)
         self._sources: int | None = None
         """The file in which the first process leaves the app's source for those after it."""
         self._process: subprocess.Popen[bytes] | None = None
 
-    def fork(self, shared: bool, descriptors: list[int]) -> None:
+    def fork(self, tenant: int, shared: bool, descriptors: list[int]) -> None:
         """The caller closes its copies of the descriptors. Raises `OSError`."""
         if self._process is None or self._process.poll() is not None:
             self.stop()
             self._start()
-        socket.send_fds(self._socket, [FORK_SHARED if shared else FORK_SOLO], descriptors)
+        request = FORK_REQUEST.pack(FORK_SHARED if shared else FORK_SOLO, tenant)
+        socket.send_fds(self._socket, [request], descriptors)
+
+    def end_import_of(self, tenant: int) -> None:
+        """If it has an import of its own, that ends with all its workers."""
+        if self._process is not None:
+            with suppress(OSError):
+                self._socket.send(FORK_REQUEST.pack(END_FORKER, tenant))
 
     def resume(self) -> None:
         """Stopped, it would start no worker and resume no reaper, and calls would wait."""
-        if self._process is not None:
-            self._process.send_signal(signal.SIGCONT)
+        if self._process is not None and self._process.poll() is None:
+            os.killpg(self._process.pid, signal.SIGCONT)  # Tenants' forkers are in its group.
 
     def close(self) -> None:
         self.stop()
@@ -59,8 +66,9 @@ class Forker:
         module = "stoker.sandbox.worker.forker_main"
         with theirs:
             given = (theirs.fileno(), self._sources)
+            args = (*self._args, *map(str, given), FIRST_FORKER, "end")
             self._process = subprocess.Popen(
-                [sys.executable, "-uP", "-m", module, *self._args, *map(str, given), "end"],
+                [sys.executable, "-uP", "-m", module, *args],
                 stdin=subprocess.DEVNULL,
                 pass_fds=given,
                 start_new_session=True,

@@ -17,13 +17,12 @@ from stoker.sandbox.killing.memory import shared_memory
 from stoker.sandbox.killing.tether import Tether
 from stoker.sandbox.killing.trees import children_of, kill_tree
 from stoker.sandbox.pipe import SLOT_BYTES, FromWorker, Pipe
-from stoker.sandbox.pool.forker import Forker
 
 
 class Worker:
     def __init__(
         self,
-        forker: Forker,
+        fork: Callable[[bool, list[int]], None],
         stateful: bool,
         shared: bool,
         fuse: Fuse | None,
@@ -62,7 +61,7 @@ class Worker:
                 given.append(slot := shared_memory(SLOT_BYTES))
                 theirs.callback(os.close, slot)
                 self._slot = mmap.mmap(slot, SLOT_BYTES)
-            forker.fork(shared, [*given, *(fuse.for_workers if fuse else ())])
+            fork(shared, [*given, *(fuse.for_workers if fuse else ())])
         self.pipe: Pipe[FromWorker] = Pipe(
             pipe, FromWorker, partial(receive, self), self._ending.set
         )

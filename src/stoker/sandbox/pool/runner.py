@@ -29,10 +29,11 @@ from stoker.sandbox.pipe import (
     Traits,
 )
 from stoker.sandbox.pool.blame import Suspects, code_of, crashed, worker_lost
-from stoker.sandbox.pool.crew import CORES, SPARES, STARTING_MAX, Crew, SharedCrew, SoloCrew
+from stoker.sandbox.pool.crew import CORES, STARTING_MAX, Crew, SharedCrew, SoloCrew
 from stoker.sandbox.pool.forker import Forker
 from stoker.sandbox.pool.process import Worker
 from stoker.sandbox.pool.room import Room
+from stoker.sandbox.pool.teams import Teams
 from stoker.workflow.objects.commons import CANNOT_SHARE
 
 GRACE_S = 2.0
@@ -41,8 +42,6 @@ GRACE_STEPS = 4
 """The grace is counted in steps, so that a pause of the whole node uses up only one."""
 TEND_S = 0.5
 SLOTS_PER_WORKER = 2048
-IDLE_OBJECTS_LEAST, KEPT_LEAST = 1024, 64
-"""A node keeps this many idle objects' workers, and sessions', or as many as it has slots."""
 LOAD_KILLS_MAX = 5
 """SIGKILL comes from outside, so it shows an app to be unloadable only this often in a row."""
 START_LEAST_S, START_FACTOR = 60.0, 10
@@ -57,15 +56,11 @@ class WorkerPool:
     def __init__(self, ctx: NodeContext) -> None:
         self._ctx = ctx
         slots = sum(each.slots for each in ctx.node.instances if each.pool == SANDBOX_POOL)
-        self._shared_count = ctx.node.workers or min(CORES, 4, 1 + slots // SLOTS_PER_WORKER)
-        # Both pairs are indexed by whether the work is stateful.
-        self._shared = (SharedCrew(False), SharedCrew(True))
-        self._solo = (
-            SoloCrew(False, max(slots, KEPT_LEAST)),
-            SoloCrew(True, max(slots, IDLE_OBJECTS_LEAST)),
-        )
-        self._crews: tuple[Crew, ...] = (*self._shared, *self._solo)
-        self._solo[False].wanted = 1
+        shared_count = ctx.node.workers or min(CORES, 4, 1 + slots // SLOTS_PER_WORKER)
+        self._crews = Teams(slots, shared_count)
+        self._crew_of: dict[Worker, Crew] = {}
+        self._founders: set[Worker] = set()
+        """The first workers of later tenants' crews, while they start."""
         self._routines: dict[str, dict[str, Traits]] = {}
         self._early: dict[int, Job] = {}
         """Jobs that came before the first worker had said what the app's routines are."""
@@ -83,6 +78,7 @@ class WorkerPool:
         self._broken = ""
         """Why the last worker did not start. Until one does, one is tried each round."""
         self._may_retry = False
+        self._may_squeeze_in = False
         self._load_kills = 0
         self._first_start_s = 0.0
 
@@ -114,7 +110,9 @@ class WorkerPool:
                 worker.kill()
             self._forker.resume()
             with closing(self._forker):
-                self._interrupt_import()
+                self._interrupt_import(0)
+                for team in {self._crew_of[worker].team for worker in self._founders}:
+                    self._interrupt_import(team)
                 await asyncio.gather(*self._lives.values())
 
     def clock(self) -> float:
@@ -140,8 +138,8 @@ class WorkerPool:
         self._replenish_all()
 
     def lapse(self) -> None:
-        for crew in (self._shared[True], self._solo[True]):
-            for worker in crew.workers:
+        for worker, crew in self._crew_of.items():
+            if crew.stateful:
                 crew.dismiss(worker)
         if self._fuse:
             self._fuse.close()
@@ -158,11 +156,14 @@ class WorkerPool:
             home = self._homes.get(target.object)
             if home is None or home.killed or target.object in home.forgetting:
                 return self._soon(self._events.ended, job, worker_lost())
+            crew = self._crew_of[home]
+            crew.used_at = self._now()
             if not home.shared:
-                self._solo[True].retire(home)
+                crew.retire(home)
             return self._hand(job, home)
         shares = self._traits(job).shared and not self._suspects.must_run_alone(job)
-        crew = (self._shared if shares else self._solo)[target is not None]
+        crew = self._crews.crew_for(job.invoke.tenant, shares, target is not None)
+        crew.used_at = self._now()
         if worker := crew.take(job):
             self._hand(job, worker)
         if not (worker and shares):
@@ -186,7 +187,7 @@ class WorkerPool:
             self._soon(self._events.gone, object_id)
         elif object_id not in worker.forgetting:
             if not worker.shared:
-                self._solo[True].retire(worker)
+                self._crew_of[worker].retire(worker)
             worker.forgetting.add(object_id)
             worker.pipe.send(Forget(object_id))
             self._insist(worker, lambda: object_id in worker.forgetting, worker.objects[object_id])
@@ -215,11 +216,8 @@ class WorkerPool:
 
     # Ending workers.
 
-    def _crew_of(self, worker: Worker) -> Crew:
-        return (self._shared if worker.shared else self._solo)[worker.stateful]
-
     def _dismiss(self, worker: Worker) -> None:
-        self._crew_of(worker).dismiss(worker)
+        self._crew_of[worker].dismiss(worker)
 
     def _insist(
         self, worker: Worker, pending: Callable[[], bool], code: str, steps: int = GRACE_STEPS
@@ -252,21 +250,25 @@ class WorkerPool:
         self._forker.resume()
         if self._fuse:
             self._fuse.resume()
-        for shared in self._shared:
-            for worker in shared.tend():
-                self._kill_shared(worker, None)
-            self._hand_all(shared.resume())
-        now, tight = self._now(), self._room.tight(len(self._lives))
-        for solo in self._solo:
-            for worker in solo.surplus(now, tight):
-                if worker.objects:
+        now, tight = self._now(), self._room.tight(self._processes)
+        full = tight and bool(self._room.lacks(self._processes))
+        for team in self._crews.tend(now, tight, full):
+            self._forker.end_import_of(team)
+        for crew in self._crews:
+            if isinstance(crew, SharedCrew):
+                for worker in crew.tend():
+                    self._kill_shared(worker, None)
+                self._hand_all(crew.resume())
+            for worker in crew.surplus(now, tight):
+                for object_id in worker.objects.keys() - worker.forgetting:
                     self._ctx.counters["sandbox_objects_evicted"] += 1
-                    self.forget(next(iter(worker.objects)))
-                else:
-                    solo.dismiss(worker)
+                    self.forget(object_id)
+                if not worker.objects:
+                    crew.dismiss(worker)
         self._give_up_slow_starts(now)
         self._ctx.warnings.pop("workers", None)
         self._may_retry = not any(crew.starting for crew in self._crews)
+        self._may_squeeze_in = not self._founders
         self._replenish_all()
 
     def _give_up_slow_starts(self, now: float) -> None:
@@ -276,12 +278,24 @@ class WorkerPool:
                 if not worker.ready and now > worker.idle_since + limit_s:
                     self._cannot_start(f"it was still loading the app after {limit_s:.0f} s")
                     crew.dismiss(worker)
-                    self._interrupt_import()
+                    self._interrupt_import(crew.team)
 
-    def _interrupt_import(self) -> None:
-        """With no worker ready, the forker may be importing the app, for any length of time."""
-        if not any(worker.ready for worker in self._lives):
-            self._forker.stop()
+    def _interrupt_import(self, team: int) -> None:
+        """With no worker ready, its forker may be importing the app, for any length of time."""
+        if not any(worker.ready for worker in self._forked_with(team)):
+            self._end_import(team)
+
+    def _forked_with(self, team: int) -> list[Worker]:
+        """The workers that came from the same forker as that team's, or by way of it."""
+        is_apart = team and self._crews.import_each
+        return [each for each in self._lives if not is_apart or self._crew_of[each].team == team]
+
+    def _end_import(self, team: int) -> int | None:
+        """Gives the forker's exit code, if that is known."""
+        if team and self._crews.import_each:
+            self._forker.end_import_of(team)
+            return None
+        return self._forker.stop()
 
     # Starting workers.
 
@@ -289,19 +303,36 @@ class WorkerPool:
         for crew in self._crews:
             self._replenish(crew)
 
+    @property
+    def _processes(self) -> int:
+        return len(self._lives) + self._crews.forkers
+
     def _replenish(self, crew: Crew) -> None:
         while crew.starting < min(crew.lacking, STARTING_MAX):
-            if isinstance(crew, SoloCrew) and (lack := self._room.lacks(len(self._lives))):
-                self._hand_all(crew.make_do())
+            is_limited = crew.team or not crew.shared
+            if is_limited and (lack := self._room.lacks(self._processes)):
+                if isinstance(crew, SoloCrew):
+                    self._hand_all(crew.make_do())
                 if crew.waiting:
                     self._ctx.warnings["workers"] = (
                         f"Tool calls wait for a worker process, for lack of {lack}. Give the "
                         "sandbox fewer slots, or give tools that only wait shared=True."
                     )
-                if crew.workers:  # A crew may always have one, so that calls go on.
+                if not self._may_have_one(crew):
                     return
+            # A crowd of new tenants must not start more imports than the room can be seen to hold.
+            if crew.team and not crew.workers and len(self._founders) >= STARTING_MAX:
+                return
             if not self._spawn(crew):
                 return
+
+    def _may_have_one(self, crew: Crew) -> bool:
+        """Even with no room, so that calls go on. Later tenants get one each round between them."""
+        if crew.workers or not crew.team:
+            return not crew.workers
+        if may := self._may_squeeze_in and bool(crew.waiting):
+            self._may_squeeze_in = False
+        return may
 
     def _spawn(self, crew: Crew) -> bool:
         fuse = self._fuse if crew.stateful else None
@@ -309,12 +340,15 @@ class WorkerPool:
         if unfused or (self._broken and not self._may_retry) or not self._running:
             return False
         self._may_retry = False
+        fork = partial(self._forker.fork, crew.team)
         try:
-            worker = Worker(self._forker, crew.stateful, crew.shared, fuse, self._receive)
+            worker = Worker(fork, crew.stateful, crew.shared, fuse, self._receive)
         except OSError as error:
             self._cannot_start(str(error))
             return False
-        crew.workers[worker] = None
+        if crew.team and not crew.workers:
+            self._founders.add(worker)
+        crew.workers[worker], self._crew_of[worker] = None, crew
         crew.starting += 1
         self._lives[worker] = asyncio.create_task(worker.live())
         self._lives[worker].add_done_callback(partial(self._died, worker))
@@ -368,16 +402,18 @@ class WorkerPool:
                 self._untidy.add(name)
                 log.info("%s left %s, so only its session reuses its worker", name, ended.left)
         del worker.jobs[job.number], self._placed[job.number]
-        if not worker.shared:
+        if isinstance(crew := self._crew_of[worker], SoloCrew):
             worker.quiet = not ended.left
-            self._hand_all(self._solo[worker.stateful].finished(worker, job, self._now()))
+            self._hand_all(crew.finished(worker, job, self._now()))
         self._events.ended(job, ended.result)
 
     def _joined(self, worker: Worker, catalog: Catalog) -> None:
         if lacking := [version for version in self._routines if version not in catalog.routines]:
             self._cannot_start(f"the app has lost version {lacking[0]}: restart this node")
             return self._dismiss(worker)
-        crew = self._crew_of(worker)
+        crew = self._crew_of[worker]
+        self._crews.import_each |= catalog.drew
+        self._founders.discard(worker)
         self._broken, self._load_kills, worker.ready = "", 0, True
         self._ctx.warnings.pop("import", None)
         crew.starting -= 1
@@ -390,23 +426,23 @@ class WorkerPool:
 
     def _learn(self, catalog: Catalog) -> None:
         self._routines = catalog.routines
-        kinds = {(t.stateful, t.shared) for code in self._routines.values() for t in code.values()}
-        for crew in self._crews:
-            count = self._shared_count if crew.shared else SPARES
-            crew.wanted = count * ((crew.stateful, crew.shared) in kinds)
+        kinds = {(t.shared, t.stateful) for code in self._routines.values() for t in code.values()}
+        self._crews.warm_up(kinds)
         self._tend_fuse()
         while self._early:
             self.begin(self._early.pop(next(iter(self._early))))
 
     def _died(self, worker: Worker, life: asyncio.Task[int]) -> None:
         del self._lives[worker]
+        self._founders.discard(worker)
         if not self._running or life.cancelled():
+            del self._crew_of[worker]
             return worker.close()
-        exit_code, crew, culprit = life.result(), self._crew_of(worker), None
+        exit_code, crew, culprit = life.result(), self._crew_of[worker], None
         if worker.stateful and self._fuse and self._fuse.blown:
             self._fuse_changed()
         if not worker.ready:
-            self._died_loading(worker, exit_code)
+            self._died_loading(worker, crew.team, exit_code)
         elif exit_code == CANNOT_SHARE and worker.shared and worker.stateful:
             self._set_apart(worker)
         elif not worker.killed:
@@ -431,6 +467,7 @@ class WorkerPool:
                 self.begin(job)
             else:
                 self._events.ended(job, worker_lost())
+        del self._crew_of[worker]
         self._replenish_all()
 
     def _set_apart(self, dead: Worker) -> None:
@@ -442,11 +479,11 @@ class WorkerPool:
                 "workers of its own. The node's log names it."
             )
 
-    def _died_loading(self, worker: Worker, exit_code: int) -> None:
+    def _died_loading(self, worker: Worker, team: int, exit_code: int) -> None:
         if worker.killed and not self._broken:
             return
         # The next forker will import the app again. What that needs may be back by then.
-        forkers_code = None if self._lives else self._forker.stop()
+        forkers_code = None if self._forked_with(team) else self._end_import(team)
         if not worker.killed:
             if exit_code == -signal.SIGKILL:  # As it seems also when it was the forker that died.
                 exit_code = forkers_code or exit_code

@@ -56,6 +56,8 @@ class Link(NamedTuple):
 
     node: socket.socket
     slot: memoryview | None
+    drew: bool
+    """As in `Catalog`."""
 
 
 class _Worker:
@@ -225,7 +227,7 @@ def _die() -> NoReturn:
     os._exit(1)
 
 
-def _catalog(app: App) -> Catalog:
+def _catalog(app: App, drew: bool) -> Catalog:
     return Catalog(
         {
             version: {
@@ -233,19 +235,20 @@ def _catalog(app: App) -> Catalog:
                 for name, r in code.routines.items()
             }
             for version, code in app.versions().items()
-        }
+        },
+        drew,
     )
 
 
 async def _start(app: App | ConfigError, loop: PacedLoop, link: Link) -> None:
     worker = _Worker(App("unloadable") if isinstance(app, ConfigError) else app, loop, link)
     await worker.pipe.open()
-    worker.pipe.send(Broken(str(app)) if isinstance(app, ConfigError) else _catalog(app))
+    worker.pipe.send(Broken(str(app)) if isinstance(app, ConfigError) else _catalog(app, link.drew))
     if link.slot:
         worker.pulse(Collector())
 
 
-def become_worker(shared: bool, descriptors: list[int]) -> Link:
+def become_worker(shared: bool, descriptors: list[int], drew: bool) -> Link:
     """The descriptors are the pipe, the slot if `shared`, and the fuse's two if it is stateful."""
     sigterm.disregard()
     faulthandler.enable()
@@ -257,7 +260,7 @@ def become_worker(shared: bool, descriptors: list[int]) -> Link:
     elif descriptors:
         claim_process()
     children.enter_worker(shared, Lease(*descriptors) if descriptors else None)
-    return Link(node, slot)
+    return Link(node, slot, drew)
 
 
 def serve(app: App | ConfigError, beat_s: float, link: Link) -> None:

@@ -6,14 +6,13 @@ import os
 import posix
 import stat
 import threading
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from contextlib import suppress
 from pathlib import Path
 
 import psutil
 
 from stoker.sandbox.killing.trees import children_of
-from stoker.sandbox.worker.draws import Draws
 
 _FORK_SAFE_THREADS = ("jemalloc_bg_thd",)
 
@@ -21,10 +20,14 @@ _FORK_SAFE_THREADS = ("jemalloc_bg_thd",)
 class Hazards:
     """What the process holds when this is made is the runtime's own. Linux only."""
 
-    def __init__(self, draws: Draws | None) -> None:
-        self._draws = draws
+    def __init__(self, own_children: Container[int]) -> None:
+        self._own_children = own_children
         self._descriptors = set(descriptors())
         self._lasting_threads: set[str] = set()
+
+    def forget_closed(self) -> None:
+        """The app may get the numbers of descriptors that the runtime has closed."""
+        self._descriptors &= set(descriptors())
 
     def find(self) -> str | None:
         """Names one thing that a fork would lose or share."""
@@ -39,8 +42,6 @@ class Hazards:
         return self.find()
 
     def _all(self) -> Iterator[str]:
-        if self._draws and self._draws.first:
-            yield self._draws.first
         for thread in threading.enumerate():
             if thread is not threading.main_thread():
                 yield f"the thread {thread.name}"
@@ -49,7 +50,8 @@ class Hazards:
                 yield f"an open {os.readlink(f'/proc/self/fd/{descriptor}')}"
         for pid in children_of(os.getpid()):
             with suppress(psutil.Error):
-                if (child := psutil.Process(pid)).status() != psutil.STATUS_ZOMBIE:
+                child = psutil.Process(pid)
+                if pid not in self._own_children and child.status() != psutil.STATUS_ZOMBIE:
                     yield f"the process {child.name()}"
         if b" rw-s " in Path("/proc/self/maps").read_bytes():
             yield "shared memory, such as a lock of multiprocessing"

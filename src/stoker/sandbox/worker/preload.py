@@ -11,13 +11,12 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from typing import Any, NoReturn
+from typing import Any, NoReturn, Protocol
 
 import msgspec
 
 from stoker.errors import ConfigError
 from stoker.sandbox.pipe import ToWorker
-from stoker.sandbox.worker.draws import Draws
 from stoker.sandbox.worker.hazards import Hazards
 from stoker.workflow.app import App
 
@@ -26,21 +25,17 @@ START, END = "start", "end"
 _LOOK_GAP_S = 0.02
 
 
+class Forker(Protocol):
+    def watch_import(self) -> Hazards: ...
+    def fork(self) -> None:
+        """It returns only in a new worker."""
+
+    def start_again(self, place: str, hazard: str) -> NoReturn: ...
+
+
 class Preloader:
-    """`fork` returns only in a new worker. `again` restarts the forker, given a place and why.
-
-    With `draws`, what the import has drawn at random is a hazard too.
-    """
-
-    def __init__(
-        self,
-        place: str,
-        fork: Callable[[], None],
-        again: Callable[[str, str], NoReturn],
-        draws: Draws | None,
-    ) -> None:
-        self._place, self._fork, self._again = place, fork, again
-        self._draws = draws
+    def __init__(self, place: str, forker: Forker) -> None:
+        self._place, self._forker, self._fork = place, forker, forker.fork
         self._forked = False
         self._last_safe = START
         self._look_at = 0.0
@@ -50,7 +45,7 @@ class Preloader:
         if self._place == START:
             self._fork()
             return _load(load_app)
-        self._hazards = Hazards(self._draws)
+        self._hazards = self._forker.watch_import()
         self._look_at = time.monotonic() + _LOOK_GAP_S
         with _after_each_import(self._imported):
             app = _load(load_app)
@@ -75,7 +70,7 @@ class Preloader:
 
     def _insist_on_safety(self) -> None:
         if self._hazards.find() and (hazard := self._hazards.find_after_collecting()):
-            self._again(self._last_safe, hazard)
+            self._forker.start_again(self._last_safe, hazard)
 
 
 def _warm_up(app: App) -> None:
