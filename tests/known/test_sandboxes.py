@@ -126,4 +126,5 @@ async def test_a_write_from_a_folder_s_descriptor_lets_no_release_in(tmp_path, m
 async def test_tenants_do_not_share_a_name_from_numpy_s_global_generator(tmp_path):
     app = app_in(tmp_path, "import numpy.random; DRAWN = numpy.random.rand()")
     async with sandboxes(app=app) as rig:
-        assert len({drawn for _, drawn in await ask_all(rig, "ab", "DRAWN")}) == 2
+        said = await ask_all(rig, "ab", "DRAWN")
+    assert len({drawn for _, drawn in said}) == 2
