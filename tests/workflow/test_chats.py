@@ -155,3 +155,30 @@ def test_a_chat_has_a_limit(monkeypatch):
         await model.ask("x" * 100)
 
     assert "CHAT_BYTES_MAX" in Driver(main).failure.message
+
+
+@pytest.mark.parametrize("count", [0, 1, 3, 4])
+@pytest.mark.parametrize("fails", ["before its turn", "before the truncate", "after it"])
+@pytest.mark.parametrize("copied", [False, True])
+def test_a_failed_add_counts_unless_it_is_truncated_away(count, fails, copied):
+    async def main():
+        chat = model.chat("rules")
+        first, sources = chat.ask("first"), [echo(), echo()]
+        for source in sources:
+            chat.add(source)
+        chat.add("later")
+        await first
+        await echo()
+        chat = chat.copy() if copied else chat
+        chat.truncate(count)
+        return (await asyncio.gather(chat.ask("next"), *sources, return_exceptions=True))[0] == "b"
+
+    d = Driver(main)
+    steps = [lambda: d.say(0, "a"), lambda: d.answer(3)]
+    when = ["before its turn", "before the truncate", "after it"].index(fails)
+    for step in [*steps[:when], lambda: (d.fail(2), d.fail(1)), *steps[when:]]:
+        step()
+    if count <= 3:
+        assert d.prompt(4) == [*["rules", "first", "a"][:count], "next"]
+        d.say(4, "b")
+    assert d.result is (count <= 3)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache, partial
+from itertools import takewhile
 from typing import Any, TypeVar, overload
 
 import msgspec
@@ -251,10 +252,12 @@ def _unpack(log: _Log, values: list[bytes]) -> None:
 class _Addition:
     """An `add` that could fail. Later calls fail with it, until one of those has been seen."""
 
-    __slots__ = ("_known", "_sources", "edit")
+    __slots__ = ("_known", "_sources", "edit", "place")
 
-    def __init__(self, edit: Future[Any], sources: list[Future[Any]]) -> None:
+    def __init__(self, edit: Future[Any], sources: list[Future[Any]], place: Future[Any]) -> None:
         self.edit = edit
+        self.place: Future[Any] | None = place
+        """It is done when the `add`'s turn has come, with the chat's length then as its data."""
         self._sources = [each for each in sources if not each.cancelled()]
         self._known = _looks_at(edit)
         """What the agent knew before it called `add` says nothing of that `add`."""
@@ -265,6 +268,13 @@ class _Addition:
         if self.edit._exception is None or any(each.cancelled() for each in self._sources):
             return False
         return _looks_at(self.edit) == self._known
+
+    def survives(self, count: int) -> bool:
+        """False if truncating to `count` messages is known to remove it, and so all after it."""
+        if self.place is None or not self.place.done() or self.place._exception:
+            self.place = None  # Later ones may now come to stand before it.
+            return True
+        return int(self.place._data) < count
 
 
 def _looks_at(edit: Future[Any]) -> int:
@@ -343,14 +353,16 @@ class Chat(Owned):
 
     def add(self, *parts: Any) -> None:
         """Add messages without asking. If a future among them fails, none is added, and the chat's
-        calls fail too until the agent has seen one of them fail."""
+        calls fail too until the agent has seen one of them fail, or truncates the `add` away."""
         holes: list[Future[Any]] = []
         drafts = draft(parts, holes)
         if not holes and not self._lane:
             _add(self._log, drafts, [])
         elif is_checked():
-            edit = self._edit(partial(_add, self._log, drafts), holes)
-            self._additions.append(_Addition(edit, holes))
+            log = self._log
+            place = self._edit(lambda _: b"%d" % log.count, [])
+            edit = self._edit(partial(_add, log, drafts), holes)
+            self._additions.append(_Addition(edit, holes, place))
         else:
             self._added = self._edit(partial(_add, self._log, drafts), holes)
 
@@ -360,6 +372,7 @@ class Chat(Owned):
             raise ValueError("count cannot be negative")
         log = self._log
         self._edit(lambda _: log.keep(count), [])
+        self._additions = list(takewhile(lambda each: each.survives(count), self._additions))
 
     def history(self) -> list[Message]:
         """The messages so far, without those of calls that have not settled."""
