@@ -23,15 +23,13 @@ spells it in `tool(**call.args)`.
 Such an argument is checked whole for each call, and all the calls are filled in one step. A validator may look at the future's value and
 the rest together, so its work cannot be shared. The check would have to be spread over several steps, which changes when calls start.
 
-## Validators and notes
+## Validators and unset fields
 
-A tester of values found these, and no fix has been tried. Zones are put on a value after its validators have run. So a time that a
-validator derives across a change of clocks is an hour off, a conversion to UTC can be undone, and the values under keys that a validator
-changes lose their zone. A list is refused when a field is normalised to another item's value, since that is taken for a move. Putting
-zones in the data before validation may remove all of these.
+A list is refused when a validator normalises one item's field to another item's value, since that is taken for a move, and the items'
+unset fields differ. Zones no longer have this fault, because they go in before validation (bug-validators-see-no-zone.md). Unset fields
+cannot go in the same way: leaving a field out would make its default anew, and a default may differ each time.
 
-Two leads are not reproduced: a serializer that drops `None` may turn an explicit `None` into an unset field, and a `__post_init__` that
-derives a time across a change of clocks may alter an event.
+A lead that is not reproduced: a serializer that drops `None` may turn an explicit `None` into an unset field.
 
 ## A large event or result parks its agent
 

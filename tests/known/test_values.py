@@ -1,9 +1,8 @@
 """Values that still change on their way."""
 
 import asyncio
-from datetime import date, datetime, timedelta
+from datetime import date
 from typing import Annotated, Any
-from zoneinfo import ZoneInfo
 
 import pydantic
 import pytest
@@ -46,23 +45,14 @@ def test_the_calls_that_take_a_future_into_a_validated_record_share_the_work_of_
     assert len(made) < 10
 
 
-Lower = Annotated[str, pydantic.AfterValidator(str.lower)]
-PARIS = datetime(2031, 3, 28, 9, tzinfo=ZoneInfo("Europe/Paris"))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="zones come after validators")
-def test_a_validator_sees_the_zone_that_was_sent():
-    week = Annotated[datetime, pydantic.AfterValidator(lambda at: at + timedelta(days=7))]
-    assert by_send(week, PARIS).isoformat() == (PARIS + timedelta(days=7)).isoformat()
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a changed field looks like a move")
 def test_a_list_whose_fields_are_normalised_is_not_refused():
-    shift = pydantic.create_model("Shift", label=(Lower, ...), at=(datetime, ...))
-    york = PARIS.astimezone(ZoneInfo("America/New_York"))
-    sent = [{"label": a, "at": b} for a, b in [("Bug", PARIS), ("bug", PARIS), ("bug", york)]]
+    lower = Annotated[str, pydantic.AfterValidator(str.lower)]
+    loose = pydantic.create_model("Loose", label=(str, ...), size=(int, 0))
+    strict = pydantic.create_model("Strict", label=(lower, ...), size=(int, 0))
+    sent = [loose(label="Bug"), loose(label="bug"), loose(label="bug", size=1)]
     try:
-        arrived = [each.label for each in by_send(list[shift], sent)]
+        arrived = [each.label for each in by_send(list[strict], sent)]
     except stoker.BadRequest as error:
         arrived = error
     assert arrived == ["bug"] * 3

@@ -45,6 +45,7 @@ from stoker.workflow.encoding.writing import (
     is_written_as,
     parse,
 )
+from stoker.workflow.encoding.zones import read_with_zones
 
 _LARGE_BYTES = 1 << 18
 _IMMUTABLE = SIMPLE | {float, bytes}
@@ -226,7 +227,15 @@ class CheckedCodec:
     def _read(self, data: bytes, notes: list[Note], what: str, sealed: bool) -> Any:
         try:
             literal = _LITERAL in notes
-            value = self._reader.read(data, Manner(sealed, literal))
+            if notes and self._reader.may_rearrange:
+                value, notes = read_with_zones(
+                    self.kind,
+                    data,
+                    notes,
+                    lambda z: self._reader.read(data, Manner(sealed, literal, z)),
+                )
+            else:
+                value = self._reader.read(data, Manner(sealed, literal))
             if not notes:
                 return value
             if self._reader.may_rearrange:

@@ -1,7 +1,7 @@
 """What a value's JSON does not say: a model's unset fields, and a time's zone.
 
-A value with notes travels as `{"$stoker": [NOTE, ...], "value": JSON}`. Notes are applied after the
-JSON has been validated, and none can change a field or an instant, so a client may send them too.
+A value with notes travels as `{"$stoker": [NOTE, ...], "value": JSON}`. No note can change a field
+or an instant, so a client may send them too.
 An event or a session's result has them behind its JSON instead, where a client may ignore them.
 """
 
@@ -234,7 +234,7 @@ def apply_notes(
 ) -> Any:
     """Records are changed in place. A part that was read as plain JSON takes no notes. With the
     `plain` JSON that it was read from, notes follow the items that a validator has moved."""
-    apply = apply or _apply
+    apply = apply or apply_note
     below: dict[str, list[Note]] = {}
     keys: dict[str, Note] = {}
     for note in notes:
@@ -318,7 +318,7 @@ def without_overruled(notes: list[Note], data: bytes, read: Callable[[bytes], An
     return [note for note in notes if id(note) not in overruled]
 
 
-def _apply(value: Any, note: Note) -> Any:
+def apply_note(value: Any, note: Note) -> Any:
     if note.binary and not isinstance(value, BYTES):
         raise ValueError(f"bytes would arrive as base64 text, in a {type(value).__name__}")
     if is_model(value.__class__):

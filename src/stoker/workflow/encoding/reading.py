@@ -14,6 +14,7 @@ from collections import Counter, OrderedDict, deque
 from collections.abc import Callable
 from contextlib import suppress
 from contextvars import ContextVar
+from datetime import datetime, time
 from functools import cached_property
 from importlib import import_module
 from pathlib import PurePath
@@ -27,6 +28,7 @@ from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.records import UNIONS, types_within
 from stoker.workflow.encoding.values import Owned, assign, from_plain, is_open_dict, self_contained
 from stoker.workflow.encoding.writing import BINARY, LONG_NEGATIVE, Sealed, parse
+from stoker.workflow.encoding.zones import Zones, zoned_validator
 
 _PYDANTIC = ("pydantic", "pydantic_core", "annotated_types")
 _COLLECTIONS = (OrderedDict, Counter, deque)
@@ -38,6 +40,7 @@ class Manner(NamedTuple):
     """A chat is not made a chat of the running agent."""
     literal: bool = False
     """As `Note.literal`."""
+    zones: Zones | None = None
 
 
 _MANNER = ContextVar("stoker.manner", default=Manner())  # noqa: B039
@@ -56,11 +59,12 @@ class Reader:
             msgspec.json.Decoder(kind)
         self._shadow = _shadow(kind)
         self._decode = msgspec.json.Decoder(self._shadow, dec_hook=_hook).decode
+        self._zoned = _Built(kind, _same, zoned=True)
 
     def read(self, data: bytes, manner: Manner) -> Any:
         token = _MANNER.set(manner)
         try:
-            return self._read(data)
+            return self._zoned.read(parse(data)) if manner.zones else self._read(data)
         finally:
             _MANNER.reset(token)
 
@@ -100,6 +104,8 @@ def _hook(kind: Any, plain: Any) -> Any:
     if isinstance(kind, _StandIn):
         return kind.part.read(plain)
     if is_model(kind):
+        if _MANNER.get().zones and kind.model_validate_json.__module__ == "pydantic.main":
+            return _validate_by(_zoned_model(kind), plain)
         return _validate(plain, kind.model_validate_json, kind.model_validate)
     if isinstance(kind, type) and issubclass(kind, Owned) and _MANNER.get().sealed:
         sealed: Sealed = object.__new__(_sealed_class(kind))
@@ -111,6 +117,25 @@ def _hook(kind: Any, plain: Any) -> Any:
 @records.remembered
 def _sealed_class(kind: type) -> type:
     return type(kind.__name__, (Sealed, kind), {})
+
+
+def _same(value: Any) -> Any:
+    return value
+
+
+def _in_zones(value: Any) -> Any:
+    zones = _MANNER.get().zones
+    return records.copied(value, zones.give) if zones else value
+
+
+@records.remembered
+def _zoned_model(kind: Any) -> Any:
+    kind.model_rebuild()  # It may not have been built yet.
+    return zoned_validator(kind.__pydantic_core_schema__, {"title": kind.__name__}, _in_zones)
+
+
+def _validate_by(validator: Any, plain: Any) -> Any:
+    return _validate(plain, validator.validate_json, validator.validate_python)
 
 
 def _validate(plain: Any, from_json: Callable[..., Any], from_python: Callable[..., Any]) -> Any:
@@ -172,27 +197,39 @@ def is_msgspecs(kind: Any) -> bool:
     return not any(map(_is_beyond_msgspec, types_within(kind)))
 
 
-def _shadow(kind: Any) -> Any:
-    """The annotation that msgspec is given."""
+def _is_time(kind: Any) -> bool:
+    return kind is datetime or kind is time
+
+
+def _shadow(kind: Any, zoned: bool = False) -> Any:
+    """The annotation that msgspec is given. If `zoned`, a time has its zone before it is used."""
     if is_msgspecs(kind):
-        return kind
+        within = list(types_within(kind)) if zoned else []
+        if not any(map(_is_time, within)):
+            return kind
+        if not any(map(records.may_rearrange, within)):
+            return _stand_in(_Built(kind, _in_zones))
     alias, kind = kind, records.unaliased(kind)
     origin, args = typing.get_origin(kind) or kind, typing.get_args(kind)
     if origin in UNIONS:
         others = [each for each in args if each is not type(None)]
-        return _shadow(others[0]) | None if len(others) == 1 else _stand_in(_Mixed(alias))
+        if len(others) == 1:
+            return _shadow(others[0], zoned) | None
+        if is_msgspecs(kind):
+            return _stand_in(_Either([_Built(each, _same, zoned) for each in args]))
+        return _stand_in(_Mixed(alias, zoned))
     if _is_pydantics(kind) and not records.needs_base64(kind):
-        return _stand_in(_Mixed(alias))  # Only an alias can refer to itself.
+        return _stand_in(_Mixed(alias, zoned))  # Only an alias can refer to itself.
     if origin is Annotated:
-        return Annotated[_shadow(args[0]), *args[1:]]
+        return Annotated[_shadow(args[0], zoned), *args[1:]]
     if origin in _COLLECTIONS:
         if origin is deque:
-            return _stand_in(_Built(list[args] if args else list, deque))  # type: ignore[valid-type]
+            return _stand_in(_Built(list[args] if args else list, deque, zoned))  # type: ignore[valid-type]
         pair = (*args, int) if origin is Counter else args
-        return _stand_in(_Built(dict[pair] if args else dict, origin))  # type: ignore[misc, valid-type]
+        return _stand_in(_Built(dict[pair] if args else dict, origin, zoned))  # type: ignore[misc, valid-type]
     if records.field_types(kind):
-        return _stand_in(_Record(kind))
-    return origin[tuple(each if each is Ellipsis else _shadow(each) for each in args)]
+        return _stand_in(_Record(kind, zoned))
+    return origin[tuple(each if each is Ellipsis else _shadow(each, zoned) for each in args)]
 
 
 class _Part(typing.Protocol):
@@ -214,12 +251,12 @@ def _stand_in(part: _Part) -> Any:
 class _Built:
     """Is read as another type, and then made from that. The other may refer back to this one."""
 
-    def __init__(self, source: Any, build: Callable[[Any], Any]) -> None:
-        self._source, self._build = source, build
+    def __init__(self, source: Any, build: Callable[[Any], Any], zoned: bool = False) -> None:
+        self._source, self._build, self._zoned = source, build, zoned
 
     @cached_property
     def _shadow(self) -> Any:
-        return _shadow(self._source)
+        return _shadow(self._source, self._zoned)
 
     @cached_property
     def _decode(self) -> Callable[[bytes], Any]:
@@ -235,8 +272,8 @@ class _Built:
 class _Record(_Built):
     """A class with fields, of which some are beyond msgspec."""
 
-    def __init__(self, kind: Any) -> None:
-        super().__init__(kind, self._construct)
+    def __init__(self, kind: Any, zoned: bool) -> None:
+        super().__init__(kind, self._construct, zoned)
         self._class, self._types = typing.get_origin(kind) or kind, records.field_types(kind)
 
     @cached_property
@@ -257,7 +294,11 @@ class _Record(_Built):
             options = {name: getattr(cls.__struct_config__, name) for name in shared}
         keys = self._types if records.is_pydantic(cls) else records.json_names(cls) or self._types
         fields = [
-            (f"f{n}", _shadow(kind), msgspec.field(name=key, default=self._default(name)))
+            (
+                f"f{n}",
+                _shadow(kind, self._zoned),
+                msgspec.field(name=key, default=self._default(name)),
+            )
             for n, (key, (name, kind)) in enumerate(zip(keys, self._types.items(), strict=True))
         ]
         return msgspec.defstruct(cls.__name__, fields, kw_only=True, **options)  # type: ignore[arg-type]
@@ -283,55 +324,24 @@ class _Record(_Built):
         return {"$ref": f"#/$defs/{name}"}
 
 
-def _adapter(kind: Any, config: dict[str, Any]) -> Any:
+def _adapter(kind: Any, config: dict[str, Any], zoned: bool = False) -> Any:
     """Pydantic's own regular expressions cannot look ahead or behind, but Python's can."""
     make = import_module("pydantic").TypeAdapter
     try:
-        return make(kind, config=config)
+        adapter = make(kind, config=config)
     except import_module("pydantic_core").SchemaError:
-        return make(kind, config=config | {"regex_engine": "python-re"})
+        config = config | {"regex_engine": "python-re"}
+        adapter = make(kind, config=config)
+    return zoned_validator(adapter.core_schema, config, _in_zones) if zoned else adapter
 
 
-class _Mixed:
-    """Pydantic's class, a type with Pydantic's rules, or a union that msgspec cannot tell apart."""
+class _Either:
+    """Is read as the first of its members that it fits."""
 
-    def __init__(self, kind: Any) -> None:
-        pydantic = import_module("pydantic")
-        self._adapter: Any = None
-        self._members: list[_Built] = []
-        dicts = (e for e in records.members_of(kind) if (typing.get_origin(e) or e) is dict)
-        is_union = typing.get_origin(records.unaliased(kind)) in UNIONS
-        self._dicts = [_Built(each, dict) for each in dicts if is_union]
-        """Pydantic always prefers a model to these."""
-        metadata = (getattr(each, "__metadata__", ()) for each in types_within(kind))
-        try:
-            if any(isinstance(each, msgspec.Meta) for some in metadata for each in some):
-                raise TypeError("Pydantic would ignore msgspec's rules")
-            if any(map(records.needs_base64, types_within(kind))):
-                raise TypeError("Pydantic would read base64 as text")
-            # A class cannot be given a config, but a tuple of one can. Models keep their own.
-            config = {"val_json_bytes": "base64", "ser_json_bytes": "base64"}
-            self._adapter = _adapter(tuple[kind], config)
-        except (TypeError, pydantic.PydanticUserError):
-            kind = records.unaliased(kind)
-            origin, args = typing.get_origin(kind), typing.get_args(kind)
-            if origin is Annotated:
-                rules = [each for each in args[1:] if _is_rule(each)]
-                others = [each for each in args[1:] if not _is_rule(each)]
-                inner = Annotated[args[0], *others] if others else args[0]
-                check = _adapter(Annotated[Any, *rules], {}).validate_python
-                self._members = [_Built(inner, check)]
-            elif origin in UNIONS:
-                self._members = [_Built(each, lambda value: value) for each in args]
-            else:
-                raise TypeError(f"Pydantic cannot read {kind!r}") from None
+    def __init__(self, members: list[_Built]) -> None:
+        self._members = members
 
     def read(self, plain: Any) -> Any:
-        for member in self._dicts if _MANNER.get().literal else ():
-            with suppress(ValueError):
-                return member.read(plain)
-        if (adapter := self._adapter) is not None:
-            return _validate((plain,), adapter.validate_json, adapter.validate_python)[0]
         errors = []
         for member in self._members:
             try:
@@ -341,8 +351,54 @@ class _Mixed:
         raise ValueError("; or ".join(errors))
 
     def describe(self, definitions: _Schema) -> _Schema:
-        if self._adapter is not None:
-            schema = _without_definitions(self._adapter.json_schema(), definitions)
-            return dict(schema["prefixItems"][0])
         schemas = [member.describe(definitions) for member in self._members]
         return schemas[0] if len(schemas) == 1 else {"anyOf": schemas}
+
+
+class _Mixed(_Either):
+    """Pydantic's class, a type with Pydantic's rules, or a union that msgspec cannot tell apart."""
+
+    def __init__(self, kind: Any, zoned: bool) -> None:
+        super().__init__([])
+        pydantic = import_module("pydantic")
+        self._adapter: Any = None
+        dicts = (e for e in records.members_of(kind) if (typing.get_origin(e) or e) is dict)
+        is_union = typing.get_origin(records.unaliased(kind)) in UNIONS
+        self._dicts = [_Built(each, dict, zoned) for each in dicts if is_union]
+        """Pydantic always prefers a model to these."""
+        metadata = (getattr(each, "__metadata__", ()) for each in types_within(kind))
+        try:
+            if any(isinstance(each, msgspec.Meta) for some in metadata for each in some):
+                raise TypeError("Pydantic would ignore msgspec's rules")
+            if any(map(records.needs_base64, types_within(kind))):
+                raise TypeError("Pydantic would read base64 as text")
+            # A class cannot be given a config, but a tuple of one can. Models keep their own.
+            config = {"val_json_bytes": "base64", "ser_json_bytes": "base64"}
+            self._adapter = _adapter(tuple[kind], config, zoned)
+        except (TypeError, pydantic.PydanticUserError):
+            kind = records.unaliased(kind)
+            origin, args = typing.get_origin(kind), typing.get_args(kind)
+            if origin is Annotated:
+                rules = [each for each in args[1:] if _is_rule(each)]
+                others = [each for each in args[1:] if not _is_rule(each)]
+                inner = Annotated[args[0], *others] if others else args[0]
+                check = _adapter(Annotated[Any, *rules], {}).validate_python
+                self._members = [_Built(inner, check, zoned)]
+            elif origin in UNIONS:
+                self._members = [_Built(each, _same, zoned) for each in args]
+            else:
+                raise TypeError(f"Pydantic cannot read {kind!r}") from None
+
+    def read(self, plain: Any) -> Any:
+        for member in self._dicts if _MANNER.get().literal else ():
+            with suppress(ValueError):
+                return member.read(plain)
+        if self._adapter is None:
+            return super().read(plain)
+        return _validate_by(self._adapter, (plain,))[0]
+
+    def describe(self, definitions: _Schema) -> _Schema:
+        if self._adapter is None:
+            return super().describe(definitions)
+        schema = _without_definitions(self._adapter.json_schema(), definitions)
+        return dict(schema["prefixItems"][0])

@@ -22,7 +22,7 @@ SETS = (set, frozenset)
 UNIONS = (typing.Union, UnionType)
 BYTES = (bytes, bytearray, memoryview)
 _TEXT_RULES = ("to_lower", "to_upper", "strip_whitespace")
-_NOT_FOR_READING = ("serialization", "metadata", "default", "computed_fields")
+NOT_FOR_READING = ("serialization", "metadata", "default", "computed_fields")
 _WRAPPERS = (typing.Required, typing.NotRequired, typing.Final)
 
 T = TypeVar("T")
@@ -195,7 +195,7 @@ def _calls_out(schema: Any) -> bool:
         function = schema["function"]["function"]
         is_path = getattr(function, "__qualname__", "").endswith("<locals>.path_validator")
         return not is_path and getattr(function, "__module__", "") != "pydantic.networks"
-    inner = [part for key, part in schema.items() if key not in _NOT_FOR_READING]
+    inner = [part for key, part in schema.items() if key not in NOT_FOR_READING]
     return bool(schema.get("post_init") or schema.get("custom_init")) or _calls_out(inner)
 
 
