@@ -2,6 +2,9 @@
 
 import asyncio
 import inspect
+import os
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from hypothesis import HealthCheck, settings
@@ -27,6 +30,21 @@ def hosts_check_their_invariants(monkeypatch):
         core.check_invariants()
 
     monkeypatch.setattr(HostCore, "handle", checking)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_teardown(item):
+    """Each etcd leaves over 100 MB, so a whole run would need gigabytes. Files that large are
+    deleted when their test has ended, and logs are kept."""
+    folder = (item.funcargs or {}).get("tmp_path")
+    try:
+        return (yield)
+    finally:
+        for parent, _, names in os.walk(folder) if folder else ():
+            for path in (Path(parent, name) for name in names if not name.endswith(".log")):
+                with suppress(OSError):
+                    if path.lstat().st_size > 1 << 20:
+                        path.unlink()
 
 
 @pytest.fixture(scope="session")

@@ -16,6 +16,7 @@ from pathlib import Path
 from random import Random
 
 import stoker
+from stoker.workflow.encoding.checked import write_event
 from stoker.workflow.replay import watchdog
 
 if limit_s := os.environ.get("TEST_BLOCKING_S_MAX"):
@@ -287,3 +288,17 @@ async def talk(seed, move_at, copies):
             chat.add("never sent")
         del chats, chat, pending
         gc.collect(0)
+
+
+@dataclass
+class Row:
+    number: int
+
+
+@app.agent
+async def writer(seconds: float) -> bool:
+    """Spends one long step in Stoker's own code for values."""
+    rows, end_s = [Row(n) for n in range(5_000)], time.thread_time() + seconds
+    while time.thread_time() < end_s:
+        write_event(rows, "the rows")
+    return True

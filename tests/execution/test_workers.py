@@ -435,3 +435,7 @@ asyncio.run(main())
 def test_a_host_that_a_trusted_agent_holds_for_good_ends_and_says_where():
     ended = subprocess.run([sys.executable, "-c", STUCK], capture_output=True, timeout=120)
     assert ended.returncode == -signal.SIGVTALRM and b"in poison" in ended.stderr
+
+
+async def test_work_on_values_does_not_count_as_an_agents_own(short_limit, wary):
+    assert await result_of(wary, "writer", seconds=5 * watchdog.BLOCKING_S_MAX) is True

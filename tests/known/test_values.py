@@ -58,20 +58,6 @@ def test_a_list_whose_fields_are_normalised_is_not_refused():
     assert arrived == ["bug"] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is all done in the agent's step")
-def test_a_large_result_of_models_is_not_read_back_in_the_agents_step():
-    doc, made = counted()
-    docs = [doc() for _ in range(100)]
-
-    async def main() -> list[doc]:
-        return docs
-
-    main.__annotations__ = {"return": list[doc]}
-    made.clear()
-    assert Driver(main).run.ended is not None
-    assert len(made) < len(docs)
-
-
 @pytest.mark.xfail(strict=True, reason="the journal holds the message, and not its defaults")
 def test_a_default_that_reads_a_changing_variable_is_the_same_in_a_replay():
     today = [date(2031, 1, 1)]

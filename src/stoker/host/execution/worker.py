@@ -107,10 +107,12 @@ class Worker:
         self._pid = os.getpid()
         self._jobs: dict[int, _Job] = {}
         self._pulses = self._orders = self._orders_done = 0
+        self._at = 0, 0
 
     async def serve(self) -> None:
         """Until the host closes the connection."""
         watchdog.WATCHDOG.start(SLEEP_TICK_S)
+        watchdog.WATCHDOG.on_progress = lambda: self.pulse(*self._at)
         self.pulse()
         await self._pipe.open()
         await asyncio.gather(self._work(), collect_garbage(self._jobs.__len__))
@@ -133,6 +135,7 @@ class Worker:
 
     def pulse(self, job: int = 0, fed: int = 0) -> None:
         self._pulses += 1
+        self._at = job, fed
         wire.SLOT.pack_into(self._slot, 0, self._pulses, self._orders_done, job, fed, self._pid)
 
     def _obey(self, order: wire.Order) -> None:

@@ -17,6 +17,7 @@ import sys
 import threading
 import time
 import traceback
+from collections.abc import Callable
 from itertools import takewhile
 from types import CodeType, FrameType, ModuleType
 from typing import Any, Protocol
@@ -27,12 +28,16 @@ from stoker.workflow import encoding
 from stoker.workflow.replay import reach
 
 BLOCKING_S_MAX = 5
+VALUES_TIMES_MAX = 8
+"""Writing and checking an agent's values is Stoker's own work, which the agent cannot move to a
+tool. In one step it may take this many times `BLOCKING_S_MAX`, on top of the agent's own time."""
 FILL_S_MAX = 0.5
 """Whatever `budget_s` is, code that may be filling a shared table gets this long, once. Cut off,
 it would leave the table half full for every later run in this process."""
 _FILL_NOTHING = ("stoker", "asyncio", "_weakrefset")
 _EXCUSED = ("importlib._bootstrap", "bdb")
 """An import must not be left half done, and a debugger waits for a person."""
+_USED_FOR_VALUES = frozenset({"pydantic", "msgspec", *sys.stdlib_module_names})
 _CPU_TICK_S = 0.005
 _LATE_S = 0.025
 """A tick that comes later than this has waited for one long call into C."""
@@ -72,8 +77,21 @@ def _place(stack: list[FrameType]) -> str:
     return f"{path}, line {line}"
 
 
+def _is_encoding(frame: FrameType) -> bool:
+    return frame.f_globals.get("__package__") == encoding.__name__
+
+
 def _changes_nothing(frame: FrameType) -> bool:
-    return frame.f_globals is vars(reach) or frame.f_globals.get("__package__") == encoding.__name__
+    return frame.f_globals is vars(reach) or _is_encoding(frame)
+
+
+def _works_on_values(frame: FrameType | None) -> bool:
+    """Whether it is Stoker's code for values, or what that has called in the libraries it uses."""
+    while frame is not None and not _is_encoding(frame):
+        if str(frame.f_globals.get("__name__")).partition(".")[0] not in _USED_FOR_VALUES:
+            return False
+        frame = frame.f_back
+    return frame is not None
 
 
 def _can_change(value: object) -> bool:
@@ -107,12 +125,15 @@ class Watchdog:
         self.steps = 0
         self.budget_s: float | None = None
         """In place of `BLOCKING_S_MAX`, set by a caller that has somewhere else to run a step."""
+        self.on_progress: Callable[[], None] = lambda: None
+        """Called now and then during long work on values, to show that the step is not stuck."""
         self._started = False
         self._sleep_tick_s = _SLEEP_TICK_S
         self._cpu_s = 0.0
         self._asleep_step = -1
         self._charged_step = -1
         self._charged_s = 0.0
+        self._excused_s = 0.0
         self._filling_step = -1
         self._fillers: set[CodeType] = set()
 
@@ -160,9 +181,20 @@ class Watchdog:
         running: object = asyncio._get_running_loop()
         if self.watched is None or self.watched is not running:
             return
+        if self._charged_step != self.steps:
+            self._excused_s = 0.0
         self._charged_s, self._charged_step = self.charged_s + spent_s, self.steps
-        if frame is not None and self._charged_s >= (self.budget_s or BLOCKING_S_MAX):
+        if self.budget_s is None and hasattr(running, "origin") and _works_on_values(frame):
+            self._excuse(spent_s)
+        limit_s = self.budget_s or BLOCKING_S_MAX + self._excused_s
+        if frame is not None and self._charged_s >= limit_s:
             self._interrupt(self.watched, [caller for caller, _ in traceback.walk_stack(frame)])
+
+    def _excuse(self, spent_s: float) -> None:
+        before_s, beat_s = self._excused_s, BLOCKING_S_MAX / 2
+        self._excused_s = min(before_s + spent_s, VALUES_TIMES_MAX * BLOCKING_S_MAX)
+        if self._excused_s // beat_s > before_s // beat_s:
+            self.on_progress()
 
     def _may_be_filling(self, stack: list[FrameType]) -> bool:
         untried = [f for f in stack if f.f_code not in self._fillers]
@@ -174,7 +206,7 @@ class Watchdog:
     def _interrupt(self, watched: Watched, stack: list[FrameType]) -> None:
         stack = _until(stack, "enter")
         if any(caller.f_globals.get("__name__") in _EXCUSED for caller in stack):
-            self._charged_s = 0.0
+            self._charged_s = self._excused_s = 0.0
             return
         caught_before = watched.blocked_at is not None
         if not caught_before and self._charged_s < FILL_S_MAX and self._may_be_filling(stack):

@@ -1,0 +1,52 @@
+"""Stoker's own work on an agent's values does not park the agent, unless it never ends."""
+
+import asyncio
+import time
+
+import pydantic
+import pytest
+
+import stoker
+from stoker.workflow.calls import Blocking
+from stoker.workflow.replay import watchdog
+from tests.workflow.doors import answer, as_a_sessions_result, as_an_event, tool_of
+from tests.workflow.driver import Driver
+
+
+class Row(pydantic.BaseModel):
+    number: int
+    remark: str = ""
+
+
+ROWS = [Row(number=n) for n in range(20_000)]
+
+
+def fan_out(kind, rows):
+    tool = tool_of(
+        pydantic.create_model("Query", __config__={"frozen": True}, rows=(kind, ...)), kind
+    )
+
+    async def main():
+        source = tool()
+        await asyncio.gather(*[tool({"rows": source}) for _ in range(10)])
+
+    answer(d := Driver(main), 0, tool.signature.result.encode(rows[:4_000], "the rows"))
+    return rows if len(d.out) == 10 else None
+
+
+@pytest.mark.parametrize("door", [as_an_event, as_a_sessions_result, fan_out])
+def test_a_large_value_may_take_longer_than_an_agent_may_compute(monkeypatch, door):
+    began_s = time.thread_time()
+    door(list[Row], ROWS)
+    monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", (time.thread_time() - began_s) / 4)
+    assert len(door(list[Row], ROWS)) == len(ROWS)
+
+
+def test_an_agent_that_writes_values_for_ever_is_interrupted(monkeypatch):
+    async def main():
+        while True:
+            stoker.emit(ROWS[:1_000])
+
+    monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", 0.1)
+    with pytest.raises(Blocking):
+        Driver(main)
