@@ -30,8 +30,3 @@ unset fields differ. Zones no longer have this fault, because they go in before 
 cannot go in the same way: leaving a field out would make its default anew, and a default may differ each time.
 
 A lead that is not reproduced: a serializer that drops `None` may turn an explicit `None` into an unset field.
-
-## A large event or result parks its agent
-
-The same tester parked an agent by emitting or returning 250,000 small models with unset fields (8 MB), on a loaded machine. Rules 2 finish
-it. The likely cause, not profiled, is that notes are taken, and a result is read back, within the agent's step. No fix has been tried. Its test shows only that the result is read back.

@@ -10,8 +10,8 @@ import pytest
 from hypothesis import HealthCheck, settings
 
 from stoker.errors import ConfigError
-from stoker.host.core.machine import HostCore
 from stoker.ledger.binary import find_etcd
+from tests.invariants import check_hosts_invariants
 from tests.needs import cannot_run
 
 settings.register_profile(
@@ -22,14 +22,7 @@ settings.load_profile("seeded")
 
 @pytest.fixture(autouse=True)
 def hosts_check_their_invariants(monkeypatch):
-    """After every event, in each host that runs in the test's own process."""
-    handle = HostCore.handle
-
-    def checking(core, event, now, wall):
-        handle(core, event, now, wall)
-        core.check_invariants()
-
-    monkeypatch.setattr(HostCore, "handle", checking)
+    check_hosts_invariants(monkeypatch.setattr)
 
 
 @pytest.hookimpl(wrapper=True)

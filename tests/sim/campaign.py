@@ -15,7 +15,6 @@ from tests.sim.trial import run_trial
 
 
 def outcome(seed):
-
     verdict = run_trial(seed)
     verdict.counters["faults"] = len(verdict.faults)
     verdict.counters["futures_checked"] = len(verdict.evidence.resolved_at)

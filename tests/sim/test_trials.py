@@ -5,16 +5,19 @@ import os
 import subprocess
 import sys
 from collections import Counter
-from itertools import chain, takewhile
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
 from pathlib import Path
 
 import pytest
 
 from stoker.policy.registry import load_policy
+from tests.invariants import check_hosts_invariants
+from tests.sim.campaign import outcome
 from tests.sim.fickle import FICKLE
 from tests.sim.trial import run_trial
 
-BATCHES, SEEDS_PER_BATCH = 4, 60
+SEEDS, SEEDS_A_PATH_MIN, JOBS = 240, 4, 6
 
 RARE_PATHS = (
     "takeovers", "shards_given", "commits_fenced", "commits_landed_late", "late_commits_refused",
@@ -28,19 +31,14 @@ RARE_PATHS = (
 )  # fmt: skip
 
 
-@pytest.mark.timeout(900)
-@pytest.mark.parametrize("batch", range(BATCHES))
-def test_the_promises_hold_through_random_faults(batch):
-    """Any change of timing deals the faults anew, so a batch that has missed a rare path goes on
-    with spare seeds until it reaches it."""
-    reached, first = Counter(), batch * SEEDS_PER_BATCH
-    spare = range(first + BATCHES * SEEDS_PER_BATCH, first + (BATCHES + 1) * SEEDS_PER_BATCH)
-    needed = takewhile(lambda _: not all(reached[path] for path in RARE_PATHS), spare)
-    for seed in chain(range(first, first + SEEDS_PER_BATCH), needed):
-        verdict = run_trial(seed)
-        assert not verdict.violations, f"seed {seed}"
-        reached += verdict.counters
-    assert [path for path in RARE_PATHS if not reached[path]] == []
+@pytest.mark.timeout(1500)
+def test_the_promises_hold_through_random_faults():
+    reached = Counter()
+    with ProcessPoolExecutor(JOBS, get_context("spawn"), check_hosts_invariants) as pool:
+        for seed, (violations, counters) in enumerate(pool.map(outcome, range(SEEDS))):
+            assert not violations, f"seed {seed}"
+            reached.update(path for path in RARE_PATHS if counters[path])
+    assert [path for path in RARE_PATHS if reached[path] < SEEDS_A_PATH_MIN] == []
 
 
 @pytest.mark.parametrize("policy", ["aware", "sticky", "blind", "fickle"])
