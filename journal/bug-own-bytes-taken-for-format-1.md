@@ -10,6 +10,6 @@
 
 **Wrong guess.** The round trip alone seemed a proof. A class that only stores its bytes gives back any, and was handed Stoker's again. It must now also fail to give back other bytes.
 
-**Cost.** Two forks, once, for such an object of rules 1. If its `restore` writes a file, the trial shows nothing and the bytes still count as Stoker's.
+**Cost.** Two forks, once, for such an object of rules 1. A `restore` that writes a file is in `bug-upgrade-skips-a-restore-that-writes.md`.
 
 **Test:** `test_an_upgrade_gives_restore_its_own_bytes_though_they_look_like_stokers` and `test_restore_is_never_given_an_old_snapshot_of_stokers` in `tests/workflow/test_deploying_objects.py`.

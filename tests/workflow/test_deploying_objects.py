@@ -513,3 +513,45 @@ class It:
     write(tmp_path, main=main)
     answers, state = node.run(tmp_path, [1], stored.encode({"name": "a", ":init-1": True}))
     assert answers == [["a"]] and node.run(tmp_path, [2], state)[0] == [["a", "a"]]
+
+
+@pytest.mark.parametrize(
+    "second", ["dotenv.load_dotenv('b')", "os.environ['B_KEY'] = open('b').read()[6:]"]
+)
+def test_an_upgrade_keeps_what_init_loaded_on_both_sides_of_an_effect(node, tmp_path, second):
+    main = f"""
+import dotenv
+class It:
+    def __init__(self):
+        dotenv.load_dotenv("a")
+        os.system("true")
+        {second}
+        os.system("echo again > notes")
+    def use(self, x): return [os.getenv("A_KEY"), os.getenv("B_KEY")]
+"""
+    write(tmp_path, main=main)
+    for name in "ab":
+        (tmp_path / name).write_text(f"{name.upper()}_KEY=sk-0123456789{name}")
+    state = stored.encode({":init-1": True})
+    for _ in range(2):
+        answers, state = node.run(tmp_path, [1], state, rules=2)
+        assert answers == [["sk-0123456789a", "sk-0123456789b"]]
+    assert not (tmp_path / "notes").exists()
+
+
+def test_an_upgrade_gives_restore_its_own_bytes_even_if_it_writes_a_file(node, tmp_path):
+    main = """
+import tempfile
+from stoker.protocol import stored
+class It:
+    def __init__(self): self.n, self.file = 0, tempfile.mkdtemp(dir=".") + "/n"
+    def snapshot(self): return stored.encode({"n": open(self.file).read()})
+    def restore(self, saved):
+        self.n = int(stored.decode(saved, dict)["n"])
+        with open(self.file, "w") as file: file.write(str(self.n))
+        with open("log", "a") as file: file.write("restored")
+    def use(self, x): return self.n
+"""
+    write(tmp_path, main=main)
+    assert node.run(tmp_path, [1], stored.encode({"n": "21"}), rules=1)[0] == [21]
+    assert (tmp_path / "log").read_text() == "restored"

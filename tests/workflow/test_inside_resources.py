@@ -46,8 +46,97 @@ WORKER = (
     "    def run(self):\n        while True: self.jobs.get(); self.jobs.task_done()"
 )
 LOG = "LOG = None\ndef start():\n    global LOG\n    LOG = open('main.py')\n"
+CURSOR = (
+    "import sqlite3\nC = sqlite3.connect(':memory:', isolation_level=None).cursor()\n"
+    "C.execute('create table t (x)')"
+)
+DENY = "DB.set_authorizer(lambda action, *_: int(action == sqlite3.SQLITE_PRAGMA))\n"
+ANSWERS = "httpx.Client(transport=httpx.MockTransport(lambda _: httpx.Response(200)))"
+ORDER = "class Order:\n    def __init__(self): self._state = 'new'"
+FILES = "FILES = {}\ndef start(name): FILES[name] = open('main.py')\n"
+PROSE = "Delivery takes 30 days. It's free, {name}!"
+
+
+def once(setting, look):
+    return database(f"if x == 'a': {setting}\nreturn {look}")
+
+
+def guarded(test, use, first="None", name="IT"):
+    """The client is made by a function that the method calls."""
+    top = f"import httpx\nIT = {first}\ndef client():\n    global IT\n"
+    return source(f"{top}    if {test}: {name} = {ANSWERS}\n    return {name}", "", use)
+
 
 CARRIED = {
+    "the rows behind a cursor": source(
+        CURSOR, "", "C.execute('insert into t values (?)', [x])\n" + ROWS.replace("DB", "C")
+    ),
+    "a pragma": once(
+        "DB.execute('pragma foreign_keys = on')", "[*DB.execute('pragma foreign_keys')]"
+    ),
+    "a pragma that cannot be read": once(
+        "DB.execute('pragma case_sensitive_like = on')", "[*DB.execute('select ? like ?', 'aA')]"
+    ),
+    "rows that became read-only": database(
+        "if x == 'a':\n    " + ADD + "    DB.execute('pragma query_only = on')\n" + ROWS
+    ),
+    "a row factory": once(
+        "DB.row_factory = sqlite3.Row", "str(type(DB.execute('select 1').fetchone()))"
+    ),
+    "an isolation level": once("DB.isolation_level = None", "DB.isolation_level"),
+    "an attached file": once(
+        "DB.executescript('attach \"more\" as more; create table if not exists more.u (y)')",
+        "[*DB.execute('select * from u')]",
+    ),
+    "the settings and functions of a first-use block": database(
+        "global READY\nif not READY:\n    DB.row_factory = lambda _, row: row[0]\n"
+        "    DB.create_function('one', 0, lambda: 1); READY = True\n"
+        "return DB.execute('select one()').fetchone()",
+        "READY = False",
+    ),
+    "a database that is only read behind an authorizer": database(ROWS, DENY),
+    "rows from before an authorizer": database("if x == 'a':\n    " + ADD + "else: " + DENY + ROWS),
+    "a file behind a later authorizer": database(DENY + ADD, path="file"),
+    "a login of a first-use block": source(
+        "import httpx\nAPI, READY = httpx.Client(), False",
+        "",
+        "global READY\nif not READY: API.auth = 'a', 'b'; READY = True\nreturn API.auth is None",
+    ),
+    "a login that is a value": source(
+        "import requests\nAPI = requests.Session()",
+        "",
+        "if x == 'a': API.auth = x, x\nreturn API.auth",
+    ),
+    "a client that is made unless it is open": guarded(
+        "IT is None or IT.is_closed", "return client().get('http://a').status_code"
+    ),
+    "an update of an attribute that a client has too": guarded(
+        "IT is None", "self._state = 0; self._state += 1; client().get('http://a')"
+    ),
+    "another object's attribute that a client has too": source(
+        f"import httpx\nIT = None\n{ORDER}",
+        "",
+        f"global IT\nif IT is None: IT = {ANSWERS}\n"
+        "order = Order(); order._state = x; IT.get('http://a')",
+    ),
+    "files in a dict that each call opens": source(FILES, "", "start(x); return FILES[x].name"),
+    "files in a dict that are opened if missing": source(
+        FILES + "def name(): return FILES[1].name", "", "if 1 not in FILES: start(1)\nreturn name()"
+    ),
+    "a file that is opened in either branch": source(
+        "LOG = None",
+        "",
+        "global LOG\nif x == 'a': LOG = open('main.py')\nelse: LOG = open('main.py', 'rb')\n"
+        "return LOG.name",
+    ),
+    "a file that is opened and used in one branch": source(
+        "LOG = None", "", "global LOG\nif x != 'b': LOG = open('main.py'); return LOG.name"
+    ),
+    "threads in a list": source(
+        "ALL = []\ndef wait():\n    for each in ALL: each.join()",
+        "",
+        "ALL.append(threading.Thread())",
+    ),
     "a database in memory": database(ADD + ROWS),
     "its gaps": database(ADD + "with DB: DB.execute('delete from t where x = \"a\"')\n" + ROWS),
     "its schema": database(
@@ -164,6 +253,36 @@ def test_it_is_carried_through_restores(node, tmp_path, name):
 
 MEMORY = "import sqlite3", "sqlite3.connect(':memory:')"
 REFUSED = {
+    "API._auth": source("import httpx\nAPI = httpx.Client()", "", "API.auth = 'ann', x"),
+    "API._auth (after a late import)": source(
+        "import httpx\nAPI = httpx.Client()", "", "API.auth = 'ann', x; import colorsys"
+    ),
+    "IT._auth": first_use("import httpx", "httpx.Client()", "IT.auth = 'ann', x"),
+    "IT._default_headers": first_use(
+        "import aiohttp", "aiohttp.ClientSession()", "IT.headers['a'] = x"
+    ),
+    "IT._headers (unless it is open)": guarded(
+        "IT is None or IT.is_closed", "client().headers['a'] = x"
+    ),
+    "IT._headers (unless it is true)": guarded("not IT or IT.is_closed", "client().headers[x] = x"),
+    "IT._headers (in a dict)": guarded("1 not in IT", "client().headers['a'] = x", "{}", "IT[1]"),
+    "IT._headers (in the method)": source(
+        "import httpx\nIT = None",
+        "",
+        "global IT\nif IT is None or IT.is_closed: IT = httpx.Client()\nIT.headers['a'] = x",
+    ),
+    "IT.foreign_keys": first_use(*MEMORY, "IT.execute('pragma foreign_keys = on')"),
+    "IT.row_factory": first_use(*MEMORY, "IT.row_factory = sqlite3.Row"),
+    "DB.row_factory": database("DB.row_factory = lambda _, row: row"),
+    "DB.rows": database(ADD, DENY),
+    "DB.rows (of a later authorizer)": database(DENY + ADD),
+    "FILES": source(FILES + "def read(name): return FILES.get(name)", "", "start(x)"),
+    "FILES (of one function)": source(
+        "FILES = []", "", "if x == 'a': FILES.append(open('main.py'))\nlen(FILES)"
+    ),
+    "LOG (of one function)": source(
+        "LOG = None", "", "global LOG\nif x == 'a': LOG = open('main.py')\nLOG and LOG.read()"
+    ),
     "DB.transaction": database("DB.execute('insert into t values (1)')"),
     "DB.transaction (of a file)": database("DB.execute('insert into t values (1)')", path="file"),
     "DB.temporary tables": database("DB.execute('create temp table u (x)')"),
@@ -214,6 +333,42 @@ def test_a_deploy_that_gives_a_database_a_file_does_not_overwrite_that(node, tmp
     write(tmp_path, main=database(ADD + ROWS, path="file"))
     node.run(tmp_path, ["b"])
     assert node.run(tmp_path, ["c"], state)[0] == [[[1, "b"], [2, "c"]]]
+
+
+def test_a_deploy_that_renames_a_database_is_refused_until_it_keeps_the_old_name(node, tmp_path):
+    write(tmp_path, main=(code := database(ADD + ROWS)))
+    state = node.run(tmp_path, ["a"])[1]
+    write(tmp_path, main=(code := code.replace("DB", "NOTES")))
+    assert "database DB, which is gone, and NOTES" in node.run(tmp_path, ["b"], state)[0][0]
+    write(tmp_path, main=code + "DB = NOTES")
+    assert node.run(tmp_path, ["b"], state)[0] == [[[1, "a"], [2, "b"]]]
+    write(tmp_path, main=code.replace(" t ", " u ").replace(" t'", " u'"))
+    assert node.run(tmp_path, ["b"], state)[0] == [[[1, "b"]]], "it is another database"
+
+
+@pytest.mark.parametrize(
+    ("name", "file", "text", "is_saved"),
+    [
+        ("T", "terms", PROSE, True),
+        ("T", "terms", "# Regeln\n\n- Antworte höflich, und nenne die Größe.", True),
+        ("T", "terms", "sk-0123456789abcdef", False),
+        ("T", "terms", "my login is hunter2hunter2", False),
+        ("T", "terms", "user = ann\npw = seagull", False),
+        ("T", "terms", "user: ann\npassword: seagull", False),
+        ("T", "password", "correct horse battery staple", False),
+        ("SECRET", "terms", "correct horse battery staple", False),
+    ],
+)
+def test_words_that_are_read_on_first_use_stay_the_same_and_a_secret_is_read_again(
+    node, tmp_path, name, file, text, is_saved
+):
+    use = f"global {name}\nif {name} is None: {name} = open({file!r}).read()\nreturn {name}"
+    write(tmp_path, main=source(f"{name} = None", "", use))
+    (tmp_path / file).write_text(text)
+    state = node.run(tmp_path, ["a"])[1]
+    (tmp_path / file).write_text(later := text + "x")
+    assert node.run(tmp_path, ["b"], state)[0] == [text if is_saved else later]
+    assert (text.encode() in state) is is_saved
 
 
 def test_a_database_takes_no_secret_of_the_node_to_the_ledger(node, tmp_path):

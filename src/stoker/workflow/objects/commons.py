@@ -1,28 +1,39 @@
 """Keeps the objects of a shared worker from passing anything on through its globals and settings.
 
 Not every change can be undone, or traced to the call that made it. So the worker ends at the first
-one, before another call can go on, and its node gives that class workers of its own.
+one, and its node gives that class workers of its own. Small variables are compared before another
+call can go on, and all of them before a call is answered.
 """
 
 from __future__ import annotations
 
+import asyncio
 import logging
 import os
 import sys
+import time
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
+from math import inf
 from typing import NoReturn
 
 from stoker.workflow.objects import imports
+from stoker.workflow.objects.databases import Database
 from stoker.workflow.objects.differences import INSIDE, Change, changes_in, gains_only_resources
 from stoker.workflow.objects.graph.writer import Unsavable
 from stoker.workflow.objects.image import Image
+from stoker.workflow.objects.places import Class, Data, Foreign, Module, Place, Sealed
 from stoker.workflow.objects.resources import Resources
 from stoker.workflow.objects.secrets import Secrets
 from stoker.workflow.objects.settings import ChangedSettings
 
 CANNOT_SHARE = 113
 """The exit code of a shared worker that has ended for that reason."""
+SMALL_PARTS_MAX = 500
+"""Of all the containers and records that are compared at each step."""
+BRIEF_S = 0.002
+"""A call does not wait to share a comparison that takes less."""
 
 log = logging.getLogger(__name__)
 
@@ -41,6 +52,10 @@ class Commons:
         self._resources = Resources(image, secrets)
         self._settings = ChangedSettings(image.package, secrets, only_data=True)
         self._modules = len(sys.modules)
+        self.imported = frozenset(image.places)
+        """The ids of what a new process has too."""
+        self._small = _small_places(image)
+        self._checks, self._rested_at = 0, 0.0
 
     def add_class(self, image: Image) -> None:
         self._check()
@@ -48,9 +63,14 @@ class Commons:
         self._look_again()
         self._settings.watch_generators(image.functions)
 
+    def is_data(self, key: int) -> bool:
+        """Whether the value with that id is a container or a record that can change."""
+        place = self._image.places[key]
+        return type(place) is Data and bool(place.layout and place.layout.fill)
+
     def begin_step(self) -> None:
         """A thread or a callback may have changed something since the last step."""
-        self._check()
+        self._glance()
         if self._modules != len(sys.modules):
             self._look_again()
         imports.watch_this_thread(self._importing)
@@ -59,11 +79,38 @@ class Commons:
     def end_step(self) -> None:
         imports.watch_this_thread(None)
         self._resources.end_call()
-        self._check()
+        self._glance()
+
+    async def settle(self) -> None:
+        """Before a call is answered. One comparison serves all the calls that wait for it, and the
+        loop has as long again to itself before the next."""
+        asked_at = self._checks
+        if self._rested_at:
+            await asyncio.sleep(max(0.0, self._rested_at - time.monotonic()))
+        if self._checks == asked_at:
+            self._check()
+
+    def _glance(self) -> None:
+        changes = changes_in(self._image, self._small)
+        if all(map(self._is_passing, changes)):
+            self._judge(changes)
+        else:
+            self._check()
+
+    def _is_passing(self, change: Change) -> bool:
+        """Whether resources have come or gone in a container, as tasks do."""
+        return change.key is INSIDE and gains_only_resources(self._image, change)
 
     def _check(self) -> None:
-        resources = self._resources
+        began_at = time.monotonic()
+        self._checks += 1
         changes = changes_in(self._image)
+        took_s = time.monotonic() - began_at
+        self._rested_at = began_at + 2 * took_s if took_s > BRIEF_S else 0.0
+        self._judge(changes)
+
+    def _judge(self, changes: list[Change]) -> None:
+        resources = self._resources
         try:
             data = resources.to_save(changes) if changes else []
             resources.insides.check()
@@ -78,20 +125,20 @@ class Commons:
             stop_sharing(f"{setting} was changed")
 
     def _accept(self, changes: list[Change]) -> None:
-        """The image never forgets, so it does not take in the resources that come and go in a
-        container, such as tasks. `insides` watches those."""
+        """The image never forgets, so what is passing is left to `insides`."""
         image = self._image
-        lasting = (c for c in changes if c.key is not INSIDE or not gains_only_resources(image, c))
-        grown = [change.place for change in lasting]
+        grown = [change.place for change in changes if not self._is_passing(change)]
         for change in changes:
             change.accept()
         if grown:
             image.extend(grown)
+            self._small = _small_places(image)
             self._resources.insides.forget_covered()
 
     def _look_again(self) -> None:
         self._modules = len(sys.modules)
         self._image.extend()
+        self._small = _small_places(self._image)
         self._resources.look_again()
 
     @contextmanager
@@ -108,6 +155,32 @@ class Commons:
         self._look_again()
         self._resources.begin_call()
         self._settings.accept()
+
+
+def _small_places(image: Image) -> list[Place]:
+    """The modules and classes, and all that is in the smallest of their variables."""
+    found: list[Place] = []
+    groups = defaultdict[Place, list[Place]](list)
+    for place in image.watched:
+        if type(place) in (Module, Class, Foreign):
+            found.append(place)
+        elif place.variables or isinstance(place, Data):
+            top = place
+            while top.parent and type(top.parent) not in (Module, Class):
+                top = top.parent
+            groups[top].append(place)
+    room: float = SMALL_PARTS_MAX
+    for group in sorted(groups.values(), key=_parts):
+        if (room := room - _parts(group)) >= 0:
+            found += group
+    return found
+
+
+def _parts(places: list[Place]) -> float:
+    """What is sealed, or is a database, may be of any size."""
+    if any(isinstance(place, Sealed | Database) for place in places):
+        return inf
+    return sum(1 + len(place.variables) + len(place.items) for place in places)
 
 
 _COMMONS: list[Commons] = []

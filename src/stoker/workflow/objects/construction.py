@@ -273,7 +273,7 @@ class Constructor:
             settled(instance.restore(state))
             return Report("" if settled(instance.snapshot()) == state else "gives other bytes")
 
-        return not trial(work, self._on_a_loop).stopped
+        return not trial(work, self._on_a_loop, copies=True).stopped
 
     def set_handlers(self, report: Report, instance: Any) -> None:
         """Those that are the object's methods, or functions of a module."""

@@ -2,17 +2,31 @@
 
 from __future__ import annotations
 
+import os
 import sys
 from contextlib import closing, suppress
 from typing import Any
 
-from stoker.workflow.objects.places import Place
+from stoker.errors import BadRequest
+from stoker.workflow.objects.graph.layouts import ABSENT
+from stoker.workflow.objects.places import Place, plain_name
 
 CONTENTS = "<sqlite> tables"
-"""The variable that holds a database which has no file. The others cannot be saved."""
+"""The variable that holds a database which has no file. Settings are saved too."""
 HEADER = b"SQLite format 3\0"
 _TRANSACTION, _OTHERS = "<sqlite> transaction", "<sqlite> temporary tables"
+_UNSEEN = "<sqlite> rows"
+_PRAGMAS = (
+    "foreign_keys", "recursive_triggers", "query_only", "ignore_check_constraints",
+    "legacy_alter_table", "reverse_unordered_selects", "trusted_schema",
+)  # fmt: skip
+"""Those that belong to a connection, and that change what a statement does."""
+_LIKE = "case_sensitive_like"
+_ATTRIBUTES = ("row_factory", "text_factory", "isolation_level", "autocommit")
+_ATTACHED = "<sqlite> attached files"
 WHY = {
+    _UNSEEN: "its authorizer keeps Stoker from telling whether they are in a file. Let that allow "
+    "`PRAGMA`, or set it only while a statement runs",
     CONTENTS: "a new process would make it afresh. Open an in-memory database when the app is "
     "imported, and it is saved",
     _TRANSACTION: "it is still open. Commit it before the method returns",
@@ -24,49 +38,119 @@ def is_a_connection(cls: type) -> bool:
     return "sqlite3" in sys.modules and issubclass(cls, sys.modules["sqlite3"].Connection)
 
 
+def is_a_cursor(cls: type) -> bool:
+    return "sqlite3" in sys.modules and issubclass(cls, sys.modules["sqlite3"].Cursor)
+
+
+def tables_in(contents: bytes) -> set[str]:
+    with _opened(contents) as copy:
+        return {name for (name,) in copy.execute("select tbl_name from sqlite_master")}
+
+
+def _opened(contents: bytes) -> closing[Any]:
+    connection = sys.modules["sqlite3"].connect(":memory:")
+    if contents:
+        connection.deserialize(contents)
+    return closing(connection)
+
+
 class Database(Place):
-    __slots__ = ("_last",)
+    __slots__ = ("_changes", "_last")
 
     def __init__(self, value: Any) -> None:
         super().__init__(value)
         self._last: dict[str, Any] = {}
+        self._changes: int | None = None
+        """How many rows had been changed when it was last read whole."""
 
     def read(self) -> dict[Any, Any]:
         """Variables are compared by identity, so one that is equal to the last stays that one."""
         with suppress(sys.modules["sqlite3"].Error):  # It is closed, or is another thread's.
             known = self.variables, self._last
             self._last = {
-                key: next((each[key] for each in known if each.get(key) == value), value)
+                key: next((each[key] for each in known if each.get(key, ABSENT) == value), value)
                 for key, value in self._ask().items()
             }
         return dict(self._last)
 
+    def _rows(self, query: str) -> Any:
+        cursor = sys.modules["sqlite3"].Cursor(self.value)  # It has no row factory.
+        return cursor.execute(query).fetchall()
+
     def _ask(self) -> dict[str, Any]:
-        connection, sqlite3 = self.value, sys.modules["sqlite3"]
-
-        def rows(query: str) -> Any:
-            return sqlite3.Cursor(connection).execute(query).fetchall()  # It has no row factory.
-
-        found: dict[str, Any] = {}
+        connection = self.value
+        changes = connection.total_changes
+        try:
+            found = self._ask_sqlite()
+            self._changes = changes
+        except sys.modules["sqlite3"].DatabaseError as error:
+            if getattr(error, "sqlite_errorname", "") != "SQLITE_AUTH":
+                raise
+            found = {key: value for key, value in self._last.items() if key != _TRANSACTION}
+            has_a_file = _key(_LIKE) in found and CONTENTS not in found
+            self._changes = changes if self._changes is None else self._changes
+            if changes != self._changes and not has_a_file:
+                found[_UNSEEN] = changes
         # With `autocommit=False` one is always open, whether or not it has changed anything.
         if connection.in_transaction and getattr(connection, "autocommit", None) is not False:
-            found[_TRANSACTION] = connection.total_changes
-        for number, name, file in rows("pragma database_list"):
-            name = name.decode() if type(name) is bytes else name
-            schema = '"' + name.replace('"', '""') + '"'
+            found[_TRANSACTION] = changes
+        names = (name for name in _ATTRIBUTES if hasattr(connection, name))
+        return found | {_key(name): getattr(connection, name) for name in names}
+
+    def _ask_sqlite(self) -> dict[str, Any]:
+        connection, rows = self.value, self._rows
+        found: dict[str, Any] = {}
+        attached: list[str] = []
+        for number, *texts in rows("pragma database_list"):
+            name, file = map(os.fsdecode, texts)
             if not file and number == 0:
                 is_empty = not rows("pragma page_count")[0][0]
                 found[CONTENTS] = b"" if is_empty else connection.serialize()
-            elif not file and rows(f"select 1 from {schema}.sqlite_master limit 1"):
+            elif not file and rows(f"select 1 from {_quoted(name)}.sqlite_master limit 1"):
                 found[_OTHERS] = found.get(_OTHERS, b"") + connection.serialize(name=name)
+            elif file and number:
+                attached += name, file
+        found[_ATTACHED] = "\0".join(attached)
+        found |= {_key(name): row[0] for name in _PRAGMAS for row in rows(f"pragma {name}")}
+        found[_key(_LIKE)] = rows("select 'a' not like 'A'")[0][0]
         return found
 
     def write(self, key: Any, value: Any) -> None:
-        """The connection keeps its functions and settings. A deploy may have given it a file,
-        which is not to be overwritten."""
-        if CONTENTS in self.variables and type(value) is bytes:
-            with closing(sys.modules["sqlite3"].connect(":memory:")) as source:
-                if value:
-                    source.deserialize(value)
-                self.value.commit()
-                source.backup(self.value)
+        """The connection keeps its functions. A deploy may have given it a file, which is not to
+        be overwritten."""
+        name = plain_name(key)
+        if value is ABSENT or key in WHY:
+            if key == CONTENTS and CONTENTS in self.variables and type(value) is bytes:
+                with _opened(value) as source:
+                    self.value.commit()
+                    source.backup(self.value)
+        elif name in _ATTRIBUTES:
+            setattr(self.value, name, value)
+        elif key == _ATTACHED:
+            self._attach(_files(self.read()[key]), _files(value))
+        else:
+            self.value.commit()  # In a transaction, some do nothing.
+            self._rows(f"pragma {name} = {int(value)}")
+
+    def _attach(self, present: dict[str, str], wanted: dict[str, str]) -> None:
+        self.value.commit()
+        for name, _ in present.items() - wanted.items():
+            self._rows(f"detach {_quoted(name)}")
+        for name, file in wanted.items():
+            if present.get(name) != file:
+                if not os.path.exists(file):
+                    raise BadRequest(f"the object's database {file} is not on this machine")
+                self.value.execute(f"attach ? as {_quoted(name)}", [file])
+
+
+def _key(setting: str) -> str:
+    return f"<sqlite> {setting}"
+
+
+def _quoted(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'
+
+
+def _files(attached: str) -> dict[str, str]:
+    parts = attached.split("\0")
+    return dict(zip(parts[::2], parts[1::2], strict=False))

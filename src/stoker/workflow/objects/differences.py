@@ -3,13 +3,16 @@
 from __future__ import annotations
 
 from collections import deque
+from collections.abc import MutableMapping
+from types import ModuleType
 from typing import Any, NamedTuple
 
 from stoker.workflow.objects.graph.layouts import ABSENT, SCALARS
 from stoker.workflow.objects.graph.writer import can_be_saved
 from stoker.workflow.objects.image import Image
 from stoker.workflow.objects.kinds import is_a_model, is_a_resource
-from stoker.workflow.objects.places import Place, Sealed, plain_name
+from stoker.workflow.objects.places import Foreign, Place, Sealed, plain_name
+from stoker.workflow.objects.setups import kept_by_methods
 
 INSIDE: Any = object()
 """As a change's key: it is to the contents of the place."""
@@ -45,13 +48,26 @@ class Change(NamedTuple):
             place.layout.fill(place.value, place.items)
 
 
-def changes_in(image: Image) -> list[Change]:
+def changes_in(image: Image, among: list[Place] | None = None) -> list[Change]:
     found: list[Change] = []
-    for place, variables, inside in image.differences():
+    for place, variables, inside in image.differences(image.watched if among is None else among):
         found += (Change(place, key, value) for key, value in variables.items())
         if inside:
             found.append(Change(place, INSIDE, place.value))
     return found
+
+
+def is_a_setting_of_the_apps(image: Image, change: Change) -> bool:
+    """Whether the app has made it in a library's resource, as with a client's login or headers."""
+    place, key, value = change
+    holder = place.parent if key is INSIDE else place
+    if type(holder) is not Foreign or isinstance(holder.value, ModuleType | type):
+        return False
+    if is_a_resource(value, image.package) and not is_a_model(value, image.package):
+        return False
+    if key is INSIDE:
+        return isinstance(value, MutableMapping) and SCALARS.issuperset(map(type, value.values()))
+    return key in place.variables and key not in kept_by_methods(type(place.value))
 
 
 def gains_only_resources(image: Image, change: Change) -> bool:

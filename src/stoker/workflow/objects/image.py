@@ -26,7 +26,7 @@ from typing import Any
 from xxhash import xxh3_64
 
 from stoker.workflow.objects import setups, stamps
-from stoker.workflow.objects.databases import Database, is_a_connection
+from stoker.workflow.objects.databases import Database, is_a_connection, is_a_cursor
 from stoker.workflow.objects.graph.layouts import SCALARS, layout_of, space_of
 from stoker.workflow.objects.graph.stored import CLASS, HOME
 from stoker.workflow.objects.kinds import (
@@ -68,7 +68,7 @@ class Image:
         self.functions: list[FunctionType] = []
         self.names: set[str] = set()
         """All that the code of `functions` names."""
-        self.changes = setups.Changes(set(), set())
+        self.changes = setups.Changes(set(), set(), set())
         self.routes: dict[str, tuple[Place, Any]] = {}
         """For each module of the app that the class's module reaches: the last step there."""
         loggers = logging.root, *logging.root.manager.loggerDict.values()
@@ -258,6 +258,10 @@ class Image:
             if not (isinstance(owner, ModuleType | None) or owner is vars(random)["_inst"]):
                 place.links["<self>"] = owner
             return place
+        if self.everywhere and is_a_cursor(cls) and not own:
+            place = Place(value)
+            place.links["connection"] = value.connection
+            return place
         if cls is ContextVar:
             place = Place(value)
             with suppress(LookupError):
@@ -308,32 +312,39 @@ class Image:
     def _follow_names(self, place: Foreign) -> None:
         """Watch the variables of a library's that the app assigns or edits."""
         value, space = place.value, place.space()
-        behind = {  # As a property `url` keeps its value in `_url`.
-            name
-            for name in space
-            if type(name) is str and name[:1] == "_" and name[1:] in self.names
-            if isinstance(inspect.getattr_static(type(value), name[1:], None), property)
-        }
+        behind = self._behind_properties(place)
         known = place.names
         if type(value) is ModuleType and value.__name__ in self._set_freely:
             place.names = None
         elif type(value) is ModuleType:
             place.names = {*self._assigned_in.get(value.__name__.rpartition(".")[2], ())}
         else:
-            place.names = self.changes.assigned | {
-                name for name in behind if name[1:] in self.changes.assigned
-            }
+            assigned = self.changes.assigned
+            kept = self.changes.own & setups.kept_by_methods(type(value))
+            namesakes = {name for name in kept if name[0] == "_"}
+            place.names = (assigned - namesakes) | {k for k, v in behind.items() if v in assigned}
         if place.names is not None:
             place.names = {*place.names, *place.changed}
         if known is not None and known != place.names:
             place.variables |= {k: v for k, v in place.read().items() if k not in known}
-        for name in sorted((space.keys() & self.names) | behind):
+        for name in sorted((space.keys() & self.names) | behind.keys()):
             part = space[name]
             if name in place.links or type(part) in SCALARS or name in place.changed:
                 continue
-            if self._leads_on(part, (name[1:] if name in behind else name) in self.changes.edited):
+            if self._leads_on(part, behind.get(name, name) in self.changes.edited):
                 place.links[name] = part
                 self._waiting[_LINKED].append((part, place, name))
+
+    def _behind_properties(self, place: Foreign) -> dict[str, str]:
+        """The private variables of the properties that the app names, as `url` has `_url`."""
+        found, space = {}, place.space()
+        for name, read in setups.properties(type(place.value)).items():
+            if (
+                name in self.names
+                and (private := "_" + name if "_" + name in space else read) in space
+            ):
+                found[private] = name
+        return found
 
     def _leads_on(self, part: Any, edited: bool) -> bool:
         cls = type(part)
@@ -347,9 +358,9 @@ class Image:
 
     # Changes
 
-    def differences(self) -> Iterator[tuple[Place, dict[Any, Any], bool]]:
+    def differences(self, among: list[Place]) -> Iterator[tuple[Place, dict[Any, Any], bool]]:
         """Each place that is not as the import left it: its variables, and whether its contents."""
-        for place in self.watched:
+        for place in among:
             variables, inside = place.differences(), place.differs_inside()
             if variables and type(place) is Class:
                 variables = {k: v for k, v in variables.items() if self._is_data(place, k, v)}

@@ -15,7 +15,13 @@ from typing import Any
 
 from stoker.workflow.objects import setups
 from stoker.workflow.objects.databases import WHY, Database
-from stoker.workflow.objects.differences import INSIDE, Change, changes_in, gains_only_resources
+from stoker.workflow.objects.differences import (
+    INSIDE,
+    Change,
+    changes_in,
+    gains_only_resources,
+    is_a_setting_of_the_apps,
+)
 from stoker.workflow.objects.graph import paths
 from stoker.workflow.objects.graph.layouts import ABSENT, SCALARS, space_of
 from stoker.workflow.objects.graph.writer import Unsavable, Writer, can_be_saved
@@ -143,12 +149,12 @@ def _why_it_is_lost(inside: Inside, change: Change) -> str:
     """Nothing, if it would not be saved in a resource that the import had made either."""
     place, value = change.place, change.value
     if type(place) is Database:
-        return "" if value is ABSENT else WHY[change.key]
+        return "" if value is ABSENT else WHY.get(change.key, _AFRESH)
     if change.key == "__stoker__" or gains_only_resources(inside, change):
         return ""
     if place.library and value is not ABSENT:
         parts = paths.present_parts(value) if change.key is INSIDE else None
-        if not can_be_saved(inside, parts or value):
+        if not (can_be_saved(inside, parts or value) or is_a_setting_of_the_apps(inside, change)):
             return ""
     return _AFRESH
 

@@ -127,6 +127,14 @@ def is_a_resource(value: Any, package: str) -> bool:
     return kind_of(value, package) is Kind.RESOURCE or extends_a_handle(type(value), package)
 
 
+def is_a_connection_or_file(value: Any) -> bool:
+    """One that is still open. Threads, tasks and processes are known to end with their process."""
+    cls = type(value)
+    if not (hasattr(cls, "close") or hasattr(cls, "aclose")) or hasattr(cls, "terminate"):
+        return False
+    return not (isinstance(value, io.IOBase) and value.closed)
+
+
 @per_class
 def extends_a_handle(cls: Any, package: str) -> bool:
     bases = (base for base in cls.__mro__ if not is_the_apps(base.__module__, package))

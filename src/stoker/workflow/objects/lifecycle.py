@@ -90,6 +90,12 @@ class Lifecycle:
         return instance
 
     async def snapshot(self, instance: Any) -> bytes:
+        state = await self._snapshot(instance)
+        if self._sharing:
+            await self._sharing.settle()
+        return state
+
+    async def _snapshot(self, instance: Any) -> bytes:
         if not self._saves_itself:
             try:
                 return self._save(instance)
@@ -114,6 +120,10 @@ class Lifecycle:
         try:
             call = self._call(function, args, kwargs)
             return await (sharing.watch(call) if sharing else call)
+        except Exception:
+            if sharing:  # A neighbour's change may be the cause.
+                await sharing.settle()
+            raise
         finally:
             if outside:
                 outside.end_call()
@@ -187,6 +197,8 @@ class Lifecycle:
         if outside is None:
             assert self._sharing
             self._sharing.write(writer := Writer(self._image), instance, held)
+            if (image := self._sharing.image_for(writer.ids)) is not self._image:
+                self._sharing.write(writer := Writer(image), instance, held)
             return writer, writer.finish()
         return outside.save(lambda writer: writer.add_object(instance, held), held)
 
@@ -245,7 +257,8 @@ class Lifecycle:
             outside.settings.load(plan.environment)
             return outside.restore(snapshot)[SELF], plan
         assert self._sharing
-        instance = (reader := Reader(self._image, graph, _from_the_environment)).read()[SELF]
+        reader = Reader(self._sharing.image_to_read(graph), graph, _from_the_environment)
+        instance = reader.read()[SELF]
         self._sharing.adopt(instance, reader.unplaced)
         return instance, plan
 

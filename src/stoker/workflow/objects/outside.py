@@ -12,10 +12,11 @@ import msgspec
 
 from stoker.errors import BadRequest
 from stoker.workflow.objects import imports
+from stoker.workflow.objects.databases import CONTENTS, tables_in
 from stoker.workflow.objects.differences import INSIDE, Change, changes_in
 from stoker.workflow.objects.graph.paths import Finder
 from stoker.workflow.objects.graph.reader import Reader
-from stoker.workflow.objects.graph.stored import Edit, Graph, Snapshot
+from stoker.workflow.objects.graph.stored import Edit, Graph, Snapshot, pairs
 from stoker.workflow.objects.graph.writer import Hide, Unsavable, Writer, can_be_saved
 from stoker.workflow.objects.image import Image
 from stoker.workflow.objects.places import Place
@@ -208,6 +209,7 @@ class Outside:
         self._restore_settings(snapshot.settings)
         reader, values = self._read(snapshot.state)
         self._unplaced = reader.unplaced
+        self._check_databases()
         for place in image.watched:
             for key in [*place.changed, *[INSIDE] * place.refill]:
                 _mark(place, key)
@@ -216,6 +218,21 @@ class Outside:
         if not finder.deployed:
             self._resources.tables = snapshot.tables
         return values
+
+    def _check_databases(self) -> None:
+        """Rows may go with their global, but a renamed database must not seem to have none."""
+        fresh = [
+            p for p in self._image.watched if CONTENTS in p.variables and CONTENTS not in p.changed
+        ]
+        for edit in self._unplaced if current_rules() >= 3 else ():
+            rows = dict(pairs(edit.assigned)).get(CONTENTS, b"")
+            for place in fresh if rows else ():
+                if not (tables := tables_in(place.variables[CONTENTS])) or tables & tables_in(rows):
+                    old = ".".join(map(str, edit.paths[0][1:]))
+                    raise BadRequest(
+                        f"the object has rows in the database {old}, which is gone, and "
+                        f"{place.title()} may be its new name. Keep the old name too"
+                    )
 
     def _forget(self) -> None:
         """Undo what was restored for an import to see. A method may have set it back since."""

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import re
 from collections.abc import Callable, Collection
+from contextvars import ContextVar
 from functools import cached_property
 from math import inf
 from types import FunctionType, ModuleType
@@ -17,17 +18,29 @@ from stoker.limits import MIB
 from stoker.workflow.objects import databases, effects, scopes, setups, stamps
 from stoker.workflow.objects.changes import Fingerprint
 from stoker.workflow.objects.databases import Database
-from stoker.workflow.objects.differences import INSIDE, Change, changes_in, gains_only_resources
+from stoker.workflow.objects.differences import (
+    INSIDE,
+    Change,
+    changes_in,
+    gains_only_resources,
+    is_a_setting_of_the_apps,
+)
 from stoker.workflow.objects.format2.search import Search
 from stoker.workflow.objects.graph import paths
 from stoker.workflow.objects.graph.layouts import ABSENT, SCALARS
 from stoker.workflow.objects.graph.writer import Unsavable, can_be_saved
 from stoker.workflow.objects.image import Image
 from stoker.workflow.objects.insides import Insides
-from stoker.workflow.objects.kinds import QUEUES, is_a_model, is_a_resource
+from stoker.workflow.objects.kinds import QUEUES, is_a_connection_or_file, is_a_model, is_a_resource
 from stoker.workflow.objects.loads import Loads
 from stoker.workflow.objects.places import Module, Place, plain_name
-from stoker.workflow.objects.secrets import Secrets, is_a_secret, texts_in
+from stoker.workflow.objects.secrets import (
+    Secrets,
+    is_a_secret,
+    is_a_secrets_name,
+    is_prose,
+    texts_in,
+)
 from stoker.workflow.objects.setups import Setup
 from stoker.workflow.rules import current_rules
 
@@ -71,10 +84,17 @@ class Resources:
                 if _is_unset(value) and (name := plain_name(key)) in self._image.names:
                     self._unset.setdefault(name, []).append((place, key))
         vars(self).pop("_setups", None)
+        vars(self).pop("_loose", None)
 
     @cached_property
     def _setups(self) -> list[Setup]:
         return setups.find(self._image.functions, self._unset)
+
+    @cached_property
+    def _loose(self) -> list[Setup]:
+        known = {(each.code, each.guard) for each in self._setups}
+        found = setups.find_loose(self._image.functions, self._unset)
+        return [each for each in found if (each.code, each.guard) not in known]
 
     @property
     def has_tables(self) -> bool:
@@ -82,7 +102,7 @@ class Resources:
         return any(load.parts for key, load in self._loaded.items() if key in self._left)
 
     def begin_call(self) -> None:
-        self._loads.start(self._setups)
+        self._loads.start(self._setups + self._loose if current_rules() >= 3 else self._setups)
         self.insides.begin_call()
 
     def end_call(self) -> None:
@@ -112,7 +132,8 @@ class Resources:
         if names := {setup.guard, *setup.stores}.intersection(self._unset):
             for change in changes_in(image):
                 if change.name in names:
-                    self._by_blocks[change[:2]] = id(change.value)
+                    if setup not in self._loose:
+                        self._by_blocks[change[:2]] = id(change.value)
                     self.insides.watch(change)
         for name in setup.makes:
             for place, key in self._variables(setup, name):
@@ -150,10 +171,25 @@ class Resources:
             return
         if change.key in change.place.variables and (openers := self._lone_openers(change)):
             for user in self._users(change)[0]:
-                names = setups.all_names(user.__code__)
-                if not any(user is f or scopes.may_call(user, names, f) for f in openers):
-                    why = f"`{user.__name__}` uses its resource, which a restore would lose"
-                    raise Unsavable(change.title, None, f"{why}. {_OPEN}")
+                _insist_that_it_opens(user, openers, change)
+        self._opened[change[:2]] = id(change.value)
+
+    def _check_filled_again(self, change: Change) -> None:
+        """Likewise for a connection or a file in a container, unless some code looks there and
+        then changes it or opens one."""
+        first = set(map(id, change.place.items))
+        gained = (each for each in change.place.read_items() if id(each) not in first)
+        if current_rules() < 3 or not any(map(is_a_connection_or_file, gained)):
+            return
+        if self._opened.get(change[:2]) == id(change.value):
+            return
+        name, place = change.name, change.place.parent
+        users = self._users(Change(place, change.place.step, None))[0] if place else []
+        openers = [each for each in users if setups.fills_without_looking(each, name)]
+        others = [each for each in users if each not in openers]
+        if openers and not any(setups.may_change(f, name) or _calls(f, openers) for f in others):
+            for user in users:
+                _insist_that_it_opens(user, openers, change)
         self._opened[change[:2]] = id(change.value)
 
     def opened_only_by(self, openers: list[FunctionType]) -> Change | None:
@@ -200,7 +236,7 @@ class Resources:
         if type(change.place) is Database:
             if current_rules() < 3 or value is ABSENT:
                 return True
-            if change.key != databases.CONTENTS:
+            if change.key != databases.CONTENTS and change.key in databases.WHY:
                 raise Unsavable(change.title, None, databases.WHY[change.key])
             return False
         if known := self._left.get(change[:2]):
@@ -216,7 +252,9 @@ class Resources:
             return self._is_the_librarys(change, state)
         if gains_only_resources(image, change):
             self.insides.watch(change)
-            if change.key is not INSIDE:
+            if change.key is INSIDE:
+                self._check_filled_again(change)
+            else:
                 self._check_opened_again(change)
             if change.key is not INSIDE and is_a_model(value, image.package):
                 self._left[change[:2]] = value, stamps.of_a_model(image.package, value)
@@ -256,14 +294,25 @@ class Resources:
 
     def _is_the_librarys(self, change: Change, state: set[str]) -> bool:
         place, value = change.place, change.value
-        if change.key is INSIDE:
-            return not can_be_saved(self._image, paths.present_parts(value) or value)
-        if value is not ABSENT and not can_be_saved(self._image, value):
+        parts = paths.present_parts(value) if change.key is INSIDE else None
+        if value is not ABSENT and not can_be_saved(self._image, parts or value):
+            self._check_set_again(change, state)
             return True
+        if change.key is INSIDE:
+            return False
         blocks = [s for s in self._setups if change.name in s.makes and self._has_run(s)]
         return change.key not in place.changed and any(
             self._repeats(setup, state) and self._is_a_secret(change, setup) for setup in blocks
         )
+
+    def _check_set_again(self, change: Change, state: set[str]) -> None:
+        """Refuse a setting that cannot be saved, unless a block gives it in each process."""
+        if current_rules() >= 3 and is_a_setting_of_the_apps(self._image, change):
+            names = {change.name, change.name.lstrip("_")}
+            blocks = (s for s in self._setups if names & s.makes and self._has_run(s))
+            if not any(self._repeats(setup, state) for setup in blocks):
+                why = f"it holds a {type(change.value).__name__}. {_EACH_TIME}"
+                raise Unsavable(change.title, None, why)
 
     def _repeats(self, setup: Setup, state: set[str]) -> bool:
         """Whether the block uses nothing that the object has changed."""
@@ -292,9 +341,16 @@ class Resources:
         if not blocks:
             setters = [f.__code__ for f in self._users(change)[0] if setups.stores(f, change.name)]
             return not setters or any(c.co_argcount or setups.has_arguments(c) for c in setters)
-        if any(each.reads_arguments or each.reads_self for each in blocks):
+        if any(s.reads_arguments or s.reads_self or self._reads_context(s) for s in blocks):
             return True
         return bool(self._lone_openers(change))
+
+    def _reads_context(self, setup: Setup) -> bool:
+        """Whether its function, or one that it calls, names a `ContextVar` or the step."""
+        names = setup.names.union(setups.all_names(setup.code))
+        held = (p for p in self._image.places.values() if type(p.value) is ContextVar)
+        steps = (step for p in held for _, step in ((p.parent, p.step), *p.aliases))
+        return not names.isdisjoint(["step", *map(plain_name, steps)])
 
     def _take_loaded(self, change: Change, state: set[str]) -> bool:
         if (load := self._load_of(change, state)) is None:
@@ -315,7 +371,7 @@ class Resources:
         if setup.has_chance or not texts:
             return False
         if setup.reads_configuration:
-            return True
+            return current_rules() < 3 or not _is_prose_from_a_file(change, setup)
         value = change.value
         if (
             type(value) is not str
@@ -342,7 +398,7 @@ class Resources:
         for name in left:
             own = [setup for setup in ran if setup.guard == name]
             found += own or [setup for setup in ran if name in setup.stores]
-        changed = {each.name for each in changes if not each.place.library}
+        changed = {each.name for each in changes if not _is_only_a_setting(each)}
         for flag in data:
             blocks = [setup for setup in ran if setup.guard == flag.name and setup not in found]
             if flag.value is not True or flag.is_saved or not blocks:
@@ -357,7 +413,7 @@ class Resources:
         blocks = [each for each in blocks if change.name in (each.guard, *each.stores)]
         if not blocks or change.is_saved:
             return False
-        if change.value is True or change.place.library:
+        if change.value is True or _is_only_a_setting(change):
             return True
         if (load := self._load_of(change, state)) and not load.setup.has_chance:
             self._check(change)
@@ -370,11 +426,37 @@ class Resources:
 
 _CACHE = "Get it from a module's function that has `functools.cache`"
 _OPEN = "Open the resource in a module's function that has `functools.cache`"
+_EACH_TIME = "Pass it with each use of the resource, or set it when the app is imported"
 _ONCE = (
     "it guards a block that acts outside the process. To run that once for the object, keep the "
     "flag on `self`. To run it once in each process, move it to a module's function that has "
     "`functools.cache`"
 )
+
+
+def _is_prose_from_a_file(change: Change, setup: Setup) -> bool:
+    if change.place.library or not setup.reads_only_files or type(change.value) is not str:
+        return False
+    labels = [change.name, *(each for each in setup.code.co_consts if type(each) is str)]
+    return is_prose(change.value) and not any(map(is_a_secrets_name, labels))
+
+
+def _calls(user: FunctionType, others: list[FunctionType]) -> bool:
+    names = setups.all_names(user.__code__)
+    return any(scopes.may_call(user, names, other) for other in others)
+
+
+def _insist_that_it_opens(user: FunctionType, openers: list[FunctionType], change: Change) -> None:
+    opens = user in openers and not setups.uses_past_its_change(user, change.name)
+    if not (opens or _calls(user, [each for each in openers if each is not user])):
+        why = f"`{user.__name__}` uses its resource, which a restore would lose"
+        raise Unsavable(change.title, None, f"{why}. {_OPEN}")
+
+
+def _is_only_a_setting(change: Change) -> bool:
+    if type(change.place) is Database:
+        return change.key not in databases.WHY
+    return change.place.library
 
 
 def _is_unset(value: Any) -> bool:

@@ -28,6 +28,9 @@ _URL_WITH_A_PASSWORD = re.compile(r"://[^/@]*:[^/@]+@")
 _ORDINARY = re.compile(r".{,7}|[A-Za-z]{,15}|[0-9.]{,15}|/.*", re.DOTALL)
 """Words, numbers and paths turn up in other text by chance, which a new secret would then alter."""
 
+_WORD = re.compile(r".{,5}|[^\W\d][^\W\dA-Z]{,24}(['\u2019/][^\W\d]{,24})?|[A-Z]{,15}")
+_SETTING = re.compile(rf"\w\s*=|({_NAME.pattern})\w*\W?\s*:", re.IGNORECASE)
+
 
 def is_a_secrets_name(name: str) -> bool:
     return bool(_NAME.search(name))
@@ -41,6 +44,13 @@ def is_a_secret(name: str, value: str) -> bool:
     if is_ordinary(value):
         return False
     return is_a_secrets_name(name) or bool(_URL_WITH_A_PASSWORD.search(value))
+
+
+def is_prose(text: str) -> bool:
+    """Whether it is several words, with no setting among them and nothing that could be a code."""
+    words = re.findall(r"[^\s.,;:!?()\"{}*-]+", text)
+    is_plain = all(_WORD.fullmatch(word) for word in words) and len(text.split()) >= 3
+    return is_plain and not (_SETTING.search(text) or _URL_WITH_A_PASSWORD.search(text))
 
 
 def texts_in(value: Any) -> Iterator[str | bytes]:

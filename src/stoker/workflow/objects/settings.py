@@ -37,6 +37,8 @@ from stoker.workflow.rules import current_rules
 _LIMITS = {name: each for name, each in vars(resource).items() if name.startswith("RLIMIT_")}
 _SIGNALS = range(1, 32)
 _ENVIRONMENT = "environment"
+_HOLD_NO_DATA = ("resource limit", "signal handler", "signal mask", "garbage collector")
+"""These are also slow to read, or a shared worker changes them by itself."""
 _last_mask = 0o022
 
 
@@ -218,7 +220,7 @@ class ChangedSettings:
     def __init__(self, package: str, secrets: Secrets, only_data: bool = False) -> None:
         """With `only_data` it watches those through which objects could pass data on."""
         self._package, self._secrets = package, secrets
-        names = (_ENVIRONMENT, "working directory", "module path") if only_data else SETTINGS
+        names = [name for name in SETTINGS if not (only_data and name in _HOLD_NO_DATA)]
         self._watched = {name: (SETTINGS[name], SETTINGS[name].read()) for name in names}
         for context in copy_context().values():  # One that a call makes ends with that call.
             if type(context) is decimal.Context:

@@ -8,14 +8,16 @@ import re
 from collections.abc import Collection, Iterable, Iterator
 from functools import cache
 from itertools import dropwhile, pairwise
-from types import CodeType, FunctionType
-from typing import NamedTuple
+from types import CodeType, FrameType, FunctionType
+from typing import Any, NamedTuple
 
 from stoker.workflow.objects import scopes
+from stoker.workflow.objects.graph.layouts import per_class
 
 _LOADS = ("LOAD_GLOBAL", "LOAD_DEREF", "LOAD_ATTR")
 _SKIPS_IF_SET = ("IF_TRUE", "IF_NOT_NONE", "IF_TRUE_OR_POP")
 _SKIPS_IF_UNSET = ("IF_FALSE", "IF_NONE")
+_ENDS_A_PATH = ("RETURN_VALUE", "RETURN_CONST", "RAISE", "RERAISE", "JUMP_FORWARD", "JUMP_BACKWARD")
 _CHANGING_METHODS = frozenset(
     {
         "add",
@@ -53,7 +55,7 @@ class Setup(NamedTuple):
     """It calls or sets something, takes no argument, returns nothing and leaves `self` alone."""
     reads_self: bool
     reads_arguments: bool
-    """It reads a local variable, and its function has an argument that could be in that."""
+    """It reads a local variable, and its function has an argument or `self` to fill that from."""
     code: CodeType
     offsets: range
     """Of the block's instructions in `code`."""
@@ -61,6 +63,10 @@ class Setup(NamedTuple):
     @property
     def reads_configuration(self) -> bool:
         return not _READS.isdisjoint(self.names)
+
+    @property
+    def reads_only_files(self) -> bool:
+        return self.names.isdisjoint(_READS - READS_A_FILE)
 
     @property
     def has_chance(self) -> bool:
@@ -116,9 +122,86 @@ def find(functions: list[FunctionType], guards: Collection[str]) -> list[Setup]:
             offsets = range(block[0].offset, block[-1].offset + 1)
             stores = frozenset().union(*map(_changed, bodies))
             found = frozenset(names), frozenset(makes), stores
-            reads = any(map(_loads_self, block)), takes_input and has_arguments(code)
+            reads = (
+                any(map(_loads_self, block)),
+                takes_input and (has_arguments(code) or code.co_argcount > 0),
+            )
             setups.append(Setup(guard, *found, outside, *reads, code, offsets))
     return setups
+
+
+def find_loose(functions: list[FunctionType], guards: Collection[str]) -> list[Setup]:
+    """Blocks that fill a variable after any test of it, as with `if a is None or a.closed:` and
+    `if key not in a:`. Nothing is known of them but where they end."""
+    found, none = [], frozenset[str]()
+    for code in (code for function in functions for code in codes(function.__code__)):
+        named = [name for name in code.co_names + code.co_freevars if name in guards]
+        steps = list(dis.get_instructions(code)) if named else []
+        for guard in _changed(steps).intersection(named):
+            if offsets := _tested_then_filled(steps, guard):
+                found.append(Setup(guard, none, none, none, False, False, False, code, offsets))
+    return found
+
+
+def _tested_then_filled(steps: list[dis.Instruction], name: str) -> range | None:
+    mentions, changes = _mentions(steps, name)
+    if not changes or mentions[0] == changes[0]:
+        return None
+    before = [step for step in steps if mentions[0] < step.offset < changes[0]]
+    ends = [step.argval for step in before if "_IF_" in step.opname]
+    if not ends:
+        return None
+    return range(mentions[0], max(ends) if max(ends) > changes[0] else steps[-1].offset + 1)
+
+
+def _mentions(steps: list[dis.Instruction], name: str) -> tuple[list[int], list[int]]:
+    """The offsets at which it is named, and those of them at which it is changed."""
+    starts = {_start(step) for step in steps if _is_a_change(step)}
+    named = [s for s in steps if s.opcode in dis.hasname + dis.hasfree and s.argval == name]
+    return [s.offset for s in named], [s.offset for s in named if _start(s) in starts]
+
+
+def fills_without_looking(function: FunctionType, name: str) -> bool:
+    """Whether the first thing that it does with a container is to put something there."""
+    steps = list(dis.get_instructions(function))
+    mentions, changes = _mentions(steps, name)
+    first = {
+        _start(step) for step in steps if step.offset in changes[:1] and step.offset == mentions[0]
+    }
+    verbs = (s.argval if s.opname[:4] == "LOAD" else s.opname for s in steps if _start(s) in first)
+    return any(verb in ("STORE_SUBSCR", "append", "add", "insert") for verb in verbs)
+
+
+def loads_later(frame: FrameType) -> bool:
+    """Whether the rest of a running function visibly sets the environment or a signal's handler."""
+    rest = [step for step in dis.get_instructions(frame.f_code) if step.offset > frame.f_lasti]
+    called = _names(
+        step for step in rest if step.opname != "LOAD_GLOBAL" or step.argval != "signal"
+    )
+    return "environ" in _changed(rest) or not called.isdisjoint(("load_dotenv", "putenv", "signal"))
+
+
+def may_change(function: FunctionType, name: str) -> bool:
+    return any(name in _changed(list(dis.get_instructions(c))) for c in codes(function.__code__))
+
+
+def uses_past_its_change(function: FunctionType, name: str) -> bool:
+    """Whether it can skip every change that it makes to a variable, and then read that."""
+    steps = list(dis.get_instructions(function))
+    mentions, changes = _mentions(steps, name)
+    at = {step.offset: number for number, step in enumerate(steps)}
+    reached = [0]
+    for number in reached:
+        step = steps[number]
+        if step.offset in mentions:
+            if step.offset not in changes:
+                return True
+            continue
+        onward = [at[step.argval]] if step.opcode in dis.hasjrel else []
+        if not step.opname.startswith(_ENDS_A_PATH):
+            onward.append(number + 1)
+        reached += (each for each in onward if each not in reached and each < len(steps))
+    return False
 
 
 class Changes(NamedTuple):
@@ -127,10 +210,12 @@ class Changes(NamedTuple):
     assigned: set[str]
     edited: set[str]
     """It changes them in place, or keeps them in a local variable through which it could."""
+    own: set[str]
+    """The attributes of `self` that it names."""
 
 
 def changes(functions: list[FunctionType]) -> Changes:
-    found = Changes(set(), set())
+    found = Changes(set(), set(), set())
     for code in (code for function in functions for code in codes(function.__code__)):
         for known, more in zip(found, _changes_of(code), strict=True):
             known |= more
@@ -141,10 +226,44 @@ def changes(functions: list[FunctionType]) -> Changes:
 def _changes_of(code: CodeType) -> Changes:
     steps = list(dis.get_instructions(code))
     on_self = {each.offset for a, b in pairwise(steps) if _loads_self(a) for each in (a, b)}
+    # In `self.a += 1` the attribute is read after a copy, and assigned at the same place.
+    copied = zip(steps, steps[1:], steps[2:], strict=False)
+    updated = {
+        (c.argval, c.positions) for a, b, c in copied if _loads_self(a) and b.opname == "COPY"
+    }
+    on_self |= {
+        s.offset for s in steps if s.opname.endswith("_ATTR") and (s.argval, s.positions) in updated
+    }
+    own = _names(step for step in steps if step.offset in on_self)
     steps = [step for step in steps if step.offset not in on_self]
     assigned = {s.argval for s in steps if s.opname in ("STORE_ATTR", "DELETE_ATTR")}
     kept = (a for a, b in pairwise(steps) if b.opname.startswith("STORE_FAST"))
-    return Changes(assigned, _changed(steps) | _names(kept))
+    return Changes(assigned, _changed(steps) | _names(kept), own)
+
+
+@per_class
+def properties(cls: type) -> dict[str, str]:
+    """Each with the private attribute that it gives, if it does no more than that."""
+    found = {}
+    for base in reversed(cls.__mro__):
+        for name, member in vars(base).items():
+            if isinstance(member, property):
+                read: Any = getattr(getattr(member.fget, "__code__", None), "co_names", ())
+                found[name] = read[0] if len(read) == 1 and read[0][0] == "_" else ""
+    return found
+
+
+@per_class
+def kept_by_methods(cls: type) -> frozenset[str]:
+    """The attributes that a class assigns once its object is made."""
+    members = (
+        each for base in cls.__mro__ for name, each in vars(base).items() if name != "__init__"
+    )
+    methods = [inspect.unwrap(each) for each in members if type(each) is FunctionType]
+    steps = (
+        s for each in methods if type(each) is FunctionType for s in dis.get_instructions(each)
+    )
+    return frozenset(s.argval for s in steps if s.opname == "STORE_ATTR")
 
 
 def sets_without_looking(function: FunctionType, name: str) -> bool:

@@ -9,7 +9,7 @@ from __future__ import annotations
 import asyncio
 import copy
 import inspect
-from collections.abc import Awaitable, Generator
+from collections.abc import Awaitable, Generator, Iterable
 from contextlib import suppress
 from contextvars import ContextVar
 from functools import cache, cached_property
@@ -21,7 +21,7 @@ from stoker.errors import BadRequest
 from stoker.workflow.objects.commons import Commons, commons_of, stop_sharing
 from stoker.workflow.objects.differences import INSIDE, Change, changes_in, gains_only_resources
 from stoker.workflow.objects.graph import layouts, paths
-from stoker.workflow.objects.graph.stored import Edit, Snapshot, pairs
+from stoker.workflow.objects.graph.stored import CLASS, Edit, Graph, Snapshot, pairs
 from stoker.workflow.objects.graph.writer import Writer
 from stoker.workflow.objects.image import Image
 from stoker.workflow.objects.places import CLASS_KEY, Data, Place, Sealed, is_dunder
@@ -97,6 +97,36 @@ class Sharing:
     def _commons(self) -> Commons:
         return commons_of(self._image)
 
+    @property
+    def _watched_commons(self) -> Commons | None:
+        return self._commons if self._on_a_worker and current_rules() >= 3 else None
+
+    async def settle(self) -> None:
+        if commons := self._watched_commons:
+            await commons.settle()
+
+    def image_for(self, values: Iterable[int]) -> Image:
+        """The class's own image, unless some of these ids are of the data in the app's globals."""
+        if commons := self._watched_commons:
+            outside = commons.imported.intersection(values).difference(self._image.places)
+            if any(map(commons.is_data, outside)):
+                return self._whole
+        return self._image
+
+    def image_to_read(self, graph: Graph) -> Image:
+        origins = (node.origin.paths[0] for node in graph.nodes if node.origin)
+        is_outside = any(path[0] != CLASS for path in origins)
+        return self._whole if is_outside and self._watched_commons else self._image
+
+    @cached_property
+    def _whole(self) -> Image:
+        """It only gives names, so it lacks what calls have added since the worker began."""
+        image, kept = Image(self._image.cls, everywhere=True), self._commons.imported
+        image.places = {
+            k: p for k, p in image.places.items() if k in kept or k in self._image.places
+        }
+        return image
+
     def _begin_step(self, commons: Commons | None) -> None:
         if commons:
             commons.begin_step()
@@ -119,7 +149,7 @@ class Sharing:
     @coroutine
     def watch(self, awaitable: Awaitable[Any]) -> Generator[Any, Any, Any]:
         """Other objects run whenever it waits, so it is checked each time."""
-        commons = self._commons if self._on_a_worker and current_rules() >= 3 else None
+        commons = self._watched_commons
         if commons:
             _WATCHER.set(self)
             _watch_tasks(asyncio.get_running_loop())

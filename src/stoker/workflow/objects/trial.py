@@ -15,10 +15,12 @@ import signal
 import stat
 import sys
 import tempfile
+import traceback
 import warnings
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from contextvars import Context
+from itertools import takewhile
 from types import FrameType
 from typing import IO, Any, NoReturn
 
@@ -27,6 +29,8 @@ from msgspec import Struct
 
 from stoker.workflow.objects import effects
 from stoker.workflow.objects.graph.stored import Graph
+from stoker.workflow.objects.kinds import is_the_apps
+from stoker.workflow.objects.setups import loads_later
 
 _OF_A_SPOILED_DESCRIPTOR = (errno.EBADF, errno.EISDIR, errno.ENOTSOCK)
 _CHANGES_TO_FILES = (
@@ -52,12 +56,17 @@ class Report(Struct):
 
 
 def trial(
-    work: Callable[[], Report], on_a_loop: bool, without: Collection[str] = (), late: bool = False
+    work: Callable[[], Report],
+    on_a_loop: bool,
+    without: Collection[str] = (),
+    late: bool = False,
+    copies: bool = False,
 ) -> Report:
     """Its loop never runs what it is given. `without` are variables that its environment lacks.
 
-    With `late`, the code is known to load a variable or set a handler, perhaps after an effect. It
-    then writes to copies of files, and its other effects are let through until it has done so.
+    With `copies` it writes to copies of files, and may make new folders. So it does with `late`,
+    where the code is known to load a variable or set a handler, perhaps after an effect. Its other
+    effects are then let through until it has done so, and names no more to do.
     """
     reading, writing = os.pipe()
     with warnings.catch_warnings(action="ignore"):  # Python warns if there are other threads.
@@ -67,7 +76,7 @@ def trial(
         try:
             for name in without:
                 del os.environ[name]
-            _try(work, on_a_loop, writing, late)
+            _try(work, on_a_loop, writing, late, copies or late)
         finally:
             os._exit(1)
     os.close(writing)
@@ -81,7 +90,9 @@ def trial(
         return Report("ends its process")
 
 
-def _try(work: Callable[[], Report], on_a_loop: bool, pipe: int, late: bool) -> NoReturn:
+def _try(
+    work: Callable[[], Report], on_a_loop: bool, pipe: int, late: bool, copies: bool
+) -> NoReturn:
     before, handlers = dict(os.environb), _handlers()
 
     def finish(report: Report) -> NoReturn:
@@ -100,12 +111,15 @@ def _try(work: Callable[[], Report], on_a_loop: bool, pipe: int, late: bool) -> 
 
     def before_effect(what: str) -> None:
         has_loaded = dict(os.environb) != before or _handlers() != handlers
-        if not late or what == effects.CHANGED_FILE or (has_loaded and what != effects.NEW_FILE):
+        is_needed = (
+            late and what != effects.CHANGED_FILE and not (has_loaded and _is_done_loading())
+        )
+        if not (is_needed or (copies and what == effects.NEW_FILE)):
             finish(Report(what))
 
     gc.disable()  # The finalizers of the parent's garbage are the parent's to run.
     _spoil_descriptors(pipe)
-    if late:
+    if copies:
         _divert_writes()
     else:
         resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
@@ -117,6 +131,14 @@ def _try(work: Callable[[], Report], on_a_loop: bool, pipe: int, late: bool) -> 
         finish(work())
     except BaseException as error:
         finish(Report(f"raises {type(error).__name__}: {error}"))
+
+
+def _is_done_loading() -> bool:
+    frames = takewhile(
+        lambda f: f.f_code is not _try.__code__, (f for f, _ in traceback.walk_stack(None))
+    )
+    own = (f for f in frames if is_the_apps(f.f_globals.get("__name__"), ""))
+    return not any(map(loads_later, own))
 
 
 def _divert_writes() -> None:

@@ -1,0 +1,13 @@
+# A restore lost an SQLite connection's settings, and sometimes its rows
+
+**Found by** a tester of stateful objects.
+
+**How it showed.** `foreign_keys` and `row_factory` were as the import had left them. Rows were lost behind a lone cursor, behind an authorizer that denied `PRAGMA`, and after a deploy that renamed the global.
+
+**Cause.** Only contents were read, a cursor did not lead to its connection, and every error of the reading was taken for a closed connection. The rows were saved under the old name.
+
+**Fix.** Settings and attached files are variables of the connection, and are saved, or refused if a new process would make it afresh. A cursor leads to its connection. Rows that change behind such an authorizer are refused, unless the database is known to be a file. Rows with no place fail the restore if an untouched in-memory database has one of their tables, or has none.
+
+**Cost.** Nine more statements for each connection and call. A file that is behind such an authorizer from the import on is refused too, since nothing else tells it from memory.
+
+**Test:** the cases of databases, and `test_a_deploy_that_renames_a_database_is_refused_until_it_keeps_the_old_name`, in `tests/workflow/test_inside_resources.py`.

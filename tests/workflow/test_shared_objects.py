@@ -1,0 +1,120 @@
+"""Objects of one tenant in one worker: what they may not pass on, and what the watch costs."""
+
+import asyncio
+
+import pytest
+
+from stoker.protocol.outcomes import Retry
+from tests.sandbox.rig import on, sandboxes, value
+
+APP = """
+import asyncio, contextvars, csv, os, socket, threading, stoker
+from stoker.workflow.objects import commons
+
+app = stoker.App("shared")
+PLANS, TOKEN = {"free": {"credits": 10}}, contextvars.ContextVar("token")
+TABLE, TASKS, CURRENT = [{"n": n} for n in range(5000)], set(), {}
+_client = _other = None
+
+def other():
+    global _other
+    if _other is None: _other = threading.Thread(name=TOKEN.get())
+    return _other
+
+@app.stateful(shared=True)
+class Account:
+    def __init__(self): self.plan, self.row, self.token = PLANS["free"], TABLE[7], None
+    async def log_in(self, token: str) -> None: self.token = token
+    async def is_same(self) -> list:
+        return [self.plan is PLANS["free"], self.row is TABLE[7], os.getpid()]
+    async def spend(self) -> int:
+        self.plan["credits"] -= 1
+        return PLANS["free"]["credits"]
+    async def by_a_local(self) -> str:
+        global _client
+        name = self.token
+        if _client is None: _client = threading.Thread(name=name)
+        return _client.name
+    async def by_context(self) -> str:
+        TOKEN.set(self.token)
+        return other().name
+    async def by_a_dict(self) -> str:
+        CURRENT["user"] = self.token
+        await asyncio.sleep(0.2)
+        return CURRENT.pop("user", None)
+    async def by_a_table(self) -> str:
+        return TABLE[9].setdefault("user", self.token)
+    async def set(self, how: str) -> bool: return eval(how)
+    async def comparisons(self, waits: int) -> list:
+        before = commons._COMMONS[0]._checks
+        for _ in range(waits):
+            TASKS.add(task := asyncio.create_task(asyncio.sleep(0)))
+            task.add_done_callback(TASKS.discard)
+            await task
+        return [before, commons._COMMONS[0]._checks]
+"""
+
+
+@pytest.fixture
+def app(tmp_path):
+    (path := tmp_path / "shared_app.py").write_text(APP)
+    return str(path)
+
+
+async def settled(rig, method, name, after=None, **args):
+    """As a host would, it sends a call again whose worker was lost."""
+    for order in range(2, 6):
+        target = on(order, after, object_id=name, send_state=bool(after))
+        result = await rig.call(f"Account.{method}", args, target=target)
+        if result.retry is not Retry.FREE:
+            break
+    return result
+
+
+@pytest.mark.parametrize("way", ["by_a_local", "by_context", "by_a_dict", "by_a_table"])
+async def test_an_object_does_not_get_its_neighbours_token(app, way):
+    names = ["ann", "bob"]
+    async with sandboxes(app=app) as rig:
+        rig.bind()
+        firsts = [
+            rig.call("Account.log_in", {"token": n}, target=on(1, object_id=n)) for n in names
+        ]
+        states = dict(zip(names, await asyncio.gather(*firsts), strict=True))
+        said = await asyncio.gather(*(settled(rig, way, name, states[name]) for name in names))
+    assert list(map(value, said)) == names
+
+
+@pytest.mark.parametrize(
+    "how",
+    [
+        "os.umask(0o27) != 0o27",
+        "csv.field_size_limit(27) != 27",
+        "[socket.getdefaulttimeout(), socket.setdefaulttimeout(27)][0] != 27",
+    ],
+)
+async def test_nor_its_setting(app, how):
+    async with sandboxes(app=app) as rig:
+        rig.bind()
+        said = [value(await settled(rig, "set", name, how=how)) for name in ("ann", "bob")]
+    assert said == [True, True]
+
+
+async def test_a_restored_object_still_names_the_records_of_globals(app):
+    async with sandboxes(app=app) as rig:
+        rig.bind()
+        first = await settled(rig, "is_same", "ann")
+    async with sandboxes(app=app) as rig:
+        rig.bind()
+        again, beside = [value(await settled(rig, "is_same", name, first)) for name in "ab"]
+        spent = await settled(rig, "spend", "c", first)
+    assert again[:2] == [True, True] and again == beside
+    assert value(spent) == 9, "also in the process of its own that this change gives it"
+
+
+async def test_a_large_table_is_compared_once_for_a_call_however_often_it_waits(app):
+    async with sandboxes(app=app) as rig:
+        rig.bind()
+        first = await settled(rig, "comparisons", "ann", waits=0)
+        target = on(3, first, object_id="ann")
+        before, after = value(await rig.call("Account.comparisons", {"waits": 50}, target=target))
+    assert before == after == value(first)[1] + 1
