@@ -6,7 +6,7 @@
 
 **Cause.** Only contents were read, a cursor did not lead to its connection, and every error of the reading was taken for a closed connection. The rows were saved under the old name.
 
-**Fix.** Settings and attached files are variables of the connection, and are saved, or refused if a new process would make it afresh. A cursor leads to its connection. Rows that change behind such an authorizer are refused, unless the database is known to be a file. Rows with no place fail the restore if an untouched in-memory database has one of their tables, or has none.
+**Fix.** Settings and attached files are variables of the connection, and are saved, or refused if a new process would make it afresh. A cursor leads to its connection. Behind such an authorizer, a database that is known to be in memory is read by a backup, and one that was never seen is refused if rows change. Rows with no place fail the restore if an untouched in-memory database has one of their tables, or has none.
 
 **Cost.** Nine more statements for each connection and call. A file that is behind such an authorizer from the import on is refused too, since nothing else tells it from memory.
 

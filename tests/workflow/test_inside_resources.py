@@ -96,6 +96,7 @@ CARRIED = {
     ),
     "a database that is only read behind an authorizer": database(ROWS, DENY),
     "rows from before an authorizer": database("if x == 'a':\n    " + ADD + "else: " + DENY + ROWS),
+    "rows behind a later authorizer": database(DENY + ADD + ROWS),
     "a file behind a later authorizer": database(DENY + ADD, path="file"),
     "a login of a first-use block": source(
         "import httpx\nAPI, READY = httpx.Client(), False",
@@ -275,7 +276,6 @@ REFUSED = {
     "IT.row_factory": first_use(*MEMORY, "IT.row_factory = sqlite3.Row"),
     "DB.row_factory": database("DB.row_factory = lambda _, row: row"),
     "DB.rows": database(ADD, DENY),
-    "DB.rows (of a later authorizer)": database(DENY + ADD),
     "FILES": source(FILES + "def read(name): return FILES.get(name)", "", "start(x)"),
     "FILES (of one function)": source(
         "FILES = []", "", "if x == 'a': FILES.append(open('main.py'))\nlen(FILES)"

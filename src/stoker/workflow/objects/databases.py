@@ -15,6 +15,7 @@ CONTENTS = "<sqlite> tables"
 """The variable that holds a database which has no file. Settings are saved too."""
 HEADER = b"SQLite format 3\0"
 _TRANSACTION, _OTHERS = "<sqlite> transaction", "<sqlite> temporary tables"
+_HEADER_BYTES = 100
 _UNSEEN = "<sqlite> rows"
 _PRAGMAS = (
     "foreign_keys", "recursive_triggers", "query_only", "ignore_check_constraints",
@@ -55,13 +56,11 @@ def _opened(contents: bytes) -> closing[Any]:
 
 
 class Database(Place):
-    __slots__ = ("_changes", "_last")
+    __slots__ = ("_last",)
 
     def __init__(self, value: Any) -> None:
         super().__init__(value)
         self._last: dict[str, Any] = {}
-        self._changes: int | None = None
-        """How many rows had been changed when it was last read whole."""
 
     def read(self) -> dict[Any, Any]:
         """Variables are compared by identity, so one that is equal to the last stays that one."""
@@ -82,20 +81,28 @@ class Database(Place):
         changes = connection.total_changes
         try:
             found = self._ask_sqlite()
-            self._changes = changes
         except sys.modules["sqlite3"].DatabaseError as error:
             if getattr(error, "sqlite_errorname", "") != "SQLITE_AUTH":
                 raise
-            found = {key: value for key, value in self._last.items() if key != _TRANSACTION}
-            has_a_file = _key(_LIKE) in found and CONTENTS not in found
-            self._changes = changes if self._changes is None else self._changes
-            if changes != self._changes and not has_a_file:
-                found[_UNSEEN] = changes
+            found = self._ask_past_an_authorizer(changes)
         # With `autocommit=False` one is always open, whether or not it has changed anything.
         if connection.in_transaction and getattr(connection, "autocommit", None) is not False:
             found[_TRANSACTION] = changes
         names = (name for name in _ATTRIBUTES if hasattr(connection, name))
         return found | {_key(name): getattr(connection, name) for name in names}
+
+    def _ask_past_an_authorizer(self, changes: int) -> dict[str, Any]:
+        """A backup needs no leave, but only an earlier reading can say that there is no file."""
+        found = {key: value for key, value in self._last.items() if key != _TRANSACTION}
+        if _ATTACHED not in found:
+            found[_UNSEEN] = changes
+        elif CONTENTS in found and not self.value.in_transaction:
+            with _opened(b"") as copy:
+                self.value.backup(copy)
+                contents = copy.serialize()
+            if contents[_HEADER_BYTES:] != found[CONTENTS][_HEADER_BYTES:]:
+                found[CONTENTS] = contents
+        return found
 
     def _ask_sqlite(self) -> dict[str, Any]:
         connection, rows = self.value, self._rows
@@ -131,6 +138,7 @@ class Database(Place):
         else:
             self.value.commit()  # In a transaction, some do nothing.
             self._rows(f"pragma {name} = {int(value)}")
+        self.read()  # An authorizer may prevent the next reading.
 
     def _attach(self, present: dict[str, str], wanted: dict[str, str]) -> None:
         self.value.commit()
