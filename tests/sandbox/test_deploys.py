@@ -127,6 +127,8 @@ async def test_a_release_is_not_taken_for_a_tool_s_work(how, tmp_path):
 WRITES = [
     "open('{0}/late.py', 'w').write('EDITION = 333')",
     "(open('{0}/draft', 'w').write('EDITION = 333'), os.replace('{0}/draft', '{0}/late.py'))",
+    "(open('{0}/draft', 'w').write('EDITION = 333'), os.symlink('draft', '{0}/link'),"
+    " os.replace('{0}/link', '{0}/late.py'))",
 ]
 
 
@@ -155,6 +157,10 @@ async def test_nor_is_what_a_program_of_the_same_call_has_written(tmp_path):
         "os.system('echo EDITION=333 >{}/package/inner.py')",
         "os.system('cd {}/package && echo EDITION=333 >inner.py')",
         "__import__('subprocess').call(['sh', '-c', 'sed -i s/1/333/ i*'], cwd='{}/package')",
+        "os.system('sed -i s/1/333/ {}/package/*.py')",
+        "os.system('sed -i s/1/333/ {}/p*/inn?r.py')",
+        "os.system('cd {} && sed -i s/1/333/ package/inner.py')",
+        "os.system(': ' + str([*range(500)]) + '; sed -i s/1/333/ {}/package/inner.py')",
     ],
 )
 async def test_nor_is_what_an_earlier_program_was_told_to_write(how, tmp_path):

@@ -6,6 +6,7 @@ or the call asks for it as one asks for code that is no part of the app. That is
 the modules of the app's import are as they were.
 """
 
+import glob
 import importlib
 import os
 import re
@@ -13,6 +14,7 @@ import sys
 import time
 from contextlib import suppress
 from contextvars import ContextVar
+from itertools import product
 from math import inf
 from pathlib import PurePath
 from typing import Any
@@ -29,7 +31,7 @@ _CHANGES = {"os.remove": 1, "os.rename": 2, "shutil.rmtree": 1}
 """How many paths each has. After them come the descriptors of the folders that they start from."""
 _EVENTS = frozenset(("open", *_CHANGES, *_STARTS, *_FORKS))
 _WORD = re.compile(r"""[^\s"'=<>;|&(),]+""")
-_WORDS_MAX = 200
+_WILD = re.compile(r"[*?[]")
 
 _first_start: ContextVar[list[float]] = ContextVar("first_start")
 """Holds the time at which the process first started a program since the call, or import, began."""
@@ -75,10 +77,9 @@ class Edits:
         elif count := _CHANGES.get(event):
             paths = list(map(_from_folder, args[:count], args[count:]))
             is_a_folder = os.path.isdir(paths[0]) and not os.path.islink(paths[0])
-            for folder, name in map(os.path.split, paths):
-                if is_a_folder or name.endswith(CODE_SUFFIXES):
-                    # A link itself changes, and not what it points to.
-                    self._mark_real(os.path.normpath(os.path.join(os.path.realpath(folder), name)))
+            for path in paths:
+                if is_a_folder or path.endswith(CODE_SUFFIXES):
+                    self._mark_real(_link_itself(path))
         elif event != "open":
             return
         elif args[2] & (os.O_WRONLY | os.O_RDWR):
@@ -94,14 +95,26 @@ class Edits:
     def _note_names(self, command: Any, folder: str) -> None:
         """A folder that is searched for modules says too little: it holds the whole app."""
         parts = command if isinstance(command, list | tuple) else [command]
-        words = _WORD.findall(" ".join(map(os.fsdecode, parts)))[:_WORDS_MAX]
-        for path in {os.path.join(folder, word) for word in (os.curdir, *words)}:
-            if path.endswith(CODE_SUFFIXES) or (
-                os.path.isdir(path)
-                and self._copies.has_folder(real := os.path.realpath(path))
-                and real not in map(os.path.realpath, sys.path)
-            ):
-                self._mark(path, "named")
+        words = {os.curdir, *_WORD.findall(" ".join(map(os.fsdecode, parts)))}
+        paths = {os.path.join(folder, word) for word in words}
+        starts = {folder, *filter(self._holds_code, paths)}  # A script may change to any of them.
+        for start, word in product(starts, words):
+            for path in self._expanded(start, word):
+                if path.endswith(CODE_SUFFIXES) or (
+                    self._holds_code(path)
+                    and os.path.realpath(path) not in map(os.path.realpath, sys.path)
+                ):
+                    self._mark(path, "named")
+
+    def _holds_code(self, path: str) -> bool:
+        return os.path.isdir(path) and self._copies.has_folder(os.path.realpath(path))
+
+    def _expanded(self, start: str, word: str) -> list[str]:
+        """As a shell would, but a pattern is followed only from a folder of the app's."""
+        fixed, *wild = _WILD.split(word, 1)
+        if wild and self._holds_code(os.path.join(start, os.path.dirname(fixed))):
+            return [os.path.join(start, each) for each in glob.glob(word, root_dir=start)]
+        return [os.path.join(start, word)]
 
     def _mark(self, path: str, how: str = "written") -> None:
         self._mark_real(os.path.realpath(path), how)
@@ -116,7 +129,8 @@ class Edits:
 
     def _is_marked(self, path: str, how: str = "written") -> bool:
         real = PurePath(os.path.realpath(path))
-        return any(f"{how} {place}" in self._marks for place in (real, *real.parents))
+        places = _link_itself(path), real, *real.parents
+        return any(f"{how} {place}" in self._marks for place in places)
 
     def made(self, path: str, module: str = "") -> bool:
         """Whether a tool is why this file is not as the node has it. `module` is being loaded."""
@@ -146,6 +160,12 @@ class Edits:
             and not self._is_marked(path)
             for _, path in self._imported or loaded_modules()
         )
+
+
+def _link_itself(path: str) -> str:
+    """The real path of a file or a link, and not of what the link points to."""
+    folder, name = os.path.split(path)
+    return os.path.normpath(os.path.join(os.path.realpath(folder), name))
 
 
 def _from_folder(path: Any, descriptor: int | None) -> str:
