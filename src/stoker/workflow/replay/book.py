@@ -18,6 +18,7 @@ from stoker.workflow.failures import CallFailed
 from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.loop import AgentLoop
 from stoker.workflow.replay.stints import current_stint
+from stoker.workflow.replay.timings import shown_timing
 from stoker.workflow.replay.unhandled import FailedEmits, Unhandled
 from stoker.workflow.replay.waiters import is_done
 
@@ -161,7 +162,7 @@ class Book:
 
     def deliver(self, work: Work, entry: Entry) -> None:
         future = work.future
-        future.timing = entry.timing
+        future.timing = entry.timing and shown_timing(entry.timing)
         if is_done(future):
             work.abandon(entry)
             self._settle(work)
