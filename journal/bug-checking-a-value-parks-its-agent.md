@@ -13,9 +13,9 @@ end it after 10 s. A host that runs a trusted agent on its own loop excuses noth
 
 **What I dropped.** Doing the work outside the step would mean that `emit` could no longer raise `BadRequest` where the value is sent.
 
-**A wrong guess.** Without the fix, the test of an endless loop sometimes hung, and I suspected a finalizer that re-entered the loop. The
-cause was the test's limit of 0.1 s: that is below `FILL_S_MAX`, so the stack is looked at on every tick, and any tick that lands in
-`importlib` starts the count again. With the real limit the stack is looked at once.
+**A second bug, and a wrong guess.** The test of an endless loop sometimes hung. I blamed ticks that land in `importlib`, which start the
+count again. A dump of the watchdog's state showed otherwise: its step number had gone up in mid-step. A finalizer had closed an earlier
+test's run inside this step, and leaving that run switched the watchdog off. `AgentLoop.enter` now puts back the run that was being watched.
 
 **Tests.** `tests/workflow/test_large_values.py`, and `test_work_on_values_does_not_count_as_an_agents_own` in
 `tests/execution/test_workers.py`.

@@ -50,3 +50,18 @@ def test_an_agent_that_writes_values_for_ever_is_interrupted(monkeypatch):
     monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", 0.1)
     with pytest.raises(Blocking):
         Driver(main)
+
+
+def test_an_agent_is_still_watched_after_another_run_is_closed_within_its_step(monkeypatch):
+    async def waits():
+        await stoker.receive(str)
+
+    other = Driver(waits)
+
+    async def main():
+        other.run.close()
+        time.sleep(3)  # noqa: ASYNC251
+
+    monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", 0.5)
+    with pytest.raises(Blocking):
+        Driver(main)

@@ -154,13 +154,13 @@ class AgentLoop(asyncio.AbstractEventLoop):
         _set_running_loop(self)
         sys.set_asyncgen_hooks(self._keep_generator, None)
         WATCHDOG.steps += 1
-        WATCHDOG.watched = self
+        watched, WATCHDOG.watched = WATCHDOG.watched, self
         try:
             body(argument)
         except Blocked:
             pass
         finally:
-            WATCHDOG.watched = None
+            WATCHDOG.watched = watched  # A finalizer may close one run within another's step.
             sys.set_asyncgen_hooks(*hooks)
             _set_running_loop(outer)
             if outer is not None and task is not None:
