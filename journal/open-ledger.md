@@ -21,7 +21,3 @@ A witness that stops *cleanly* could pass the token on. That was not built: with
 **Found by** a tester of the core. When a tenth of the leader's packets reset their connections, enough heartbeats get through to put an election off, and sessions paused for 6 to 14 s. Nothing is lost. The lead is handed over only for a slow disk, and clients steer back to the leader.
 
 No fix was tried. Steering away is not enough, since followers forward each write over the same link. The leader's supervisor would have to count its failed calls to each peer, and hand over when no majority is clean. It must then tell its own bad link from one dead peer and one flaky one, or the lead would go round.
-
-## The rescue of a full ledger strands its second voter
-
-**Found by** a tester of the ledger. While etcd's space alarm is up, `announce_rescue` is refused, and the rescued member is copied with its unmarked founding. The member that joins stamps that, and `_stamp` never amends a founding that is set. At its next restart it is taken for a disk from before the rescue, and nothing commits. Its message then gives advice that would discard the rescued disk. No fix was tried, and there is no test yet. The next thing to try is to let nobody join until the mark is announced.

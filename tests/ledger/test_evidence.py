@@ -2,10 +2,10 @@
 
 import asyncio
 import os
-import shutil
 import signal
 from functools import partial
 
+import psutil
 import pytest
 
 from stoker.cluster.machine.local import Launch
@@ -135,6 +135,29 @@ async def test_a_bare_majority_carries_on_through_restarts_that_were_seen(make_m
     assert await cluster.read() == cluster.confirmed
 
 
+async def test_a_supervisor_does_not_vouch_for_a_log_put_back_after_its_etcd_died(trio, until):
+    trio.crash(B)
+    trio.save_disk(B)
+    await trio.bring_up(B)
+    trio.crash(C)
+    await trio.write(5)
+    await lose_etcds(trio, until, B, meanwhile=partial(trio.swap_disk, B))
+    assert await trio.stays_out(B, until)
+
+
+async def lose_etcds(cluster, until, *names, meanwhile=lambda: None):
+    """All at once, under supervisors that live."""
+    processes = [cluster.pids(name)[:2] for name in names]
+    for supervisor, _ in processes:
+        os.kill(supervisor, signal.SIGSTOP)
+    for _, server in processes:
+        os.kill(server, signal.SIGKILL)
+        await until(lambda server=server: psutil.Process(server).status() == psutil.STATUS_ZOMBIE)
+    meanwhile()
+    for supervisor, _ in processes:
+        os.kill(supervisor, signal.SIGCONT)
+
+
 @pytest.mark.parametrize("between", ["witnessed", "barrier", "no majority"])
 async def test_a_disk_saved_at_a_clean_stop_proves_nothing_after_a_later_start(
     trio, until, between
@@ -204,21 +227,83 @@ async def test_a_client_that_slept_through_a_rollback_of_all_disks_notices(trio,
         await patiently(partial(trio.client.txn, [], []), 3)
 
 
-async def test_a_log_that_lay_unwatched_after_its_etcd_died_proves_nothing(trio, until, tmp_path):
+@pytest.mark.parametrize(
+    "copied", ["as etcd dies", "long after its death", "while it is frozen", "while it runs"]
+)
+async def test_an_image_that_was_copied_in_place_proves_nothing(trio, until, copied):
     trio.crash(C)
     await trio.write(1)
     supervisor, server = trio.pids(B)[:2]
     await asyncio.sleep(1.5)
     os.kill(supervisor, signal.SIGSTOP)
-    shutil.copytree(trio.data / B, image := tmp_path / "image of a running member")
+    (segment,) = wal.segments(trio.data / B / "etcd")
+    with segment.open("rb") as file:
+        image = file.read(1 << 20)
+    await trio.write(5)
+    if copied != "while it runs":
+        os.kill(server, signal.SIGSTOP if copied == "while it is frozen" else signal.SIGKILL)
+    if copied == "long after its death":
+        await asyncio.sleep(2.5)
+    overwrite(segment, 0, image)
+    if copied == "while it runs":
+        await trio.write(5)
+        os.kill(server, signal.SIGKILL)
+    os.kill(supervisor, signal.SIGCONT)
+    if copied == "while it is frozen":
+        await trio.stop(B)
+        trio.start(B)
+    else:
+        await until(lambda: "etcd exited" in (trio.data / f"logs/{B}.log").read_text())
+    await until(partial(has_decided, trio, B))
+    assert not (await trio.reports())[B].running
+    assert await trio.stays_out(B, until)
+    await trio.bring_up(C)
+    assert await trio.copy_of(B) == trio.confirmed
+
+
+async def has_decided(cluster, name):
+    report = (await cluster.reports())[name]
+    return report and (report.running or SILENT in report.waiting)
+
+
+async def test_a_supervisor_that_was_paused_as_its_etcd_died_still_proves_a_whole_log(trio):
+    trio.crash(C)
+    await trio.write(1)
+    supervisor, server = trio.pids(B)[:2]
+    os.kill(supervisor, signal.SIGSTOP)
     await trio.write(5)
     os.kill(server, signal.SIGKILL)
     await asyncio.sleep(2.5)
-    shutil.copytree(image, trio.data / B, dirs_exist_ok=True)
     os.kill(supervisor, signal.SIGCONT)
+    assert await trio.copy_of(B) == trio.confirmed
 
-    async def noticed():
-        return "etcd exited" in (trio.data / f"logs/{B}.log").read_text()
 
-    await until(noticed)
-    assert await trio.stays_out(B, until)
+async def test_a_stop_is_proved_after_the_log_has_gone_on_in_another_segment(trio):
+    trio.crash(C)
+    while len(wal.segments(trio.data / B / "etcd")) < 2:
+        await patiently(partial(trio.client.txn, [], [Put(b"churn", os.urandom(900_000))]), 60)
+    await trio.write(5)
+    await trio.stop(B)
+    trio.start(B)
+    assert await trio.copy_of(B) == trio.confirmed
+
+
+async def test_a_log_is_whole_only_with_every_record_before_the_writers_position(make_members):
+    single = make_members(1)
+    await single.bring_up()
+    await single.write(3, size=4000)
+    single.crash(A)
+    data = wal.segments(single.data / A / "etcd")[-1].read_bytes()[: 1 << 16]
+    ends = [end for _, end in wal._records(data)]
+
+    def image(size):
+        return data[:size].ljust(len(data), b"\0")
+
+    assert [end for end in ends if wal.ends_at(image(end), ends[-2])] == [ends[-2]]
+    within, later = data.index(b"data/000001") + 1024, data.index(b"data/000002") + 1024
+    assert wal.ends_at(image(within), within)
+    assert not wal.ends_at(image(within), later)
+    for bit in range(24):  # A damaged length does not pass for a write that was broken off.
+        damaged = bytearray(data)
+        damaged[ends[5] + bit // 8] ^= 1 << bit % 8
+        assert not wal.ends_at(bytes(damaged), ends[-1])

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from stoker.cluster import members
 from stoker.cluster.configuration.layout import free_port
+from stoker.ledger.interface import LedgerUnavailable, Put
 from stoker.ledger.supervisor.admission import (
     Barrier,
     Log,
@@ -112,6 +113,39 @@ async def test_a_rescued_disk_that_had_lost_its_stamp_is_marked_too(trio):
     await rescue(trio, A)
     rescued, old = (Folder(trio.data / name).read_stamp().founding for name in (A, B))
     assert rescued.startswith(old + "+")
+
+
+@pytest.mark.parametrize("joiner", ["empty", "old"])
+async def test_the_member_that_joins_a_full_rescued_ledger_has_its_mark(
+    make_members, until, joiner
+):
+    trio = make_members(quota_bytes=16 << 20)
+    await trio.bring_up()
+    await trio.write(5)
+
+    async def full():
+        try:
+            await trio.client.txn([], [Put(b"live/" + os.urandom(8), os.urandom(900_000))])
+        except LedgerUnavailable as error:
+            return error.full
+
+    for name in trio.members:  # They would make room.
+        os.kill(trio.pids(name)[0], signal.SIGSTOP)
+    await until(full)
+    trio.crash(A, B, C)
+    if joiner == "empty":
+        trio.wipe(B)
+    trio.start(B)
+    members.force_start(trio.config, A, alone=True)
+    await trio.bring_up(A, B)
+    await trio.renew_client()
+    await trio.copy_of(B)
+    marks = {Folder(trio.data / name).read_stamp().founding for name in (A, B)}
+    assert len(marks) == 1 and "+" in marks.pop()
+    await trio.write(5)
+    trio.crash(B)
+    trio.start(B)
+    assert await trio.copy_of(B) == trio.confirmed
 
 
 async def pair_up(cluster):

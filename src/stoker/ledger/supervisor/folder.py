@@ -20,7 +20,7 @@ from stoker.errors import ConfigError
 from stoker.ledger.binary import Version
 from stoker.ledger.durable import durable_file
 from stoker.ledger.supervisor.admission import RESCUE, Log, Start
-from stoker.ledger.supervisor.wal import read_log, segments
+from stoker.ledger.supervisor.wal import digest, read_log, segments
 from stoker.protocol import stored
 
 OVERRIDE_S = 600
@@ -71,6 +71,13 @@ class Folder:
         if not (log and log.readable):
             return log
         return replace(log, founding=stamp.founding, alone=stamp.alone)
+
+    def digest_log(self) -> str:
+        """Of a stopped member's last segment. Empty if there is none."""
+        with contextlib.suppress(FileNotFoundError):
+            for last in segments(self.data)[-1:]:
+                return digest(last, last.read_bytes())
+        return ""
 
     def fingerprint(self) -> list[tuple[int, ...] | None]:
         """Changes if anything that was read from a stopped member's disk may have."""
@@ -188,15 +195,6 @@ class OpenLog:
         if paths and path < paths[0]:  # etcd has purged it while this process was paused.
             return os.path.samestat(path.parent.stat(), self._directory)
         return os.path.samestat(path.stat(), os.fstat(descriptor))
-
-    def digest(self) -> str:
-        """Of the last segment, once etcd has exited. Empty if the log is not the one it wrote."""
-        if not (self.in_place() and self._held):
-            return ""
-        digest = xxhash.xxh3_128(self._held[0].name.encode())
-        while piece := os.read(self._held[1], 1 << 20):
-            digest.update(piece)
-        return digest.hexdigest()
 
     def close(self) -> None:
         if self._held:

@@ -143,6 +143,8 @@ class Membership:
     async def check_joinable(self, version: Version) -> None:
         """Raise unless this member could copy the ledger now, and should."""
         statuses = await self.ledger.statuses()
+        if not any(statuses):
+            raise LedgerUnavailable(_NO_MAJORITY)
         # Once this member has left, the cluster moves up to the oldest version of the rest.
         others = [Version.parse(each.version) for each in statuses if each]
         if version.series < (oldest := min(others, default=version)).series:

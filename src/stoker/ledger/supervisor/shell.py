@@ -291,12 +291,12 @@ class Supervisor:
     async def _run_etcd(self, version: Version, command: list[str], membership: Membership) -> bool:
         """Returns whether it ever answered."""
         self._run = run = Run(self._setting, membership, self._log, self._patience_s)
-        proven, self._vouching = self._vouching, False
+        run.proven, self._vouching = self._vouching, False
         try:
             code = await run.until_exit(version, command)
         finally:
             self._run = self._fingerprint = None
-            await self._tell_witnesses(run, proven)
+            await self._tell_witnesses(run)
         self._waiting = f"its etcd exited with code {code}"
         log.error("etcd exited", extra={"code": code})
         now = asyncio.get_running_loop().time()
@@ -308,10 +308,10 @@ class Supervisor:
         self._patience_s = min(2 * self._patience_s, _PATIENCE_MAX_S) if run.hung else _PATIENCE_S
         return run.served
 
-    async def _tell_witnesses(self, run: Run, proven: bool) -> None:
+    async def _tell_witnesses(self, run: Run) -> None:
         """A log forgets nothing if it has caught up since the start, or was `proven` at it."""
-        if (run.checked or proven) and run.digest and run.log:
+        if (run.checked or run.proven) and run.digest and run.log:
             with contextlib.suppress(OSError):
                 left = await asyncio.to_thread(self._folder.read_log)
-                if left and left.index >= run.log.index:
+                if left and left.member_id == run.log.member_id and left.index >= run.log.index:
                     await self._witnesses.tell(run.digest)

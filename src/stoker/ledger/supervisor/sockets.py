@@ -5,34 +5,20 @@ in TCP's backoff for about as long as it lasted, and the member cannot vote mean
 """
 
 import contextlib
-import ctypes
-import errno
 import os
 import socket
-import sys
 from collections.abc import Callable
-from pathlib import Path
+
+from stoker.ledger.supervisor.descriptors import Descriptors
 
 SILENCE_S = 4
-_PIDFD_OPEN, _PIDFD_GETFD = 434, 438
-"""The same on every architecture that etcd runs on. Not every Python has `os.pidfd_open`."""
-
-
-def _system_call(*arguments: int) -> int:
-    result: int = ctypes.CDLL(None, use_errno=True).syscall(*map(ctypes.c_long, arguments))
-    if result < 0:
-        raise OSError(code := ctypes.get_errno(), os.strerror(code))
-    return result
 
 
 class Sockets:
-    """Raises `OSError` where the system does not let a parent borrow its child's descriptors."""
+    """Raises `OSError` as `Descriptors` does."""
 
     def __init__(self, pid: int) -> None:
-        if sys.platform != "linux":
-            raise OSError(errno.ENOSYS, "only Linux can")
-        self._folder = Path(f"/proc/{pid}/fd")
-        self._process = _system_call(_PIDFD_OPEN, pid, 0)
+        self._descriptors = Descriptors(pid)
         self._ages: dict[str, int] = {}
 
     def limit_new(self) -> None:
@@ -49,20 +35,15 @@ class Sockets:
 
     def _visit(self, age: int, action: Callable[[socket.socket], None]) -> None:
         ages, self._ages = self._ages, {}
-        for path in self._folder.iterdir():
-            with contextlib.suppress(FileNotFoundError):
-                if (name := os.readlink(path)).startswith("socket:"):
-                    self._ages[name] = ages.get(name, -1) + 1
-                    if self._ages[name] == age:
-                        self._borrow(int(path.name), action)
+        for number, name in self._descriptors.named():
+            if name.startswith("socket:"):
+                self._ages[name] = ages.get(name, -1) + 1
+                if self._ages[name] == age:
+                    self._borrow(number, action)
 
     def _borrow(self, number: int, action: Callable[[socket.socket], None]) -> None:
-        try:
-            borrowed = _system_call(_PIDFD_GETFD, self._process, number, 0)
-        except OSError as error:
-            if error.errno == errno.EBADF:  # It has just been closed.
-                return
-            raise
+        if (borrowed := self._descriptors.borrow(number)) is None:
+            return
         try:
             with contextlib.suppress(OSError):  # It is not TCP, or not connected.
                 each = socket.socket(fileno=borrowed)
@@ -74,7 +55,7 @@ class Sockets:
             os.close(borrowed)
 
     def close(self) -> None:
-        os.close(self._process)
+        self._descriptors.close()
 
 
 def _limit(each: socket.socket) -> None:

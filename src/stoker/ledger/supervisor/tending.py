@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import os
 from collections.abc import AsyncIterator, Callable
 from typing import NamedTuple
 
@@ -23,6 +22,7 @@ from stoker.ledger.supervisor.member import etcd_environment, url
 from stoker.ledger.supervisor.membership import Membership
 from stoker.ledger.supervisor.shredder import Shredder
 from stoker.ledger.supervisor.sockets import Sockets
+from stoker.ledger.supervisor.tail import Tail
 from stoker.ledger.supervisor.upkeep import Upkeep
 from stoker.ledger.wire import etcd_pb2 as pb
 
@@ -32,7 +32,7 @@ POLL_S = 0.1
 UPKEEP_S = 1.0
 _STOP_GRACE_S = 1.5
 _CHECK_EVERY_S = 600.0
-_UNWATCHED_MAX_S = 2.0
+_OPENING_S = 4.0
 _CHECK_GAP_S = 2.0
 _ALERT_GAP_S = 30.0
 _SLOWEST_LOAD_BYTES_PER_S = 20e6
@@ -54,26 +54,31 @@ class Run:
         self._leadership = Leadership(self._ledger, self._member.name, self._tls, membership)
         self._patience_s = patience_s
         self._open_log = OpenLog(self._folder.data)
+        self._tail = Tail(self._folder.data)
         self._status: pb.StatusResponse | None = None
         self._silent_s = 0.0
         self._stamped = False
+        self._unannounced = self._folder.read_stamp().alone
+        """It was started alone, and the ledger may not have the mark of that yet. Until then it is
+        not checked, so that no client writes to it and no member copies it."""
         self._marked_term = 0
         self._listening = disk is not None
         """Whether it is past the questions that a joining etcd asks of its peers."""
         self._votes = asyncio.Event()
         self._check_wanted = asyncio.Event()
-        self._alive_at = float("-inf")
         self._over = asyncio.Event()
         self.log = disk
         self.checked = False
         """Its data is known to be right, so clients may use it."""
+        self.proven = False
+        """It began on a log that was known to have forgotten nothing."""
         self.wrong = False
         """Its data is known to be wrong."""
         self.hung = False
         self.tokens = {member.name: b"" for member in self._ledger.members}
         """Those that it keeps as a witness. They go when it stops."""
         self.digest = ""
-        """Of the log once etcd has exited, unless that was swapped meanwhile."""
+        """Of the log once etcd has exited, if that is known to be as etcd left it."""
         self.stopped = False
         """It did not exit by itself."""
 
@@ -87,7 +92,6 @@ class Run:
     async def until_exit(self, version: Version, command: list[str]) -> int:
         """Returns etcd's exit code. If cancelled, it stops etcd first."""
         etcd = await asyncio.create_subprocess_exec(*leashed(command), env=etcd_environment())
-        self._note_alive(etcd)
         ledger, data = self._membership.ledger, self._folder.data
         upkeep = Upkeep(self._ledger, ledger, self._membership.own, data)
         chores = [
@@ -97,6 +101,7 @@ class Run:
             self._keep_abreast(),
             self._time_commits(),
             self._watch(),
+            self._follow_log(etcd.pid),
             self._shred(),
             upkeep.keep_compacting(),
             keep_telling_time(ledger, self._member.name),
@@ -112,22 +117,34 @@ class Run:
                 for task in running:
                     task.cancel()
         finally:
-            await _stop(etcd)
-            with contextlib.suppress(OSError), contextlib.closing(self._open_log):
-                digest = self._open_log.digest()
-                # Files that lay unwatched after etcd's last write may have been overwritten since.
-                if asyncio.get_running_loop().time() - self._alive_at < _UNWATCHED_MAX_S:
-                    self.digest = digest
+            with contextlib.closing(self._open_log), contextlib.closing(self._tail):
+                try:
+                    await self._catch_up_with_log(etcd)
+                finally:
+                    await _stop(etcd)
+                with contextlib.suppress(OSError):
+                    if self._open_log.in_place():
+                        self.digest = await asyncio.to_thread(self._tail.digest)
         return await etcd.wait()
 
-    def _note_alive(self, etcd: asyncio.subprocess.Process) -> None:
-        """Until it has exited. The kernel is asked, since the loop hears of that later."""
-        loop = asyncio.get_running_loop()
-        now, peek = loop.time(), os.WEXITED | os.WNOHANG | os.WNOWAIT
-        with contextlib.suppress(ChildProcessError):
-            if etcd.returncode is None and os.waitid(os.P_PID, etcd.pid, peek) is None:
-                self._alive_at = now
-                loop.call_later(_UNWATCHED_MAX_S / 10, self._note_alive, etcd)
+    async def _follow_log(self, pid: int) -> None:
+        await self._votes.wait()
+        while True:
+            with contextlib.suppress(OSError):  # That only costs the proof of its stop.
+                self._tail.follow(pid)
+            await asyncio.sleep(2 * POLL_S)
+
+    async def _catch_up_with_log(self, etcd: asyncio.subprocess.Process) -> None:
+        """Before a stop. An etcd that has only just started is given time to open its log."""
+        opened = self.served
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_OPENING_S):
+                while self.proven and not opened and etcd.returncode is None:
+                    await asyncio.sleep(POLL_S)
+                    opened = await self._listens(_OPENING_S)
+        if opened and etcd.returncode is None:
+            with contextlib.suppress(OSError):
+                self._tail.follow(etcd.pid)
 
     async def _await_exit(self, etcd: asyncio.subprocess.Process) -> None:
         await etcd.wait()
@@ -153,7 +170,7 @@ class Run:
             if not labelled:
                 await asyncio.sleep(POLL_S)
                 continue
-            if not status.is_learner:
+            if not (status.is_learner or self._unannounced):
                 self._votes.set()
             try:
                 if status.is_learner:
@@ -197,6 +214,7 @@ class Run:
             folder.amend_stamp(founding=founding, alone=voters == 1)
         elif stamp.alone or not stamp.founding:
             folder.amend_stamp(founding=await self._membership.founding(), alone=False)
+        self._unannounced = False
         if voters == count:
             folder.amend_stamp(members=count)
             self._stamped = True
@@ -336,7 +354,11 @@ async def _tend_sockets(
                 await asyncio.sleep(UPKEEP_S)
     except OSError as error:
         if not isinstance(error, FileNotFoundError | ProcessLookupError):  # etcd has exited.
-            log.warning("this etcd will be slow to give up on a silent peer: %s", error.strerror)
+            log.warning(
+                "this etcd will be slow to give up on a silent peer, and cannot restart while the "
+                "majority needs it: %s",
+                error.strerror,
+            )
 
 
 async def _stop(etcd: asyncio.subprocess.Process) -> None:

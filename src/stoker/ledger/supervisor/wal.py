@@ -5,11 +5,16 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
+import xxhash
 from google.protobuf.message import DecodeError
 
 from stoker.ledger.supervisor.admission import UNREADABLE, Log
 from stoker.ledger.wire import etcd_pb2 as pb
 
+SEGMENT_BYTES = 64_000_000
+"""etcd begins the next segment once it has written this much."""
+_HEAD_RECORDS = 3
+_HEAD_BYTES_MAX = 512
 _LENGTH_MASK = (1 << 56) - 1
 _EMPTY_SECTOR = bytes(512)
 
@@ -20,7 +25,7 @@ def read_log(data_dir: Path) -> Log | None:
         return None
     records: list[pb.WalRecord] = []
     for segment in reversed(paths):
-        records[:0] = (record for record, _ in _whole_records(segment))
+        records[:0] = (record for record, _ in _whole_records(segment.read_bytes()))
         if any(record.type == pb.WalRecord.ENTRY for record in records):
             break
     identity, term, index, commit = None, 0, 0, 0
@@ -63,7 +68,7 @@ def commit_whole_log(data_dir: Path) -> None:
     """
     log, segment = read_log(data_dir), segments(data_dir)[-1]
     assert log is not None
-    records = _whole_records(segment)
+    records = _whole_records(segment.read_bytes())
     states = [record.data for record, _ in records if record.type == pb.WalRecord.STATE]
     state = pb.WalState.FromString(states[-1] if states else b"")
     state.term, state.commit = max(state.term, log.term), log.index
@@ -90,14 +95,36 @@ def segments(data_dir: Path) -> list[Path]:
     return sorted((data_dir / "member" / "wal").glob("*.wal"))
 
 
-def _whole_records(segment: Path) -> list[tuple[pb.WalRecord, int]]:
+def digest(segment: Path, data: bytes) -> str:
+    return xxhash.xxh3_128_hexdigest(data, xxhash.xxh3_64_intdigest(segment.name.encode()))
+
+
+def is_past_head(segment: Path) -> bool:
+    """Whether anything follows the records that a segment is created with."""
+    with segment.open("rb") as file:
+        data = file.read(_HEAD_BYTES_MAX)
+    ends = [end for _, end in _records(data)][_HEAD_RECORDS - 1 :]
+    return bool(ends) and any(data[ends[0] :])
+
+
+def ends_at(data: bytes, position: int) -> bool:
+    """Whether a segment has every record that was written up to there, and no other.
+
+    A writer that was killed may have stopped within a record, which it then never confirmed.
+    """
+    end = max((end for _, end in _whole_records(data)), default=0)
+    _, torn = next(_records(data[end:]), (None, 0))
+    return end == position or end < position < end + torn
+
+
+def _whole_records(data: bytes) -> list[tuple[pb.WalRecord, int]]:
     """Up to the first that fails its checksum, of those that matter. Python is too slow for all.
 
     etcd cuts the log at a damaged record that has a sector of zeros, and refuses to start on any
     other. So those are checked, and so are the ones that a `Log` is made from: all but entries and
     states, and the last write. A write ends with a state.
     """
-    records = list(_records(segment.read_bytes()))
+    records = list(_records(data))
     kinds = [record.type for record, _ in records]
     states = [n for n, kind in enumerate(kinds[:-1]) if kind == pb.WalRecord.STATE]
     entries = [n for n, kind in enumerate(kinds) if kind == pb.WalRecord.ENTRY]

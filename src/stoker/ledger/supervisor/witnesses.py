@@ -4,7 +4,8 @@ With that proof Raft is safe by itself, so the member needs neither a barrier no
 proof must not go back in time with the disk, so it is kept in other supervisors' memory:
 
 - When etcd exits, its supervisor gives a token, which includes a digest of the log, to as many
-  running members as make a majority with it. Its disk names those *witnesses*.
+  running members as make a majority with it. Its disk names those *witnesses*. It does so only if
+  the log is as etcd left it. See `tail`.
 - It may start if all of them hand that token back, which they do only once.
 - Before it resumes in any other way, it takes its tokens back from enough members to include one of
   any set of witnesses. So a token never outlives the stop that it was made at. A member that the
@@ -24,7 +25,6 @@ from stoker.ledger.durable import durable_file
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.admission import Report
-from stoker.ledger.supervisor.folder import OpenLog
 from stoker.ledger.supervisor.tending import Setting
 
 
@@ -62,8 +62,7 @@ class Witnesses:
 
     async def vouch(self, stop: Stop) -> bool:
         """Whether the member may start now. This spends the proof."""
-        with contextlib.closing(OpenLog(self._folder.data)) as log:
-            digest = await asyncio.to_thread(log.digest)
+        digest = await asyncio.to_thread(self._folder.digest_log)
         tokens = await self._take(stop.witnesses, self._name)
         if None not in tokens:
             self._file.unlink(missing_ok=True)
