@@ -57,7 +57,9 @@ async def test_a_release_that_changes_only_a_late_module_is_not_loaded_by_its_pa
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a forker is a new interpreter")
-async def test_a_forker_is_replaced_once_the_environment_is_gone(tmp_path, monkeypatch):
+async def test_a_forker_and_its_standby_are_replaced_once_the_environment_is_gone(
+    tmp_path, monkeypatch
+):
     (link := tmp_path / "environment").symlink_to(sys.prefix)
     monkeypatch.setattr(sys, "executable", str(link / Path(sys.executable).relative_to(sys.prefix)))
     release(tmp_path / "app", 1)
@@ -128,3 +130,14 @@ async def test_tenants_do_not_share_a_name_from_numpy_s_global_generator(tmp_pat
     async with sandboxes(app=app) as rig:
         said = await ask_all(rig, "ab", "DRAWN")
     assert len({drawn for _, drawn in said}) == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="all that follows the draw is repeated"
+)
+async def test_a_new_tenant_does_not_empty_the_folder_that_the_import_empties(tmp_path):
+    at_import = "import shutil; uuid.uuid4(); shutil.rmtree(HERE / 'work', ignore_errors=True)"
+    async with sandboxes(app=app_in(tmp_path, at_import)) as rig:
+        await ask_all(rig, "a", "(HERE / 'work').mkdir(exist_ok=True)")
+        await ask_all(rig, "b", "0")
+    assert (tmp_path / "work").exists()

@@ -76,10 +76,12 @@ def forker_of(worker):
 
 
 async def kill_forker_and_all_workers(worker):
-    (forker := forker_of(worker)).suspend()  # So that it forks no more.
+    """Also the process that stands by for the forker, so that the app is imported again."""
+    standby = (forker := forker_of(worker)).parent()
+    forker.suspend()  # So that it forks no more.
     while forker.status() != psutil.STATUS_STOPPED:
         pass
-    family = [forker, *forker.children(recursive=True)]
+    family = [standby, *standby.children(recursive=True)]
     for process in family:
         with suppress(psutil.NoSuchProcess):
             process.kill()

@@ -5,10 +5,24 @@ import shutil
 import sys
 from pathlib import Path
 
+import psutil
 import pytest
 
 from stoker.protocol.outcomes import Retry
-from tests.sandbox.rig import failure, kill_forker_and_all_workers, on, sandboxes, until, value
+from stoker.sandbox.killing import fuse
+from stoker.sandbox.pool.crew import SPARES
+from tests.sandbox.rig import (
+    alive,
+    failure,
+    forker_of,
+    kill_forker_and_all_workers,
+    on,
+    sandboxes,
+    step,
+    until,
+    value,
+)
+from tests.sandbox.test_workers import until_settled
 
 APP = """
 import importlib, os, runpy, sys, time, stoker
@@ -442,3 +456,25 @@ async def test_a_file_in_the_working_directory_replaces_no_module(tmp_path, monk
     monkeypatch.chdir(tmp_path)
     async with sandboxes(app=str(tmp_path / "app/shop.py")) as rig:
         assert value(await evaluate(rig, "len(__import__('secrets').token_hex(2))")) == 4
+
+
+@pytest.mark.parametrize("lost", ["the forker", "its standby", "the fuse"])
+async def test_a_node_whose_environment_is_gone_survives_the_loss_of(lost, tmp_path, monkeypatch):
+    (link := tmp_path / "environment").symlink_to(sys.prefix)
+    monkeypatch.setattr(sys, "executable", str(link / Path(sys.executable).relative_to(sys.prefix)))
+    (package := tmp_path / "package").symlink_to(fuse._PACKAGE)
+    monkeypatch.setattr(fuse, "_PACKAGE", package)
+    async with sandboxes() as rig:
+        rig.bind()
+        forker = forker_of(value(await rig.call("pid")))
+        await rig.call("Counter.add", target=on(1))
+        link.unlink()
+        package.unlink()
+        (burning,) = (p for p in psutil.Process().children() if "fuse_main" in str(p.cmdline()))
+        victim = {"the forker": forker, "its standby": forker.parent(), "the fuse": burning}[lost]
+        victim.kill()
+        await until(lambda: not alive(victim.pid))
+        for number in range(3 * SPARES):  # Each needs a new worker.
+            run = step("Counter.add", target=on(1, object_id=str(number)))
+            assert value(await until_settled(rig, run)) == 1
+        assert rig.boxes.serving and "import" not in rig.ctx.warnings

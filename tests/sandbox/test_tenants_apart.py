@@ -108,9 +108,11 @@ DRAWS = [
     "random.random()",
     "random.randint(0, 1 << 60)",
     "random.Random().choices(range(99), k=20)",
-    "time.time()",
-    "datetime.datetime.now()",
-    "(lambda: os.getpid())()",
+    "f'job-{time.time()}'",
+    "HERE / str(time.time_ns())",
+    "datetime.datetime.now().strftime('%Y%m%d-%H%M%S-%f')",
+    "{'folder': datetime.datetime.utcnow().isoformat()}",
+    "(lambda pid: f'/tmp/{pid}')(os.getpid())",
 ]
 
 
@@ -146,14 +148,22 @@ async def test_one_tenant_causes_one_import(tmp_path):
 
 
 async def test_a_seed_gives_every_tenant_the_same_numbers(tmp_path):
-    at_import = "random.seed(7); R = random.Random(8); DRAWN = random.random(), R.random()"
+    at_import = "random.seed(7); R = random.Random(8); uuid.uuid4()\n"
+    at_import += "DRAWN = random.random(), R.random()"
     async with sandboxes(app=app_in(tmp_path, at_import)) as rig:
         assert len({drawn for _, drawn in await ask_all(rig, "ab", "DRAWN")}) == 1
 
 
-async def test_what_a_library_draws_for_itself_does_not_count(tmp_path):
-    at_import = "import logging, multiprocessing, numpy.random\n"
-    at_import += "tempfile.gettempdir(); logging.warning('loaded'); time.monotonic()"
+@pytest.mark.parametrize(
+    "at_import",
+    [
+        "import logging, multiprocessing; tempfile.gettempdir(); logging.warning('loaded')",
+        "import numpy; R = numpy.random.default_rng()",
+        "random.seed(7); DATA = [random.random(), random.Random(8).random()]",
+        "BEGAN, PID = time.time(), os.getpid(); print(f'{datetime.datetime.now()}: started')",
+    ],
+)
+async def test_an_import_that_makes_no_name_runs_once_for_all_tenants(at_import, tmp_path):
     async with sandboxes(app=app_in(tmp_path, at_import)) as rig:
         await ask_all(rig, "ab", "0")
     assert runs(tmp_path) == [1, 1]

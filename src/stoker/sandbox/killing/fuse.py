@@ -7,36 +7,52 @@ No process has to run for any of it.
 
 import asyncio
 import contextlib
+import io
 import mmap
 import os
 import select
 import signal
 import socket
 import subprocess
-import sys
 from collections.abc import Callable
 from pathlib import Path
+from zipfile import ZipFile
 
+from stoker.sandbox.killing.interpreter import PYTHON
 from stoker.sandbox.killing.memory import shared_memory
 from stoker.sandbox.killing.timer import fuse_clock
 
 _PACKAGE = Path(__file__).parent
+_START = (
+    "import sys; sys.path.insert(0, '/proc/self/fd/' + sys.argv.pop()); "
+    "from killing.fuse_main import main; main()"
+)
+
+
+def program() -> bytes:
+    """An archive of this package. A node reads it at once, since its release may be deleted."""
+    with ZipFile(data := io.BytesIO(), "w") as archive:
+        for path in _PACKAGE.glob("*.py"):
+            archive.writestr(f"killing/{path.name}", path.read_bytes())
+    return data.getvalue()
 
 
 class Fuse:
     """`changed` is called when it becomes armed, and when it is found to have blown."""
 
-    def __init__(self, deadline: float, changed: Callable[[], None]) -> None:
+    def __init__(self, code: bytes, deadline: float, changed: Callable[[], None]) -> None:
         self._changed = changed
         self._socket, deadlines = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._requests, requests = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._memory = shared_memory(8)
         self._published = memoryview(mmap.mmap(self._memory, 0)).cast("d")
-        with deadlines, requests:
-            given = (requests.fileno(), self._memory)
+        with deadlines, requests, open(shared_memory(0), "wb") as archive:
+            archive.write(code)
+            archive.flush()
+            given = (requests.fileno(), self._memory, archive.fileno())
             self._process = subprocess.Popen(
-                [sys.executable, "-ESm", f"{_PACKAGE.name}.fuse_main", *map(str, given)],
-                cwd=_PACKAGE.parent,
+                [PYTHON, "-ISc", _START, *map(str, given)],
+                cwd="/",
                 stdin=deadlines.fileno(),
                 pass_fds=given,
                 start_new_session=True,

@@ -124,7 +124,3 @@ def _newest_deadline(node: socket.socket) -> float:
     if not packet:
         sys.exit()
     return float(packet)
-
-
-if __name__ == "__main__":
-    main()

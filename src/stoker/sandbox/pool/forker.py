@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import signal
 import socket
 import subprocess
@@ -26,11 +27,20 @@ class Forker:
 
     def fork(self, tenant: int, shared: bool, descriptors: list[int]) -> None:
         """The caller closes its copies of the descriptors. Raises `OSError`."""
-        if self._process is None or self._process.poll() is not None:
+        if self._process is None or (self._process.poll() is not None and not self.is_the_last):
             self.stop()
             self._start()
         request = FORK_REQUEST.pack(FORK_SHARED if shared else FORK_SOLO, tenant)
         socket.send_fds(self._socket, [request], descriptors)
+
+    @property
+    def is_the_last(self) -> bool:
+        """Whether it, or the copy that it stands by for, lives, and no other could be started."""
+        if self._process is None or os.path.exists(sys.executable):
+            return False
+        poller = select.poll()
+        poller.register(self._socket, select.POLLHUP)
+        return not poller.poll(0)
 
     def end_import_of(self, tenant: int) -> None:
         """If it has an import of its own, that ends with all its workers."""
@@ -40,8 +50,9 @@ class Forker:
 
     def resume(self) -> None:
         """Stopped, it would start no worker and resume no reaper, and calls would wait."""
-        if self._process is not None and self._process.poll() is None:
-            os.killpg(self._process.pid, signal.SIGCONT)  # Tenants' forkers are in its group.
+        if self._process is not None and (self._process.poll() is None or self.is_the_last):
+            with suppress(ProcessLookupError):
+                os.killpg(self._process.pid, signal.SIGCONT)  # Its copies are in its group.
 
     def close(self) -> None:
         self.stop()

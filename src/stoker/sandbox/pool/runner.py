@@ -12,7 +12,7 @@ from stoker.context import NodeContext
 from stoker.errors import ConfigError
 from stoker.protocol.outcomes import Status
 from stoker.sandbox.jobs import Job, Prepare, RunnerEvents
-from stoker.sandbox.killing.fuse import Fuse
+from stoker.sandbox.killing.fuse import Fuse, program
 from stoker.sandbox.killing.tether import KERNEL_TETHERS
 from stoker.sandbox.killing.timer import fuse_clock
 from stoker.sandbox.pipe import (
@@ -73,6 +73,7 @@ class WorkerPool:
         """Tools whose leftovers have been logged."""
         self._room = Room()
         self._fuse: Fuse | None = None
+        self._fuses_program = program()
         self._allowed_until = 0.0
         self._running = False
         self._broken = ""
@@ -129,7 +130,7 @@ class WorkerPool:
     def _tend_fuse(self) -> None:
         wanted = any(crew.stateful and crew.lacking > 0 for crew in self._crews)
         if wanted and self._allowed_until and self._running and self._fuse is None:
-            self._fuse = Fuse(self._allowed_until, self._fuse_changed)
+            self._fuse = Fuse(self._fuses_program, self._allowed_until, self._fuse_changed)
 
     def _fuse_changed(self) -> None:
         if self._fuse and self._fuse.blown:
@@ -295,7 +296,7 @@ class WorkerPool:
         if team and self._crews.import_each:
             self._forker.end_import_of(team)
             return None
-        return self._forker.stop()
+        return None if self._running and self._forker.is_the_last else self._forker.stop()
 
     # Starting workers.
 

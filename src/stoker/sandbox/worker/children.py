@@ -24,6 +24,7 @@ from weakref import WeakValueDictionary
 
 import psutil
 
+from stoker.sandbox.killing.interpreter import PYTHON
 from stoker.sandbox.killing.lease import Lease
 from stoker.sandbox.killing.tether import KERNEL_TETHERS, Tether
 from stoker.sandbox.killing.trees import children_of, kill_tree
@@ -73,7 +74,7 @@ def spawn(process: "subprocess.Popen[Any]", call: int, args: Any, options: Any) 
 @contextlib.contextmanager
 def _new_group() -> Iterator[int]:
     """Its leader lives only until a child has joined, since a leader may not call `setsid`."""
-    leader = _posix_spawn(gate.PYTHON, [gate.PYTHON, "-ISc", ""], {}, setpgroup=0)
+    leader = _posix_spawn(PYTHON, [PYTHON, "-ISc", ""], {}, setpgroup=0)
     try:
         os.kill(leader, signal.SIGSTOP)
         if _lease:

@@ -3,42 +3,51 @@
 Every fork would have the same one, so tenants would meet in a folder that each takes for its own.
 """
 
+import os
 import random
+import re
 import sys
 import tempfile
-from collections.abc import Callable
-from types import FrameType
+import time
+from collections.abc import Callable, Iterator
+from itertools import islice
+from pathlib import PurePath
+from types import FrameType, ModuleType
 from typing import Any
 
 from stoker.workflow.copies import is_installed, is_standard
+from stoker.workflow.objects.graph.layouts import space_of
 
-_TEMPORARY = {
-    tempfile.mkdtemp.__code__: "a temporary folder",
-    vars(tempfile)["_mkstemp_inner"].__code__: "a temporary file",
-    tempfile.mktemp.__code__: "a temporary name",
-}
+_TEMPORARY = (
+    tempfile.mkdtemp.__code__,
+    tempfile.mktemp.__code__,
+    vars(tempfile)["_mkstemp_inner"].__code__,
+)
 _SEED = random.Random.seed.__code__
-_CLOCKS = ("time", "time_ns", "strftime", "localtime", "gmtime", "ctime", "now", "utcnow", "today")
-_DIRECT = {
-    **dict.fromkeys(_CLOCKS, "the time"),
-    **dict.fromkeys(("random", "getrandbits", "generate_time_safe"), "a random value"),
-    "getpid": "the process id",
-}
+_CHANCE = ("random", "getrandbits", "generate_time_safe")
+_READINGS = (
+    "getpid", "time", "time_ns", "strftime", "localtime", "gmtime", "now", "utcnow", "today",
+)  # fmt: skip
+_DIRECT = frozenset(_CHANCE + _READINGS)
 """Functions in C. Libraries call them for ends of their own, so only the app's calls count."""
+_NAME_CHARACTERS_MAX = 300
 
 
 class Draws:
-    """It watches from `start` to the first draw, and calls `before` just ahead of that.
+    """It watches from `start` on, and calls `before` just ahead of the first draw.
 
-    What a library draws as it is imported does not count.
+    What a library draws as it is imported does not count. The time and the process id are mostly
+    read for a log, so they count only if they turn up in a name.
     """
 
     def __init__(self, spec: str) -> None:
         self._package = spec.partition(":")[0].partition(".")[0]
-        self.seeded = False
-        """Whether `random`'s own generator has been given a seed."""
+        self._seeded: set[int] = set()
+        self._before: Callable[[], None] | None = None
+        self._by_chance = False
+        self._read_at: float | None = None
 
-    def start(self, before: Callable[[str], None]) -> None:
+    def start(self, before: Callable[[], None]) -> None:
         self._before = before
         sys.setprofile(self._watch)
 
@@ -46,31 +55,87 @@ class Draws:
         if sys.getprofile() == self._watch:
             sys.setprofile(None)
 
+    def is_seeded(self, generator: object) -> bool:
+        return id(generator) in self._seeded
+
+    def matter(self) -> bool:
+        """Whether the import has made something that tenants may not share."""
+        if self._by_chance or self._read_at is None:
+            return self._by_chance
+        marks = _marks(self._read_at, time.time())
+        spaces = (vars(each) for each in list(sys.modules.values()) if type(each) is ModuleType)
+        names = (name for space in spaces if self._owns(space) for name in _names_in(space))
+        return any(map(marks.search, names))
+
     def _watch(self, frame: FrameType, event: str, called: Any) -> None:
         if event == "c_call":
-            if (name := called.__name__) in _DIRECT and self._is_the_apps(_caller(frame)):
-                self._found(_DIRECT[name])
-            elif name == "urandom" and self._is_the_apps(_statement(frame)):
-                self._found("a random value")
+            if (name := called.__name__) in _DIRECT:
+                if self._is_the_apps(_caller(frame)) and not self.is_seeded(called.__self__):
+                    self._found(name in _CHANCE)
+            elif name == "urandom" and not _seeds_numpy(frame):
+                self._found_if_led_by_the_app(frame)
         elif event == "call":
-            if frame.f_code.co_filename == tempfile.__file__:
-                if frame.f_code in _TEMPORARY and self._is_the_apps(_statement(frame)):
-                    self._found(_TEMPORARY[frame.f_code])
-            elif frame.f_code is _SEED and frame.f_locals["self"] is vars(random)["_inst"]:
-                self.seeded = frame.f_locals["a"] is not None
+            if frame.f_code.co_filename == tempfile.__file__ and frame.f_code in _TEMPORARY:
+                self._found_if_led_by_the_app(frame)
+            elif frame.f_code is _SEED:
+                note = self._seeded.discard if frame.f_locals["a"] is None else self._seeded.add
+                note(id(frame.f_locals["self"]))
 
-    def _found(self, what: str) -> None:
-        self.stop()
-        self._before(what)
+    def _found_if_led_by_the_app(self, frame: FrameType) -> None:
+        if self._is_the_apps(_statement(frame)):
+            self._found(by_chance=True)
+
+    def _found(self, by_chance: bool) -> None:
+        if by_chance:
+            self._by_chance = True
+            self.stop()
+        self._read_at = self._read_at or time.time()
+        before, self._before = self._before, None
+        if before:
+            before()
 
     def _is_the_apps(self, frame: FrameType | None) -> bool:
         if frame is None or frame.f_code.co_filename.startswith("<frozen"):
             return False
-        path = frame.f_globals.get("__file__")
-        package = str(frame.f_globals.get("__name__")).partition(".")[0]
+        return self._owns(frame.f_globals)
+
+    def _owns(self, space: dict[str, Any]) -> bool:
+        path, package = space.get("__file__"), str(space.get("__name__")).partition(".")[0]
         if package in ("stoker", "__main__") or type(path) is not str:
             return False
         return package == self._package or not (is_installed(path) or is_standard(path))
+
+
+def _marks(first: float, last: float) -> re.Pattern[str]:
+    """The process id, and the usual spellings of a time between those two, to the minute."""
+    found = [rf"(?<!\d){os.getpid()}(?!\d)"]
+    for moment in range(int(first), int(last) + 31, 30):
+        found.append(str(moment // 100))
+        found += (
+            time.strftime(r"%H\D?%M\D?\d\d", f(moment)) for f in (time.localtime, time.gmtime)
+        )
+        found += (time.strftime(r"%d\D?%H\D?%M", f(moment)) for f in (time.localtime, time.gmtime))
+    return re.compile("|".join(found))
+
+
+def _names_in(space: dict[str, Any]) -> Iterator[str]:
+    """The short texts and paths in a module's variables, and directly inside those."""
+    for variable, value in list(space.items()):
+        if variable[:2] != "__" and not issubclass(type(value), ModuleType):
+            held = value if type(value) is dict else space_of(value) or {}
+            parts = value if type(value) in (list, tuple) else held.values()
+            for part in (value, *islice(parts, 100)):
+                is_a_name = type(part) is str or issubclass(type(part), PurePath)
+                if is_a_name and len(name := str(part)) <= _NAME_CHARACTERS_MAX:
+                    yield name
+
+
+def _seeds_numpy(frame: FrameType) -> bool:
+    """Each worker gives such a generator a new seed. numpy's own frames cannot be seen."""
+    if frame.f_code.co_name != "getrandbits" or not frame.f_back or "numpy" not in sys.modules:
+        return False
+    names = frame.f_back.f_code.co_names
+    return frame.f_locals.get("k") == 128 and {"randbits", "getrandbits"}.isdisjoint(names)
 
 
 def _caller(frame: FrameType | None) -> FrameType | None:

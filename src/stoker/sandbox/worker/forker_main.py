@@ -68,17 +68,19 @@ class _Forker:
             self._draws.start(partial(self._before_the_draw, self._draws, hazards))
         return hazards
 
-    def _before_the_draw(self, draws: Draws, hazards: Hazards, what: str) -> None:
+    def _before_the_draw(self, draws: Draws, hazards: Hazards) -> None:
         """If no copy can be made here, each other tenant's forker is a new program."""
-        self._drew, self._origin_is_due = True, True
+        self._origin_is_due = True
         if hazards.find() is None and self._leave_an_origin():
+            draws.stop()
+            self._draws, self._drew = None, True
             print(
-                f"stoker: importing the app takes {what}, so it goes on from there for a new "
-                "tenant. That costs least if the slow imports come before it.",
+                "stoker: importing the app makes a name or a value that tenants may not share, so "
+                "what follows that runs again for a new tenant.",
                 file=sys.stderr,
             )
             self._generators.renew_midway()
-            if not draws.seeded:
+            if not draws.is_seeded(vars(random)["_inst"]):
                 random.seed()
         hazards.forget_closed()
 
@@ -125,12 +127,18 @@ class _Forker:
         try:
             if self._draws:
                 self._draws.stop()
-            if self._origin_is_due and self._leave_an_origin():
+                self._drew = self._draws.matter()
+            if not self._drew:
+                self._has_an_origin = False
+                self._to_origin.close()  # That ends it, if there is one.
+            elif self._origin_is_due and self._leave_an_origin():
                 self._become_new(self._command[-1])
             self._origins_end.close()
             self._generators.find()
             importlib.invalidate_caches()
             gc.freeze()  # Or a worker's first collection would copy every page that has objects.
+            if self._draws:
+                _stand_by()
             shared, (fate, *given) = self._serve()
             fork_worker(fate, given)
             _lead_a_group(shared, fate)
@@ -175,7 +183,7 @@ class _Forker:
             try:
                 socket.send_fds(self._to_origin, [request], received)
             except ConnectionError:  # The next forker will have an origin again.
-                os.kill(os.getpid(), signal.SIGKILL)  # As if it had met the same fate.
+                os.killpg(0, signal.SIGKILL)  # As if all had met the same fate.
         elif received:
             self._sources.store.refresh()  # Or each worker would read all that others have added.
             try:
@@ -205,6 +213,20 @@ class _Forker:
             if time.monotonic() > since + STOPPED_S:
                 del self._stopped[pid]
                 resume_tree(pid)
+
+
+def _stand_by() -> None:
+    """It returns in a child, and in a new one whenever that is killed. A new interpreter could not
+    load the app once its environment has been deleted."""
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    on_child = signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    while child := fork_reaper():
+        while (ended := os.wait())[0] != child:
+            pass
+        if os.waitstatus_to_exitcode(ended[1]) != -signal.SIGKILL:
+            os._exit(os.WEXITSTATUS(ended[1]))
+    signal.signal(signal.SIGCHLD, on_child or signal.SIG_DFL)
+    adopt_orphans()
 
 
 def _lead_a_group(shared: bool, fate: int) -> None:

@@ -11,17 +11,15 @@ import os
 import signal
 import socket
 import subprocess
-import sys
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
 
+from stoker.sandbox.killing.interpreter import PYTHON
 from stoker.sandbox.killing.lease import Lease
 
-PYTHON = os.path.realpath(vars(sys)["_base_executable"])
-"""Not the virtual environment's, which may be deleted with its release."""
 _GATE = [PYTHON, "-ISc", Path(__file__).with_name("gate_main.py").read_text()]
 
 # Places among the arguments of `_posixsubprocess.fork_exec`.
