@@ -138,3 +138,4 @@ a signal can then make `setpgid` fail with `EINTR` in any shell, and a process t
 
 `test_a_paused_holder_is_dead_before_the_host_stops_waiting[every process]` once hung, and its output was not kept. It did not hang again with eight copies at a time on two cores.
 A reading of the order in which the node, the forker and the reapers stop and kill each other found no state in which one waits for ever.
+A second reading, which also took in the keeper and the test's own clean-up, found none either, and 900 more runs passed, eight at a time on three cores of a busy machine.
