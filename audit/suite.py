@@ -19,6 +19,8 @@ class Job(NamedTuple):
     arguments: str
     must_break: tuple[str, ...] = ()
     """With a safeguard removed, one of these checks must notice."""
+    known: tuple[str, ...] = ()
+    """Checks that fail on a known issue. One of them must fail, and no other may."""
 
 
 def _run(profile, more=""):
@@ -39,6 +41,10 @@ JOBS = [
     _probes("neighbours"),
     _probes("unruly_agents"),
     _probes("unruly_veterans", "unruly_crowds"),
+    _probes("crowds_own_tenant")._replace(known=("turns of its own tenant are on time",)),
+    _probes("trusted_veterans")._replace(
+        known=("it ends no host", "turns of another tenant are on time")
+    ),
     _probes("late_copies", "reuse_in_a_storm"),
     _probes("failed_copies", "late_imports", "stale_handles"),
     _probes("large_values_in_a_storm"),
@@ -60,6 +66,7 @@ JOBS = [
     ),
     *map(_run, ["storm", "thinkers", "leftovers", "closes", "swarms", "engines", "bulk"]),
     *map(_run, ["ledger", "deploy", "tangle", "overload", "clocks", "crowd"]),
+    _run("waking")._replace(known=("short_steps_on_time",)),
     *(_run(profile, "--hurried") for profile in ["families", "calendar", "marathon", "deposed"]),
     _run("thinkers", "--hurried --trusting")._replace(name="trusting"),
     _without("lease", "leftovers", "one_holder"),
@@ -83,8 +90,12 @@ def verdict(job, code, output):
         return True, f"caught by {', '.join(caught)}"
     if job.must_break:
         return False, f"NOT CAUGHT (exit {code})"
+    if new := [name for name in found if name not in job.known]:
+        return False, f"BROKEN: {'; '.join(new)}"
     if found:
-        return False, f"BROKEN: {'; '.join(found)}"
+        return True, f"fails as expected: {'; '.join(found)}"
+    if job.known and code == 0:
+        return False, "HOLDS, though it is listed as a known issue"
     return code == 0, "holds" if code == 0 else f"DID NOT FINISH (exit {code})"
 
 

@@ -12,8 +12,10 @@ A reading of the history listed twelve places where a test had been made easier,
 | The audit let a timer ring 2 s early | With no allowance it failed once in two tries. A host with a wrong clock reads the others' once a beat, so its time can lag by 0.2 s, and no exact bound is possible. It now allows 0.25 s. |
 | `single_faults` allowed 15 s for every fault | Each role has the manual's limit, and 3 s for the probe's own client. Model servers keep 15 s, since the manual gives no figure. |
 | A silent model call may be copied | Kept. Copying is documented, and the replacement checks that no copy is early and that the first try wins. |
-| A batch of trials goes on with spare seeds | Not restored yet. I had kept it, since every one of its own seeds is still judged. A review pointed out that the rare paths get twice the seeds. One batch reaches `attempts_absorbed` only once, so that path needs a trial of its own first. |
-| `unruly_crowds` judges only the other tenant, `unruly_veterans` has no trusted agents, and the `waking` profile is not in the suite | Not restored yet. Each would fail on a bug that the README lists. |
-| A removed fence goes unnoticed on seed 299591504 | Not looked at yet. |
+| A batch of trials goes on with spare seeds | The spare seeds are gone. The old rule, that each batch of 60 reaches each path, was decided by luck: `attempts_absorbed` was reached by 2, 1, 8 and 9 seeds of the four batches, and any change of timing deals them anew. It proved that at least four of the 240 seeds reach each path. The test now asks just that, of the same seeds. |
+| `unruly_crowds` judges only the other tenant | The probe `crowds_own_tenant` judges both. Crashes and long calls into C held. Beside 60 agents that each think for a second, 6 of the tenant's own 124 turns were late, at most 5.9x, on a busy machine. It is in the suite as a known issue. |
+| `unruly_veterans` has no trusted agents | The probe `trusted_veterans` has. A crash and a long call into C each ended a host, which is what `trust_agents` risks. It is in the suite as a known issue. |
+| The `waking` profile is not in the suite | It is now, as a known issue: 7 of 141 short steps were late, with a p99 of 15.8x. |
+| A removed fence goes unnoticed on seed 299591504 | In one run of the suite's job on that seed, `one_value`, `right_ending` and `idempotent_chats` all caught it. A seed fixes the faults but not the timing, so that does not prove that it always is. |
 
 After these changes `single_faults` held for every fault in one run, as did `saved_or_refused`, `changed_files_and_lost_workers` and `one_wrong_clock`.

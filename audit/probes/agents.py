@@ -54,7 +54,8 @@ class Bystanders:
         return stopped
 
 
-async def _misdeed(lab, how, count=3):
+async def _misdeed(lab, how, count=3, judged=("blue",)):
+    """The culprits are of the tenant `red`."""
     others = Bystanders(lab)
     await others.open()
     ids = [await lab.open("moody") for _ in range(count)]
@@ -69,15 +70,19 @@ async def _misdeed(lab, how, count=3):
 
         lab.expect(f"an agent that {how} ends or parks", await lab.until(settled, SETTLE_S), True)
         await asyncio.sleep(4)
-        own, ratios = others.ratios("red", since), others.ratios("blue", since)
+        turns = {tenant: others.ratios(tenant, since) for tenant in others.turns}
     states = {(await lab.status(id))["state"] for id in ids}
-    print(f"    it is {' or '.join(states)}; its own tenant's worst turn took {own[-1]:.1f}x")
+    print(
+        f"    it is {' or '.join(states)}; its own tenant's worst turn took {turns['red'][-1]:.1f}x"
+    )
     exits = [e["name"] for e in lab.record() if e["kind"] == "exit" and e["t"] > since]
     lab.expect("  it ends no host", exits, [])
     lab.expect("  it stops no other session", await others.close(), [])
-    late = sum(ratio > SLOWDOWN_MAX for ratio in ratios)
-    claim = f"  {late} of {len(ratios)} turns of another tenant are late, at most {ratios[-1]:.1f}x"
-    lab.expect(claim, late <= len(ratios) // 100, True)
+    for tenant in judged:
+        ratios, whose = turns[tenant], "its own" if tenant == "red" else "another"
+        late = sum(ratio > SLOWDOWN_MAX for ratio in ratios)
+        claim = f"  turns of {whose} tenant are on time: {late} of {len(ratios)} are late"
+        lab.expect(f"{claim}, at most {ratios[-1]:.1f}x", late <= len(ratios) // 100, True)
     await asyncio.gather(*(lab.call("POST", f"/v1/sessions/{id}/close") for id in ids))
     await lab.restart("host")
     await lab.wire.ready()
@@ -88,11 +93,15 @@ async def unruly_agents(lab):
         await _misdeed(lab, how)
 
 
-async def unruly_crowds(lab):
+async def unruly_crowds(lab, judged=("blue",)):
     """One bad input reaches many sessions at once."""
     for how in ("crashes", "thinks for a second"):
-        await _misdeed(lab, how, 60)
-    await _misdeed(lab, "makes a long call into C", 12)
+        await _misdeed(lab, how, 60, judged)
+    await _misdeed(lab, "makes a long call into C", 12, judged)
+
+
+async def crowds_own_tenant(lab):
+    await unruly_crowds(lab, ("red", "blue"))
 
 
 async def unruly_veterans(lab):
@@ -103,6 +112,12 @@ async def unruly_veterans(lab):
         await asyncio.gather(*(lab.events(id, 1) for id in ids))
         await asyncio.gather(*(lab.call("POST", f"/v1/sessions/{id}/close") for id in ids))
         await _misdeed(lab, how, 1)
+
+
+async def trusted_veterans(lab):
+    async with lab.configured(trust_agents=True):
+        await lab.wire.ready()
+        await unruly_veterans(lab)
 
 
 async def lost_workers(lab):
@@ -137,3 +152,4 @@ async def lost_workers(lab):
 
 
 PROBES = [unruly_agents, unruly_crowds, unruly_veterans, lost_workers]
+PROBES += [crowds_own_tenant, trusted_veterans]

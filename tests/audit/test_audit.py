@@ -70,6 +70,19 @@ def test_a_verdict(must_break, code, output, passes):
     assert suite.verdict(suite.Job("job", "", must_break), code, output)[0] == passes
 
 
+@pytest.mark.parametrize(
+    ("code", "output", "passes"),
+    [
+        (1, "BROKEN slow: 1", True),
+        (1, "BROKEN slow: 1\nBROKEN one_value: 1", False),
+        (0, "all 31 checks hold", False),
+        (1, "Traceback", False),
+    ],
+)
+def test_a_job_with_a_known_issue_must_show_that_and_nothing_else(code, output, passes):
+    assert suite.verdict(suite.Job("job", "", known=("slow",)), code, output)[0] == passes
+
+
 def forgeries(entries):
     """For each check, entries that would break its promise."""
     end = entries[-1]["t"] + 1
