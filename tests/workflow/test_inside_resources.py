@@ -133,6 +133,36 @@ CARRIED = {
     "a file that is opened and used in one branch": source(
         "LOG = None", "", "global LOG\nif x != 'b': LOG = open('main.py'); return LOG.name"
     ),
+    "files in a list that is only closed": source(
+        "ALL = []\ndef end():\n    for each in ALL: each.close()", "", "ALL.append(open('main.py'))"
+    ),
+    "files in a dict that two helpers serve": source(
+        FILES + "def get(name): return FILES[name]", "", "start(x); return get(x).name"
+    ),
+    "a file that a loop opens": source(
+        "LOG = None", "", "global LOG\nfor _ in x: LOG = open('main.py')\nreturn LOG.name"
+    ),
+    "a client that each call replaces": source(
+        "import httpx\nIT = None",
+        "",
+        "global IT\nif IT is not None: IT.close(); IT = None\n"
+        "IT = httpx.Client(); IT.headers['a'] = x",
+    ),
+    "a setting that a function gives with each use": source(
+        "import sqlite3\nIT = None\ndef db():\n    global IT\n"
+        "    if IT is None: IT = sqlite3.connect('file')\n"
+        "    IT.row_factory = sqlite3.Row\n    return IT",
+        "",
+        "return db().execute('select 1 as a').fetchone()['a']",
+    ),
+    "hooks and handlers": source(
+        "import httpx, logging\nAPI, LOG = httpx.Client(), logging.getLogger('a')",
+        "",
+        "API.event_hooks = {'request': [lambda _: None]}; LOG.handlers = [logging.StreamHandler()]",
+    ),
+    "rows behind an authorizer of functions": database(
+        ADD + ROWS, DENY.replace("PRAGMA", "FUNCTION")
+    ),
     "threads in a list": source(
         "ALL = []\ndef wait():\n    for each in ALL: each.join()",
         "",
@@ -272,10 +302,17 @@ REFUSED = {
         "",
         "global IT\nif IT is None or IT.is_closed: IT = httpx.Client()\nIT.headers['a'] = x",
     ),
+    "IT.tables (of a context manager)": source(
+        "import contextlib, sqlite3\nIT = None\n@contextlib.contextmanager\ndef db():\n"
+        "    global IT\n    if IT is None: IT = sqlite3.connect(':memory:')\n    yield IT",
+        "",
+        "with db() as it: it.execute('create table t (x)')",
+    ),
     "IT.foreign_keys": first_use(*MEMORY, "IT.execute('pragma foreign_keys = on')"),
     "IT.row_factory": first_use(*MEMORY, "IT.row_factory = sqlite3.Row"),
     "DB.row_factory": database("DB.row_factory = lambda _, row: row"),
     "DB.rows": database(ADD, DENY),
+    "DB.rows (of one that ignores)": database(ADD, DENY.replace("int(", "2 * int(")),
     "FILES": source(FILES + "def read(name): return FILES.get(name)", "", "start(x)"),
     "FILES (of one function)": source(
         "FILES = []", "", "if x == 'a': FILES.append(open('main.py'))\nlen(FILES)"

@@ -22,7 +22,8 @@ _PRAGMAS = (
     "legacy_alter_table", "reverse_unordered_selects", "trusted_schema",
 )  # fmt: skip
 """Those that belong to a connection, and that change what a statement does."""
-_LIKE = "case_sensitive_like"
+_SETTINGS = {name: f"pragma {name}" for name in _PRAGMAS}
+_SETTINGS["case_sensitive_like"] = "select 'a' not like 'A'"
 _ATTRIBUTES = ("row_factory", "text_factory", "isolation_level", "autocommit")
 _ATTACHED = "<sqlite> attached files"
 WHY = {
@@ -76,14 +77,20 @@ class Database(Place):
         cursor = sys.modules["sqlite3"].Cursor(self.value)  # It has no row factory.
         return cursor.execute(query).fetchall()
 
+    def _unless_denied(self, query: str) -> Any:
+        try:
+            return self._rows(query)
+        except sys.modules["sqlite3"].DatabaseError as error:
+            if "not authorized" not in str(error):
+                raise
+            return []
+
     def _ask(self) -> dict[str, Any]:
         connection = self.value
         changes = connection.total_changes
-        try:
-            found = self._ask_sqlite()
-        except sys.modules["sqlite3"].DatabaseError as error:
-            if getattr(error, "sqlite_errorname", "") != "SQLITE_AUTH":
-                raise
+        if listed := self._unless_denied("pragma database_list"):
+            found = self._ask_sqlite(listed)
+        else:
             found = self._ask_past_an_authorizer(changes)
         # With `autocommit=False` one is always open, whether or not it has changed anything.
         if connection.in_transaction and getattr(connection, "autocommit", None) is not False:
@@ -104,11 +111,11 @@ class Database(Place):
                 found[CONTENTS] = contents
         return found
 
-    def _ask_sqlite(self) -> dict[str, Any]:
+    def _ask_sqlite(self, listed: list[Any]) -> dict[str, Any]:
         connection, rows = self.value, self._rows
         found: dict[str, Any] = {}
         attached: list[str] = []
-        for number, *texts in rows("pragma database_list"):
+        for number, *texts in listed:
             name, file = map(os.fsdecode, texts)
             if not file and number == 0:
                 is_empty = not rows("pragma page_count")[0][0]
@@ -118,8 +125,8 @@ class Database(Place):
             elif file and number:
                 attached += name, file
         found[_ATTACHED] = "\0".join(attached)
-        found |= {_key(name): row[0] for name in _PRAGMAS for row in rows(f"pragma {name}")}
-        found[_key(_LIKE)] = rows("select 'a' not like 'A'")[0][0]
+        for name, query in _SETTINGS.items():
+            found |= {_key(name): row[0] for row in self._unless_denied(query)}
         return found
 
     def write(self, key: Any, value: Any) -> None:

@@ -4,13 +4,12 @@ from __future__ import annotations
 
 from collections import deque
 from collections.abc import MutableMapping
-from types import ModuleType
 from typing import Any, NamedTuple
 
 from stoker.workflow.objects.graph.layouts import ABSENT, SCALARS
 from stoker.workflow.objects.graph.writer import can_be_saved
 from stoker.workflow.objects.image import Image
-from stoker.workflow.objects.kinds import is_a_model, is_a_resource
+from stoker.workflow.objects.kinds import is_a_model, is_a_resource, is_standard
 from stoker.workflow.objects.places import Foreign, Place, Sealed, plain_name
 from stoker.workflow.objects.setups import kept_by_methods
 
@@ -61,7 +60,13 @@ def is_a_setting_of_the_apps(image: Image, change: Change) -> bool:
     """Whether the app has made it in a library's resource, as with a client's login or headers."""
     place, key, value = change
     holder = place.parent if key is INSIDE else place
-    if type(holder) is not Foreign or isinstance(holder.value, ModuleType | type):
+    if (
+        type(holder) is not Foreign
+        or is_standard(type(holder.value))
+        or isinstance(holder.value, type)
+    ):
+        return False
+    if type(value) in (list, dict):  # It has hooks, or it could be saved.
         return False
     if is_a_resource(value, image.package) and not is_a_model(value, image.package):
         return False

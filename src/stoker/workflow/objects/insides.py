@@ -92,10 +92,12 @@ class Insides:
             return False
         return current_rules() >= 3 and is_a_resource(value, self._image.package)
 
-    def watch(self, change: Change) -> None:
-        """The resources that it has brought."""
+    def watch(self, change: Change, afresh: bool = False) -> None:
+        """The resources that it has brought. With `afresh`, as they are now."""
         place, key, value = change
         for each in () if place.library else place.read_items() if key is INSIDE else [value]:
+            if afresh:
+                self._watched.pop(id(each), None)
             if self._wants(each):
                 inside = _CACHED.get(id(each)) or Inside(self._image, each, change.title)
                 self._watched[id(each)] = inside, place

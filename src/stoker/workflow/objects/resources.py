@@ -92,9 +92,9 @@ class Resources:
 
     @cached_property
     def _loose(self) -> list[Setup]:
-        known = {(each.code, each.guard) for each in self._setups}
+        known = {(each.code, each.guard, each.offsets.stop) for each in self._setups}
         found = setups.find_loose(self._image.functions, self._unset)
-        return [each for each in found if (each.code, each.guard) not in known]
+        return [each for each in found if (each.code, each.guard, each.offsets.stop) not in known]
 
     @property
     def has_tables(self) -> bool:
@@ -134,7 +134,7 @@ class Resources:
                 if change.name in names:
                     if setup not in self._loose:
                         self._by_blocks[change[:2]] = id(change.value)
-                    self.insides.watch(change)
+                    self.insides.watch(change, afresh=setup in self._loose)
         for name in setup.makes:
             for place, key in self._variables(setup, name):
                 value = place.read().get(key)
@@ -189,8 +189,17 @@ class Resources:
         others = [each for each in users if each not in openers]
         if openers and not any(setups.may_change(f, name) or _calls(f, openers) for f in others):
             for user in users:
-                _insist_that_it_opens(user, openers, change)
+                if user in openers or not self._only_serves(user, openers):
+                    _insist_that_it_opens(user, openers, change)
         self._opened[change[:2]] = id(change.value)
+
+    def _only_serves(self, user: FunctionType, openers: list[FunctionType]) -> bool:
+        """Whether it cleans up, or is a helper of functions that all open the resource."""
+        if not {"close", "aclose"}.isdisjoint(setups.all_names(user.__code__)):
+            return True
+        callers = [each for each in self._image.functions if _calls(each, [user])]
+        is_a_helper = bool(callers) and "." not in user.__qualname__
+        return is_a_helper and all(each in openers or _calls(each, openers) for each in callers)
 
     def opened_only_by(self, openers: list[FunctionType]) -> Change | None:
         """A variable that has been given a resource, and that other code uses but never sets."""

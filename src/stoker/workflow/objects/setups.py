@@ -132,19 +132,26 @@ def find(functions: list[FunctionType], guards: Collection[str]) -> list[Setup]:
 
 def find_loose(functions: list[FunctionType], guards: Collection[str]) -> list[Setup]:
     """Blocks that fill a variable after any test of it, as with `if a is None or a.closed:` and
-    `if key not in a:`. Nothing is known of them but where they end."""
+    `if key not in a:`. Nothing is known of them but where they end. In a function that has no
+    arguments and returns the variable, that is on return: a new process would do the rest alike."""
     found, none = [], frozenset[str]()
     for code in (code for function in functions for code in codes(function.__code__)):
         named = [name for name in code.co_names + code.co_freevars if name in guards]
         steps = list(dis.get_instructions(code)) if named else []
         for guard in _changed(steps).intersection(named):
             if offsets := _tested_then_filled(steps, guard):
+                pairs = pairwise(steps)
+                gives_it = any(a.argval == guard and b.opname == "RETURN_VALUE" for a, b in pairs)
+                if gives_it and not (code.co_argcount or has_arguments(code)):
+                    offsets = range(steps[-1].offset + 1)
                 found.append(Setup(guard, none, none, none, False, False, False, code, offsets))
     return found
 
 
 def _tested_then_filled(steps: list[dis.Instruction], name: str) -> range | None:
     mentions, changes = _mentions(steps, name)
+    cleared = {b.offset for a, b in pairwise(steps) if a.opname == "LOAD_CONST"}
+    changes = [offset for offset in changes if offset not in cleared]
     if not changes or mentions[0] == changes[0]:
         return None
     before = [step for step in steps if mentions[0] < step.offset < changes[0]]
@@ -197,7 +204,8 @@ def uses_past_its_change(function: FunctionType, name: str) -> bool:
             if step.offset not in changes:
                 return True
             continue
-        onward = [at[step.argval]] if step.opcode in dis.hasjrel else []
+        jumps = step.opcode in dis.hasjrel and step.opname != "FOR_ITER"  # A loop is taken to run.
+        onward = [at[step.argval]] if jumps else []
         if not step.opname.startswith(_ENDS_A_PATH):
             onward.append(number + 1)
         reached += (each for each in onward if each not in reached and each < len(steps))
