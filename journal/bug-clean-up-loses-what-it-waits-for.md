@@ -12,7 +12,7 @@
 2. All else is cancelled once: the agent's function, then the tasks, each before those that it made and before its older siblings, then abandoned generators are closed, and the calls go last. The search is made again before each stage.
 3. The sweep's cancellation carries a `Dismissal` as its message, which asyncio passes down to children, and what is spared refuses it. asyncio then cancels the waiting task when the spared work ends. That replaces the code that postponed a task because it shared a call with clean-up, or waited for a task that was cleaning up.
 
-The message also tells when a cancelled agent's clean-up has awaited work that was cancelled with it. That used to end the clean-up in silence, and now fails the session with the cause. See [what is still open](open-wind-down.md).
+The message also tells when a cancelled agent's clean-up has awaited work that was cancelled with it. That used to end the clean-up in silence, and now fails the session with the cause. That was [later narrowed](bug-clean-up-finds-earlier-work-cancelled.md).
 
 **What I got wrong.** I first counted a `TaskGroup`'s parent as waiting for its children, so they worked on while a `finally` in the group's body ran. The random trees of tasks showed it at once. It waits only once it is leaving the group. Closing generators before the tasks were cancelled changed an order that a test pins. Cancelling all siblings together, as `asyncio.run` does, lost `machine` in `use(machine)` when both were tasks, so the newest goes first.
 

@@ -9,7 +9,7 @@ from stoker.workflow.replay.loans import Loan
 from tests.host.rig import crash_hosts, simulated
 from tests.workflow.driver import Driver, echo
 from tests.workflow.test_receives import ring, send
-from tests.workflow.test_wind_down import careful, finish, in_a_task, out
+from tests.workflow.test_wind_down import finish
 
 
 @pytest.mark.xfail(
@@ -34,49 +34,6 @@ async def test_a_failure_that_is_held_for_ever_comes_to_light(c):
     await session.send("a note")
     await asyncio.sleep(5)
     assert "archive is down" in repr(await session.status())
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="work is cancelled before the clean-up has shown that it needs it",
-)
-@pytest.mark.parametrize("through_a_queue", [False, True])
-def test_clean_up_may_wait_for_earlier_tasks_in_any_way(through_a_queue):
-    async def main():
-        queue, tasks = asyncio.Queue(), [asyncio.create_task(in_a_task(name)) for name in "ab"]
-        for task in tasks:
-            queue.put_nowait(task.get_name())
-            task.add_done_callback(lambda task: task.cancelled() or queue.task_done())
-        try:
-            await asyncio.sleep(1000)
-        finally:
-            for task in tasks:
-                await (queue.join() if through_a_queue else task)
-            await echo("release")
-
-    d = Driver(main)
-    d.stop()
-    assert finish(d) == ["a", "b", "release"]
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="calls are cancelled before the parent has reached its own clean-up",
-)
-def test_a_child_s_clean_up_leaves_what_its_parent_s_needs():
-    async def main():
-        machine = echo("make")
-        try:
-            await asyncio.gather(careful())
-        finally:
-            await echo(machine)
-
-    d = Driver(main)
-    make = out(d)["make"]
-    d.stop()
-    assert make not in d.cancels
 
 
 @pytest.mark.xfail(

@@ -499,7 +499,8 @@ def test_clean_up_keeps_what_it_waits_for_however_it_waits(what, wait):
     assert d.run.ended.status is Status.CANCELLED
 
 
-def test_clean_up_that_waits_on_a_cancelled_task_s_work_fails_and_says_why():
+@pytest.mark.parametrize("carries_on", [False, True])
+def test_a_queue_s_workers_go_on_for_clean_up_but_not_for_an_agent_that_carries_on(carries_on):
     async def work(queue):
         await echo(await queue.get())
         queue.task_done()
@@ -508,14 +509,18 @@ def test_clean_up_that_waits_on_a_cancelled_task_s_work_fails_and_says_why():
         queue = asyncio.Queue()
         queue.put_nowait("item")
         try:
-            await asyncio.wait([asyncio.create_task(work(queue))])
+            with contextlib.suppress(*[asyncio.CancelledError] * carries_on):
+                await asyncio.wait([asyncio.create_task(work(queue))])
         finally:
             await queue.join()
 
     d = Driver(main)
     d.stop()
-    d.confirm_cancels()
-    assert "its clean-up waits for something that can never happen" in d.failure.message
+    assert finish(d) == ["item"] * (not carries_on)
+    if carries_on:
+        assert "waited for something that can never happen" in d.failure.message
+    else:
+        assert d.run.ended.status is Status.CANCELLED
 
 
 @pytest.mark.parametrize("at_the_end", [False, True])
@@ -655,16 +660,15 @@ def test_a_task_that_had_timed_out_cleans_up_and_does_not_fall_back():
 
 @pytest.mark.parametrize("start", [lambda: echo("work"), lambda: asyncio.create_task(pipeline())])
 @pytest.mark.parametrize("cancels_it", [False, True])
-def test_clean_up_that_counts_on_cancelled_work_fails_and_says_why(start, cancels_it):
+def test_carrying_on_with_cancelled_work_fails_and_says_why(start, cancels_it):
     async def main():
         work = start()
-        try:
+        with contextlib.suppress(asyncio.CancelledError):
             await asyncio.sleep(1000)
-        finally:
-            await echo("save")
-            if cancels_it:
-                work.cancel()
-            await work
+        await echo("save")
+        if cancels_it:
+            work.cancel()
+        await work
 
     d = Driver(main)
     d.stop()

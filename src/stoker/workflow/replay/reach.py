@@ -4,7 +4,7 @@ import asyncio
 import gc
 import logging
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from types import CodeType, FrameType, FunctionType, ModuleType, TracebackType
 from typing import Any
 
@@ -43,8 +43,7 @@ def out_of_reach(
     level = roots
     large: list[Any] = []  # These come last, since most searches end without them.
     while level or large:
-        fresh = {id(it): it for it in level if type(it) not in _SCALARS and id(it) not in seen}
-        seen |= fresh
+        fresh = _unseen(level, seen)
         for key in numbers.keys() & fresh.keys():
             missing.pop(numbers[key], None)
         if not missing:
@@ -58,6 +57,23 @@ def out_of_reach(
             small = [item for item in small if not dead_end(item)]
         level = _referents(small, thorough)
     return list(missing.values())
+
+
+def reached(
+    roots: list[Any], dead_end: Callable[[Any], bool], seen: dict[int, Any]
+) -> Iterator[Any]:
+    """All that `roots` lead to and that is not yet `seen`, the nearest first."""
+    level = roots
+    while level:
+        fresh = _unseen(level, seen).values()
+        yield from fresh
+        level = _referents((item for item in fresh if not dead_end(item)), thorough=True)
+
+
+def _unseen(items: list[Any], seen: dict[int, Any]) -> dict[int, Any]:
+    fresh = {id(it): it for it in items if type(it) not in _SCALARS and id(it) not in seen}
+    seen |= fresh
+    return fresh
 
 
 def _referents(items: Iterable[Any], thorough: bool) -> list[Any]:

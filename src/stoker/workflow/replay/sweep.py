@@ -1,20 +1,22 @@
 """Stops an agent's ordinary work at once, and lets its clean-up finish.
 
 From the instant that the sweep begins, only what is spared runs: clean-up, what it starts and what
-it waits for. All else is cancelled once: the tasks, and then the calls.
+it waits for. All else is cancelled once: the tasks, and then the calls. What is on standby
+is cancelled later.
 Any change needs a new `LOOP_RULES`. See journal/bug-stopped-agent-goes-on.md.
 """
 
 from __future__ import annotations
 
 import asyncio
-import gc
+import sys
 from collections import defaultdict
+from collections.abc import Callable, Iterator
 from contextvars import Context, copy_context
 from itertools import pairwise
-from types import AsyncGeneratorType, CoroutineType, GeneratorType
 from typing import Any, cast
 
+from stoker.workflow.replay.frames import coroutines_of, frame_of, handled_by, variables_of
 from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.loop import CANCELLATIONS, AgentLoop, Callback, NumberedTask
 from stoker.workflow.replay.stints import Dismissal, Stint, begin_stint, current_stint, is_spared
@@ -22,24 +24,12 @@ from stoker.workflow.replay.waiters import callbacks_of, is_done, is_shielded, w
 
 ENDING = "the agent is ending"
 _ONE_AT_A_TIME = 64
-_AWAITED = {
-    CoroutineType: "cr_await",
-    GeneratorType: "gi_yieldfrom",
-    AsyncGeneratorType: "ag_await",
-}
-_WRAPPERS = {
-    "async_generator_asend",
-    "async_generator_athrow",
-    "anext_awaitable",
-    "coroutine_wrapper",
-}
-"""Python has no names for these types. Each refers first to what it drives."""
 
 
 class Task(NumberedTask):
     __slots__ = (
         "_context_used", "_floor", "_sweep", "dismissal", "excused", "held", "maker", "origin",
-        "stint", "told", "unwound",
+        "overdue", "stint", "told", "unwound",
     )  # fmt: skip
 
     _must_cancel: bool
@@ -64,6 +54,8 @@ class Task(NumberedTask):
         """What set it cleaning up, if that was not its owner, who may yet cancel it too."""
         self.held: Callback | None = None
         """Its next step, which it may not take yet."""
+        self.overdue: tuple[Callback, ...] = ()
+        """Its timeouts that have fallen due meanwhile."""
         self._floor = 0
         super().__init__(coroutine, loop, name=name, context=self._context_used)
         self.stint.lineage = hash(self), self.origin and self.origin.lineage
@@ -75,9 +67,9 @@ class Task(NumberedTask):
 
     def spare(self) -> None:
         self.stint.spared = True
-        if (step := self.held) is not None:
-            self.held = None
-            cast(AgentLoop, self.get_loop())._ready.append(step)
+        due = self.held, *(() if self.told else self.overdue)
+        self.held, self.overdue = None, ()
+        cast(AgentLoop, self.get_loop())._ready += (each for each in due if each is not None)
 
     def renew(self, spared: bool) -> None:
         """What it has begun so far is ordinary work, and what it begins now is clean-up."""
@@ -120,11 +112,29 @@ class Task(NumberedTask):
             if msg is None and not self.stint.spared:  # As a `TaskGroup` passes a dismissal on.
                 msg = Dismissal(ENDING)
                 msg.unasked = False
+            if self.held is not None and sys.version_info < (3, 12):
+                _hide_result_from_wait_for(self)
             self.told = self.told or not self.stint.spared
             self.renew(spared=True)
         elif not (self.cancelling() and is_unwinding(self)):
             self.renew(spared=False)
         return super().cancel(msg)
+
+
+def _hide_result_from_wait_for(task: Task) -> None:
+    """That of Python 3.11 drops a cancellation if its future is done, as a held task's may be."""
+    for frame in map(frame_of, coroutines_of(task)):
+        if frame.f_code is asyncio.wait_for.__code__:
+            future = variables_of(frame)["fut"]
+            if asyncio.isfuture(future) and is_done(future):
+                future.done = _done_but_to_wait_for  # type: ignore[method-assign]
+
+
+def _done_but_to_wait_for() -> bool:
+    task = cast(Task | None, asyncio.current_task())
+    if sys._getframe(1).f_code is asyncio.wait_for.__code__ and task and task.told:
+        return not isinstance(sys.exception(), asyncio.CancelledError)
+    return True
 
 
 def is_unwinding(future: Any) -> bool:
@@ -138,18 +148,10 @@ def is_unwinding(future: Any) -> bool:
 
 def _handles_cancellation(task: Task) -> bool:
     cancelled = task.told or task.unwound or task.cancelling() > 0
-    frame: Any = task.get_coro()
-    while True:
-        if (kind := type(frame)) in _AWAITED:
-            # The last thing that a coroutine refers to is the exception that it is handling.
-            error = gc.get_referents(frame)[-1]
-            if isinstance(error, CANCELLATIONS) or (cancelled and _arose_in_clean_up(error)):
-                return True
-            frame = getattr(frame, _AWAITED[kind])
-        elif kind.__name__ in _WRAPPERS:
-            frame = gc.get_referents(frame)[0]
-        else:
-            return False
+    return any(
+        isinstance(error, CANCELLATIONS) or (cancelled and _arose_in_clean_up(error))
+        for error in map(handled_by, coroutines_of(task))
+    )
 
 
 def _arose_in_clean_up(error: Any) -> bool:
@@ -176,9 +178,7 @@ class Sweep:
         if stopped is not None:
             stopped.cancel(message := Dismissal(ENDING))
             message.unasked = False
-        futures: list[Any] = [*tasks, *(work.future for work in calls)]
-        _needs(futures)  # It adds those in between, such as a `gather`.
-        shielded = list(filter(is_shielded, futures))
+        shielded = list(filter(is_shielded, Needs(loop, calls).futures))
         for each in shielded:
             shielded += getattr(each, "_children", ())
         kept = set(map(id, shielded))
@@ -206,41 +206,12 @@ class Sweep:
             return True
         return not all(is_spared(work.stint) or is_done(work.future) for work in calls)
 
-    def spare_what_is_needed(self, loop: AgentLoop, calls: list[Work]) -> None:
-        """Whatever is spared keeps what it has started, and what it waits for."""
-        tasks = _tasks_of(loop)
-        seen: set[int] = set()
-        needs = _needs([*tasks, *(work.future for work in calls)])
-        for task in tasks:
-            needs[id(task.origin)].append(task)
-        for lane in {id(work.lane): work.lane for work in calls if work.lane}.values():
-            for earlier, later in pairwise(lane):
-                needs[id(later.future)].append(earlier.future)  # A queue loses only its end.
-        due: list[Any] = [t for t in tasks if t.stint.spared or is_spared(t.origin)]
-        due += (work.future for work in calls if is_spared(work.stint))
-        for work in calls:
-            needs[id(work.stint)].append(work.future)
-        while due:
-            if id(each := due.pop()) in seen:
-                continue
-            seen.add(id(each))
-            if isinstance(each, Task):
-                each.spare()
-                due += needs.pop(id(each.stint), ())
-                if each.is_deferred:
-                    continue
-            elif isinstance(each, Future) and (needed := each._work) is not None:
-                if not is_spared(needed.stint):
-                    needed.stint = Stint(spared=True)
-                due += needed.holes
-            due += needs.pop(id(each), ())
-
-    def cancel_tasks(self, loop: AgentLoop, main: Task) -> bool:
+    def cancel_tasks(self, loop: AgentLoop, main: Task, kept: Callable[[Any], bool]) -> bool:
         """Cancel the next ordinary tasks. False if there are none.
 
         A task goes before those that its clean-up may want: the ones that it made, and older ones.
         """
-        ordinary = [task for task in _tasks_of(loop) if not task.stint.spared]
+        ordinary = [task for task in _tasks_of(loop) if not (task.stint.spared or kept(task))]
         makers = set(map(hash, ordinary))
         due = [main] if main in ordinary else [t for t in ordinary if t.maker not in makers]
         # Each round costs a search of all tasks, so many of them go in few rounds.
@@ -248,11 +219,61 @@ class Sweep:
             task.cancel(Dismissal(ENDING))
         return bool(ordinary)
 
-    def cancel_calls(self, calls: list[Work]) -> bool:
+    def cancel_calls(self, calls: list[Work], kept: Callable[[Any], bool]) -> bool:
         """Cancel the ordinary ones, the newest first. False if there are none."""
-        ordinary = [work for work in calls if not is_spared(work.stint)]
+        ordinary = [work for work in calls if not (is_spared(work.stint) or kept(work.future))]
         cancelled = [w.future.cancel(Dismissal(ENDING)) for w in ordinary[::-1] if not w.settled]
         return any(cancelled)
+
+
+class Needs:
+    """What each task, call or future between them has started, and what it waits for."""
+
+    __slots__ = ("_awaited", "_calls", "_started", "futures", "tasks")
+
+    def __init__(self, loop: AgentLoop, calls: list[Work]) -> None:
+        self.tasks, self._calls = _tasks_of(loop), calls
+        self.futures: list[Any] = [*self.tasks, *(work.future for work in calls)]
+        """With those in between, such as a `gather`."""
+        self._awaited = _awaited(self.futures)
+        for lane in {id(work.lane): work.lane for work in calls if work.lane}.values():
+            for earlier, later in pairwise(lane):  # A queue loses only its end.
+                self._awaited[id(later.future)].append(earlier.future)
+        self._started: defaultdict[int, list[Any]] = defaultdict(list)
+        for task in self.tasks:
+            self._started[id(task.origin)].append(task)
+        for work in calls:
+            self._started[id(work.stint)].append(work.future)
+
+    def of(self, future: Any) -> list[Any]:
+        awaited = self._awaited.get(id(future), [])
+        if isinstance(future, Task):
+            return self._started.get(id(future.stint), []) + awaited * (not future.is_deferred)
+        work = future._work if isinstance(future, Future) else None
+        return awaited if work is None else [*work.holes, *awaited]
+
+    def awaited_by(self, task: Task, others: Callable[[Any], list[Any]]) -> Iterator[Any]:
+        """It, and all that it waits for, however indirectly. `others` gives further such waits."""
+        return _closure([task], lambda each: self._awaited.get(id(each), []) + others(each))
+
+    def spare(self, also: Callable[[Any], bool] = lambda _: False) -> None:
+        """Whatever is spared keeps what it has started, and what it waits for."""
+        due: list[Any] = [t for t in self.tasks if t.stint.spared or is_spared(t.origin) or also(t)]
+        due += (work.future for work in self._calls if is_spared(work.stint) or also(work.future))
+        for each in _closure(due, self.of):
+            if isinstance(each, Task):
+                each.spare()
+            elif isinstance(each, Future) and each._work and not is_spared(each._work.stint):
+                each._work.stint = Stint(spared=True)
+
+
+def _closure(due: list[Any], following: Callable[[Any], list[Any]]) -> Iterator[Any]:
+    seen: set[int] = set()
+    while due:
+        if id(each := due.pop()) not in seen:
+            seen.add(id(each))
+            yield each
+            due += following(each)
 
 
 def _descends(stint: Stint | None, makers: set[int]) -> bool:
@@ -277,7 +298,7 @@ def _start_over(tasks: list[Task]) -> None:
             task.told = task.excused = task.stint.spared = False
 
 
-def _needs(futures: list[Any]) -> defaultdict[int, list[Any]]:
+def _awaited(futures: list[Any]) -> defaultdict[int, list[Any]]:
     """What each waiter waits for, by its `id`: these futures, and those in between."""
     needs, seen = defaultdict(list), set(map(id, futures))
     for future in futures:

@@ -14,25 +14,26 @@ from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.inbox import Fetch, Inbox, Receipt
 from stoker.workflow.replay.loans import Carrier
 from stoker.workflow.replay.run import Run
+from stoker.workflow.replay.standby import Standby
 from stoker.workflow.replay.stints import Dismissal, is_spared, stint_of
-from stoker.workflow.replay.sweep import Sweep, Task, is_unwinding
+from stoker.workflow.replay.sweep import Needs, Sweep, Task, is_unwinding
 from stoker.workflow.replay.waiters import is_done, task_woken_by
 
 _SEARCHED_AN_ENTRY = 8
 _END_A_SLEEP = asyncio.futures._set_result_unless_cancelled  # type: ignore[attr-defined]
 _CANCELLED = Status.CANCELLED, b"null", ()
 _STUCK_CLEAN_UP = (
-    "the agent was cancelled, and its clean-up waits for something that can never happen. Its "
-    "tasks were cancelled with it: to keep one, have the clean-up's first `await` wait for it"
+    "the agent was cancelled, and then waited for something that can never happen. Its tasks were "
+    "cancelled with it: to keep one, await it in the `finally` or `except` block"
 )
 _CUT_CLEAN_UP = (
-    "the agent was cancelled, and its clean-up then awaited a task or call that had been cancelled "
-    "with it. To keep one, have the clean-up's first `await` wait for it"
+    "the agent was cancelled, and then awaited a task or call that had been cancelled with it. "
+    "To keep one, await it in the `finally` or `except` block"
 )
 
 
 class SweptRun(Run):
-    __slots__ = ("_forced", "_search_at", "_stirred", "_sweep", "_sweep_due")
+    __slots__ = ("_forced", "_search_at", "_standby", "_stirred", "_sweep", "_sweep_due")
 
     _main: Task | None
     _mailbox: Inbox | None
@@ -40,6 +41,7 @@ class SweptRun(Run):
     def __init__(self, *args: Any) -> None:
         super().__init__(*args)
         self._sweep = Sweep()
+        self._standby = Standby()
         self._sweep_due = False
         """It has failed, and its work has yet to be swept for that."""
         self._stirred = False
@@ -83,6 +85,10 @@ class SweptRun(Run):
             module = getattr(timer.function, "__module__", None) or ""
             if not module.startswith("asyncio."):
                 timer.cancel()
+            elif isinstance(owner := getattr(timer.function, "__self__", None), asyncio.Timeout):
+                task: Task = owner._task  # type: ignore[attr-defined]
+                if not task.stint.spared:
+                    task.overdue += (self._ready.pop(),)
         return True
 
     def close_generators(self) -> bool:
@@ -115,8 +121,10 @@ class SweptRun(Run):
             return True
         self._stirred = False
         inbox = self._mailbox
-        if inbox is not None and self._outcome is not None and inbox.claims:
-            inbox.reserved = not self._sweep.begun and self._clean_up_is_busy()
+        if inbox is not None and self._sweep.begun:
+            inbox.reserved = True
+        elif inbox is not None and self._outcome is not None and inbox.claims:
+            inbox.reserved = self._clean_up_is_busy()
         if (inbox is not None and inbox.match()) or (self._timers and self._release_timer()):
             return True
         if self._generators and self._tend_generators():
@@ -191,6 +199,8 @@ class SweptRun(Run):
         self._sweep_due, self._stopping = False, max(self._stopping, 1)
         self._stirred = True
         self._spare_others_calls()
+        self._standby.clear()
+        self.book.holds_back = self._standby.holds_back
         self._sweep.begin(self, self._own_calls(), stopped)
 
     def _own_calls(self) -> list[Work]:
@@ -202,20 +212,31 @@ class SweptRun(Run):
         sweep, receives = self._sweep, self._mailbox.claims if self._mailbox else []
         doomed = cast(list[Work], receives) if self._has_returned() else self._own_calls()
         if not sweep.has_work(self, doomed):
+            return self.book.release()
+        calls, standby = self._own_calls(), self._standby
+        (needs := Needs(self, calls)).spare()
+        if self.book.release() or self._ready:
+            return True
+        standby.choose_for_main(self._main, needs)
+        if sweep.cancel_tasks(self, self._main, standby.has):
+            standby.note_cancelled_tasks()
+            return True
+        if self.close_abandoned_generators(calls):
+            standby.note_cancelled_tasks()
+            return True
+        standby.choose_calls(doomed, needs)
+        if sweep.cancel_calls(doomed, standby.has):
+            return True
+        if not standby.is_called_for(self._main, needs):
             return False
-        calls = self._own_calls()
-        sweep.spare_what_is_needed(self, calls)
-        return (
-            bool(self._ready)
-            or sweep.cancel_tasks(self, self._main)
-            or self.close_abandoned_generators(calls)
-            or sweep.cancel_calls(doomed)
-        )
+        needs.spare(also=standby.has)
+        standby.give_up()
+        return True
 
     def _clean_up_is_busy(self) -> bool:
         """If a restart's clean-up neither calls nor sleeps, it must be waiting for other tasks."""
         calls = self._own_calls()
-        self._sweep.spare_what_is_needed(self, calls)
+        Needs(self, calls).spare()
         stints = [work.stint for work in calls if not is_done(work.future)]
         stints += (stint_of(t.context) for *_, t in self._timers if t.function is _END_A_SLEEP)
         return any(map(is_spared, stints))
@@ -231,6 +252,10 @@ class SweptRun(Run):
                 self._fail(error)
             return True
         if self.tasks:
+            if self._standby and self.next_timer() is None and not self._has_a_call_out():
+                self._standby.give_up()
+                self._stirred = True
+                return True
             if stuck := not self.book.open and self.next_timer() is None:
                 self._break_deadlock()
             return stuck
@@ -241,6 +266,13 @@ class SweptRun(Run):
             self._cancel_receives()
             self._cancel_calls()
         return True
+
+    def _has_a_call_out(self) -> bool:
+        return any(work.started >= 0 for work in self.book.open.values())
+
+    def close(self) -> None:
+        super().close()
+        self._standby.clear()
 
     def _break_deadlock(self) -> None:
         if self._outcome is None and self._asked_to_stop:

@@ -1,0 +1,143 @@
+"""What a waiting task is in the middle of, and which of its variables it can still come to use.
+
+It follows from the agent's code and journal alone, so replay repeats it exactly.
+"""
+
+import asyncio
+import dis
+import gc
+import re
+from collections.abc import Iterator
+from functools import lru_cache
+from types import AsyncGeneratorType, CellType, CodeType, CoroutineType, FrameType, GeneratorType
+from typing import Any, NamedTuple
+
+_PARTS = {
+    CoroutineType: ("cr_frame", "cr_await"),
+    GeneratorType: ("gi_frame", "gi_yieldfrom"),
+    AsyncGeneratorType: ("ag_frame", "ag_await"),
+}
+_WRAPPERS = {
+    "async_generator_asend",
+    "async_generator_athrow",
+    "anext_awaitable",
+    "coroutine_wrapper",
+}
+"""Python has no names for these types. Each refers first to what it drives."""
+_GOES_NO_FURTHER = re.compile(r"RETURN_(VALUE|CONST)|(RE)?RAISE|JUMP_(FOR|BACK)WARD|CLEANUP_THROW")
+"""The last goes on only if the awaited coroutine returns, which the `await`'s own path covers."""
+_NOT_LOCAL = ":"
+"""Marks the name of an attribute or a global."""
+_JUMPS = {*dis.hasjrel, *dis.hasjabs}
+_VARIABLES = {*dis.haslocal, *dis.hasfree}
+
+
+def coroutines_of(task: asyncio.Task[Any]) -> Iterator[Any]:
+    """Its own, the one that this awaits, and so on."""
+    each: Any = task.get_coro()
+    while True:
+        if (kind := type(each)) in _PARTS:
+            yield each
+            each = getattr(each, _PARTS[kind][1])
+        elif kind.__name__ in _WRAPPERS:
+            each = gc.get_referents(each)[0]
+        else:
+            return
+
+
+def frame_of(coroutine: Any) -> FrameType:
+    return getattr(coroutine, _PARTS[type(coroutine)][0])  # type: ignore[no-any-return]
+
+
+def handled_by(coroutine: Any) -> Any:
+    """The last thing that a coroutine refers to is the exception that it is handling, if any."""
+    return gc.get_referents(coroutine)[-1]
+
+
+def variables_of(frame: FrameType) -> dict[str, Any]:
+    variables = dict(snapshot := frame.f_locals)
+    if type(snapshot) is dict:
+        snapshot.clear()  # Before Python 3.13 the frame keeps it, and so each value in it.
+    return variables
+
+
+def still_usable(coroutine: Any, raising: bool) -> list[Any]:
+    """The values that it may yet use. `raising`: its `await` is going to raise."""
+    frame = frame_of(coroutine)
+    variables = variables_of(frame)
+    names = _live_names(frame.f_code, frame.f_lasti, raising)
+    awaited = getattr(coroutine, _PARTS[type(coroutine)][1])
+    others = {id(awaited), *map(id, variables.values())}
+    unnamed = [
+        each  # Such as the iterator of a `for`, and the manager of a `with`.
+        for each in gc.get_referents(coroutine)
+        if id(each) not in others
+        and type(each) is not CellType
+        and getattr(each, "__code__", None) is not frame.f_code
+    ]
+    return unnamed + [value for name, value in variables.items() if name in names]
+
+
+def names_to_come(frame: FrameType, raising: bool) -> set[str]:
+    """The attributes and globals that the code which it has left to run mentions."""
+    names = _live_names(frame.f_code, frame.f_lasti, raising)
+    return {name[1:] for name in names if name.startswith(_NOT_LOCAL)}
+
+
+def names_in(code: CodeType) -> set[str]:
+    inner = (names_in(each) for each in code.co_consts if type(each) is CodeType)
+    return set(code.co_names).union(*inner)
+
+
+class _Step(NamedTuple):
+    """One instruction."""
+
+    reads: set[str]
+    writes: set[str]
+    following: list[int]
+    handler: int
+
+
+@lru_cache(maxsize=1024)
+def _live_names(code: CodeType, offset: int, raising: bool) -> frozenset[str]:
+    """The variables that some path from `offset` reads before it assigns them."""
+    steps = _steps(code)
+    live = {at: frozenset[str]() for at in (*steps, -1)}
+    changed = True
+    while changed:
+        changed = False
+        for at, step in reversed(steps.items()):
+            later = frozenset[str]().union(*(live[each] for each in step.following))
+            names = later - step.writes | step.reads | live[step.handler]
+            changed |= names != live[at]
+            live[at] = names
+    here = max((at for at in steps if at <= offset), default=0)
+    return live[steps[here].handler if raising else here]
+
+
+def _steps(code: CodeType) -> dict[int, _Step]:
+    instructions = list(dis.get_instructions(code))
+    handlers = {
+        at: entry.target
+        for entry in dis.Bytecode(code).exception_entries  # type: ignore[attr-defined]
+        for at in range(entry.start, entry.end)
+    }
+    steps = {}
+    for each, after in zip(instructions, [*instructions[1:], None], strict=True):
+        step = steps[each.offset] = _Step(set(), set(), [], handlers.get(each.offset, -1))
+        if after is not None and not _GOES_NO_FURTHER.match(each.opname):
+            step.following.append(after.offset)
+        if each.opcode in _JUMPS:
+            step.following.append(each.argval)
+        elif each.opcode in dis.hasname and each.opname.startswith("LOAD"):
+            step.reads.add(_NOT_LOCAL + each.argval)
+        elif type(each.argval) is CodeType:
+            step.reads.update(_NOT_LOCAL + name for name in names_in(each.argval))
+        elif each.opcode in _VARIABLES:
+            names = each.argval if type(each.argval) is tuple else (each.argval,)
+            for verb, name in zip(re.findall("LOAD|STORE", each.opname), names, strict=False):
+                if verb == "STORE":
+                    step.writes.add(name)
+                elif name not in step.writes:
+                    step.reads.add(name)
+    return steps

@@ -1,0 +1,300 @@
+"""After a cancel, clean-up gets the earlier work that it turns to, and no other work goes on."""
+
+import asyncio
+import contextlib
+import textwrap
+from random import Random
+
+import pytest
+
+import stoker
+from stoker.protocol.outcomes import Status
+from stoker.workflow.calls import LOOP_RULES, Kind
+from tests.workflow.driver import Box, Driver, echo
+from tests.workflow.test_receives import ring, send, waiting
+from tests.workflow.test_wind_down import careful, finish, out, pipeline
+
+
+async def steps(name):
+    await echo(f"{name} 1")
+    await echo(f"{name} 2")
+    return name
+
+
+async def timed(name):
+    await asyncio.wait_for(echo(f"{name} 1"), 1e6)
+    return await asyncio.wait_for(steps(f"{name} more"), 1e6)
+
+
+async def grouped(name):
+    async with asyncio.TaskGroup() as group:
+        group.create_task(steps(f"{name} left"))
+        group.create_task(steps(f"{name} right"))
+    return name
+
+
+async def serve(name, queue):
+    while True:
+        await steps(f"{name} {await queue.get()}")
+        queue.task_done()
+
+
+async def announce(name, event):
+    await steps(name)
+    event.set()
+
+
+async def in_turn(*futures):
+    await echo("tidy first")
+    for each in futures:
+        await each
+
+
+def queue_of(*items):
+    queue = asyncio.Queue()
+    for item in items:
+        queue.put_nowait(item)
+    return queue
+
+
+class Holder:
+    async def save(self):
+        await echo("tidy save")
+
+
+BEGINNINGS = [
+    "{x} = echo('{n} 1')",
+    "{x} = echo(['{n} 2', echo('{n} 1')])",
+    "{x} = asyncio.create_task(steps('{n}'))",
+    "{x} = asyncio.create_task(timed('{n}'))",
+    "{x} = asyncio.create_task(grouped('{n}'))",
+    "{x} = asyncio.gather(steps('{n} left'), echo('{n} right'))",
+]
+WAITS = [
+    "await {x}",
+    "await asyncio.wait_for({x}, 1e6)",
+    "await asyncio.wait([{x}])",
+    "await in_turn({x})",
+    "await asyncio.create_task(in_turn({x}))",
+    "await (lambda: {x})()",
+    "while not {x}.done(): await asyncio.sleep(1)",
+    "while not {x}.done(): await echo('tidy poll')",
+]
+UNTRACED = [
+    (
+        "{x} = queue_of(1, 2); asyncio.create_task(serve('{n}', {x}))",
+        "await asyncio.wait_for({x}.join(), 1e6)",
+    ),
+    ("{x} = asyncio.Event(); asyncio.create_task(announce('{n}', {x}))", "await {x}.wait()"),
+]
+BODIES = [
+    "await asyncio.Event().wait()",
+    "await stoker.receive()",
+    "await asyncio.gather(careful(), careful('tidy too'))",
+    "await asyncio.wait_for(careful(), 1e6)",
+    "async with asyncio.TaskGroup() as group: group.create_task(careful())",
+]
+
+
+class Program:
+    """Each job is `wanted` by the clean-up, `dropped` by it, or `unnamed` in it."""
+
+    def __init__(self, seed):
+        chance, before, after = Random(seed), ["it = Holder()"], ["await it.save()"]
+        self.is_traced = True
+        for number in range(chance.randint(1, 5)):
+            fate = chance.choice(["wanted", "dropped", "unnamed"])
+            begin, wait = chance.choice(BEGINNINGS), chance.choice(WAITS)
+            if fate == "wanted" and chance.random() < 0.2:
+                begin, wait = chance.choice(UNTRACED)
+            names = {"n": f"{fate}{number}", "x": chance.choice(["", "it."]) + f"job{number}"}
+            before.append(begin.format(**names))
+            if fate == "wanted":
+                self.is_traced &= wait in WAITS[:6]
+                after += wait.format(**names), f"await echo('tidy after {number}')"
+            elif fate == "dropped":
+                after += f"{names['x']}.cancel()", f"await echo('tidy after {number}')"
+        lines = [*before, "try:", f"    {chance.choice(BODIES)}", "finally:"]
+        lines += [f"    {line}" for line in after]
+        self.source = "async def main():\n" + textwrap.indent("\n".join(lines), "    ")
+        exec(self.source, scope := dict(globals()))
+        self.main = scope["main"]
+
+    def run(self, rules, chance):
+        """The calls that were begun after the cancel, and those that were seen through."""
+        d, finished = Driver(self.main, rules=rules), []
+        earlier = set(d.out)
+        d.stop()
+        begun = set()
+        while d.confirm_cancels() or d.out:
+            names = {n: str(d.args(n)["value"]).strip("['") for n in waiting(d, Kind.TOOL)}
+            begun |= {name for index, name in names.items() if index not in earlier}
+            assert not any(name.startswith("unnamed") for name in names.values()) or rules == 2
+            naps = [n for n in waiting(d, Kind.SLEEP) if d.out[n].at < d.now + 2]
+            index = chance.choice([*names, *naps])
+            d.now = max(d.now, d.out[index].at)
+            finished.append(names.get(index, ""))
+            d.answer(index)
+            assert len(finished) < 2000, "it hangs"
+        assert d.run.ended.status is Status.CANCELLED, d.run.ended
+        again = Driver(self.main, rules=rules, replaying=True)
+        for entry in d.journal:
+            again.feed(entry, replaying=True)
+        assert (again.handed, again.cancels) == (d.handed, d.cancels)
+        return begun, {n for n in finished if n.startswith(("wanted", "tidy after", "tidy save"))}
+
+
+@pytest.mark.parametrize("first", [0, 200])
+def test_random_clean_ups_finish_as_under_rules_2_and_nothing_else_begins(first):
+    for seed in range(first, first + 200):
+        program = Program(seed)
+        try:
+            begun, finished = program.run(LOOP_RULES, Random(seed))
+            assert finished == program.run(2, Random(seed))[1]
+            allowed = ("tidy", "wanted", *["dropped"] * (not program.is_traced))
+            assert [name for name in begun if not name.startswith(allowed)] == []
+        except Exception as error:
+            error.add_note(f"seed {seed}:\n{program.source}")
+            raise
+
+
+def test_a_variable_that_is_assigned_before_it_is_read_keeps_nothing():
+    async def main():
+        while True:
+            job = asyncio.create_task(pipeline())
+            try:
+                await asyncio.wait([job])
+            except asyncio.CancelledError:
+                await echo("stopped")
+
+    d = Driver(main)
+    d.stop()
+    assert list(out(d)) == ["stopped"]
+
+
+def test_an_object_s_clean_up_keeps_only_what_its_methods_name():
+    class Desk:
+        def __init__(self):
+            self.writer, self.other = asyncio.create_task(pipeline()), echo("other")
+
+        async def __aenter__(self):
+            return self
+
+        async def __aexit__(self, *_):
+            await echo("log")
+            await self.drain()
+
+        async def drain(self):
+            await self.writer
+
+    async def main():
+        async with Desk():
+            await stoker.receive()
+
+    d = Driver(main)
+    d.stop()
+    assert finish(d) == ["build", "log", "deploy"] and d.run.ended.status is Status.CANCELLED
+
+
+def test_a_later_call_on_an_object_keeps_those_before_it():
+    async def main():
+        books = Box()
+        try:
+            books.put("debit"), books.put("credit")
+            await stoker.receive()
+        finally:
+            await echo("log")
+            await books.put("commit")
+
+    d, done = Driver(main), []
+    d.stop()
+    while d.confirm_cancels() or d.out:
+        done.append(d.args(index := min(d.out))["value"])
+        d.answer(index)
+    assert done == ["debit", "log", "credit", "commit"]
+
+
+@pytest.mark.parametrize("wait", ["timeout", "wait_for"])
+@pytest.mark.parametrize("wanted", [False, True])
+def test_a_task_s_timeout_waits_while_the_task_does(wait, wanted):
+    async def timed_out():
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(1 if wait == "timeout" else None):
+                await asyncio.wait_for(echo("slow"), 1 if wait == "wait_for" else None)
+        await echo("fall back")
+
+    async def main():
+        task = asyncio.create_task(timed_out())
+        try:
+            await stoker.receive()
+        finally:
+            await echo("save")
+            if wanted:
+                await task
+
+    d = Driver(main)
+    d.stop()
+    ring(d)
+    assert sorted(out(d)) == ["save", "slow"]
+    d.answer(out(d)["save"])
+    assert finish(d) == ["fall back"] * wanted and d.run.ended.status is Status.CANCELLED
+
+
+def test_a_waiting_listener_takes_no_message_from_the_clean_up():
+    heard = []
+
+    async def listen():
+        heard.append(("listener", await stoker.receive(str)))
+
+    async def main():
+        listener = asyncio.create_task(listen())
+        try:
+            await asyncio.Event().wait()
+        finally:
+            heard.append(("clean-up", await stoker.receive(str)))
+            await listener
+
+    d = Driver(main)
+    d.stop()
+    send(d, "a", "b")
+    assert heard == [("clean-up", "a"), ("listener", "b")]
+
+
+@pytest.mark.parametrize("ending", ["cancel", "raise"])
+def test_a_leftover_task_s_clean_up_may_await_its_calls_in_turn(ending):
+    async def worker():
+        first, second, _ = echo("first"), echo(["second", echo("before")]), echo("unnamed")
+        try:
+            await asyncio.Event().wait()
+        finally:
+            await first
+            await second
+            await echo("release")
+
+    async def main():
+        task = asyncio.create_task(worker())
+        await stoker.receive()
+        raise ValueError(task)
+
+    d = Driver(main)
+    d.stop() if ending == "cancel" else send(d, "go")
+    assert sorted(out(d)) == ["before", "first"]
+    d.answer(out(d)["before"])
+    assert waiting(d, Kind.TOOL) == [out(d)["first"]]
+    d.answer(out(d)["first"])
+    d.answer(*waiting(d, Kind.TOOL))
+    assert finish(d) == ["release"] and d.run.ended
+
+
+def test_a_child_s_clean_up_leaves_what_its_parent_s_needs():
+    async def main():
+        machine = echo("make")
+        try:
+            await asyncio.gather(careful())
+        finally:
+            await echo(machine)
+
+    d = Driver(main)
+    d.stop()
+    d.answer(out(d)["make"], "destroy")
+    assert finish(d) == ["tidy 1", "tidy 2", "destroy"]
