@@ -5,15 +5,16 @@ import os
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 import stoker
 from stoker.errors import ConfigError
 from stoker.protocol.outcomes import Retry
-from stoker.protocol.steps import Discard
+from stoker.protocol.steps import Discard, Target
 from stoker.sandbox.node import inline_sandboxes, open_sandboxes
 from stoker.workflow.tooling import restore_limit_s
 from tests.sandbox.leaky_app import app
-from tests.sandbox.rig import BOX, doomed, failure, on, pids_in, sandboxes, until, value
+from tests.sandbox.rig import BOX, doomed, failure, on, pids_in, sandboxes, step, until, value
 
 APP = str(Path(__file__).with_name("leaky_app.py"))
 
@@ -91,3 +92,51 @@ def test_what_cannot_share_a_worker_is_refused():
         stoker.App("a").tool(shared=True, isolated=True)(waits)
     with pytest.raises(ConfigError, match="plain `def`"):
         stoker.App("a").stateful(shared=True)(type("Box", (), {"method": lambda self: None}))
+
+
+PLAIN = """
+import asyncio, os, time, stoker
+app = stoker.App("plain")
+
+@app.stateful
+class Saver:
+    def snapshot(self):
+        with open(self.gate + ".saving", "w") as file: print(os.getpid(), file=file)
+        while not os.path.exists(self.gate): time.sleep(0.01)
+        return b""
+    def restore(self, saved): ...
+    def set_gate(self, gate: str) -> None: self.gate = gate
+
+@app.stateful
+class Looper:
+    def __init__(self): asyncio.get_running_loop()
+    def snapshot(self): return b"saved"
+    def restore(self, saved): asyncio.get_running_loop()
+    def one(self) -> int: return 1
+"""
+
+
+@pytest.fixture
+def plain(tmp_path):
+    (path := tmp_path / "plain_app.py").write_text(PLAIN)
+    return str(path)
+
+
+async def test_saving_an_object_is_not_part_of_a_timeout(plain, tmp_path):
+    async with sandboxes(app=plain) as rig:
+        rig.bind()
+        answer = rig.call(
+            "Saver.set_gate", {"gate": f"{tmp_path}/gate"}, target=on(1), timeout_s=50
+        )
+        await pids_in(tmp_path / "gate.saving")
+        now = asyncio.get_running_loop().time
+        await until(lambda: all(t.when() > now() + 55 for t, _ in rig.boxes._due.values()), 40)
+        rig.time_out()
+        assert "saving the object of Saver.set_gate" in failure(await answer).message
+
+
+async def test_an_old_session_s_plain_class_is_still_made_on_the_loop(plain):
+    async with sandboxes(app=plain) as rig:
+        rig.bind()
+        run = step("Looper.one", target=Target("o", 1, 1, b"{}", "old", b"saved"))
+        assert value(await rig.start(replace(run, work=replace(run.work, rules=2)))) == 1

@@ -226,3 +226,28 @@ def test_a_snapshot_that_release_0_3_0_wrote_is_restored():
         "'seen': {33, 3, 9}, 'again': {33, 3, 9}}"
     )
     assert thing.again is thing.seen and thing.current is thing.counts["a"][0]
+
+
+class Stamp(pydantic.BaseModel):
+    id: int
+    at: datetime
+    tags: list[str] = []
+
+
+class Table:
+    rows: list[Any]
+
+
+@pytest.mark.parametrize(
+    "row", [lambda n: Stamp(id=n, at=datetime(2026, 1, 1) + timedelta(seconds=n)), lambda n: [n]]
+)
+def test_many_small_records_that_fit_as_json_are_saved(row, monkeypatch):
+    (table := Table()).rows = list(map(row, range(5000)))
+    limit = len(pydantic.TypeAdapter(list[Any]).dump_json(table.rows))
+    for module in ("objects.graph.stored", "objects.lifecycle", "encoding.values"):
+        monkeypatch.setattr(f"stoker.workflow.{module}.VALUE_BYTES_MAX", limit)
+    assert len(state := save(table)) <= limit
+    assert load(Table, state).rows == table.rows
+    table.rows = ["a" * limit]
+    with pytest.raises(stoker.TooLarge):
+        save(table)

@@ -29,11 +29,17 @@ def _step_of(run: Run, invoke: Invoke) -> Step:
 
 
 async def execute(
-    app: App, objects: dict[str, Any], run: Run, prepare: Prepare, prepared: Callable[[str], None]
+    app: App,
+    objects: dict[str, Any],
+    run: Run,
+    prepare: Prepare,
+    prepared: Callable[[str], None],
+    saving: Callable[[str], None] | None = None,
 ) -> Result:
     """Needs a task of its own. Whatever the tool raises becomes the result, even `sys.exit`.
 
-    `prepared` is given the id of an object that has just been constructed or restored.
+    `prepared` is given the id of an object that has just been constructed or restored, and
+    `saving` that of one whose method has returned in time.
     """
     invoke = run.work
     assert isinstance(invoke, Invoke)
@@ -56,6 +62,8 @@ async def execute(
             prepared(target.object)
         instance = objects[target.object]
         value = await routine.call(invoke.args, instance)
+        if saving and run.timeout_s is not None:
+            saving(target.object)
         return Result(Status.OK, value, timing, state=await routine.snapshot(instance))
     except BaseException as error:
         return result_of(error)

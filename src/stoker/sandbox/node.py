@@ -122,6 +122,13 @@ class SandboxNode:
         if job.run.timeout_s is not None:
             self._time(job, job.run.timeout_s + self._ctx.cluster.beat_s)  # A result may wait.
 
+    def saving(self, job: Job, restore_timeout_s: float | None) -> None:
+        timeout_s = job.run.timeout_s or 0.0
+        self._stop_timing(job)
+        job.saving = True
+        job.restore_limit_s = max(restore_limit_s(restore_timeout_s, timeout_s), timeout_s)
+        self._time(job, job.restore_limit_s)
+
     def _time(self, job: Job, allowed_s: float) -> None:
         self._stalls.watch()
         job.stalled_s = self._stalls.total_s
@@ -286,5 +293,6 @@ def _too_long(job: Job) -> str:
     if job.restore_limit_s is None:
         return f"{job.invoke.name} ran for more than {job.run.timeout_s:g} s"
     doing = "restoring" if job.prepare is Prepare.RESTORE else "constructing"
+    doing = "saving" if job.saving else doing
     limit = f"its restore_timeout of {job.restore_limit_s:g} s"
     return f"{doing} the object of {job.invoke.name} took more than {limit}"

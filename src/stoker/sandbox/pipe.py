@@ -88,8 +88,14 @@ class Stopped(Wire, tag=8):
     number: int
 
 
+class Saving(Wire, tag=9):
+    """A method that has a timeout has returned, in a worker that is not shared."""
+
+    number: int
+
+
 ToWorker = Begin | Stop | Forget
-FromWorker = Catalog | Broken | Prepared | Ended | Stopped | Gone
+FromWorker = Catalog | Broken | Prepared | Saving | Ended | Stopped | Gone
 _WEIGHERS: Weighers = {
     Begin: lambda begin: work_bytes(begin.run.work),
     Ended: lambda ended: ended.result.size,

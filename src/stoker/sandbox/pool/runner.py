@@ -24,6 +24,7 @@ from stoker.sandbox.pipe import (
     FromWorker,
     Gone,
     Prepared,
+    Saving,
     Stop,
     Stopped,
     Traits,
@@ -371,6 +372,9 @@ class WorkerPool:
             self._ended(worker, message)
         elif isinstance(message, Prepared):
             self._events.started(worker.jobs[message.number])
+        elif isinstance(message, Saving):
+            job = worker.jobs[message.number]
+            self._events.saving(job, self._traits(job).restore_timeout_s)
         elif isinstance(message, Catalog):
             self._joined(worker, message)
         elif isinstance(message, Broken):

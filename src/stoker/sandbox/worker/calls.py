@@ -28,6 +28,7 @@ from stoker.sandbox.pipe import (
     Gone,
     Pipe,
     Prepared,
+    Saving,
     Stop,
     Stopped,
     ToWorker,
@@ -116,7 +117,12 @@ class _Worker:
             scope.cancellable = True
             try:
                 result = await execute(
-                    self._app, self._objects, begin.run, begin.prepare, self._prepared
+                    self._app,
+                    self._objects,
+                    begin.run,
+                    begin.prepare,
+                    self._prepared,
+                    self._saving if self._only else None,
                 )
             except BaseException as error:
                 # A `GeneratorExit` from an awaited task closes `execute`, and is raised here.
@@ -161,6 +167,11 @@ class _Worker:
     def _prepared(self, object_id: str) -> None:
         self.pipe.send(Prepared(self._of_objects[object_id].number))
         self.pipe.flush()  # The method may block the loop, and its timeout starts with this.
+
+    def _saving(self, object_id: str) -> None:
+        if os.getpid() == self._pid:  # Not in a copy that the method has forked.
+            self.pipe.send(Saving(self._of_objects[object_id].number))
+            self.pipe.flush()
 
     async def _leftovers(self, scope: Scope) -> str:
         if os.getpid() != self._pid:

@@ -67,7 +67,9 @@ class Lifecycle:
         self._caches = [] if self._saves_itself else _caches_of(cls)
         kinds = set(map(inspect.iscoroutinefunction, _public_methods(cls)))
         self._has_plain_methods, self._has_async_methods = False in kinds, True in kinds
-        self._made_on_a_loop = self._has_async_methods or not (alone and _off_loop)
+        # Before rules 3 the loop ran meanwhile, and a live object's `restore` may count on it.
+        self._off_loop = _off_loop if alone and current_rules() >= 3 else None
+        self._made_on_a_loop = self._has_async_methods or not self._off_loop
         self._constructor = Constructor(image, prepare, self._made_on_a_loop)
 
     async def open(self, state: bytes | None, arguments: Arguments) -> Any:
@@ -106,7 +108,7 @@ class Lifecycle:
         return OWN_BYTES + check_size(state, self._what)
 
     def _plain(self, wanted: bool, function: Callable[..., Any]) -> Callable[..., Any]:
-        return partial(_off_loop, function) if wanted and self._alone and _off_loop else function
+        return partial(self._off_loop, function) if wanted and self._off_loop else function
 
     def _hook(self, method: Callable[..., Any]) -> Callable[..., Any]:
         is_plain = not inspect.iscoroutinefunction(method)

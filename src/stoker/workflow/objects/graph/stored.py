@@ -6,15 +6,19 @@ A value is a scalar, which stands for itself, or a list that holds the number of
 from __future__ import annotations
 
 from enum import Enum
+from itertools import chain
 from typing import Any
 
 import msgspec
+import zstandard
 from msgspec import Struct
 from xxhash import xxh3_64
 
 from stoker.errors import BadRequest
+from stoker.limits import VALUE_BYTES_MAX
 
 _GRAPH = b"\x03stoker:graph:1\x00"
+_PACKED = b"\x03stoker:graph:1:zstd\x00"
 OWN_BYTES = b"\x03stoker:bytes:1\x00"
 """Goes before what a class's own `snapshot` gives."""
 
@@ -116,11 +120,25 @@ class Snapshot(Struct, omit_defaults=True):
 
 
 def encode(snapshot: Snapshot) -> bytes:
-    return _GRAPH + msgspec.msgpack.encode(snapshot)
+    """A graph of small records is several times the size of their JSON, which format 2 held to
+    the same limit. So it is compressed if only its structure takes it past that."""
+    data = msgspec.msgpack.encode(snapshot)
+    if len(_GRAPH) + len(data) > VALUE_BYTES_MAX >= _contents(snapshot.state):
+        return _PACKED + zstandard.ZstdCompressor(write_checksum=True).compress(data)
+    return _GRAPH + data
+
+
+def _contents(graph: Graph) -> int:
+    """The length of its texts, and one for each other value."""
+    held = (chain(node.items, node.attributes[1::2]) for node in graph.nodes)
+    values = chain(chain.from_iterable(held), *(edit.assigned for edit in graph.edits))
+    return sum(len(value) if type(value) in (str, bytes) else 1 for value in values)
 
 
 def decode(data: bytes) -> Snapshot | None:
     """None for an earlier format, and for a class's own bytes."""
+    if data.startswith(_PACKED):
+        data = _GRAPH + zstandard.decompress(data[len(_PACKED) :])
     if data.startswith(_GRAPH):
         return msgspec.msgpack.decode(memoryview(data)[len(_GRAPH) :], type=Snapshot)
     if data.startswith(b"\x03stoker:") and not data.startswith(OWN_BYTES):
