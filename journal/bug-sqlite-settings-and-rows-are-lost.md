@@ -8,6 +8,8 @@
 
 **Fix.** Settings and attached files are variables of the connection, and are saved, or refused if a new process would make it afresh. A cursor leads to its connection. Behind such an authorizer, a database that is known to be in memory is read by a backup, and one that was never seen is refused if rows change. Rows with no place fail the restore if an untouched in-memory database has one of their tables, or has none.
 
+**Wrong at first.** Only `SQLITE_AUTH` counted as a denial. A second tester lost rows behind an authorizer of functions, one that ignores `PRAGMA`, and a progress handler. Now any error does, but for a closed, locked or other thread's connection.
+
 **Cost.** Nine more statements for each connection and call. A file that is behind such an authorizer from the import on is refused too, since nothing else tells it from memory.
 
 **Test:** the cases of databases, and `test_a_deploy_that_renames_a_database_is_refused_until_it_keeps_the_old_name`, in `tests/workflow/test_inside_resources.py`.

@@ -97,6 +97,10 @@ CARRIED = {
     "a database that is only read behind an authorizer": database(ROWS, DENY),
     "rows from before an authorizer": database("if x == 'a':\n    " + ADD + "else: " + DENY + ROWS),
     "rows behind a later authorizer": database(DENY + ADD + ROWS),
+    "rows behind a progress handler that has run out": database(
+        "DB.set_progress_handler(None, 1)\n" + ADD + "rows = [*DB.execute('select * from t')]\n"
+        "DB.set_progress_handler(lambda: 1, 1); return rows"
+    ),
     "a file behind a later authorizer": database(DENY + ADD, path="file"),
     "a login of a first-use block": source(
         "import httpx\nAPI, READY = httpx.Client(), False",
@@ -312,6 +316,7 @@ REFUSED = {
     "IT.row_factory": first_use(*MEMORY, "IT.row_factory = sqlite3.Row"),
     "DB.row_factory": database("DB.row_factory = lambda _, row: row"),
     "DB.rows": database(ADD, DENY),
+    "DB.rows (of one that is lifted)": database("DB.set_authorizer(None)\n" + ADD, DENY),
     "DB.rows (of one that ignores)": database(ADD, DENY.replace("int(", "2 * int(")),
     "FILES": source(FILES + "def read(name): return FILES.get(name)", "", "start(x)"),
     "FILES (of one function)": source(

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import sys
+from collections.abc import Callable
 from contextlib import closing, suppress
 from typing import Any
 
@@ -27,8 +28,8 @@ _SETTINGS["case_sensitive_like"] = "select 'a' not like 'A'"
 _ATTRIBUTES = ("row_factory", "text_factory", "isolation_level", "autocommit")
 _ATTACHED = "<sqlite> attached files"
 WHY = {
-    _UNSEEN: "its authorizer keeps Stoker from telling whether they are in a file. Let that allow "
-    "`PRAGMA`, or set it only while a statement runs",
+    _UNSEEN: "its authorizer or progress handler keeps Stoker from telling whether they are in a "
+    "file. Let that allow `PRAGMA`, or set it only while a statement runs",
     CONTENTS: "a new process would make it afresh. Open an in-memory database when the app is "
     "imported, and it is saved",
     _TRANSACTION: "it is still open. Commit it before the method returns",
@@ -73,25 +74,34 @@ class Database(Place):
             }
         return dict(self._last)
 
+    def differences(self) -> dict[Any, Any]:
+        """A setting that could not be read at first is taken to have been as it is now."""
+        found = super().differences()
+        for key in found.keys() - self.variables.keys() - WHY.keys():
+            self.variables[key] = found.pop(key)
+        return found
+
     def _rows(self, query: str) -> Any:
         cursor = sys.modules["sqlite3"].Cursor(self.value)  # It has no row factory.
         return cursor.execute(query).fetchall()
 
-    def _unless_denied(self, query: str) -> Any:
+    def _unless_denied(self, ask: Callable[..., Any], *args: Any) -> Any:
+        """None if an authorizer or a progress handler stops it."""
         try:
-            return self._rows(query)
+            return ask(*args)
         except sys.modules["sqlite3"].DatabaseError as error:
-            if "not authorized" not in str(error):
+            name = getattr(error, "sqlite_errorname", "")
+            if type(error).__name__ == "ProgrammingError" or "BUSY" in name or "LOCKED" in name:
                 raise
-            return []
+            return None
 
     def _ask(self) -> dict[str, Any]:
         connection = self.value
         changes = connection.total_changes
-        if listed := self._unless_denied("pragma database_list"):
-            found = self._ask_sqlite(listed)
-        else:
-            found = self._ask_past_an_authorizer(changes)
+        found = self._unless_denied(self._ask_sqlite) or self._ask_past_an_authorizer(changes)
+        if _UNSEEN in self.variables and CONTENTS in found:  # What it began with is not known.
+            del found[CONTENTS]
+            found[_UNSEEN] = changes
         # With `autocommit=False` one is always open, whether or not it has changed anything.
         if connection.in_transaction and getattr(connection, "autocommit", None) is not False:
             found[_TRANSACTION] = changes
@@ -101,7 +111,7 @@ class Database(Place):
     def _ask_past_an_authorizer(self, changes: int) -> dict[str, Any]:
         """A backup needs no leave, but only an earlier reading can say that there is no file."""
         found = {key: value for key, value in self._last.items() if key != _TRANSACTION}
-        if _ATTACHED not in found:
+        if _ATTACHED not in found or _UNSEEN in found:
             found[_UNSEEN] = changes
         elif CONTENTS in found and not self.value.in_transaction:
             with _opened(b"") as copy:
@@ -111,8 +121,10 @@ class Database(Place):
                 found[CONTENTS] = contents
         return found
 
-    def _ask_sqlite(self, listed: list[Any]) -> dict[str, Any]:
+    def _ask_sqlite(self) -> dict[str, Any]:
         connection, rows = self.value, self._rows
+        if not (listed := rows("pragma database_list")):
+            return {}
         found: dict[str, Any] = {}
         attached: list[str] = []
         for number, *texts in listed:
@@ -126,7 +138,10 @@ class Database(Place):
                 attached += name, file
         found[_ATTACHED] = "\0".join(attached)
         for name, query in _SETTINGS.items():
-            found |= {_key(name): row[0] for row in self._unless_denied(query)}
+            if answer := self._unless_denied(rows, query):
+                found[_key(name)] = answer[0][0]
+            elif _key(name) in self._last:
+                found[_key(name)] = self._last[_key(name)]
         return found
 
     def write(self, key: Any, value: Any) -> None:
