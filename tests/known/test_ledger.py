@@ -1,12 +1,9 @@
 """Bugs of the ledger that are still open."""
 
 import asyncio
-import os
-import signal
 from contextlib import closing, suppress
 from functools import partial
 
-import psutil
 import pytest
 
 from stoker.ledger.interface import LedgerUnavailable
@@ -43,24 +40,6 @@ async def test_a_stopped_member_resumes_beside_either_of_the_others(trio, until)
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no running member is left to witness the stops"
-)
-async def test_a_bare_majority_carries_on_when_all_its_etcds_die(trio, until):
-    *left, away = trio.members
-    trio.crash(away)
-    await trio.write(5)
-    processes = [trio.pids(name)[:2] for name in left]
-    for supervisor, _ in processes:
-        os.kill(supervisor, signal.SIGSTOP)
-    for _, server in processes:
-        os.kill(server, signal.SIGKILL)
-        await until(lambda server=server: psutil.Process(server).status() == psutil.STATUS_ZOMBIE)
-    for supervisor, _ in processes:
-        os.kill(supervisor, signal.SIGCONT)
-    await assert_commits(trio, 10)
-
-
-@pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the lead is handed over only for a slow disk"
 )
 async def test_a_leader_whose_connections_keep_breaking_gives_up_the_lead(trio, until):
@@ -81,11 +60,7 @@ async def assert_commits_after_starting(trio, until, name):
         return report and (report.running or report.waiting)
 
     await until(decided)
-    await assert_commits(trio, 3)
-
-
-async def assert_commits(trio, within_s):
     done = None
     with suppress(LedgerUnavailable):
-        done = await patiently(partial(trio.client.txn, [], []), within_s)
+        done = await patiently(partial(trio.client.txn, [], []), 3)
     assert done

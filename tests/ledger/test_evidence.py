@@ -145,6 +145,33 @@ async def test_a_supervisor_does_not_vouch_for_a_log_put_back_after_its_etcd_die
     assert await trio.stays_out(B, until)
 
 
+@pytest.mark.parametrize("count", [3, 5])
+async def test_a_bare_majority_carries_on_when_all_its_etcds_die(make_members, until, count):
+    cluster = make_members(count)
+    await cluster.bring_up()
+    left = cluster.members[: count // 2 + 1]
+    cluster.crash(*cluster.members[len(left) :])
+    for _ in range(2):
+        await cluster.write(5)
+        for name in left:
+            assert await cluster.copy_of(name) == cluster.confirmed
+        await lose_etcds(cluster, until, *left)
+    await cluster.write(5)
+    assert await cluster.read() == cluster.confirmed
+
+
+async def test_a_member_that_has_reported_its_stop_no_longer_starts_on_its_own_word(trio, until):
+    """Whoever heard the report, of whatever release, may have formed a majority without it."""
+    await trio.copy_of(B)
+    for name in (A, C):  # They are still reported as running, and commit nothing.
+        os.kill(trio.pids(name)[1], signal.SIGSTOP)
+    os.kill(trio.pids(B)[1], signal.SIGKILL)
+    await until(partial(trio.waits, B, "a majority is running"))
+    trio.crash(A, C)
+    await until(partial(has_decided, trio, B))
+    assert await trio.stays_out(B, until)
+
+
 async def lose_etcds(cluster, until, *names, meanwhile=lambda: None):
     """All at once, under supervisors that live."""
     processes = [cluster.pids(name)[:2] for name in names]

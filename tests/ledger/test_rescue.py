@@ -148,6 +148,15 @@ async def test_the_member_that_joins_a_full_rescued_ledger_has_its_mark(
     assert await trio.copy_of(B) == trio.confirmed
 
 
+async def test_the_only_voter_resumes_when_its_etcd_dies(trio):
+    await trio.copy_of(A)
+    trio.crash(A, B, C)
+    await rescue(trio, A)
+    os.kill(trio.pids(A)[1], signal.SIGKILL)
+    await trio.write(5)
+    assert await trio.read() == trio.confirmed
+
+
 async def pair_up(cluster):
     """Leaves A and B as the only voters. B is at addresses that A's file does not have, and A's
     saved disk is from when it ran alone."""

@@ -2,13 +2,14 @@
 
 Raft assumes that a member remembers what it confirmed. One with an old or empty disk does not, and
 cannot tell. Together with a member that merely lags, it can elect a leader that lacks confirmed
-writes. So a member starts in one of four ways only:
+writes. So a member starts in one of five ways only:
 
 - The others have committed a *barrier* without it. Every majority then includes a member that holds
   all that was ever confirmed, so whatever this one forgot no longer matters.
 - No majority is running, and every member has reported its log. Exactly a majority then runs, with
   the freshest log among them. An election needs all their votes, so that log wins.
 - Running members vouch that its disk is the one that it stopped on. See `witnesses`.
+- Its etcd has just exited, its log is whole, and its supervisor has told nobody of the stop.
 - The ledger has two voters, and the other has run throughout. Every write needed that one, so its
   word is as good as a barrier.
 

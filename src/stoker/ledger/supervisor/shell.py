@@ -68,7 +68,9 @@ class Supervisor:
         self._run: Run | None = None
         self._waiting = ""
         self._vouching = False
-        """It may be about to start on its witnesses' word, so no other must count it as stopped."""
+        """It may be about to start on a proof, so no other must count it as stopped."""
+        self._proof = ""
+        """The digest of the log that its etcd has just left, until it is used or passed on."""
         self._wrong = False
         """Its data must be copied anew. Its log is good, and may help to form a majority first."""
         self._distrusted_until = self._giving_way_until = 0.0
@@ -81,14 +83,20 @@ class Supervisor:
         self._folder.prepare()
         answers = self._report, self._check_soon, self._tokens
         async with reports.serving(self._member, self._tls, *answers):
-            while True:
-                await self._outlast_earlier_etcd()
-                await asyncio.to_thread(self._folder.clear_leftovers)
-                membership = Membership(self._ledger, self._member, self._tls)
-                async with contextlib.aclosing(membership):
-                    served = await self._run_etcd(*await self._admitted(membership), membership)
-                await self._read_disk()
-                await asyncio.sleep(POLL_S if served else UPKEEP_S)
+            try:
+                await self._keep_running()
+            finally:
+                await self._pass_proof_on()
+
+    async def _keep_running(self) -> None:
+        while True:
+            await self._outlast_earlier_etcd()
+            await asyncio.to_thread(self._folder.clear_leftovers)
+            membership = Membership(self._ledger, self._member, self._tls)
+            async with contextlib.aclosing(membership):
+                served = await self._run_etcd(*await self._admitted(membership), membership)
+            await self._read_disk()
+            await asyncio.sleep(POLL_S if served else UPKEEP_S)
 
     def _vet_etcd(self) -> Version:
         """An etcd that fails to start costs the member its disk, so rule the program out first."""
@@ -135,6 +143,9 @@ class Supervisor:
             return Report(run.log, True, learner, "", starting, peers, unchecked=not run.checked)
         if self._vouching or self._fingerprint != self._folder.fingerprint():
             return None
+        return self._as_stopped(peers)
+
+    def _as_stopped(self, peers: tuple[str, ...] = ()) -> Report:
         barred = self._folder.is_learner(self._log) or self._distrusted or self._moved
         giving_way = asyncio.get_running_loop().time() < self._giving_way_until
         delayed = not barred and (giving_way or self._short_of_space)
@@ -170,6 +181,10 @@ class Supervisor:
             await asyncio.sleep(POLL_S)
 
     async def _decide(self, membership: Membership) -> Start | Wait:
+        if self._proof and await self._may_carry_on():
+            self._proof = ""
+            return Start.RESUME
+        await self._pass_proof_on()
         barrier: Barrier | None = None
         with contextlib.suppress(LedgerUnavailable):
             barrier = await membership.barrier()
@@ -194,6 +209,21 @@ class Supervisor:
             with contextlib.suppress(LedgerUnavailable):
                 await self._witnesses.dismiss(self._member.name)
         return verdict
+
+    async def _may_carry_on(self) -> bool:
+        """Whether the majority needs it, and its log is as its etcd left it. It has not reported
+        the stop, so to the others this is no more than a pause."""
+        gathered = await self._gather()
+        if majority_runs(gathered) or rescuers(self._log, gathered) or self._folder.override():
+            return False
+        whole = self._proof == await asyncio.to_thread(self._folder.digest_log)
+        return whole and not self._as_stopped().unfit
+
+    async def _pass_proof_on(self) -> None:
+        """Before it reports the stop, since others may then count on its staying out."""
+        if self._proof:
+            await self._witnesses.tell(self._proof)
+        self._proof, self._vouching = "", False
 
     async def _decide_without_majority(self, membership: Membership) -> Start | Wait:
         name, strangers = self._member.name, list[LedgerMember]()
@@ -296,7 +326,7 @@ class Supervisor:
             code = await run.until_exit(version, command)
         finally:
             self._run = self._fingerprint = None
-            await self._tell_witnesses(run)
+            await self._keep_proof(run)
         self._waiting = f"its etcd exited with code {code}"
         log.error("etcd exited", extra={"code": code})
         now = asyncio.get_running_loop().time()
@@ -308,10 +338,10 @@ class Supervisor:
         self._patience_s = min(2 * self._patience_s, _PATIENCE_MAX_S) if run.hung else _PATIENCE_S
         return run.served
 
-    async def _tell_witnesses(self, run: Run) -> None:
+    async def _keep_proof(self, run: Run) -> None:
         """A log forgets nothing if it has caught up since the start, or was `proven` at it."""
         if (run.checked or run.proven) and run.digest and run.log:
             with contextlib.suppress(OSError):
                 left = await asyncio.to_thread(self._folder.read_log)
                 if left and left.member_id == run.log.member_id and left.index >= run.log.index:
-                    await self._witnesses.tell(run.digest)
+                    self._proof, self._vouching = run.digest, True
