@@ -1,6 +1,6 @@
 # Open in the ledger
 
-The tests are in `tests/known/test_ledger.py`. In the first two, A stays up, B restarts and C is away, and one disk may go back in time.
+The tests are in `tests/known/test_ledger.py`. In both, A stays up, B restarts and C is away, and one disk may go back in time.
 
 ## B loses power, or its supervisor is killed
 
@@ -15,9 +15,3 @@ The tests are in `tests/known/test_ledger.py`. In the first two, A stays up, B r
 The witness is A or C, and is chosen at the stop. Suppose that B could resume beside either. A and C are cut off from each other, so each sees what it would if the other had died. B resumes beside C, and they confirm a write. B's disk goes back to its image from the stop, B now reaches only A, and resumes beside it. The write is lost. So at any moment only one may be the witness, and that one can die.
 
 A witness that stops *cleanly* could pass the token on. That was not built: with five, two witnesses' tokens could end up with one member, and such a witness can itself resume, which restores the majority.
-
-## A leader behind a flaky link keeps the lead
-
-**Found by** a tester of the core. When a tenth of the leader's packets reset their connections, enough heartbeats get through to put an election off, and sessions paused for 6 to 14 s. Nothing is lost. The lead is handed over only for a slow disk, and clients steer back to the leader.
-
-No fix was tried. Steering away is not enough, since followers forward each write over the same link. The leader's supervisor would have to count its failed calls to each peer, and hand over when no majority is clean. It must then tell its own bad link from one dead peer and one flaky one, or the lead would go round.

@@ -1,17 +1,20 @@
-"""A leader whose disk is slow hands the lead to a member whose disk is not."""
+"""A leader with a slow disk or a flaky link hands the lead to a member that has neither."""
 
 import asyncio
 import os
 import signal
-from contextlib import aclosing, suppress
+from contextlib import aclosing, closing, suppress
+from functools import partial
 
 import pytest
 
 from stoker.cluster.machine.local import Launch
 from stoker.cluster.members import find_member
 from stoker.ledger.interface import LedgerUnavailable
+from stoker.ledger.supervisor import sockets
 from stoker.ledger.supervisor.folder import Folder
 from stoker.ledger.supervisor.leadership import SLOW_S, Leadership, faster_disks
+from stoker.ledger.supervisor.links import Links
 from stoker.ledger.supervisor.membership import Membership
 from stoker.ledger.supervisor.tending import Run, Setting
 from stoker.ledger.wire import etcd_pb2 as pb
@@ -84,17 +87,73 @@ async def test_a_supervisor_hands_the_lead_over_when_its_etcds_syncs_are_slow(
     slow = trio.members[0]
     trio.launches = {slow: Launch(env={"STOKER_ETCD": os.fspath(program)})}
     await trio.bring_up()
-    request, log = pb.MemberRequest(id=await trio.member_id(slow)), trio.data / f"logs/{slow}.log"
+    await until(partial(await lead_giver(trio, slow), "its disk is slow"))
 
-    async def handed_over():
+
+async def lead_giver(cluster, name):
+    request = pb.MemberRequest(id=await cluster.member_id(name))
+
+    async def handed_over(why):
         """Gives it the lead whenever another has it."""
-        leader = await trio.ledger_leader()
-        if leader in (None, slow):
+        leader = await cluster.ledger_leader()
+        if leader in (None, name):
             return False
-        if "its disk is slow" in log.read_text():
+        if why in (cluster.data / f"logs/{name}.log").read_text():
             return True
         with suppress(LedgerUnavailable):
-            channel = trio.client.channels[trio.members.index(leader)]
+            channel = cluster.client.channels[cluster.members.index(leader)]
             await channel.call("Maintenance/MoveLeader", request, pb.Ack, 5)
 
-    await until(handed_over)
+    return handed_over
+
+
+async def test_a_leader_whose_connections_keep_breaking_gives_up_the_lead_for_good(trio, until):
+    flaky, why = await until(trio.ledger_leader), "its connections keep breaking"
+    handed_over = await lead_giver(trio, flaky)
+
+    async def keep_breaking():
+        while True:
+            with suppress(OSError), closing(sockets.Sockets(trio.pids(flaky)[1])) as connections:
+                connections._visit(0, sockets._hang_up)
+            await asyncio.sleep(0.25)
+
+    breaking = asyncio.create_task(keep_breaking())
+    try:
+        await until(partial(handed_over, why))
+        await asyncio.sleep(5)
+    finally:
+        breaking.cancel()
+    logs = {name: (trio.data / f"logs/{name}.log").read_text() for name in trio.members}
+    assert [name for name in logs if why in logs[name]] == [flaky]
+
+
+@pytest.mark.parametrize(
+    ("peers", "verdict"),
+    [
+        (["......", "......"], "steady"),
+        (["xxxxxx", "......"], "steady"),
+        (["______", "......"], "steady"),
+        (["xxxxxx", "xxxxxx"], "flaky"),
+        (["______", ".x.x.x"], "flaky"),
+        ([".....x", ".....x"], None),
+        ([".xxx...", ".xxx..."], None),
+        (["xxxxxx", "xxxxxx", "......", "......"], "steady"),
+        (["xxxxxx", "xxxxxx", "______", "......"], "flaky"),
+    ],
+)
+def test_links_are_flaky_only_if_a_majority_keeps_breaking(peers, verdict):
+    """At each reading a peer's link has held (.), has broken (x), or is down (_)."""
+    links = Links(len(peers) + 1)
+    for now in range(len(peers[0])):
+        lines = [
+            f'etcd_network_{name}{{Local="f",Remote="{n}"}} {value:d}'
+            for n, past in enumerate(peers)
+            for name, value in [
+                ("active_peers", past[now] != "_"),
+                ("disconnected_peers_total", past[: now + 1].count("x")),
+            ]
+        ]
+        links.note("\n".join(lines).encode())
+    assert (links.steady, links.flaky) == (verdict == "steady", verdict == "flaky")
+    links.note(None)
+    assert not links.steady

@@ -82,6 +82,8 @@ class Report(Struct, frozen=True):
     """It is unfit only for now, by a full disk or a start that hung. Its log is a voter's."""
     unchecked: bool = False
     """Its data has not been found equal to a majority's since its etcd started."""
+    steady: bool = False
+    """Its connections to a majority have held of late."""
 
     @property
     def used(self) -> bool:

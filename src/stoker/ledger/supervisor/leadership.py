@@ -14,6 +14,8 @@ log = logging.getLogger(__name__)
 
 SLOW_S = 0.05
 _SLOW_STEPS = 3
+_TRANSFER_S = 0.6
+"""Raft gives a transfer up after an election timeout, and etcd does not say so."""
 _TIMES_FASTER = 4
 _SYNCS = re.compile(rb"^etcd_disk_wal_fsync_duration_seconds_(sum|count) (\S+)$", re.MULTILINE)
 
@@ -29,7 +31,8 @@ def faster_disks(name: str, sync_s: Mapping[str, float]) -> list[str]:
 
 
 class Leadership:
-    """A leader with a slow disk sends its heartbeats in time, and makes every commit late."""
+    """A leader with a slow disk or a flaky link sends enough heartbeats in time to put elections
+    off, and makes every commit late."""
 
     def __init__(
         self, ledger: LedgerConfig, name: str, tls: TlsConfig | None, membership: Membership
@@ -51,6 +54,13 @@ class Leadership:
         if self._slow_steps >= _SLOW_STEPS:
             await self.hand_over(faster, "its disk is slow")
 
+    async def leave_flaky_link(self) -> None:
+        """It goes by one report, since each call over such a link may well fail."""
+        for name, it in (await reports.gather(self._ledger, self._tls)).items():
+            if it and it.log and it.steady and not (it.unfit or it.unchecked):
+                why = "its connections keep breaking"
+                return await self._move(name, it.log.member_id, why, _TRANSFER_S)
+
     async def hand_over(self, candidates: list[str], why: str) -> None:
         """To the first of these that votes and whose data is checked, if this member leads."""
         own = await self._membership.own.status()
@@ -61,10 +71,12 @@ class Leadership:
         for name in candidates:
             votes = (status := statuses[name]) and not status.is_learner
             if status and votes and await reports.is_checked(members[name], self._tls, 2.0):
-                log.warning("handing the lead to %s: %s", name, why)
-                request = pb.MemberRequest(id=status.header.member_id)
-                await self._membership.own.call("Maintenance/MoveLeader", request, pb.Ack, 5.0)
-                return
+                return await self._move(name, status.header.member_id, why, 5.0)
+
+    async def _move(self, name: str, member_id: int, why: str, timeout_s: float) -> None:
+        log.warning("handing the lead to %s: %s", name, why)
+        request = pb.MemberRequest(id=member_id)
+        await self._membership.own.call("Maintenance/MoveLeader", request, pb.Ack, timeout_s)
 
     async def _sync_times(self) -> dict[str, float]:
         """Each member's mean since the last call."""

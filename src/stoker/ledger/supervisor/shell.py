@@ -140,7 +140,8 @@ class Supervisor:
         if run := self._run:
             learner = self._folder.is_learner(run.log)
             starting = not (run.served if learner else run.checked)
-            return Report(run.log, True, learner, "", starting, peers, unchecked=not run.checked)
+            unchecked, steady = not run.checked, run.links.steady
+            return Report(run.log, True, learner, "", starting, peers, False, unchecked, steady)
         if self._vouching or self._fingerprint != self._folder.fingerprint():
             return None
         return self._as_stopped(peers)

@@ -18,6 +18,7 @@ from stoker.ledger.supervisor.admission import Log, Report, Wait, starters
 from stoker.ledger.supervisor.comparison import Verdict, examine
 from stoker.ledger.supervisor.folder import Folder, OpenLog
 from stoker.ledger.supervisor.leadership import Leadership
+from stoker.ledger.supervisor.links import Links
 from stoker.ledger.supervisor.member import etcd_environment, url
 from stoker.ledger.supervisor.membership import Membership
 from stoker.ledger.supervisor.shredder import Shredder
@@ -68,6 +69,7 @@ class Run:
         self._check_wanted = asyncio.Event()
         self._over = asyncio.Event()
         self.log = disk
+        self.links = Links(len(self._ledger.members))
         self.checked = False
         """Its data is known to be right, so clients may use it."""
         self.proven = False
@@ -86,6 +88,10 @@ class Run:
     def served(self) -> bool:
         return self._status is not None
 
+    @property
+    def _leading(self) -> bool:
+        return bool((it := self._status) and it.leader == it.header.member_id)
+
     def check_soon(self) -> None:
         self._check_wanted.set()
 
@@ -100,6 +106,7 @@ class Run:
             self._keep_checking(),
             self._keep_abreast(),
             self._time_commits(),
+            self._watch_links(),
             self._watch(),
             self._follow_log(etcd.pid),
             self._shred(),
@@ -256,13 +263,26 @@ class Run:
             own = ledger.channels[self._ledger.members.index(self._member)]
             while len(ledger.channels) > 1:
                 await asyncio.sleep(UPKEEP_S)
-                leading = bool((it := self._status) and it.leader == it.header.member_id)
-                began = clock()
+                leading, began = self._leading, clock()
                 with contextlib.suppress(LedgerUnavailable):
                     if leading:
                         await own.commit_nothing()
                 with contextlib.suppress(LedgerUnavailable):
                     await self._leadership.step(leading, clock() - began)
+
+    async def _watch_links(self) -> None:
+        clock = asyncio.get_running_loop().time
+        await self._votes.wait()
+        while len(self._ledger.members) > 1:
+            try:
+                self.links.note(await reports.fetch(self._member.client, "/metrics", self._tls))
+            except reports.NO_ANSWER:
+                self.links.note(None)
+            due = clock() + UPKEEP_S
+            with contextlib.suppress(LedgerUnavailable):
+                if self.links.flaky and self._leading:
+                    await self._leadership.leave_flaky_link()
+            await asyncio.sleep(due - clock())
 
     @contextlib.asynccontextmanager
     async def _own_connections(self) -> AsyncIterator[EtcdLedger]:
