@@ -14,4 +14,4 @@
 
 **The simpler rule** was to take every unlisted tenant for private. But an operator's token may name any tenant, and sessions from before the first token belong to `default`. All their calls would have failed on an engine without salts.
 
-**Limit.** A session that was opened before format 3, or before its tenant became private, has no mark. To revoke such a tenant's token, change its hash and keep its table.
+**Limit.** A session that was opened before its tenant became private has no mark. `bug-an-unmarked-session-loses-its-salt.md` covers those.

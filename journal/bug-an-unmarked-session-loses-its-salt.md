@@ -12,4 +12,6 @@
 
 **Cost.** In a cluster with one listed tenant, an unlisted one shares no prefixes with it, and reads no cache on llama.cpp.
 
-**What is left.** That salt is optional, so a server without salts may serve the session, and there is none if no tenant is listed. A whole fix must store a mark when a running session first becomes private, which was not tried. `tests/known/test_tenants.py` shows it.
+**The rest, fixed later.** That salt was optional, so a server without salts could serve the session, and there was none if no tenant was listed. Each host now adds its private tenants to `cluster/private` in the ledger before it takes a shard, and reads those of earlier hosts. A tenant that is on that list and not in the file is private. Marking each session when it is next loaded would have missed one that slept through the whole time. Nothing is ever taken off the list, since a host with an older file could do that by mistake; a table with `private_cache = false` overrides it. A table that was deleted before any host of this release saw it cannot be known.
+
+That costs one read at a host's start. Its test is `test_a_session_that_slept_while_its_tenant_was_private_stays_private`.

@@ -34,6 +34,8 @@ class NodeContext:
     when it is over. Those of hosts and instance nodes are shown by `stoker status` and the page."""
     hidden: tuple[str, ...] = ()
     """The files that its workers must not read."""
+    sources: str = ""
+    """A folder in which its copies of the app's code outlive it. Empty: they are in memory."""
 
     @property
     def tick_s(self) -> float:

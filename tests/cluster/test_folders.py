@@ -349,3 +349,44 @@ async def test_a_change_of_tokens_applies_no_other_edit(run, ready, add, until, 
 async def test_up_finds_a_policy_beside_the_app(run, add, tmp_path):
     (tmp_path / "mine.py").write_text("from stoker.policy.baselines import STICKY as policy\n")
     assert await add(run("up", "d", "--policy", "mine:policy"), 1, after=0) == 2
+
+
+EDITION = """
+import stoker
+
+app = stoker.App("edition", version="%s")
+
+@app.tool
+def late() -> str:
+    import helper
+    return helper.NAME
+
+@app.agent
+async def names() -> list[str]:
+    return [app.version, await late()]
+"""
+
+
+@pytest.mark.parametrize("command", SMALL)
+async def test_a_new_token_deploys_nothing(command, etcd, stoker, ready, until, tmp_path):
+    def release(name):
+        (tmp_path / "app.py").write_text(EDITION % name)
+        (tmp_path / "helper.py").write_text(f"NAME = {name!r}")
+
+    async def names(url, token=None):
+        async with AsyncClient(url, token=token) as client:
+            return await (await client.open("names")).result(timeout_s=60)
+
+    async def closed():
+        return await status_without_a_token(url) == 401
+
+    release("old")
+    start = partial(stoker, command, "app.py", "--port", "0", *SMALL[command])
+    url = await ready(running := start())
+    assert await names(url) == ["old", "old"]
+    release("newer")
+    token = admin.add_tenant(tmp_path / "stoker-data/cluster.toml", "acme", False)
+    await until(closed, 120)
+    assert await names(url, token) == ["old", "old"]
+    await running.stop()
+    assert await names(await ready(start()), token) == ["newer", "newer"]

@@ -1,11 +1,13 @@
 """An older vLLM says `tool_calls` of a reply that it aborted, so that reason needs proof."""
 
+import asyncio
 import json
 
 import pytest
 from aiohttp import web
 
-from tests.engines.mock import ask, engine_on, said
+from stoker.protocol.outcomes import Retry
+from tests.engines.mock import ask, engine_on, failure, said
 
 CALLS = [{"id": n, "function": {"name": n, "arguments": "{}"}} for n in ("debit", "credit")]
 TOOLS = json.dumps({"tools": [{"function": {"name": call["id"]}} for call in CALLS]}).encode()
@@ -73,3 +75,31 @@ async def test_the_default_adapter_asks_nothing_more_of_other_servers(owner, ver
     async with engine_on(older(2), pages=pages) as (engine, mock):
         await ask(engine, TOOLS)
     assert [set(chat) for chat in mock.chats] == [{"tools", "model", "stream", "messages"}]
+
+
+async def test_a_server_that_cannot_say_which_tokens_end_replies_is_asked_once():
+    answer, probes = older(2), []
+
+    async def refuse_probes(request):
+        if "allowed_token_ids" not in await request.json():
+            return await answer(request)
+        probes.append(request)
+        await asyncio.sleep(2.5)
+        return web.Response(status=400, text="unknown field")
+
+    async with vllm(refuse_probes) as (engine, _):
+        results = await asyncio.gather(*(ask(engine, TOOLS, timeout_s=2) for _ in range(4)))
+    assert [result.finish_reason for result in results] == ["tool_calls"] * 4
+    assert len(probes) == 1
+
+
+async def test_a_second_request_that_must_wait_long_leaves_for_another_server():
+    answers = [older(2, lists_tokens=False)]
+
+    async def limited(request):
+        if answers:
+            return await answers.pop()(request)
+        return web.Response(status=429, headers={"Retry-After": "600"})
+
+    async with vllm(limited) as (engine, _), asyncio.timeout(30):
+        assert failure(await ask(engine, TOOLS, may_move=True)) == ("Overloaded", Retry.FREE)

@@ -271,3 +271,17 @@ async def test_a_piece_that_a_proxy_repeats_or_drops_shows_in_the_counts(kind, f
 async def test_a_repeated_run_of_different_pieces_shows_in_the_total():
     async with engine_on(counting("1234", [0, 1, 2, 1, 2, 3, 4])) as (engine, _):
         assert json.loads((await ask(engine, on_text=len)).value)["content"] == "1234"
+
+
+@pytest.mark.parametrize(
+    ("pieces", "last"),
+    [
+        ("a cat and a cool dog", {}),
+        (["1", "0", "0", " and", " 1", "0"], {"annotations": [{"type": "url_citation"}]}),
+    ],
+)
+async def test_a_whole_stream_may_have_more_pieces_than_tokens(pieces, last):
+    end = delta("stop") | {"usage": {"completion_tokens": 6}}
+    stream = streamed(*(delta(content=each) for each in pieces), delta(**last), end, DONE)
+    async with engine_on(either(stream, said("another"))) as (engine, _):
+        assert json.loads((await ask(engine, on_text=len)).value)["content"] == "".join(pieces)

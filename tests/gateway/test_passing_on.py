@@ -35,6 +35,13 @@ def read(part, **settings):
         {"type": "audio", "audio": "uploads/call"},
         {"type": "input_audio", "input_audio": {"data": "//usr/share/call"}},
         {"type": "file", "file": {"file_data": "../a.pdf"}},
+        {"type": "file", "file": {"file_data": "uploads/scan"}},
+        {"type": "file", "file": {"fileData": "scan"}},
+        {"type": "input_audio", "input_audio": {"data": "uploads/call"}},
+        {"type": "input_audio", "input_audio": {"type": "text", "data": URL}},
+        {"type": "input_audio", "input_audio": {"type": "redacted_thinking", "data": "a/b"}},
+        {"type": "tool_use", "input": {}, "image_url": URL},
+        {"type": ["tool_use"], "input": {"url": URL}},
     ],
 )
 def test_media_cannot_be_named_by_address_unless_the_operator_allows_it(part):
@@ -51,7 +58,12 @@ def test_media_cannot_be_named_by_address_unless_the_operator_allows_it(part):
         {"type": "text", "text": URL},
         {"type": "image", "image": "/9j/4AAQSkZJRgABAQ=="},
         {"type": "audio", "audio": "/v8BAP7/" * 1000},
-        {"type": "file", "file": {"file_data": "aGVs/G8="}},
+        {"type": "file", "file": {"file_data": "V2h5Pz8/Cg=="}},
+        {"type": "file", "file": {"file_data": "JVBERi0xLjQKJeLjz9MK"}},
+        {"type": "document", "source": {"type": "text", "data": "The grass is green."}},
+        {"type": "text", "text": "a", "metadata": "from the wiki", "profile": "b c"},
+        {"type": "tool_use", "id": "1", "name": "read", "input": {"path": "a.py", "url": URL}},
+        {"type": "redacted_thinking", "data": "/mwKAhgBEgy3va3pzix/LafPsn4a"},
     ],
 )
 def test_media_in_the_request_and_text_about_addresses_are_passed_on(part):
@@ -85,3 +97,12 @@ def test_brackets_in_a_text_do_not_make_the_order_of_keys_count():
     bodies = [{"model": "m", "messages": [m]} for m in (message, dict(reversed(message.items())))]
     first, second = (read_request(json.dumps(body).encode(), ["m"], keyed=True) for body in bodies)
     assert first.fingerprint == second.fingerprint
+
+
+async def test_an_engine_without_salts_serves_no_tenant_among_others_by_default(gateway):
+    async with mocked(said()) as mock, gateway(mock.url, share=False) as cluster:
+        with pytest.raises(openai.InternalServerError, match="allow_shared_cache"):
+            await cluster.client().chat.completions.create(
+                model="coder", messages=[{"role": "user", "content": "hi"}]
+            )
+    assert not mock.chats

@@ -7,7 +7,6 @@ from math import inf
 import pytest
 
 from stoker import sim
-from stoker.gateway.media import names_address
 from stoker.protocol.outcomes import Status
 from tests.control import test_blame as blame
 from tests.control.test_stalls import on_fleet
@@ -63,11 +62,6 @@ def test_a_request_that_always_hangs_fails_within_half_an_hour():
         assert ended
 
     on_fleet(1, main)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="this path is sound base64 too")
-def test_a_relative_path_in_a_field_of_any_bytes_is_refused():
-    assert names_address([{"type": "file", "file": {"file_data": "uploads/scan"}}])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says that it is a vLLM")

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from math import inf
 
 import msgspec
 from msgspec import Struct
@@ -16,6 +17,8 @@ _TRUE_ENDINGS_SINCE = (0, 36, 0)
 _ABORTS_SINCE = (0, 10, 1)
 """Earlier releases give no reply at all for a request that they abort."""
 _FORCED_S = 15.0
+_UNASKED_S = 60.0
+"""A server that did not say is left alone for this long, or replies would queue to ask it."""
 
 
 class _Choice(Struct):
@@ -33,6 +36,7 @@ class Endings:
     def __init__(self, chat: Callable[..., Awaitable[bytes]]) -> None:
         self._chat, self._lock = chat, asyncio.Lock()
         self._tokens: dict[int, bool] = {}
+        self._asks_from_s = -inf
         self.true_streamed = self.true_unstreamed = True
         """Whether it says so only of a reply that the model ended."""
 
@@ -44,24 +48,30 @@ class Endings:
     def forget_tokens(self) -> None:
         """A server that has restarted may have another model."""
         self._tokens.clear()
+        self._asks_from_s = -inf
 
     async def ends_reply(self, token: int) -> bool | None:
-        """Whether the model ends a reply by writing this token. None: the server does not say.
+        """Whether the model ends a reply by writing this token. None: the server does not say."""
+        if token not in self._tokens:
+            now = asyncio.get_running_loop().time
+            async with self._lock:
+                if token not in self._tokens and now() >= self._asks_from_s:
+                    if (ends := await self._force(token)) is None:
+                        self._asks_from_s = now() + _UNASKED_S
+                    else:
+                        self._tokens[token] = ends
+        return self._tokens.get(token)
 
-        A reply that may hold only this token stops after one if it does, and else goes on.
-        """
-        async with self._lock:
-            if token not in self._tokens:
-                try:
-                    async with asyncio.timeout(_FORCED_S):
-                        body = await self._chat(
-                            max_tokens=2, allowed_token_ids=[token], return_token_ids=True
-                        )
-                    (choice,) = msgspec.json.decode(body, type=_Forced).choices
-                except (EngineError, ReplyTooLarge, OSError, msgspec.DecodeError):
-                    return None
-                if (choice.finish_reason, choice.token_ids) == ("stop", [token]):
-                    self._tokens[token] = True
-                elif choice.token_ids[:1] == [token] and len(choice.token_ids) > 1:
-                    self._tokens[token] = False
-            return self._tokens.get(token)
+    async def _force(self, token: int) -> bool | None:
+        """A reply that may hold only this token stops after one if it ends replies."""
+        try:
+            async with asyncio.timeout(_FORCED_S):
+                body = await self._chat(
+                    max_tokens=2, allowed_token_ids=[token], return_token_ids=True
+                )
+            (choice,) = msgspec.json.decode(body, type=_Forced).choices
+        except (EngineError, ReplyTooLarge, OSError, msgspec.DecodeError):
+            return None
+        if (choice.finish_reason, choice.token_ids) == ("stop", [token]):
+            return True
+        return False if choice.token_ids[:1] == [token] and len(choice.token_ids) > 1 else None

@@ -20,7 +20,6 @@ from stoker.engines.failures import (
     BROKEN_STREAM,
     ENGINE_DOWN,
     ENGINE_ERROR,
-    NO_PRIVATE_CACHE,
     NOT_FOUND,
     OVERLOADED,
     QUOTA_SPENT,
@@ -33,7 +32,7 @@ from stoker.engines.failures import (
 from stoker.engines.http import Exchange, ReplyTooLarge, Response
 from stoker.engines.repairs import Repairs
 from stoker.engines.replies import Reply
-from stoker.protocol.outcomes import Result, Retry, Suspicion, failed
+from stoker.protocol.outcomes import NO_PRIVATE_CACHE, Result, Retry, Suspicion, failed
 
 CATCH_UP_S = 1.0
 DOUBTS_MAX = 2
@@ -42,6 +41,8 @@ reported as `length`. It may be the model's own slip, which its agent must see t
 WAITS_MAX = 24
 """How often a call's later request is sent again to a busy server that names no time. The waits
 between come to over a minute, which is the span of most limits."""
+STAY_S = 2.0
+"""The longest such wait for a call that may begin anew on another server."""
 NO_SALT = "no salt"
 """The quirk of vLLM's V0 engine, and of a proxy that refuses unknown fields."""
 _VAGUE = (ENGINE_ERROR, ENGINE_DOWN, UNAUTHORIZED)
@@ -70,6 +71,8 @@ class Adapter(Protocol):
     async def check_salts(self) -> None:
         """Raises `EngineError` unless a private prompt may go now."""
 
+    @property
+    def parts_tenants(self) -> bool: ...
     def salts(self, quirks: frozenset[str]) -> bool: ...
     def may_stream(self, options: bytes, now: float) -> bool: ...
     def note_stream(self, regular: bool, now: float) -> None: ...
@@ -109,7 +112,8 @@ class Call(asyncio.Future[Result]):
         completion = self._completion
         self._reply = Reply(completion) if stream else None
         self._stop_timer()
-        if completion.cache_salt and not completion.salt_optional:
+        lacks = completion.kept_apart and not self._adapter.parts_tenants
+        if completion.cache_salt and (lacks or not completion.salt_optional):
             self._wait_for(self._send_checked())
         else:
             self._write(now)
@@ -193,7 +197,7 @@ class Call(asyncio.Future[Result]):
         reply only if its last token is one that does. Failing that, a cut reply is the shorter."""
         if self._reply:
             return self._ask_unstreamed()
-        self._start_timer()
+        self._stop_timer()
         ended = None if token is None else await self._adapter.endings.ends_reply(token)
         if ended is None:
             if self._first is None:
@@ -290,7 +294,8 @@ class Call(asyncio.Future[Result]):
         elif error.kind == OVERLOADED or error.wait_s or aborted:
             chat = self._completion.chat
             adapter.backoff.refused(chat, error.kind, adapter.explain(error), error.wait_s, now)
-        if error.kind == OVERLOADED and error.status != BAD_GATEWAY and self._waits and not begun:
+        stays = self._waits and not (self._completion.may_move and (error.wait_s or 0) > STAY_S)
+        if error.kind == OVERLOADED and error.status != BAD_GATEWAY and stays and not begun:
             self._waits -= not error.wait_s
             return self._wait_for(self._send_later())
         self._fail(error.kind, error, error.retry, error.kind in (BROKEN_STREAM, ENGINE_DOWN))
@@ -302,7 +307,7 @@ class Call(asyncio.Future[Result]):
         words = str(error).lower() if error.kind == BAD_REQUEST else ""
         shown = {quirk for quirk in self._adapter.known_quirks if quirk in words}
         if completion.cache_salt and refuses_salt(error):
-            if not completion.salt_optional:
+            if completion.needs_salt:
                 self._fail(NO_PRIVATE_CACHE, error, Retry.NEVER)
                 return True
             shown.add(NO_SALT)

@@ -48,6 +48,7 @@ _OVERSHOOT_TOKENS = 8
 
 _NOTHING: tuple[object, ...] = (None, "", [], {})
 _NOT_KEPT = frozenset({"role", "index", "token_id", "tool_calls", "function_call"})
+_SOURCES = ("role", "annotations", "citations")
 _KEPT_EMPTY = ("reasoning_content", "")
 """DeepSeek refuses a tool call that comes back without this field, even an empty one."""
 
@@ -122,6 +123,11 @@ def _most(before: int, count: Any) -> int:
 def _count_so_far(body: _Body) -> int:
     counted = _most(0, body.usage and body.usage.completion_tokens)
     return _most(counted, body.timings and body.timings.predicted_n)
+
+
+def _is_made(fields: Fields | None) -> bool:
+    """Whether a piece took the model any tokens. Its sources are listed by the server."""
+    return any(value and name not in _SOURCES for name, value in (fields or {}).items())
 
 
 def _filtered(results: Any) -> bool:
@@ -251,7 +257,7 @@ class Reply(Struct, eq=False):
         said, latest = "", self._latest
         for choice in choices:
             said += self._read_choice(choice)
-        if self._streamed and (said or self._latest is not latest):
+        if self._streamed and (said or (self._latest is not latest and _is_made(self._latest))):
             self._tally.add(encoded, _count_so_far(body))
         return said
 

@@ -1,12 +1,23 @@
 """Keeps a client from reaching, through an engine, what only the engine can reach."""
 
 import re
+from base64 import b64decode
 from collections.abc import Iterator
 from typing import Any
 
 _PROSE = ("text", "thinking", "refusal", "content")
 _NOT_READ = ("annotations", "citations")
 """They list an earlier reply's sources."""
+_NOT_MEDIA = {
+    ("content", "tool_use"): "input",
+    ("content", "server_tool_use"): "input",
+    ("content", "redacted_thinking"): "data",
+    ("content", "reasoning.encrypted"): "data",
+    ("source", "text"): "data",
+}
+"""The field that is only passed to the model, by the place and the `type` of its object."""
+_LAST_WORD = re.compile(r"(?:[A-Z]?[a-z]+|[A-Z]+)\Z")
+_NAME_CHARS = 16
 _MEDIA = ("data", "image", "images", "video", "videos", "audio", "file")
 """These hold the media itself, and some engines take a path or a URL there too."""
 _ADDRESS = re.compile(r"\s*([a-z][a-z0-9+.-]{0,30}://|file:)", re.IGNORECASE)
@@ -14,10 +25,11 @@ _BASE64 = re.compile(r"[A-Za-z0-9+/=\r\n]*|[A-Za-z0-9=_\r\n-]*")
 _SIGNATURE = re.compile(
     r"/9j/|iVBORw0KGgo|R0lGOD|UklGR|Qk[0-3]...AAAA|SUkqA|TU0AK"  # JPEG, PNG, GIF, RIFF, BMP, TIFF
     r"|AAAA..Z0eXB|GkXfo|T2dnU|ZkxhQ|SUQz|//[E-Ps-v][A-Z]"  # MP4, WebM, Ogg, FLAC, MP3 and AAC
+    r"|JVBERi0"  # PDF
 )
 """How files of media begin, in base64."""
 _ANY_BYTES = ("data", "file")
-"""These may hold text or an encrypted thought, which have no signature."""
+"""These may hold a text file, which has no signature."""
 _PATH_MAX = 4096
 
 
@@ -31,27 +43,43 @@ def _strings(content: Any) -> Iterator[tuple[str, str]]:
         elif type(value) is list:
             pending += ((name, each) for each in value)
         elif type(value) is dict:
-            pending += ((key.lower(), each) for key, each in value.items() if key not in _NOT_READ)
+            kind = value.get("type")
+            unread = (*_NOT_READ, _NOT_MEDIA.get((name, kind)) if type(kind) is str else None)
+            pending += ((key, each) for key, each in value.items() if key not in unread)
 
 
-def _may_be_path(name: str, text: str) -> bool:
+def _last_word(name: str) -> str:
+    """`file_data` and `fileData` hold data, and `metadata` does not."""
+    word = _LAST_WORD.search(name[-_NAME_CHARS:])
+    return word[0].lower() if word else ""
+
+
+def _is_text(encoded: str) -> bool:
+    try:
+        text = b64decode("".join(encoded.split()), b"-_", validate=True).decode()
+    except ValueError:
+        return False
+    return "".join(text.removeprefix("\ufeff").split()).isprintable()
+
+
+def _may_be_path(word: str, text: str) -> bool:
     """A path can be made of base64's letters alone. Loaders may drop its spare slashes."""
     if not _BASE64.fullmatch(text):
         return True
     text = text.strip()
     if _SIGNATURE.match(text) or len(text) - text.count("/") >= _PATH_MAX:
         return False
-    return text.startswith("/") or not name.endswith(_ANY_BYTES)
+    return not (word in _ANY_BYTES and _is_text(text))
 
 
 def names_address(content: Any) -> bool:
     """Whether a message's parts name media that an engine would fetch. Engines differ in their
     fields, and SGLang takes a URL with no scheme for a file's path."""
     for name, text in _strings(content):
-        if name in _PROSE or not text or text.startswith("data:"):
+        if name.lower() in _PROSE or not text or text.startswith("data:"):
             continue
-        if name.endswith(("url", "uri", "path")) or _ADDRESS.match(text):
+        if name.lower().endswith(("url", "uri", "path")) or _ADDRESS.match(text):
             return True
-        if name.endswith(_MEDIA) and _may_be_path(name, text):
+        if (word := _last_word(name)) in _MEDIA and _may_be_path(word, text):
             return True
     return False

@@ -27,6 +27,7 @@ from stoker.host.shards.heartbeat import BEAT_S
 from stoker.host.shards.holdings import Holdings
 from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.space import SpaceMonitor
+from stoker.host.storage.privacy import record_private
 from stoker.ledger.directory import LINEAGE, Directory, Member
 from stoker.ledger.interface import Guard, LedgerUnavailable, Put, Range
 from stoker.limits import SILENCE_S
@@ -245,6 +246,7 @@ class Host:
                 for _, lineage in reply.reads[1]:
                     self._rt.state.lineage = stored.decode(lineage, str)
                 self._door.secret = stored.decode(reply.reads[0][0][1], bytes)
+                self._rt.state.ever_private = await record_private(ledger, self._ctx.cluster)
                 await self._directory.refresh()
                 return
             await asyncio.sleep(BEAT_S)

@@ -38,6 +38,7 @@ from stoker.cluster.machine.local import LocalCluster
 from stoker.cluster.machine.tenants import TenantWatch
 from stoker.cluster.nodes.dryrun import check_policy
 from stoker.cluster.nodes.node import run_nodes
+from stoker.cluster.nodes.runtime import SOURCES_ENV
 from stoker.config import (
     STANDIN_ENGINE,
     ClusterConfig,
@@ -80,7 +81,8 @@ async def up(wishes: Wishes, say: Say) -> None:
     find_etcd()
     async with _configured(wishes, say, embedded=False) as config:
         # A node that restarts must not apply edits that are meant for the next start.
-        cluster = LocalCluster(config, file="cluster.running.toml")
+        sources = _no_sources(config)
+        cluster = LocalCluster(config, env={SOURCES_ENV: sources}, file="cluster.running.toml")
         say(f"Starting {len(cluster.members)} ledger replicas and {len(cluster.nodes)} nodes.")
         if len(cluster.urls) > config.shards:
             say(f"This data has {config.shards} shards, so only that many hosts will work.")
@@ -92,12 +94,19 @@ async def up(wishes: Wishes, say: Say) -> None:
             cluster.start()
             await cluster.wait_ready()
             say(f"Ready at {cluster.urls[0]}. Press Ctrl-C to stop.")
-            await _supervise(cluster, TenantWatch(wishes.file, config, say), say)
+            await _supervise(cluster, TenantWatch(wishes.file, config, say), sources, say)
         finally:
             await cluster.stop()
 
 
-async def _supervise(cluster: LocalCluster, tenants: TenantWatch, say: Say) -> None:
+def _no_sources(config: ClusterConfig) -> str:
+    """Nodes keep the app's code in this folder, so a restart for new tenants deploys nothing."""
+    sources = os.path.join(config.data, "app.running")
+    shutil.rmtree(sources, ignore_errors=True)
+    return sources
+
+
+async def _supervise(cluster: LocalCluster, tenants: TenantWatch, sources: str, say: Say) -> None:
     while True:
         await asyncio.sleep(_WATCH_S)
         if tenants.changed():
@@ -108,6 +117,7 @@ async def _supervise(cluster: LocalCluster, tenants: TenantWatch, say: Say) -> N
         for name, child in list(cluster.children.items()):
             if child.exit_code is not None:
                 say(f"{name} exited with code {child.exit_code}; restarting it. See {child.log}.")
+                shutil.rmtree(os.path.join(sources, name), ignore_errors=True)  # It may be mended.
                 cluster.start(name)
 
 
@@ -118,11 +128,11 @@ async def dev(wishes: Wishes, say: Say) -> None:
         await _open_data(wishes, config, say)
         url = f"{'https' if config.tls else 'http'}://{config.nodes[0].http}"
         announce = partial(say, f"Ready at {url}. Press Ctrl-C to stop.")
-        tenants = TenantWatch(wishes.file, config, say)
+        tenants, sources = TenantWatch(wishes.file, config, say), _no_sources(config)
         while True:
             async with asyncio.TaskGroup() as tasks:
                 nodes = tasks.create_task(
-                    run_nodes(tenants.config, config.nodes, announce)
+                    run_nodes(tenants.config, config.nodes, announce, sources=sources)
                     if tenants.serving
                     else asyncio.sleep(0)
                 )

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import secrets
 import time
 from collections.abc import Callable
@@ -28,9 +29,9 @@ from stoker.ledger.sealing import seal_old_values
 from stoker.net.tcp import TcpEndpoint
 from stoker.observe.garbage import collect_garbage
 from stoker.policy.registry import load_policy
-from stoker.sandbox.killing.memory import shared_memory
 from stoker.sandbox.node import open_sandboxes
 from stoker.workflow.app import App
+from stoker.workflow.keeping import open_copies
 from stoker.workflow.loading import load_app, search_beside
 from stoker.workflow.sources import Sources
 
@@ -42,6 +43,7 @@ async def run_nodes(
     nodes: list[NodeConfig],
     on_ready: Callable[[], None] = lambda: None,
     file: Path | None = None,
+    sources: str = "",
 ) -> None:
     """Run until cancelled. If any part fails they all stop, and the process should exit."""
     hidden = private_files(config, file) if any(map(_has_workers, nodes)) else ()
@@ -75,6 +77,7 @@ async def run_nodes(
                 counters=endpoint.counters,
                 warnings=endpoint.warnings,
                 hidden=hidden,
+                sources=sources and os.path.join(sources, node.name),
             )
             if host := _start(ctx, tasks, stack):
                 hosts.append(host)
@@ -93,10 +96,14 @@ def _has_workers(node: NodeConfig) -> bool:
 
 
 @cache
-def _pinned_app(spec: str) -> App:
+def _pinned_app(spec: str, folder: str) -> App:
     """A host runs the app's code too. It is copied after the import, which may generate some."""
+    copies = open_copies(folder, "host")
+    if os.fstat(copies).st_size:
+        sources = Sources(copies)
+        return sources.load(sources.pin(spec))
     app = load_app(spec)
-    Sources(shared_memory(0)).pin(spec)
+    Sources(copies).pin(spec)
     return app
 
 
@@ -106,8 +113,8 @@ def _start(
     host = None
     if ctx.node.role == "host":
         name, apps = ctx.node.name, (ctx.cluster.app, gateway_agent.__name__)
-        workers = WorkerSpec(apps, name, ctx.cluster.trust_agents, ctx.hidden)
-        host = Host(ctx, _pinned_app(ctx.cluster.app), gateway_agent.app, workers)
+        workers = WorkerSpec(apps, name, ctx.cluster.trust_agents, ctx.hidden, ctx.sources)
+        host = Host(ctx, _pinned_app(ctx.cluster.app, ctx.sources), gateway_agent.app, workers)
         tasks.create_task(host.run())
     elif ctx.node.role == "global":
         tasks.create_task(GlobalNode(ctx).run())

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+import msgspec
 from msgspec.structs import replace
 
 from stoker.host.core.backlog import Heard, session_of
@@ -23,7 +24,7 @@ from stoker.host.core.state import (
     Step,
 )
 from stoker.limits import MIB
-from stoker.protocol.outcomes import OK, Result, Retry, Suspicion, failed
+from stoker.protocol.outcomes import NO_PRIVATE_CACHE, OK, Failure, Result, Retry, Suspicion, failed
 from stoker.protocol.requests import GATEWAY_AGENT
 from stoker.protocol.steps import (
     Advise,
@@ -250,7 +251,7 @@ class Dispatch:
         return Prompt(
             step.chat, base, transcript.digests[base], transcript.messages[base:], call.args,
             salt, stream, step.suspicion, optional,
-            verbatim=session.history.opened.agent == GATEWAY_AGENT,
+            verbatim=session.history.opened.agent == GATEWAY_AGENT, kept_apart=session.kept_apart,
         )  # fmt: skip
 
     def _invoke(self, step: Step, whole: bool) -> Invoke:
@@ -354,8 +355,13 @@ class Dispatch:
             delay_s = min(BACKOFF_S * 2 ** min(step.failures, 10), BACKOFF_MAX_S)
             step.failures += 1
             self._again(step, delay_s * self._state.rng.uniform(0.5, 1))
-        else:
+        elif not (advice := _cache_advice(step, result)):
             self._accept(step, done, result)
+        elif step.session.is_gateway:
+            self._accept(step, done, failed(NO_PRIVATE_CACHE, advice))
+        else:
+            step.session.obstacle = advice
+            self._state.stirred[step.session] = None
 
     def _accept(self, step: Step, done: Done, result: Result) -> None:
         if step.instance != done.instance:
@@ -486,9 +492,23 @@ class Dispatch:
                 salt, optional = session.salt
                 seed, messages = transcript.digests[0], transcript.messages[:]
                 prompt = Prompt(key, 0, seed, messages, cache_salt=salt, salt_optional=optional)
+                prompt.kept_apart = session.kept_apart
             self._outbox.append(
                 Send(server.node.member.address, Advise(instance, key, advice, prompt))
             )
+
+
+def _cache_advice(step: Step, result: Result) -> str:
+    """For a call that failed only because tenants are kept apart by default."""
+    if step.chat is None or not (step.session.kept_apart and step.session.salt[1]):
+        return ""
+    failure = msgspec.json.decode(result.value, type=Failure)
+    if failure.kind != NO_PRIVATE_CACHE:
+        return ""
+    return (
+        f"{failure.message}. Without one, tenants could time each other's prompts. The operator "
+        "can name the server's own `engine`, or set `allow_shared_cache = true`"
+    )
 
 
 def _note_holder(step: Step, instance: str) -> None:

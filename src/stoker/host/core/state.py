@@ -152,6 +152,7 @@ class Session:
     touched_s: float
     salt: tuple[str, bool] = ("", False)
     """As `Salts` gives it."""
+    kept_apart: bool = False
     opened: bool = True
     """False until `Opened` has committed."""
     unfolded: list[Record] = field(default_factory=list)
@@ -168,6 +169,8 @@ class Session:
     parked: Failure | None = None
     doom: bytes | None = None
     """A failure that it must end with, whatever its agents do."""
+    obstacle: str = ""
+    """Why it must park: a call can be served only once an operator has changed a setting."""
     tree: Tree | None = None
     lease: Lease = field(default_factory=Lease)
     turn: TurnInfo | None = None
@@ -350,6 +353,8 @@ class HostState:
     counters: Counter[str]
     lineage: str = ""
     """Set once, before any shard is taken."""
+    ever_private: frozenset[str] = frozenset()
+    """The tenants that any host has started with as private. It is set with `lineage`."""
     now: float = 0.0
     wall: float = 0.0
     """Both are those of the event in hand."""

@@ -19,13 +19,13 @@ from dataclasses import dataclass
 from itertools import count
 from math import inf
 from operator import attrgetter
-from typing import IO
 
 from stoker.errors import StokerError
-from stoker.host.execution.process import LOOK_S, Job, Loss, WorkerProcess, memory_file
+from stoker.host.execution.process import LOOK_S, Job, Loss, WorkerProcess
 from stoker.host.execution.trust import Trust
 from stoker.host.execution.wire import Place
 from stoker.ledger.leash import leashed
+from stoker.workflow.keeping import open_copies
 
 log = logging.getLogger(__name__)
 
@@ -55,6 +55,8 @@ class WorkerSpec:
     """See `ClusterConfig.trust_agents`."""
     hidden: tuple[str, ...] = ()
     """The files that they must not read."""
+    sources: str = ""
+    """As in `NodeContext`."""
 
 
 class _Forker:
@@ -62,7 +64,7 @@ class _Forker:
 
     def __init__(self, spec: WorkerSpec) -> None:
         self._spec = spec
-        self._imports: IO[bytes] | None = None
+        self._imports: int | None = None
         self.code = ""
         """The digest of the apps that the first one loaded."""
         self.started: asyncio.Queue[socket.socket] = asyncio.Queue()
@@ -77,8 +79,8 @@ class _Forker:
             ours.setblocking(False)
             with theirs:
                 spec = self._spec
-                self._imports = self._imports or memory_file()
-                fds = theirs.fileno(), self._imports.fileno()
+                self._imports = self._imports or open_copies(spec.sources, "agents")
+                fds = theirs.fileno(), self._imports
                 given = fds[0], spec.node, spec.apps, sys.path, self.code, fds[1], spec.hidden
                 settings = json.dumps(given)
                 command = [sys.executable, "-P", "-m", f"{__package__}.forker_main", settings]
@@ -90,7 +92,8 @@ class _Forker:
     def close(self) -> None:
         self.stop()
         if self._imports is not None:
-            self._imports.close()
+            os.close(self._imports)
+            self._imports = None
 
     def stop(self) -> None:
         if self._running is not None:

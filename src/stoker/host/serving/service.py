@@ -27,7 +27,7 @@ from stoker.host.shards.ownership import Ownership
 from stoker.host.shards.shard import BARRIER, ENDINGS, Shard
 from stoker.host.shards.steward import Steward
 from stoker.host.shards.tombstones import uid_of
-from stoker.host.storage.history import message_digest
+from stoker.host.storage.history import is_same_message, message_digest
 from stoker.host.storage.records import ROOT, Opened, Row
 from stoker.limits import INBOX_MESSAGES_MAX, MIB, SESSION_BYTES_MAX, VALUE_BYTES_MAX
 from stoker.protocol import requests as rq
@@ -282,7 +282,7 @@ class Service:
         digest = message_digest(value)
         if request.stream:
             rt.handle(events.Listen(session))
-        if _is_repeat(session, request.message_id, digest):
+        if _is_repeat(session, request, digest):
             return
         self._check_room(session, request)
         rt.handle(events.Wake(session))
@@ -293,7 +293,7 @@ class Service:
             receiver = session.tree.receivers[0]
             await rt.executor.check_message(receiver.owner, receiver.call.index, value)
             _require_resident(shard, session)
-        if not _is_repeat(session, request.message_id, digest):
+        if not _is_repeat(session, request, digest):
             self._check_room(session, request)
             rt.handle(events.Post(session, request.message_id, value, digest))
 
@@ -400,17 +400,19 @@ def _is_crowded(session: Session, more: int) -> bool:
     return pending + sum(map(len, chain(history.inbox, read))) >= SESSION_BYTES_MAX // 4
 
 
-def _is_repeat(session: Session, message_id: str, digest: int) -> bool:
+def _is_repeat(session: Session, request: rq.Send, digest: int) -> bool:
+    message_id = request.message_id
     for known in (session.history.message_ids, session.posting):
         if message_id in known:
-            if known[message_id] not in (digest, None):
+            first = known[message_id]
+            if first is not None and not is_same_message(first, request.value, digest):
                 raise Conflict(f"the message id {message_id!r} was already used for another body")
             return True
     return False
 
 
 def _same(one: bytes, other: bytes) -> bool:
-    return one == other or message_digest(one) == message_digest(other)
+    return one == other or is_same_message(message_digest(one), other, message_digest(other))
 
 
 def _check_size(value: bytes) -> None:

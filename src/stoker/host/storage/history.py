@@ -31,6 +31,8 @@ LONG_JOURNAL = 50_000
 _REFORMAT_BYTES_MAX = 64_000
 _decode_exactly = msgspec.json.Decoder(float_hook=Decimal).decode
 _encode_sorted = msgspec.json.Encoder(order="sorted", decimal_format="number").encode
+_decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+_NOTES_BITS = 0xFFFF
 _VALUE, _STATE = attrgetter("value"), attrgetter("state")
 
 
@@ -46,7 +48,31 @@ def weight(record: Record) -> int:
 
 def message_digest(value: bytes) -> int:
     """64 bits that tell one JSON value from another, whatever its spaces, escapes and order of
-    keys. A large one is taken as it is spelt: the API has only stripped it, off the event loop."""
+    keys. A large one is taken as it is spelt: the API has only stripped it, off the event loop.
+
+    Notes change only the lowest bits, since earlier clients send the same value without them.
+    """
+    plain, notes = _without_notes(value)
+    return _digest(plain) ^ (_digest(notes) & _NOTES_BITS | 1 if notes else 0)
+
+
+def is_same_message(known: int, value: bytes, digest: int) -> bool:
+    """Whether a value is the one whose digest is `known`, but for notes that only one has."""
+    if known == digest or known ^ digest > _NOTES_BITS:
+        return known == digest
+    plain, notes = _without_notes(value)
+    return not notes or known == _digest(plain)
+
+
+def _without_notes(value: bytes) -> tuple[bytes, bytes]:
+    if value.startswith(b'{"$stoker":'):
+        with suppress(msgspec.DecodeError, KeyError, RecursionError):
+            envelope = _decode_fields(value)
+            return bytes(envelope["value"]), bytes(envelope["$stoker"])
+    return value, b""
+
+
+def _digest(value: bytes) -> int:
     if len(value) <= _REFORMAT_BYTES_MAX:
         with suppress(ValueError, ArithmeticError, RecursionError):
             value = _encode_sorted(_decode_exactly(value))

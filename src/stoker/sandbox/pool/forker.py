@@ -10,15 +10,16 @@ import sys
 from contextlib import suppress
 
 from stoker.config import ClusterConfig
-from stoker.sandbox.killing.memory import shared_memory
 from stoker.sandbox.killing.tether import Tether
 from stoker.sandbox.pipe import END_FORKER, FIRST_FORKER, FORK_REQUEST, FORK_SHARED, FORK_SOLO
+from stoker.workflow.keeping import open_copies
 
 
 class Forker:
     """Its process is started on first use, and again if it has died."""
 
-    def __init__(self, cluster: ClusterConfig, hidden: tuple[str, ...]) -> None:
+    def __init__(self, cluster: ClusterConfig, hidden: tuple[str, ...], sources: str = "") -> None:
+        self._folder = sources
         marks = os.path.abspath(os.path.join(cluster.data, "tools.wrote"))
         self._args = (cluster.app, repr(cluster.beat_s), json.dumps(hidden), marks)
         self._sources: int | None = None
@@ -71,7 +72,7 @@ class Forker:
 
     def _start(self) -> None:
         if self._sources is None:
-            self._sources = shared_memory(0)
+            self._sources = open_copies(self._folder, "tools")
         self._socket, theirs = socket.socketpair()
         self._socket.setblocking(False)
         module = "stoker.sandbox.worker.forker_main"

@@ -68,7 +68,7 @@ class WorkerPool:
         self._placed: dict[int, Worker] = {}
         self._homes: dict[str, Worker] = {}
         self._lives: dict[Worker, asyncio.Task[int]] = {}
-        self._forker = Forker(ctx.cluster, ctx.hidden)
+        self._forker = Forker(ctx.cluster, ctx.hidden, ctx.sources)
         self._suspects = Suspects()
         self._untidy: set[str] = set()
         """Tools whose leftovers have been logged."""
