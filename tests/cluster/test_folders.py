@@ -375,7 +375,7 @@ async def test_a_new_token_deploys_nothing(command, etcd, stoker, ready, until, 
 
     async def names(url, token=None):
         async with AsyncClient(url, token=token) as client:
-            return await (await client.open("names")).result(timeout_s=60)
+            return await (await client.open("names")).result()
 
     async def closed():
         return await status_without_a_token(url) == 401

@@ -1,24 +1,22 @@
 """A request that is repeated by a client of another release, which may send no notes."""
 
-from itertools import permutations
-
 import pytest
 
 from stoker.errors import Conflict
 from stoker.protocol import requests as rq
 from tests.host.rig import simulated
 
-PLAIN = b'{"label":"a"}'
-NOTED = b'{"$stoker":[{"literal":true}],"value":{"label":"a"}}'
-NOTED_OTHERWISE = b'{"$stoker":[{"literal":true,"at":["label"]}],"value":{"label":"a"}}'
+PLAIN = b'"a"'
+NOTED = b'{"$stoker":[{"literal":true}],"value":"a"}'
+NOTED_OTHERWISE = b'{"$stoker":[{"literal":true,"fold":1}],"value":"a"}'
 
 
-@pytest.mark.parametrize(("first", "again"), permutations((PLAIN, NOTED)))
+@pytest.mark.parametrize(("first", "again"), [(PLAIN, NOTED), (NOTED, PLAIN)])
 @simulated(hosts=1)
 async def test_notes_that_only_one_try_has_make_no_conflict(c, first, again):
     await c.user.open("mirror", id="m")
     for request in (
-        lambda value: rq.Open("s", "default", "once", value),
+        lambda value: rq.Open("s", "default", "once", b'{"label":%b}' % value),
         lambda value: rq.Send("m", "default", "1", value),
     ):
         for value in (first, again):

@@ -46,7 +46,7 @@ async def test_a_session_parks_until_the_operator_lets_tenants_share(c, served):
     c.config.allow_shared_cache = True
     restart(c)
     await reach(lambda: served)
-    assert "the offer" in await session.next_event()
+    assert "the offer" in (await session.next_event()).value
     assert c.runs["began the offer"] == 1
 
 

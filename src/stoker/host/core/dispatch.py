@@ -357,9 +357,12 @@ class Dispatch:
             self._again(step, delay_s * self._state.rng.uniform(0.5, 1))
         elif not (advice := _cache_advice(step, result)):
             self._accept(step, done, result)
+        elif not step.session.kept_apart:  # An earlier owner sent it, under other settings.
+            self._on_failure(step, done, replace(result, retry=Retry.FREE))
         elif step.session.is_gateway:
             self._accept(step, done, failed(NO_PRIVATE_CACHE, advice))
         else:
+            self._drop(done.instance, done.key, done.shard)
             step.session.obstacle = advice
             self._state.stirred[step.session] = None
 
@@ -500,7 +503,7 @@ class Dispatch:
 
 def _cache_advice(step: Step, result: Result) -> str:
     """For a call that failed only because tenants are kept apart by default."""
-    if step.chat is None or not (step.session.kept_apart and step.session.salt[1]):
+    if step.chat is None or not step.session.salt[1]:
         return ""
     failure = msgspec.json.decode(result.value, type=Failure)
     if failure.kind != NO_PRIVATE_CACHE:

@@ -8,6 +8,8 @@ import asyncio
 from collections.abc import Callable
 from itertools import chain, islice
 
+import msgspec
+
 from stoker.errors import (
     Conflict,
     NotFound,
@@ -412,7 +414,17 @@ def _is_repeat(session: Session, request: rq.Send, digest: int) -> bool:
 
 
 def _same(one: bytes, other: bytes) -> bool:
-    return one == other or is_same_message(message_digest(one), other, message_digest(other))
+    """Of two sets of arguments, each of which has its own notes."""
+    if one == other:
+        return True
+    try:
+        first, again = (msgspec.json.decode(it, type=dict[str, msgspec.Raw]) for it in (one, other))
+    except (msgspec.DecodeError, RecursionError):
+        return False
+    pairs = ((bytes(first[name]), bytes(again[name])) for name in first)
+    return first.keys() == again.keys() and all(
+        is_same_message(message_digest(old), new, message_digest(new)) for old, new in pairs
+    )
 
 
 def _check_size(value: bytes) -> None:
