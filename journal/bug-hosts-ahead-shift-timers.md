@@ -8,7 +8,7 @@
 
 **Fix.** The median wins in both directions, and a new host takes no shard until most clocks agree with its own or it has had 2 s to read them. No record is then dated in the future, which also ends the second symptom.
 
-**What is left.** If most clocks were ahead together and are put back, a sleep that began then still starts again at a takeover (`tests/known/test_sessions.py`).
+**A later fix.** If most clocks were ahead together and were put back, a sleep that began then still started again at each takeover. Such a session counts on from its last record, and a sleep writes none. It now stores its time after 1, 2, 4 and so on seconds of each owner's count, so a takeover loses at most half of that count, and no timer rings early. Storing its lead over the cluster's clock once would lose nothing, but would ring it early if it was the cluster's clock that was wrong. The cost is a few records for each such sleep, and none for other sessions. Test: `test_a_sleep_that_is_dated_in_the_future_outlives_takeovers`.
 
 **Cost.** To let time pass in a test, move the members' clocks too. After a cold start a host may wait up to 2 s for the members to write their time.
 

@@ -177,3 +177,56 @@ def test_steps_that_were_only_unlucky_still_run_together(restarts, monkeypatch):
                 assert await answers == ["ok"] * 8
 
     sim.run(play())
+
+
+async def restart_machine(cluster, down_s):
+    nodes = [node.name for node in cluster.config.nodes if node.role != "global"]
+    for node in nodes:
+        cluster.kill(node)
+    await asyncio.sleep(down_s)
+    for node in nodes:
+        cluster.start(node)
+
+
+@pytest.mark.parametrize(("lasts_s", "down_s"), [(0.1, 1), (0.3, 30), (5, 1)])
+def test_a_request_that_also_ends_its_host_fails(lasts_s, down_s, monkeypatch):
+    crashes, complete = [], Fragile.complete
+
+    async def play():
+        fallen = asyncio.Event()
+
+        async def end_machine(self, completion):
+            if b"True" not in completion.messages[-1]:
+                return await complete(self, completion)
+            await asyncio.sleep(lasts_s)
+            fallen.set()
+            await asyncio.Future()
+
+        async def restart(cluster):
+            while len(crashes) < 12:
+                crashes.append(await fallen.wait())
+                fallen.clear()
+                await restart_machine(cluster, down_s)
+
+        monkeypatch.setattr(Fragile, "complete", end_machine)
+        async with fleet(1) as (_, answer, cluster):
+            restarting = asyncio.create_task(restart(cluster))
+            answers = await asyncio.gather(answer(0, True), answer(15))
+            restarting.cancel()
+        assert answers == ["CrashesEngine", "ok"]
+
+    sim.run(play())
+
+
+@pytest.mark.parametrize("gap_s", [3, 5, 20])
+def test_no_step_fails_for_a_machine_that_is_killed_round_it(gap_s):
+    async def play():
+        rng = Random(gap_s)
+        async with fleet(1) as (_, answer, cluster):
+            answers = asyncio.gather(*(answer(seconds) for seconds in (0.5, 3, 10, 60) * 2))
+            for _ in range(round(300 / gap_s)):
+                await asyncio.sleep(gap_s * rng.uniform(0.5, 1.5))
+                await restart_machine(cluster, 0.5)
+            assert await answers == ["ok"] * 8
+
+    sim.run(play())

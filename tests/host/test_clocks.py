@@ -38,3 +38,22 @@ async def test_later_timeouts_are_neither_early_nor_late(c):
     await asyncio.sleep(18)
     assert not held.history.restarts
     await reach(lambda: held.history.restarts, within_s=4)
+
+
+@pytest.mark.parametrize(("seconds", "gap_s"), [(20, 10), (600, 100)])
+@simulated()
+async def test_a_sleep_that_is_dated_in_the_future_outlives_takeovers(c, seconds, gap_s):
+    set_clocks_ahead(c)
+    began_s = asyncio.get_running_loop().time()
+    await c.user.open("sleeper", {"seconds": seconds})
+
+    async def crash_again_and_again():
+        while True:
+            await asyncio.sleep(gap_s)
+            await crash_hosts(c)
+
+    crashing = asyncio.create_task(crash_again_and_again())
+    await reach(lambda: c.runs["began awake"], within_s=2.5 * seconds)
+    crashing.cancel()
+    await asyncio.wait([crashing])
+    assert asyncio.get_running_loop().time() - began_s >= seconds

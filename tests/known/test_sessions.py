@@ -12,7 +12,6 @@ from stoker.protocol import requests as rq
 from stoker.protocol.sharding import shard_of
 from tests.gateway import test_busy_sessions as gateway
 from tests.host.rig import crash_hosts, simulated
-from tests.host.test_clocks import set_clocks_ahead
 
 
 def known(reason):
@@ -29,17 +28,6 @@ async def test_a_late_plain_request_does_not_reopen_a_deleted_id(c):
     await asyncio.gather(c.hosts["host-0"].ask(opening), return_exceptions=True)
     await asyncio.sleep(5)
     assert c.runs["began once"] == 1
-
-
-@known("a takeover cannot tell how much of a sleep has passed if it is dated in the future")
-@simulated()
-async def test_a_sleep_begun_while_most_clocks_were_ahead_does_not_start_again(c):
-    set_clocks_ahead(c)
-    await c.user.open("sleeper", {"seconds": 20})
-    for _ in range(5):
-        await asyncio.sleep(10)
-        await crash_hosts(c)
-    assert c.runs["began awake"]
 
 
 @known("an agent cannot shed its history while one of its calls is under way")

@@ -13,9 +13,9 @@ from stoker.config import SANDBOX_POOL
 from stoker.host.core.dispatch import Dispatch
 from stoker.host.core.lifecycle import move
 from stoker.host.core.proposals import Proposals
-from stoker.host.core.state import OVER, SETTLED, Future, HostState, Session, Step, Tree
+from stoker.host.core.state import OVER, SETTLED, SKEW_S, Future, HostState, Session, Step, Tree
 from stoker.host.core.turns import Turns
-from stoker.host.storage.records import Delivered, Emitted
+from stoker.host.storage.records import Delivered, Emitted, Ticked
 from stoker.protocol.outcomes import Status
 from stoker.workflow.calls import Call, Kind
 
@@ -53,7 +53,7 @@ class Calls:
         elif kind is Kind.SLEEP:
             state = self._state
             delay_s = max(future.call.at - self._proposals.wall(future.owner.session), 0)
-            future.timer = state.timers.set(state.now + delay_s, future)
+            self._set_timer(future, state.now + delay_s)
             tree.sleeps[future] = None
         else:
             tree.receivers.append(future)
@@ -68,8 +68,25 @@ class Calls:
             record = Delivered(future.owner.start.agent, call.index, call.fingerprint, at)
             self._proposals.propose(session, record)
 
+    def _set_timer(self, future: Future, due_s: float) -> None:
+        """A session that is ahead of the cluster's time counts on from its last record. It stores
+        its time at doubling intervals, so a takeover loses at most half of an owner's count."""
+        state = self._state
+        ahead = self._proposals.wall(future.owner.session) > state.wall + SKEW_S
+        tick_s = state.now + max(state.now - future.ready_s, SKEW_S)
+        future.due_s = due_s if ahead and tick_s < due_s else 0.0
+        future.timer = state.timers.set(tick_s if future.due_s else due_s, future)
+
     def ring(self, future: Future) -> None:
-        if not future.settled:
+        if future.settled:
+            return
+        if future.due_s:
+            session = future.owner.session
+            at = self._proposals.wall(session)
+            if not session.unsettled and at > session.history.updated_at + SKEW_S / 2:
+                self._proposals.propose(session, Ticked(at))
+            self._set_timer(future, future.due_s)
+        else:
             self._proposals.settle(future, Status.OK, b"null", not_before=future.call.at)
 
     def _emit(self, future: Future) -> None:

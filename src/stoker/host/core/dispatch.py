@@ -23,6 +23,7 @@ from stoker.host.core.state import (
     Session,
     Step,
 )
+from stoker.host.storage.records import Suspected
 from stoker.limits import MIB
 from stoker.protocol.outcomes import NO_PRIVATE_CACHE, OK, Failure, Result, Retry, Suspicion, failed
 from stoker.protocol.requests import GATEWAY_AGENT
@@ -141,6 +142,8 @@ class Dispatch:
         self._drops_bytes = 0
 
     def _adopt(self, step: Step, heard: Heard) -> None:
+        if step.chat is not None:  # Its server may have gone down with the earlier owner.
+            step.suspicion = step.stored = _stored_suspicion(step)
         for holder in heard.holders.pop(step.key, ()):
             if (server := self._servers.get(holder)) is not None and not server.lost:
                 self._claimed_elsewhere(step, holder, self._state.round)
@@ -220,6 +223,8 @@ class Dispatch:
         step.sends += not whole
         step.move, step.if_lost = 0, None
         move(self._state, step, SENT)
+        if step.suspicion is not None:
+            self._store_suspicion(step, replace(step.suspicion, strikes=0))
         work = self._invoke(step, whole) if call.chat is None else self._prompt(step, whole)
         hint = self._policy.hint(step, self._state.now)
         run = Run(
@@ -398,6 +403,15 @@ class Dispatch:
     def on_trial(self, trial: Trial) -> None:
         if (step := self.current(trial.key, trial.attempt)) is not None:
             step.if_lost = trial.if_lost
+            self._store_suspicion(step, trial.if_lost)
+
+    def _store_suspicion(self, step: Step, new: Suspicion) -> None:
+        """The time that it has lasted grows at each tick, so only its doubling is stored."""
+        old, session, call = step.stored or Suspicion(), step.session, step.future.call
+        changed = (new.crashes, new.strikes) != (old.crashes, old.strikes)
+        if changed or new.longest_s > 2 * old.longest_s + 1:
+            step.stored, agent = new, step.future.owner.start.agent
+            self._proposals.propose(session, Suspected(agent, call.index, call.fingerprint, new))
 
     def on_moved(self, moved: Moved) -> None:
         step = self.current(moved.key, moved.attempt)
@@ -499,6 +513,12 @@ class Dispatch:
             self._outbox.append(
                 Send(server.node.member.address, Advise(instance, key, advice, prompt))
             )
+
+
+def _stored_suspicion(step: Step) -> Suspicion:
+    call, suspects = step.future.call, step.session.history.suspects
+    found = suspects.get(step.future.owner.start.agent, {}).get(call.index)
+    return found.suspicion if found and found.fingerprint == call.fingerprint else Suspicion()
 
 
 def _cache_advice(step: Step, result: Result) -> str:

@@ -287,6 +287,8 @@ class Future(Struct, eq=False):
     unwanted: bool = False
     step: Step | None = None
     timer: Timer[Timed] | None = None
+    due_s: float = 0.0
+    """When a sleep ends, if its timer rings before that."""
     prompt: tuple[int, int] = (0, 0)
     """A model call's count of messages, and their digest."""
 
@@ -307,6 +309,7 @@ class Step(StepInfo):
         "result",
         "sends",
         "session",
+        "stored",
         "story",
         "suspicion",
         "timer",
@@ -338,6 +341,8 @@ class Step(StepInfo):
         self.suspicion: Suspicion | None = None
         self.if_lost: Suspicion | None = None
         """Its suspicion if this attempt's controller vanishes, as that last said."""
+        self.stored: Suspicion | None = None
+        """Its suspicion if this host vanishes too, as the ledger has it."""
         self.result: Result | None = None
         self.timer: Timer[Timed] | None = None
 

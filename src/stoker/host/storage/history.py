@@ -20,6 +20,8 @@ from stoker.host.storage.records import (
     Rebound,
     Record,
     Restarted,
+    Suspected,
+    Ticked,
 )
 from stoker.protocol.bindings import Binding
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Status
@@ -108,6 +110,8 @@ class History(Struct):
     """While it is halted: as in `Halted`."""
     resumed: dict[str, float] = {}
     """The start times of agents whose first step was held up by a halt."""
+    suspects: dict[str, dict[int, Suspected]] = {}
+    """By agent and index, for the calls that have no outcome yet."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -149,7 +153,7 @@ class History(Struct):
             case Finished():
                 for agent in [*self.journals, *self.restarts]:
                     self._forget(agent)
-                self.finished, self.halted = record, ""
+                self.finished, self.halted, self.suspects = record, "", {}
                 self.size += weight(record)
                 self.updated_at = record.at
             case Halted(reason, unrun, at):
@@ -160,6 +164,10 @@ class History(Struct):
                 self.binding = None if change == "over" else binding
                 self.revoked = change == "revoked"
                 self.fence = binding.fence
+            case Suspected(agent, index):
+                self.suspects.setdefault(agent, {})[index] = record
+            case Ticked(at):
+                self.updated_at = max(self.updated_at, at)
         return None
 
     def drop_state(self, entry: Entry) -> None:
@@ -182,12 +190,16 @@ class History(Struct):
         journal.append(entry)
         self.size += size or weight(entry)
         self.updated_at = entry.at
+        if self.suspects:
+            self.suspects.get(entry.agent, {}).pop(entry.index, None)
         if entry.timing is None:
             self._forget(f"{entry.agent}.{entry.index}")  # if this is a child's result
         return entry
 
     def _forget(self, agent: str) -> list[Entry]:
         journal = self.journals.pop(agent, [])
+        if self.suspects:
+            self.suspects.pop(agent, None)
         if self.resumed:
             self.resumed.pop(agent, None)
         if len(journal) > LONG_JOURNAL:

@@ -12,7 +12,7 @@ from typing import ClassVar, Literal
 from msgspec import Struct
 
 from stoker.protocol.bindings import Binding
-from stoker.protocol.outcomes import Entry
+from stoker.protocol.outcomes import Entry, Suspicion
 
 Ending = Literal["done", "failed", "cancelled", "closed"]
 
@@ -105,9 +105,25 @@ class Purged(_Record, tag=9):
     """The session has been deleted, so a takeover must pass over its earlier records."""
 
 
+class Suspected(_Record, tag=10):
+    """What the next owner should hold against a model call, if its server ends with this host."""
+
+    agent: str
+    index: int
+    fingerprint: int
+    suspicion: Suspicion
+
+
+class Ticked(_Record, tag=11):
+    """The time by the session's own clock, while it sleeps and is ahead of the cluster's."""
+
+    at: float
+
+
 Record = (
     Entry | Opened | Posted | Delivered | Emitted | Restarted | Finished | Rebound | Halted | Purged
-)
+    | Suspected | Ticked
+)  # fmt: skip
 Item = tuple[str, Record]
 """A session's id and one of its records."""
 
