@@ -288,6 +288,27 @@ def test_a_host_that_starts_again_aborts_the_calls_of_its_lost_clients():
     run(scenario)
 
 
+def test_the_calls_of_a_host_that_never_returns_are_aborted():
+    async def scenario(c):
+        (_, survivor), (name, doomed) = c.running.hosts.items()
+        dying = c.relay(f"{name}/{doomed._ctx.incarnation}", survivor)
+        (lost,) = await hang(c, asker(c.running, dying))
+        living = c.relay("other/first", survivor)
+        (kept,) = await hang(c, asker(c.running, living))
+        living.start(survivor.lost_hosts)
+        await asyncio.sleep(200)
+        assert not lost.done()
+        c.running.kill(name)
+        await asyncio.sleep(100)
+        assert not lost.done()
+        assert (await asyncio.wait_for(lost, 60)).kind == "Unavailable"
+        await asyncio.sleep(5)
+        assert c.calls["running"] and kept.cancel()
+        await reach(lambda: not c.calls["running"])
+
+    run(scenario)
+
+
 @pytest.mark.parametrize("size", ["long", "longer"])
 def test_a_crowded_session_outlives_more_replies_than_it_has_room_for(monkeypatch, size):
     shrink(monkeypatch)

@@ -43,20 +43,6 @@ def test_a_nearly_full_gateway_session_answers_beside_a_call_that_does_not_end(m
     gateway.run(scenario)
 
 
-@known("only a node's next process tells sessions that its clients are gone")
-def test_the_calls_of_a_host_that_never_returns_are_aborted():
-    async def scenario(c):
-        relay = c.relay("h0/first")
-        (call,) = await gateway.hang(c, gateway.asker(c.running, relay))
-        call.cancel()
-        await asyncio.wait([call])
-        await relay.close()
-        await asyncio.sleep(600)
-        assert not c.calls["running"]
-
-    gateway.run(scenario)
-
-
 @known("only the memory of a shard's owner keeps the generations of those in line from expiring")
 @simulated()
 async def test_an_open_waits_in_line_through_a_takeover_and_many_deletions(c, monkeypatch):

@@ -127,9 +127,10 @@ class Calls:
 
     def forget_clients(self, started: HostStarted) -> None:
         """Each is told, in case its process is the later one after all."""
+        fate = "was taken for lost" if started.lost else "was replaced"
         for id in [id for id, host in self._hosts.items() if started.replaces(host)]:
             self.leave(Abort(id, started.grace_s))
-            self._tell(Failed(id, "Unavailable", "the host that took this request was replaced"))
+            self._tell(Failed(id, "Unavailable", f"the host that took this request {fate}"))
 
     def _wait(self, call: _Call, request: Request | Ask, stream: bool) -> None:
         call.waiting.append(request.id)

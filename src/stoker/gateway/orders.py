@@ -80,13 +80,17 @@ class Abort(Struct, tag=True, omit_defaults=True):
     """Of the request's `timeout_s`, if it has one. Only its host knows how long it has waited."""
 
 
-class HostStarted(Struct, tag=True):
+class HostStarted(Struct, tag=True, omit_defaults=True):
     """The clients of this node's earlier processes have lost their connections."""
 
     host: str
     grace_s: float
+    lost: bool = False
+    """Instead, this very process has gone, and another host says so."""
 
     def replaces(self, host: str) -> bool:
+        if self.lost:
+            return host == self.host
         return host != self.host and host.rpartition("/")[0] == self.host.rpartition("/")[0]
 
 

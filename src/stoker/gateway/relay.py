@@ -4,10 +4,10 @@ import asyncio
 import codecs
 import sys
 from collections import OrderedDict, defaultdict
-from collections.abc import AsyncIterator, Coroutine, Iterator
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 from contextvars import Context
-from itertools import chain, islice
+from itertools import chain, count, islice
 from typing import NamedTuple, Protocol
 
 import msgspec
@@ -88,12 +88,25 @@ class Relay:
         """Kept for refused clients, who do not know to bring one back."""
         self._chores: set[asyncio.Task[None]] = set()
 
-    def start(self) -> None:
-        self._begin(self._announce())
+    def start(self, lost: Callable[[], set[str]] = set) -> None:
+        """`lost` gives the other hosts that have long been silent."""
+        self._begin(self._announce(HostStarted(self._host, self._grace_s), "started"))
+        self._begin(self._watch(lost))
 
-    async def _announce(self) -> None:
-        """This node's earlier process could not abort the calls of the clients that it cut off."""
-        started = HostStarted(self._host, self._grace_s)
+    async def _watch(self, lost: Callable[[], set[str]]) -> None:
+        """A host that returns is no longer announced, since it may have new clients."""
+        told: dict[str, asyncio.Task[None]] = {}
+        for round in count():
+            await asyncio.sleep(ANNOUNCE_RETRY_S)
+            hosts = lost()
+            for host in told.keys() - hosts:
+                told.pop(host).cancel()
+            for host in sorted(hosts - told.keys()):
+                news = HostStarted(host, self._grace_s, lost=True)
+                told[host] = self._begin(self._announce(news, f"lost-{hashed(host)}-{round}"))
+
+    async def _announce(self, started: HostStarted, label: str) -> None:
+        """A process that ends cannot abort the calls of the clients that it cuts off."""
         query = rq.ListSessions(state="working", limit=ANNOUNCE_SESSIONS)
         while True:
             page: rq.Reply | None = None
@@ -103,7 +116,7 @@ class Relay:
                 await asyncio.sleep(ANNOUNCE_RETRY_S)
                 continue
             ours = (session for session in page.sessions if session.agent == AGENT)
-            sends = (_send(session, f"started-{hashed(self._host)}", started) for session in ours)
+            sends = (_send(session, f"{label}-{hashed(self._host)}", started) for session in ours)
             await asyncio.gather(*map(self._tidy, sends))
             if len(page.sessions) < query.limit:
                 return
@@ -276,10 +289,11 @@ class Relay:
                 pass  # The session has ended, and its calls with it.
             return
 
-    def _begin(self, work: Coroutine[None, None, None]) -> None:
+    def _begin(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
         chore = asyncio.create_task(work, context=Context())  # The caller has left.
         self._chores.add(chore)
         chore.add_done_callback(self._chores.discard)
+        return chore
 
 
 def _compose(who: Identity, chat: ChatRequest, lacks: Missing) -> tuple[Request, list[bytes]]:

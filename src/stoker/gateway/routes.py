@@ -3,6 +3,8 @@
 import secrets
 import socket
 import struct
+from collections.abc import Callable
+from functools import partial
 from typing import cast
 
 from aiohttp import HttpVersion11, web
@@ -76,8 +78,8 @@ class _Gateway:
         host = f"{ctx.node.name}/{ctx.incarnation}"
         self._relay = Relay(sessions, ctx.cluster.speed, ctx.cluster.shards, self._shared, host)
 
-    async def start(self, _: web.Application) -> None:
-        self._relay.start()
+    async def start(self, lost: Callable[[], set[str]], _: web.Application) -> None:
+        self._relay.start(lost)
 
     async def close(self, _: web.Application) -> None:
         await self._relay.close()
@@ -123,11 +125,14 @@ class _Gateway:
         return stream
 
 
-def mount(app: web.Application, ctx: NodeContext, sessions: Sessions) -> None:
+def mount(
+    app: web.Application, ctx: NodeContext, sessions: Sessions, lost: Callable[[], set[str]] = set
+) -> None:
+    """`lost` is as in `Relay.start`."""
     gateway = _Gateway(ctx, sessions)
     app[SESSIONS] = cast(Sessions, GuardedSessions(sessions, ctx.cluster.tenants))
     app.router.add_post("/v1/chat/completions", gateway.chat)
     app.router.add_get("/v1/models", gateway.models)
     app.router.add_get("/v1/models/{id}", gateway.model)
-    app.on_startup.append(gateway.start)
+    app.on_startup.append(partial(gateway.start, lost))
     app.on_cleanup.append(gateway.close)

@@ -38,6 +38,8 @@ from stoker.protocol.signals import Summary
 from stoker.workflow.calls import Program
 
 TICK_MAX_S = 0.1
+LOST_S = 120.0
+"""A host that is silent for this long is taken to have lost its clients."""
 _FROM_CONTROLLERS = frozenset(
     (steps.Done, steps.Need, steps.Returned, steps.Moved, steps.Tokens, steps.Trial, steps.Released)
 )
@@ -73,6 +75,8 @@ class Host:
         """By when it will have heard every node that runs."""
         self._heard_s: dict[str, float] = {}
         """When each member's incarnation was last known to be alive."""
+        self._absent_s: dict[str, float] = {}
+        """How long this host has heard the ledger and not another host, by name and incarnation."""
 
         ours = builtin.versions() if builtin else {}
         self._rt = rt = Runtime(ctx, program.versions() | ours, workers)
@@ -147,6 +151,10 @@ class Host:
         """A rough measure of what it holds in memory."""
         resident = sum(len(shard.sessions) for shard in self._rt.shards.values())
         return resident + len(self._rt.state.steps)
+
+    def lost_hosts(self) -> set[str]:
+        """Each is a name, a slash and an incarnation."""
+        return {host for host, absent_s in self._absent_s.items() if absent_s >= LOST_S}
 
     def stats(self) -> rq.HostStats:
         rt = self._rt
@@ -310,6 +318,19 @@ class Host:
             if now - summarised_s > self._ctx.tick_s - period_s / 2:
                 summarised_s = now
                 self._summarise(now)
+                self._count_absences(now)
+
+    def _count_absences(self, now: float) -> None:
+        """Time in which this host was paused or cut off shows nothing of the others."""
+        ctx, sure = self._ctx, all(each.confirmed for each in self._ownership.heartbeats)
+        absent = (
+            f"{member.name}/{member.incarnation}"
+            for member in self._directory.members.values()
+            if member.role == "host"
+            and member.name != ctx.node.name
+            and self._heard_s.get(member.incarnation) != now
+        )
+        self._absent_s = {host: self._absent_s.get(host, 0) + sure * ctx.tick_s for host in absent}
 
     def _claim_in_transit(self) -> None:
         """A node cannot list a step that has yet to reach it, so the link does."""

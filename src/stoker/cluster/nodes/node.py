@@ -7,7 +7,7 @@ import os
 import secrets
 import time
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 
 from stoker.api.server import serve
@@ -126,5 +126,6 @@ def _start(
         sandboxes = open_sandboxes(ctx) if len(models) < len(ctx.node.instances) else None
         tasks.create_task(InstanceNode(ctx, engines, sandboxes).run())
     if ctx.node.http:
-        tasks.create_task(serve(ctx, host, [mount], host.shards if host else ()))
+        mounts = [partial(mount, lost=host.lost_hosts)] if host else []
+        tasks.create_task(serve(ctx, host, mounts, host.shards if host else ()))
     return host
