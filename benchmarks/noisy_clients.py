@@ -415,7 +415,6 @@ async def run_case(case, seconds):
     }
     with tempfile.TemporaryDirectory() as data:
         base = ClusterConfig(app=__file__, data=data, tenants=tenants, shards=12)
-        base.allow_shared_cache = True
         sandboxes = [[InstanceConfig(name=f"box-{n}", slots=16)] for n in range(2)]
         model_port = free_port()
         model = InstanceConfig(name="m", pool="m", url=f"http://127.0.0.1:{model_port}", slots=64)

@@ -10,6 +10,6 @@
 
 **Cost.** Tenants no longer share a cached system prompt, so each server holds one for each tenant that uses it. On an engine without salts, workflow calls no longer report cached tokens. Neither was measured.
 
-**Fixed later.** An engine without salts served both tenants from one cache, and all tenants shared one space of ids. See `bug-tenants-share-a-cache-without-salts.md` and `bug-tenants-share-session-ids.md`.
+**Still open.** An engine without salts serves both tenants from one cache, and all tenants share one space of ids. Both are in `tests/known/test_tenants.py`.
 
 **Test.** `test_an_agent_s_prompts_are_salted_too` in `tests/host/test_core.py`.

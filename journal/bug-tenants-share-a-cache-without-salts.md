@@ -12,11 +12,10 @@
 
 **Cost.** With several tenants, llama.cpp computes the whole prompt of every call. That was not measured.
 
-**A second fix,** for an engine that has neither salts nor such a switch. It gets no prompt of a tenant while another holds a token that is not an operator's, unless the file has `allow_shared_cache`. So adding an operator's token does not stop a cluster's only tenant. The session parks and says why, because failing the call would end live sessions at an upgrade or at a second `stoker token`. A gateway request gets 502. Tests: `tests/host/test_tenants_caches.py`, and `test_a_tenant_that_is_kept_apart_is_served_only_where_it_can_be`.
-
-**Its cost is large.** Every cluster with two tenants on the `openai` adapter, hosted APIs among them, stops until its operator chooses. The gateway's own test fixture was such a cluster, and now has the setting. For that reason refusing was rejected at first. Nothing else closes the channel:
+**Still open,** for an engine that has neither salts nor such a switch. These fixes were rejected:
 
 - **A mark in the prompt** was built. A secret of the tenant's opened the system message and the first tool's description, so a prefix cache shared nothing past it. The tester's script held with it. But 13 tests of the gateway failed, and they were right: the engine no longer got the client's messages exactly. A model sees the mark, and an added system message displaces a template's own, so it traded a side channel for a changed answer.
+- **Refusing by default** was built whole, and undone. Such a server got no prompt of a tenant while another held a token that was not an operator's, unless the file allowed it. A workflow's session parked with the reason, and a gateway request got 502. The tester's script held in all three forms. But every cluster with two tenants on the `openai` adapter stopped at the upgrade, hosted APIs among them. That included the gateway's own test fixture, the audit's cluster, a benchmark and three testers' scripts on fairness. Refusing only at the gateway would still stop many of those, and a tenant can put a guess in a workflow's arguments just as well. `private_cache` gives the refusal to a tenant that wants it.
 - **Holding replies back** needs a bound on the cold time, which an unknown server does not give. An unstreamed reply also hides which part of its time was the prompt's. It was not built.
 - **Refusing only a prompt that begins like another tenant's** makes the refusal itself the answer to a guess.
 

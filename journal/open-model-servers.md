@@ -1,6 +1,10 @@
 # Open bugs with model servers
 
-Each has a test in `tests/known/test_engines.py`.
+Each has a test in `tests/known/test_engines.py`, but for the first, which is in `test_tenants.py` beside it.
+
+**Tenants share the cache of an engine that has no way to part them.** That is a server behind the
+`openai` adapter, an old vLLM or SGLang, or vLLM's V0 engine with its prefix cache on.
+`bug-tenants-share-a-cache-without-salts.md` has what was tried.
 
 **A piece that a proxy drops from a stream, or repeats where pieces are not counted, is committed.**
 `bug-a-proxy-repeats-a-piece.md` has what counts do show. For the rest no check is possible: the

@@ -111,10 +111,6 @@ class ClusterConfig(_Table, kw_only=True):
     """Lets gateway clients name media by address, which the engine then fetches. It is off, since a
     client could so reach the engine's own network and files. Turn it on if the engines restrict
     what they fetch. See journal/bug-media-urls.md."""
-    allow_shared_cache: bool = False
-    """Lets a model server that cannot part tenants' caches serve several. It is off, since a tenant
-    could then time its guesses at another's prompts. Turn it on if tenants trust each other, or the
-    servers' prefix caches are off. See journal/bug-tenants-share-a-cache-without-salts.md."""
     hide_node_files: bool = True
     """Keeps the key, this file and the ledger's folders from the workers of tools and agents."""
     ledgers: list[LedgerConfig] = []

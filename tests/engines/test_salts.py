@@ -42,7 +42,6 @@ async def test_a_server_that_refuses_salts_serves_all_but_private_tenants(versio
             result = await ask(engine, **DEFAULT)
             assert result.status is Status.OK and result.cache_shared
         assert len(mock.chats) == 3
-        assert failure(await ask(engine, kept_apart=True, **DEFAULT))[0] == "NoPrivateCache"
         assert failure(await ask(engine, cache_salt="c")) == ("NoPrivateCache", Retry.NEVER)
 
 
@@ -73,22 +72,3 @@ async def test_a_slow_version_page_takes_none_of_the_timeout():
     async with engine_on(kind="sglang", pages=versioned("1.0.1")) as (engine, mock):
         mock.pages["/server_info"] = slow
         assert (await ask(engine, cache_salt="c", timeout_s=1)).status is Status.OK
-
-
-@pytest.mark.parametrize(
-    ("kind", "version", "sent"),
-    [
-        ("openai", "1.0.1", False),
-        ("vllm", "0.8.5", False),
-        ("vllm", "", False),
-        ("sglang", "0.4.9", False),
-        ("vllm", "0.11.0", True),
-        ("sglang", "1.0.1", True),
-        ("llamacpp", "", True),
-    ],
-)
-async def test_a_tenant_that_is_kept_apart_is_served_only_where_it_can_be(kind, version, sent):
-    async with engine_on(kind=kind, pages=versioned(version)) as (engine, mock):
-        result = await ask(engine, kept_apart=True, **DEFAULT)
-    assert len(mock.chats) == sent
-    assert result.status is Status.OK if sent else failure(result)[0] == "NoPrivateCache"

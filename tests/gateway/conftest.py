@@ -55,10 +55,9 @@ def gateway(until):
     its name."""
 
     @asynccontextmanager
-    async def running(url, speed=1.0, tenants=TENANTS, share=True, **instance):
+    async def running(url, speed=1.0, tenants=TENANTS, **instance):
         model = InstanceConfig(name="m", pool="coder", url=url, **{"slots": 64} | instance)
         base = ClusterConfig(app="", shards=4, tenants=tenants, speed=speed)
-        base.allow_shared_cache = share
         config, ledgers = plan(base, [[model]], globals=0, ledgers=0), [MemoryLedger()]
         *on_hosts, on_model = contexts = [
             NodeContext(

@@ -97,12 +97,3 @@ def test_brackets_in_a_text_do_not_make_the_order_of_keys_count():
     bodies = [{"model": "m", "messages": [m]} for m in (message, dict(reversed(message.items())))]
     first, second = (read_request(json.dumps(body).encode(), ["m"], keyed=True) for body in bodies)
     assert first.fingerprint == second.fingerprint
-
-
-async def test_an_engine_without_salts_serves_no_tenant_among_others_by_default(gateway):
-    async with mocked(said()) as mock, gateway(mock.url, share=False) as cluster:
-        with pytest.raises(openai.InternalServerError, match="allow_shared_cache"):
-            await cluster.client().chat.completions.create(
-                model="coder", messages=[{"role": "user", "content": "hi"}]
-            )
-    assert not mock.chats

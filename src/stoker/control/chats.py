@@ -25,7 +25,6 @@ class _Chat:
     """Those of its last step. Engines put `tools` into the prefix that they cache."""
     cache_salt: str = ""
     salt_optional: bool = False
-    kept_apart: bool = False
     charged_bytes: int = 0
     lent: bool = False
     """A step is using the transcript, and may append its reply."""
@@ -65,7 +64,6 @@ class Chats:
             chat = self._chats[prompt.chat] = _Chat(transcript)
         chat.transcript, chat.lent = transcript, lend
         chat.cache_salt, chat.salt_optional = prompt.cache_salt, prompt.salt_optional
-        chat.kept_apart = prompt.kept_apart
         if lend:
             chat.options, chat.warmable = prompt.options, warmable
         self._charge(prompt.chat, chat)
@@ -107,7 +105,7 @@ class Chats:
         options["max_tokens"] = 1
         return Prompt(
             order.chat, 0, 0, messages, msgspec.json.encode(options), chat.cache_salt,
-            salt_optional=chat.salt_optional, kept_apart=chat.kept_apart,
+            salt_optional=chat.salt_optional,
         )  # fmt: skip
 
     def _charge(self, name: str, chat: _Chat) -> None:

@@ -135,8 +135,8 @@ class EngineDriver:
         completion = Completion(
             prompt.chat, start.messages, prompt.options, start.priority, prompt.cache_salt,
             run.timeout_s, on_text, prompt.salt_optional, on_text and partial(on_text, ""),
-            on_text and partial(self._on_reset, run), prompt.verbatim, False, prompt.kept_apart,
-            run.tries == 1 and bool(self._board.controllers[self._name].mover.loads),
+            on_text and partial(self._on_reset, run), prompt.verbatim,
+            may_move=run.tries == 1 and bool(self._board.controllers[self._name].mover.loads),
         )  # fmt: skip
         suspicion, now = prompt.suspicion or CLEAN, self._now()
         reply: Awaitable[Result]
@@ -293,7 +293,6 @@ class EngineDriver:
             completion = Completion(
                 prompt.chat, prompt.messages, prompt.options, start.order.engine_priority,
                 prompt.cache_salt, WARM_TIMEOUT_S, None, prompt.salt_optional, warming=True,
-                kept_apart=prompt.kept_apart,
             )  # fmt: skip
             result = await self.engine.complete(completion)
         now = self._now()

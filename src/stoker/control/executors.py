@@ -29,15 +29,8 @@ class Completion(Struct, frozen=True):
     """A gateway client wrote the messages, and gets the reply as it is."""
     warming: bool = False
     """It is sent only to fill the cache."""
-    kept_apart: bool = False
-    """As in `Prompt`."""
     may_move: bool = False
     """This is its first attempt, and its pool has other servers."""
-
-    @property
-    def needs_salt(self) -> bool:
-        """Whether a server that refuses its salt must not have it without."""
-        return self.kept_apart or not self.salt_optional
 
 
 class Engine(Protocol):

@@ -20,6 +20,7 @@ from stoker.engines.failures import (
     BROKEN_STREAM,
     ENGINE_DOWN,
     ENGINE_ERROR,
+    NO_PRIVATE_CACHE,
     NOT_FOUND,
     OVERLOADED,
     QUOTA_SPENT,
@@ -32,7 +33,7 @@ from stoker.engines.failures import (
 from stoker.engines.http import Exchange, ReplyTooLarge, Response
 from stoker.engines.repairs import Repairs
 from stoker.engines.replies import Reply
-from stoker.protocol.outcomes import NO_PRIVATE_CACHE, Result, Retry, Suspicion, failed
+from stoker.protocol.outcomes import Result, Retry, Suspicion, failed
 
 CATCH_UP_S = 1.0
 DOUBTS_MAX = 2
@@ -71,8 +72,6 @@ class Adapter(Protocol):
     async def check_salts(self) -> None:
         """Raises `EngineError` unless a private prompt may go now."""
 
-    @property
-    def parts_tenants(self) -> bool: ...
     def salts(self, quirks: frozenset[str]) -> bool: ...
     def may_stream(self, options: bytes, now: float) -> bool: ...
     def note_stream(self, regular: bool, now: float) -> None: ...
@@ -112,8 +111,7 @@ class Call(asyncio.Future[Result]):
         completion = self._completion
         self._reply = Reply(completion) if stream else None
         self._stop_timer()
-        lacks = completion.kept_apart and not self._adapter.parts_tenants
-        if completion.cache_salt and (lacks or not completion.salt_optional):
+        if completion.cache_salt and not completion.salt_optional:
             self._wait_for(self._send_checked())
         else:
             self._write(now)
@@ -307,7 +305,7 @@ class Call(asyncio.Future[Result]):
         words = str(error).lower() if error.kind == BAD_REQUEST else ""
         shown = {quirk for quirk in self._adapter.known_quirks if quirk in words}
         if completion.cache_salt and refuses_salt(error):
-            if completion.needs_salt:
+            if not completion.salt_optional:
                 self._fail(NO_PRIVATE_CACHE, error, Retry.NEVER)
                 return True
             shown.add(NO_SALT)

@@ -22,6 +22,7 @@ from stoker.engines.failures import (
     ENGINE_DOWN,
     GATEWAY_TIMEOUT,
     MESSAGE_CHARS_MAX,
+    NO_PRIVATE_CACHE,
     NOT_FOUND,
     OVERLOADED,
     UNAUTHORIZED,
@@ -33,7 +34,7 @@ from stoker.engines.options import offered_tools
 from stoker.engines.releases import at_least
 from stoker.errors import ConfigError
 from stoker.policy.interface import Evict, Rank
-from stoker.protocol.outcomes import NO_PRIVATE_CACHE, Result, Retry
+from stoker.protocol.outcomes import Result, Retry
 from stoker.protocol.signals import Instance
 
 PROBE_TIMEOUT_S = 5.0
@@ -171,11 +172,6 @@ class OpenAIEngine:
             call.start(self, completion, now)
         return call
 
-    @property
-    def parts_tenants(self) -> bool:
-        """Whether a salted request is known to read no other tenant's cache."""
-        return bool(self.takes_salt)
-
     def salts(self, quirks: frozenset[str]) -> bool:
         return bool(self.takes_salt) and NO_SALT not in quirks
 
@@ -186,7 +182,7 @@ class OpenAIEngine:
             raise EngineError(ENGINE_DOWN, str(error), Retry.FREE)
         if self.takes_salt:
             return
-        said = "a tenant's own cache needs vLLM 0.9 or SGLang 0.5.11 or newer, and its adapter"
+        said = "this tenant's private cache needs vLLM 0.9 or SGLang 0.5.11, or newer"
         if error:
             said += f", and the server's version is unknown ({error})"
         elif self.takes_salt is None:
@@ -243,7 +239,7 @@ class OpenAIEngine:
         needs_proof = not (stream or self.endings.true_unstreamed)
         if needs_proof and TOKEN_IDS not in quirks and offered_tools(completion.options):
             fields[TOKEN_IDS] = True
-        dropped = NO_SALT in quirks and not completion.needs_salt
+        dropped = NO_SALT in quirks and completion.salt_optional
         if completion.cache_salt and self.takes_salt is not False and not dropped:
             fields["cache_salt"] = completion.cache_salt
         fields["model"] = self._model

@@ -22,10 +22,6 @@ class _Props(Struct):
 
 
 class LlamaCppEngine(OpenAIEngine):
-    @property
-    def parts_tenants(self) -> bool:
-        return True
-
     def complete(self, completion: Completion) -> asyncio.Future[Result]:
         if not (completion.warming and completion.cache_salt):
             return super().complete(completion)

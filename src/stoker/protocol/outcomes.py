@@ -94,9 +94,6 @@ class Result(Struct, array_like=True, gc=False):
         return len(self.value) + len(self.state or b"")
 
 
-NO_PRIVATE_CACHE = "NoPrivateCache"
-
-
 def failed(kind: str, message: str, retry: Retry = Retry.NEVER, traceback: str = "") -> Result:
     value = msgspec.json.encode(Failure(kind, message, traceback))
     return Result(Status.FAILED, value, Timing(), retry)

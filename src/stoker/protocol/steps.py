@@ -31,8 +31,6 @@ class Prompt(Wire):
     """An engine without salts may serve it all the same. The result then has `cache_shared`."""
     verbatim: bool = False
     """A gateway client wrote the messages, and gets the reply as it is."""
-    kept_apart: bool = False
-    """Of an optional salt: an engine without salts must have another way to part tenants."""
 
 
 class Target(Wire):

@@ -12,8 +12,6 @@ from stoker.cluster.data.usage import check_stays_closed
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
 
-_APPLIED = ("tenants", "allow_open", "allow_shared_cache")
-
 
 class TenantWatch:
     def __init__(self, path: Path, config: ClusterConfig, say: Callable[[str], None]) -> None:
@@ -37,12 +35,11 @@ class TenantWatch:
             check_stays_closed(self.config.token_holders, edited)
         except ConfigError as error:
             return self._on_unusable(self._seen, error)
-        config = replace(self.config, **{key: getattr(edited, key) for key in _APPLIED})
-        sharing = config.allow_shared_cache == self.config.allow_shared_cache
-        if self.serving and sharing and edited.tenants == self.config.tenants:
+        if self.serving and edited.tenants == self.config.tenants:
             return False
         self._say(f"The tenants in {self._path} have changed, so the nodes are restarting.")
-        self.config, self.serving = config, True
+        self.config = replace(self.config, tenants=edited.tenants, allow_open=edited.allow_open)
+        self.serving = True
         return True
 
     def _on_unusable(self, text: bytes, error: ConfigError) -> bool:

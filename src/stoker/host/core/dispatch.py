@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 
-import msgspec
 from msgspec.structs import replace
 
 from stoker.host.core.backlog import Heard, session_of
@@ -25,7 +24,7 @@ from stoker.host.core.state import (
 )
 from stoker.host.storage.records import Suspected
 from stoker.limits import MIB
-from stoker.protocol.outcomes import NO_PRIVATE_CACHE, OK, Failure, Result, Retry, Suspicion, failed
+from stoker.protocol.outcomes import OK, Result, Retry, Suspicion, failed
 from stoker.protocol.requests import GATEWAY_AGENT
 from stoker.protocol.steps import (
     Advise,
@@ -256,7 +255,7 @@ class Dispatch:
         return Prompt(
             step.chat, base, transcript.digests[base], transcript.messages[base:], call.args,
             salt, stream, step.suspicion, optional,
-            verbatim=session.history.opened.agent == GATEWAY_AGENT, kept_apart=session.kept_apart,
+            verbatim=session.history.opened.agent == GATEWAY_AGENT,
         )  # fmt: skip
 
     def _invoke(self, step: Step, whole: bool) -> Invoke:
@@ -360,16 +359,8 @@ class Dispatch:
             delay_s = min(BACKOFF_S * 2 ** min(step.failures, 10), BACKOFF_MAX_S)
             step.failures += 1
             self._again(step, delay_s * self._state.rng.uniform(0.5, 1))
-        elif not (advice := _cache_advice(step, result)):
-            self._accept(step, done, result)
-        elif not step.session.kept_apart:  # An earlier owner sent it, under other settings.
-            self._on_failure(step, done, replace(result, retry=Retry.FREE))
-        elif step.session.is_gateway:
-            self._accept(step, done, failed(NO_PRIVATE_CACHE, advice))
         else:
-            self._drop(done.instance, done.key, done.shard)
-            step.session.obstacle = advice
-            self._state.stirred[step.session] = None
+            self._accept(step, done, result)
 
     def _accept(self, step: Step, done: Done, result: Result) -> None:
         if step.instance != done.instance:
@@ -509,7 +500,6 @@ class Dispatch:
                 salt, optional = session.salt
                 seed, messages = transcript.digests[0], transcript.messages[:]
                 prompt = Prompt(key, 0, seed, messages, cache_salt=salt, salt_optional=optional)
-                prompt.kept_apart = session.kept_apart
             self._outbox.append(
                 Send(server.node.member.address, Advise(instance, key, advice, prompt))
             )
@@ -519,19 +509,6 @@ def _stored_suspicion(step: Step) -> Suspicion:
     call, suspects = step.future.call, step.session.history.suspects
     found = suspects.get(step.future.owner.start.agent, {}).get(call.index)
     return found.suspicion if found and found.fingerprint == call.fingerprint else Suspicion()
-
-
-def _cache_advice(step: Step, result: Result) -> str:
-    """For a call that failed only because tenants are kept apart by default."""
-    if step.chat is None or not step.session.salt[1]:
-        return ""
-    failure = msgspec.json.decode(result.value, type=Failure)
-    if failure.kind != NO_PRIVATE_CACHE:
-        return ""
-    return (
-        f"{failure.message}. Without one, tenants could time each other's prompts. The operator "
-        "can name the server's own `engine`, or set `allow_shared_cache = true`"
-    )
 
 
 def _note_holder(step: Step, instance: str) -> None:

@@ -9,9 +9,6 @@ class Salts:
     """A tenant that shares a cache could time its guesses at another's prompts."""
 
     def __init__(self, config: ClusterConfig) -> None:
-        holders = () if config.allow_shared_cache else config.token_holders.items()
-        self._strangers = {name for name, each in holders if not each.operator}
-        """Those who must not learn others' prompts. An operator can read them anyway."""
         self._tenants = config.tenants
         self._salts = {name: _salt(name, t.token_sha256) for name, t in config.tenants.items()}
 
@@ -26,10 +23,6 @@ class Salts:
         if len(self._tenants) + (known is None) > 1:  # A tenant that is not listed is one more.
             return self._salts.get(tenant) or _salt(tenant, ""), True
         return "", False
-
-    def keeps_apart(self, tenant: str) -> bool:
-        """Whether its prompts must stay out of a cache that others read."""
-        return len(self._strangers) > (tenant in self._strangers)
 
 
 def _salt(tenant: str, secret: str) -> str:

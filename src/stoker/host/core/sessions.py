@@ -114,7 +114,6 @@ class Sessions:
         session = shard.sessions[id] = Session(
             id, opened.uid, opened.tenant, shard, history, row, self._state.now,
             salt=self._salts.of(opened.tenant, was_private),
-            kept_apart=self._salts.keeps_apart(opened.tenant),
             unclaimed_messages=len(history.inbox),
             finishing=history.finished is not None,
             parked=Failure("Parked", history.halted) if history.halted else None,
@@ -128,7 +127,7 @@ class Sessions:
         if session.tree is not None:
             self._agents.abandon(session.tree, for_good)
         self._turns.end(session, finished=False)
-        session.tree, session.obstacle = None, ""
+        session.tree = None
 
     # Running
 
@@ -172,9 +171,6 @@ class Sessions:
             self.close(session, "failed", session.doom)
         tree = session.tree
         if tree is None or session.finishing or not session.shard.owned:
-            return
-        if session.obstacle:
-            self.park(session, Parked(session.obstacle))
             return
         if tree.withheld:
             self._proposals.release_withheld(session, tree)

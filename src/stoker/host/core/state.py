@@ -152,7 +152,6 @@ class Session:
     touched_s: float
     salt: tuple[str, bool] = ("", False)
     """As `Salts` gives it."""
-    kept_apart: bool = False
     opened: bool = True
     """False until `Opened` has committed."""
     unfolded: list[Record] = field(default_factory=list)
@@ -169,8 +168,6 @@ class Session:
     parked: Failure | None = None
     doom: bytes | None = None
     """A failure that it must end with, whatever its agents do."""
-    obstacle: str = ""
-    """Why it must park: a call can be served only once an operator has changed a setting."""
     tree: Tree | None = None
     lease: Lease = field(default_factory=Lease)
     turn: TurnInfo | None = None
