@@ -29,3 +29,7 @@ Plain words are saved (`bug-text-read-on-first-use-differs.md`). Text with a cod
 ## An `__init__` of format 2 whose helper loads late
 
 The trial goes on past an effect only while a running function names something more to load. A helper that it has yet to call is not read. Going on to the end would repeat the effects of every `__init__` that begins with `load_dotenv()`, which is far more common.
+
+## A passing change to a large global, with `shared=True`
+
+A step does not compare a large variable unless async code changes it by name. `row = TABLE[9]; row["user"] = name`, a wait, and putting it back is therefore not seen. Comparing everything at each step made awaits time out (`bug-shared-awaits-compare-every-global.md`). Python 3.12's watchers of dicts could tell at no cost, but lists have none.

@@ -1,8 +1,11 @@
 """Open bugs in the state of objects."""
 
+import asyncio
+
 import pytest
 
 from stoker.protocol import stored
+from tests.sandbox.rig import on, sandboxes
 from tests.workflow.processes import nodes, write
 from tests.workflow.test_objects import source
 
@@ -69,3 +72,43 @@ def test_text_with_a_code_that_was_read_from_a_file_on_first_use_stays_the_same(
     code = source("T = None", "", "global T\nif T is None: T = open('terms').read()\nreturn T")
     steady, moved = with_and_without_a_restore(tmp_path, code, lambda: path.write_text("changed"))
     assert moved == steady
+
+
+SHARED = """
+import asyncio, functools, stoker
+app = stoker.App("shared")
+TABLE = [{"price": 100} for _ in range(5000)]
+
+@functools.cache
+def reached(point): return asyncio.Event()
+
+@app.stateful(shared=True)
+class Cart:
+    async def preview(self) -> None:
+        await reached("begun").wait()
+        row = TABLE[0]
+        row["price"] = 1
+        reached("changed").set()
+        await reached("read").wait()
+        row["price"] = 100
+        reached("undone").set()
+    async def buy(self) -> int:
+        reached("begun").set()
+        await reached("changed").wait()
+        price = TABLE[0]["price"]
+        reached("read").set()
+        await reached("undone").wait()
+        return price
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step skips a large table")
+async def test_a_shared_object_does_not_see_a_passing_change_to_a_large_table(tmp_path):
+    (path := tmp_path / "shared_app.py").write_text(SHARED)
+    async with sandboxes(app=str(path)) as rig:
+        rig.bind()
+        calls = [
+            rig.call(f"Cart.{name}", target=on(1, object_id=name)) for name in ("preview", "buy")
+        ]
+        bought = (await asyncio.gather(*calls))[1]
+    assert bought.value != b"1"

@@ -14,7 +14,17 @@ from stoker.workflow.objects import commons
 app = stoker.App("shared")
 PLANS, TOKEN = {"free": {"credits": 10}}, contextvars.ContextVar("token")
 TABLE, TASKS, CURRENT = [{"n": n} for n in range(5000)], set(), {}
-_client = _other = None
+_client = _other = _late = None
+PRICES = dict.fromkeys(range(5000))
+
+def swap(new):
+    old, PRICES[0] = PRICES[0], new
+    return old
+
+def late():
+    global _late
+    if _late is None: _late = [{"n": n} for n in range(5000)]
+    return _late
 
 def other():
     global _other
@@ -43,15 +53,24 @@ class Account:
         await asyncio.sleep(0.2)
         return CURRENT.pop("user", None)
     async def by_a_table(self) -> str:
-        return TABLE[9].setdefault("user", self.token)
+        row = TABLE[9]
+        return row.setdefault("user", self.token)
+    async def by_a_passing_change(self) -> str:
+        old = swap(self.token)
+        await asyncio.sleep(0.2)
+        seen = swap(old)
+        PRICES[0] = None
+        await asyncio.sleep(0.2)
+        return seen
     async def set(self, how: str) -> bool: return eval(how)
     async def comparisons(self, waits: int) -> list:
+        late()
         before = commons._COMMONS[0]._checks
         for _ in range(waits):
             TASKS.add(task := asyncio.create_task(asyncio.sleep(0)))
             task.add_done_callback(TASKS.discard)
             await task
-        return [before, commons._COMMONS[0]._checks]
+        return [before, commons._COMMONS[0]._checks, len(commons._COMMONS[0]._small)]
 """
 
 
@@ -71,7 +90,9 @@ async def settled(rig, method, name, after=None, **args):
     return result
 
 
-@pytest.mark.parametrize("way", ["by_a_local", "by_context", "by_a_dict", "by_a_table"])
+@pytest.mark.parametrize(
+    "way", ["by_a_local", "by_context", "by_a_dict", "by_a_table", "by_a_passing_change"]
+)
 async def test_an_object_does_not_get_its_neighbours_token(app, way):
     names = ["ann", "bob"]
     async with sandboxes(app=app) as rig:
@@ -114,7 +135,11 @@ async def test_a_restored_object_still_names_the_records_of_globals(app):
 async def test_a_large_table_is_compared_once_for_a_call_however_often_it_waits(app):
     async with sandboxes(app=app) as rig:
         rig.bind()
+        await settled(rig, "comparisons", "loader", waits=0)
         first = await settled(rig, "comparisons", "ann", waits=0)
         target = on(3, first, object_id="ann")
-        before, after = value(await rig.call("Account.comparisons", {"waits": 50}, target=target))
+        before, after, small = value(
+            await rig.call("Account.comparisons", {"waits": 50}, target=target)
+        )
     assert before == after == value(first)[1] + 1
+    assert small < 1000

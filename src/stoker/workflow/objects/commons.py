@@ -18,12 +18,12 @@ from contextlib import contextmanager
 from math import inf
 from typing import NoReturn
 
-from stoker.workflow.objects import imports
+from stoker.workflow.objects import imports, setups
 from stoker.workflow.objects.databases import Database
 from stoker.workflow.objects.differences import INSIDE, Change, changes_in, gains_only_resources
 from stoker.workflow.objects.graph.writer import Unsavable
 from stoker.workflow.objects.image import Image
-from stoker.workflow.objects.places import Class, Data, Foreign, Module, Place, Sealed
+from stoker.workflow.objects.places import Class, Data, Foreign, Module, Place, Sealed, plain_name
 from stoker.workflow.objects.resources import Resources
 from stoker.workflow.objects.secrets import Secrets
 from stoker.workflow.objects.settings import ChangedSettings
@@ -54,7 +54,7 @@ class Commons:
         self._modules = len(sys.modules)
         self.imported = frozenset(image.places)
         """The ids of what a new process has too."""
-        self._small = _small_places(image)
+        self._small = _small_places(image, self._resources)
         self._checks, self._rested_at = 0, 0.0
 
     def add_class(self, image: Image) -> None:
@@ -132,13 +132,13 @@ class Commons:
             change.accept()
         if grown:
             image.extend(grown)
-            self._small = _small_places(image)
+            self._small = _small_places(image, self._resources)
             self._resources.insides.forget_covered()
 
     def _look_again(self) -> None:
         self._modules = len(sys.modules)
         self._image.extend()
-        self._small = _small_places(self._image)
+        self._small = _small_places(self._image, self._resources)
         self._resources.look_again()
 
     @contextmanager
@@ -157,8 +157,9 @@ class Commons:
         self._settings.accept()
 
 
-def _small_places(image: Image) -> list[Place]:
-    """The modules and classes, and all that is in the smallest of their variables."""
+def _small_places(image: Image, resources: Resources) -> list[Place]:
+    """The modules and classes, and all that is in the smallest of their variables. Also in any
+    that a call visibly changes, since it may take that back after a wait."""
     found: list[Place] = []
     groups = defaultdict[Place, list[Place]](list)
     for place in image.watched:
@@ -170,8 +171,9 @@ def _small_places(image: Image) -> list[Place]:
                 top = top.parent
             groups[top].append(place)
     room: float = SMALL_PARTS_MAX
-    for group in sorted(groups.values(), key=_parts):
-        if (room := room - _parts(group)) >= 0:
+    edited = setups.changed_by_async_code(image.functions) - resources.loaded_names
+    for top, group in sorted(groups.items(), key=lambda each: _parts(each[1])):
+        if (room := room - _parts(group)) >= 0 or plain_name(top.step) in edited:
             found += group
     return found
 

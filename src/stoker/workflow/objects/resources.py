@@ -97,6 +97,11 @@ class Resources:
         return [each for each in found if (each.code, each.guard, each.offsets.stop) not in known]
 
     @property
+    def loaded_names(self) -> set[str]:
+        """Those that only a first-use block changes."""
+        return set().union(*(each.makes for each in self._setups))
+
+    @property
     def has_tables(self) -> bool:
         """Whether something that is left out has parts which a snapshot could hold."""
         return any(load.parts for key, load in self._loaded.items() if key in self._left)

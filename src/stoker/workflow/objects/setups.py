@@ -5,6 +5,7 @@ from __future__ import annotations
 import dis
 import inspect
 import re
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from functools import cache
 from itertools import dropwhile, pairwise
@@ -188,8 +189,26 @@ def loads_later(frame: FrameType) -> bool:
     return "environ" in _changed(rest) or not called.isdisjoint(("load_dotenv", "putenv", "signal"))
 
 
+def changed_by_async_code(functions: list[FunctionType]) -> set[str]:
+    """The names that async functions, and those that they name, visibly change."""
+    waiting = [each for each in functions if inspect.iscoroutinefunction(each)]
+    by_name = defaultdict[str, list[FunctionType]](list)
+    for each in functions:
+        by_name[each.__name__].append(each)
+    found: set[str] = set()
+    for function in waiting:
+        found.update(*map(_changed_in, codes(function.__code__)))
+        waiting += (f for name in all_names(function.__code__) for f in by_name.pop(name, ()))
+    return found
+
+
+@cache
+def _changed_in(code: CodeType) -> frozenset[str]:
+    return frozenset(_changed(list(dis.get_instructions(code))))
+
+
 def may_change(function: FunctionType, name: str) -> bool:
-    return any(name in _changed(list(dis.get_instructions(c))) for c in codes(function.__code__))
+    return any(name in _changed_in(code) for code in codes(function.__code__))
 
 
 def uses_past_its_change(function: FunctionType, name: str) -> bool:
