@@ -23,6 +23,14 @@ spells it in `tool(**call.args)`.
 Such an argument is checked whole for each call, and all the calls are filled in one step. A validator may look at the future's value and
 the rest together, so its work cannot be shared. The check would have to be spread over several steps, which changes when calls start.
 
+## A default that reads a variable
+
+A factory such as `lambda: today[0]` gives another value in a replay if the variable has changed. Factories that read the clock, chance or
+the machine are found by running them under a profiler, and the same trace could show that one reads a global. But so does
+`lambda: list(DEFAULT_TAGS)`, which is common and steady, and nothing tells the two apart before the variable changes. Storing the defaults
+with the message would be sound, but a message is stored before its type is known, and a model's reply before it is read. It would need a
+second commit for every such receive. I tried neither.
+
 ## Validators and unset fields
 
 A list is refused when a validator normalises one item's field to another item's value, since that is taken for a move, and the items'
