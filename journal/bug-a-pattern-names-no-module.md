@@ -15,6 +15,9 @@ it starts in one of the app's folders. A link is looked up under both names.
 on a busy node some program always runs, so every release that changes only late imports would be let in. That is the worse fault.
 `fanotify` names the writer's process only to a privileged listener. So a program that is not told the file's name remains a known issue.
 
+**A regression of the fix,** found by a tester of it: the `*` of an SQL query matched every module in the app's folder, so a release was let
+in. In a folder that is searched for modules, a pattern now counts only if it ends as a file of code does.
+
 **Tests.** `test_nor_is_what_an_earlier_program_was_told_to_write` and `WRITES` in `tests/sandbox/test_deploys.py`.
 
 **Cost.** Starting a program costs a `stat` for each distinct word of its command line, for each of the app's folders that it names.

@@ -20,6 +20,9 @@ each time's text unique with extra zeros changes what such fields receive.
 **Trap.** Pydantic passes over a rewritten schema for any model that already has a validator, unless it is told `_use_prebuilt=False`.
 Where a version lacks that switch, or a model has its own `__init__` or parses its own times, zones still go on afterwards.
 
+**A regression of the fix,** found by a tester of it: in the second copy, a union that holds such a record was read as the first member that
+fits, so 41 for `float | int | Record` became 41.0. The members that run no code now stay one union, which msgspec reads.
+
 **Tests.** `tests/workflow/test_zones.py`, which compares with what the same type makes in the sender's process.
 
 **Cost.** A value with named zones, whose type runs code, is parsed twice more. Other values are read as before.

@@ -1,5 +1,6 @@
 """A sandbox runs the code that it started with, whole, whatever is copied over it."""
 
+import asyncio
 import os
 import shutil
 import sys
@@ -183,6 +184,17 @@ async def test_nor_is_what_an_earlier_program_was_told_to_write(how, tmp_path):
         assert value(await evaluate(rig, how.format(tmp_path))) == 0
         await lose_every_process(rig)
         assert value(await evaluate(rig, "__import__('package.inner').inner.EDITION")) == 333
+
+
+@pytest.mark.parametrize("words", ["select * from t", "count(*)", "{}/*", "?*", "[a-z]*"])
+async def test_a_pattern_that_is_not_for_code_lets_no_release_in(words, tmp_path):
+    release(tmp_path, 1)
+    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
+        command = ["true", words.format(tmp_path)]
+        value(await evaluate(rig, f"__import__('subprocess').call({command}, cwd='{tmp_path}')"))
+        await asyncio.sleep(0.1)
+        write(tmp_path / "late.py", "EDITION = 22")
+        assert value(await evaluate(rig, "__import__('late').EDITION")) == 1
 
 
 @pytest.mark.parametrize(

@@ -81,6 +81,14 @@ def test_a_time_that_is_derived_across_a_change_of_clocks_is_right(door, shape, 
     assert structure(door(annotate(record), hold(plain))) == structure(made)
 
 
+@pytest.mark.parametrize("door", [*INSIDE, *CLIENTS])
+@pytest.mark.parametrize("record", [Plain, Struct])
+def test_the_other_members_of_a_union_are_read_as_without_a_zone(door, record):
+    sent = [41, 9.5, 2.0, True, "text", None, [FRIDAY], record(start=FRIDAY)]
+    kind = list[float | int | bool | str | list[datetime] | record | None]
+    assert structure(door(kind, sent)) == structure(sent)
+
+
 def test_so_is_one_in_a_model_within_a_model_that_has_aliases():
     class Plan(BaseModel):
         first_week: Model = pydantic.Field(alias="firstWeek")

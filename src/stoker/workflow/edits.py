@@ -100,19 +100,22 @@ class Edits:
         starts = {folder, *filter(self._holds_code, paths)}  # A script may change to any of them.
         for start, word in product(starts, words):
             for path in self._expanded(start, word):
-                if path.endswith(CODE_SUFFIXES) or (
-                    self._holds_code(path)
-                    and os.path.realpath(path) not in map(os.path.realpath, sys.path)
-                ):
+                if path.endswith(CODE_SUFFIXES) or self._is_package(path):
                     self._mark(path, "named")
+
+    def _is_package(self, path: str) -> bool:
+        searched = map(os.path.realpath, sys.path)
+        return self._holds_code(path) and os.path.realpath(path) not in searched
 
     def _holds_code(self, path: str) -> bool:
         return os.path.isdir(path) and self._copies.has_folder(os.path.realpath(path))
 
     def _expanded(self, start: str, word: str) -> list[str]:
-        """As a shell would, but a pattern is followed only from a folder of the app's."""
+        """As a shell would, if the pattern is within a package, or is for the app's code. Any
+        other, such as the `*` of a query, says too little."""
         fixed, *wild = _WILD.split(word, 1)
-        if wild and self._holds_code(os.path.join(start, os.path.dirname(fixed))):
+        is_within = self._holds_code if word.endswith(CODE_SUFFIXES) else self._is_package
+        if wild and is_within(os.path.join(start, os.path.dirname(fixed))):
             return [os.path.join(start, each) for each in glob.glob(word, root_dir=start)]
         return [os.path.join(start, word)]
 

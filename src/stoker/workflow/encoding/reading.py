@@ -216,7 +216,7 @@ def _shadow(kind: Any, zoned: bool = False) -> Any:
         if len(others) == 1:
             return _shadow(others[0], zoned) | None
         if is_msgspecs(kind):
-            return _stand_in(_Either([_Built(each, _same, zoned) for each in args]))
+            return _stand_in(_Either([_Built(each, _same, zoned) for each in _apart(args)]))
         return _stand_in(_Mixed(alias, zoned))
     if _is_pydantics(kind) and not records.needs_base64(kind):
         return _stand_in(_Mixed(alias, zoned))  # Only an alias can refer to itself.
@@ -230,6 +230,14 @@ def _shadow(kind: Any, zoned: bool = False) -> Any:
     if records.field_types(kind):
         return _stand_in(_Record(kind, zoned))
     return origin[tuple(each if each is Ellipsis else _shadow(each, zoned) for each in args)]
+
+
+def _apart(members: tuple[Any, ...]) -> list[Any]:
+    """Those of msgspec's union that run code, which no other member's JSON fits, and then the rest
+    as one union, so that msgspec still chooses between such as `float` and `int`."""
+    coded = [each for each in members if any(map(records.may_rearrange, types_within(each)))]
+    rest = tuple(each for each in members if each not in coded)
+    return [*coded, typing.Union[rest]] if rest else coded  # noqa: UP007
 
 
 class _Part(typing.Protocol):
