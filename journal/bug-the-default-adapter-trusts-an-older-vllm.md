@@ -12,4 +12,4 @@
 
 **Cost.** Such a server's tool calls are not streamed, and it gets two fields that are not standard. Other servers get nothing new.
 
-**What is left.** A vLLM behind a proxy that rewrites its list of models cannot be told from any other server, and needs `engine = "vllm"`.
+**What is left.** `bug-a-proxy-disguises-an-older-vllm.md` has the case of a proxy that rewrites the list of models.

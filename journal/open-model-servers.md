@@ -11,3 +11,7 @@ Each has a test in `tests/known/test_engines.py`, but for the first, which is in
 faulty stream is, byte for byte, a sound stream of another reply. Only never streaming would close
 it. Asking again whenever two pieces are equal would end everyday gateway streams, such as those
 that hold "100", in an error.
+
+**An older vLLM's abort is committed if a proxy strips every mark of vLLM.** The reply is then, byte
+for byte, another server's whole reply with fewer calls. Only paying twice for every server's tool
+calls would show it. `bug-a-proxy-disguises-an-older-vllm.md` has the marks that are read.

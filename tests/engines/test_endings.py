@@ -7,7 +7,7 @@ import pytest
 from aiohttp import web
 
 from stoker.protocol.outcomes import Retry
-from tests.engines.mock import ask, engine_on, failure, said
+from tests.engines.mock import DONE, ask, delta, engine_on, failure, said, streamed
 
 CALLS = [{"id": n, "function": {"name": n, "arguments": "{}"}} for n in ("debit", "credit")]
 TOOLS = json.dumps({"tools": [{"function": {"name": call["id"]}} for call in CALLS]}).encode()
@@ -103,3 +103,64 @@ async def test_a_second_request_that_must_wait_long_leaves_for_another_server():
 
     async with vllm(limited) as (engine, _), asyncio.timeout(30):
         assert failure(await ask(engine, TOOLS, may_move=True)) == ("Overloaded", Retry.FREE)
+
+
+def disguised(version, answer):
+    """As LiteLLM passes on a vLLM, which has no fingerprint before 0.20."""
+    signed = {"system_fingerprint": f"vllm-{version}-tp2-d4572b80"} if version else {}
+
+    async def relay(request):
+        body = json.loads((await answer(request)).text)
+        (choice,) = body["choices"]
+        if not (await request.json())["stream"]:
+            body["choices"] = [{"stop_reason": None, "token_ids": None} | choice]
+            return web.json_response(body | signed)
+        calls = [call | {"index": n} for n, call in enumerate(choice["message"]["tool_calls"])]
+        text = delta(content="Paying.")
+        text["choices"][0]["token_ids"] = None
+        end = delta("tool_calls") | signed
+        return await streamed(text, delta(tool_calls=calls), end, DONE)(request)
+
+    return relay
+
+
+@pytest.mark.parametrize("version", ["0.27.0", "0.29.1rc1.dev145", ""])
+@pytest.mark.parametrize("stream", [False, True])
+async def test_an_older_vllm_behind_a_proxy_is_known_by_its_reply(version, stream):
+    heard = []
+    async with engine_on(disguised(version, older(1, 2))) as (engine, mock):
+        result = await ask(engine, TOOLS, on_text=heard.append if stream else None)
+        assert len(json.loads(result.value)["tool_calls"]) == 2 and not heard
+        await ask(engine, TOOLS)
+        mock.chats.clear()
+        assert (await ask(engine, TOOLS, on_text=len)).finish_reason == "tool_calls"
+        assert [chat["stream"] for chat in mock.chats] == [False]
+
+
+async def test_a_newer_vllm_behind_a_proxy_goes_on_streaming():
+    async with engine_on(disguised("0.36.0", older(2))) as (engine, mock):
+        await asyncio.gather(*(ask(engine, TOOLS, on_text=len) for _ in range(5)))
+        mock.chats.clear()
+        await ask(engine, TOOLS, on_text=len)
+    assert [chat["stream"] for chat in mock.chats] == [True]
+
+
+async def test_a_stream_shows_that_an_older_vllm_has_taken_another_servers_place():
+    async with engine_on(said(), disguised("0.27.0", older(1, 2))) as (engine, _):
+        await ask(engine)
+        result = await ask(engine, TOOLS, on_text=len)
+    assert len(json.loads(result.value)["tool_calls"]) == 2
+
+
+async def test_a_proxy_that_refuses_the_list_of_tokens_in_any_words_still_serves():
+    answer = disguised("0.27.0", older(1, 2))
+
+    async def strict(request):
+        if "return_token_ids" in await request.json():
+            return web.Response(status=400, text="invalid request")
+        return await answer(request)
+
+    async with engine_on(strict) as (engine, mock):
+        for _ in range(2):
+            assert len(json.loads((await ask(engine, TOOLS)).value)["tool_calls"]) == 2
+    assert sum("return_token_ids" in chat for chat in mock.chats) == 1

@@ -32,7 +32,7 @@ def test_a_request_that_always_hangs_fails_within_half_an_hour():
     on_fleet(1, main)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says that it is a vLLM")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is stripped of every mark")
 async def test_an_abort_of_an_older_vllm_that_a_proxy_disguises_is_not_committed():
     async with engine_on(endings.older(1, 2)) as (engine, _):
         result = await ask(engine, endings.TOOLS)

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from stoker.engines.failures import EngineError
 from stoker.engines.http import ReplyTooLarge
+from stoker.engines.options import offered_tools
 from stoker.engines.releases import at_least
 
 TOKEN_IDS = "return_token_ids"
@@ -37,17 +38,46 @@ class Endings:
         self._chat, self._lock = chat, asyncio.Lock()
         self._tokens: dict[int, bool] = {}
         self._asks_from_s = -inf
+        self._paged: str | None = None
+        self._replied: str | None = None
+        self._has_replied = False
         self.true_streamed = self.true_unstreamed = True
         """Whether it says so only of a reply that the model ended."""
 
     def note_vllm(self, version: str | None) -> None:
-        """None: the server is no vLLM. Empty: it is one, of an unknown release."""
+        """What its pages say. None: no vLLM. Empty: it is one, of an unknown release."""
+        self._paged = version
+        self._judge()
+
+    def note_reply(self, version: str | None) -> None:
+        """The same, of its latest reply. A proxy may have pages of its own."""
+        if version != self._replied or not self._has_replied:
+            self._replied, self._has_replied = version, True
+            self._judge()
+
+    @property
+    def unknown(self) -> bool:
+        """It may yet prove to be a vLLM."""
+        return self._paged is None and not self._has_replied
+
+    @property
+    def disguised(self) -> bool:
+        """Only its replies show that it is a vLLM."""
+        return self._paged is None and self._replied is not None
+
+    def wants_tokens(self, options: bytes) -> bool:
+        """Whether an unstreamed reply should list them, as proof of its ending."""
+        return not self.true_unstreamed and bool(offered_tools(options))
+
+    def _judge(self) -> None:
+        version = self._replied if self._paged is None else self._paged
         self.true_streamed = version is None or bool(at_least(version, _TRUE_ENDINGS_SINCE))
         self.true_unstreamed = self.true_streamed or at_least(version or "", _ABORTS_SINCE) is False
 
     def forget_tokens(self) -> None:
         """A server that has restarted may have another model."""
         self._tokens.clear()
+        self._has_replied = False
         self._asks_from_s = -inf
 
     async def ends_reply(self, token: int) -> bool | None:

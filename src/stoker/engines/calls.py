@@ -10,7 +10,7 @@ from typing import Any, Protocol
 from msgspec.structs import replace
 
 from stoker.control.executors import Completion
-from stoker.engines.aborts import Endings
+from stoker.engines.aborts import TOKEN_IDS, Endings
 from stoker.engines.backoff import GUESS_S, Backoff, retry_after_s
 from stoker.engines.endings import LENGTH
 from stoker.engines.failures import (
@@ -27,6 +27,7 @@ from stoker.engines.failures import (
     SERVER_ERROR,
     UNAUTHORIZED,
     EngineError,
+    UnvouchedStream,
     from_status,
     refuses_salt,
 )
@@ -109,7 +110,7 @@ class Call(asyncio.Future[Result]):
 
     def _send(self, stream: bool, now: float) -> None:
         completion = self._completion
-        self._reply = Reply(completion) if stream else None
+        self._reply = Reply(completion, self._adapter.endings.unknown) if stream else None
         self._stop_timer()
         if completion.cache_salt and not completion.salt_optional:
             self._wait_for(self._send_checked())
@@ -185,6 +186,8 @@ class Call(asyncio.Future[Result]):
             result = reply.result(self._bytes, adapter.context_tokens)
         except Exception as error:
             return self._on_error(error.with_traceback(None), streaming)
+        if reply.vllm or not streaming:
+            adapter.endings.note_reply(reply.vllm)
         if reply.unproven and not adapter.endings.true_unstreamed and not self.done():
             self._wait_for(self._check_ending(result, text, reply.last_token))
         else:
@@ -251,7 +254,7 @@ class Call(asyncio.Future[Result]):
         if isinstance(error, EngineError):
             vague = error.kind in _VAGUE or error.status == BAD_GATEWAY
             if streaming and error.kind == BAD_REPLY and error.retry is Retry.COUNTED:
-                self._irregular = True
+                self._irregular = not isinstance(error, UnvouchedStream)
                 self._ask_unstreamed()
             elif vague or (streaming and error.kind == BAD_REQUEST):
                 self._wait_for(self._check_server(error))
@@ -309,6 +312,9 @@ class Call(asyncio.Future[Result]):
                 self._fail(NO_PRIVATE_CACHE, error, Retry.NEVER)
                 return True
             shown.add(NO_SALT)
+        endings = self._adapter.endings
+        if words and endings.disguised and endings.wants_tokens(completion.options):
+            shown.add(TOKEN_IDS)  # Its proxy need not say which field it refuses.
         if not shown <= self._quirks:
             self._quirks |= shown
             self._send_again()

@@ -91,6 +91,10 @@ class IrregularStream(EngineError):
         super().__init__(BAD_REPLY, f"the stream is irregular: {why}", Retry.COUNTED)
 
 
+class UnvouchedStream(IrregularStream):
+    """It may be an older vLLM's, which only a whole reply can tell. The server is not at fault."""
+
+
 def refuses_salt(error: EngineError) -> bool:
     return error.kind == BAD_REQUEST and bool(_NO_SALT.search(str(error)))
 

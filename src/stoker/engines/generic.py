@@ -236,8 +236,7 @@ class OpenAIEngine:
         stream = exchange.listener is not None
         fields = self._dialect(completion, quirks, stream)
         # An older vLLM's stream leaves out the tokens that its parsers take.
-        needs_proof = not (stream or self.endings.true_unstreamed)
-        if needs_proof and TOKEN_IDS not in quirks and offered_tools(completion.options):
+        if not stream and TOKEN_IDS not in quirks and self.endings.wants_tokens(completion.options):
             fields[TOKEN_IDS] = True
         dropped = NO_SALT in quirks and completion.salt_optional
         if completion.cache_salt and self.takes_salt is not False and not dropped:

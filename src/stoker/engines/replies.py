@@ -30,11 +30,12 @@ from stoker.engines.failures import (
     ENGINE_ERROR,
     EngineError,
     IrregularStream,
+    UnvouchedStream,
     from_error,
     from_status,
 )
 from stoker.engines.http import ReplyTooLarge
-from stoker.engines.options import stops_at, wants_several
+from stoker.engines.options import offered_tools, stops_at, wants_several
 from stoker.engines.tallies import Tally
 from stoker.engines.toolcalls import ToolCalls, stops_short
 from stoker.protocol.outcomes import OK, Result, Retry, Timing
@@ -43,9 +44,13 @@ from stoker.protocol.replies import BYTES_PER_TOKEN_GUESS, mend, text_of, token_
 UNCOUNTED = -1
 """The `output_tokens` of a cut reply that has no count. `ask` must not go by a guess."""
 _COUNT_MAX = 2**31
+_VLLM = "vllm-"
+"""From 0.20 its `system_fingerprint` begins so, and goes on with its version."""
 _OVERSHOOT_TOKENS = 8
 """A server that makes several tokens in a step may pass its limit by a few."""
 
+_ABSENT = ()
+"""No JSON is read as this, so it tells a missing field from `null`."""
 _NOTHING: tuple[object, ...] = (None, "", [], {})
 _NOT_KEPT = frozenset({"role", "index", "token_id", "tool_calls", "function_call"})
 _SOURCES = ("role", "annotations", "citations")
@@ -60,12 +65,12 @@ class _Choice(Struct, gc=False):
     finish_reason: str | None = None
     native_finish_reason: Any = None
     """The word that a proxy, such as OpenRouter, had from the provider."""
-    stop_reason: Any = None
+    stop_reason: Any = _ABSENT
     """The same, or the stop string that matched."""
     matched_stop: Any = None
     """SGLang's name for it."""
-    token_ids: Any = None
-    """vLLM lists them if it is asked to."""
+    token_ids: Any = _ABSENT
+    """vLLM has this field from 0.10.2, and lists them if it is asked to."""
     content_filter_results: Any = None
     error: Any = None
 
@@ -96,6 +101,7 @@ class _Body(Struct, gc=False):
     timings: _Timings | None = None
     error: Any = None
     object: str | None = None
+    system_fingerprint: Any = None
 
 
 _decode_body = msgspec.json.Decoder(_Body | None).decode
@@ -141,6 +147,10 @@ class Reply(Struct, eq=False):
     `RecursionError`."""
 
     _completion: Completion
+    _wary: bool = False
+    """A stream that may hold tool calls is given up as soon as it looks like a vLLM's."""
+    vllm: str | None = None
+    """The release of the vLLM that made it, if it shows one. Empty: it does not say which."""
     begun: bool = False
     in_doubt: bool = False
     """Set by `result`: a tool call stops short, though the server said that the reply was whole."""
@@ -254,12 +264,25 @@ class Reply(Struct, eq=False):
         choices = body.choices or []
         if len(choices) > 1 or (choices and choices[0].index):
             choices = self._own(choices)
+        if type(mark := body.system_fingerprint) is str and mark.startswith(_VLLM):
+            self.vllm = mark.removeprefix(_VLLM)
         said, latest = "", self._latest
         for choice in choices:
+            if choice.token_ids is not _ABSENT:
+                self._suspect_vllm(choice)
             said += self._read_choice(choice)
         if self._streamed and (said or (self._latest is not latest and _is_made(self._latest))):
             self._tally.add(encoded, _count_so_far(body))
         return said
+
+    def _suspect_vllm(self, choice: _Choice) -> None:
+        if not self._streamed:
+            if self.vllm is None and choice.stop_reason is not _ABSENT:
+                self.vllm = ""
+        elif self._wary:
+            self._wary = False
+            if not self.begun and offered_tools(self._completion.options):
+                raise UnvouchedStream("its server's release is unknown")
 
     def _own(self, choices: list[_Choice]) -> list[_Choice]:
         """Some proxies spread one reply over several choices."""
