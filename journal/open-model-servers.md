@@ -10,7 +10,9 @@ Each has a test in `tests/known/test_engines.py`, but for the first, which is in
 `bug-a-proxy-repeats-a-piece.md` has what counts do show. For the rest no check is possible: the
 faulty stream is, byte for byte, a sound stream of another reply. Only never streaming would close
 it. Asking again whenever two pieces are equal would end everyday gateway streams, such as those
-that hold "100", in an error.
+that hold "100", in an error. SGLang 1.0 refuses `return_token_ids` in a stream. Its `logprobs` list
+each piece's tokens, but its source leaves out those of a step that writes no text, such as half a
+character, so a sound stream would look as if it had lost a piece.
 
 **An older vLLM's abort is committed if a proxy strips every mark of vLLM.** The reply is then, byte
 for byte, another server's whole reply with fewer calls. Only paying twice for every server's tool

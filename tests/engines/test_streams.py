@@ -268,6 +268,14 @@ async def test_a_piece_that_a_proxy_repeats_or_drops_shows_in_the_counts(kind, f
     assert len(mock.chats) == requests
 
 
+@pytest.mark.parametrize("fault", [[0, 1, 2, 3, 4], [0, 1, 3, 4], [0, 1, 2, 2, 3, 4]])
+async def test_the_default_adapter_asks_a_new_vllm_for_its_counts_too(fault):
+    pages = {"/v1/models": {"data": [{"owned_by": "vllm"}]}, "/version": {"version": "0.36.0"}}
+    async with engine_on(counting("1003", fault), pages=pages) as (engine, mock):
+        assert json.loads((await ask(engine, on_text=len)).value)["content"] == "1003"
+    assert len(mock.chats) == 1 + (len(fault) != 5)
+
+
 async def test_a_repeated_run_of_different_pieces_shows_in_the_total():
     async with engine_on(counting("1234", [0, 1, 2, 1, 2, 3, 4])) as (engine, _):
         assert json.loads((await ask(engine, on_text=len)).value)["content"] == "1234"

@@ -236,7 +236,10 @@ class OpenAIEngine:
         stream = exchange.listener is not None
         fields = self._dialect(completion, quirks, stream)
         # An older vLLM's stream leaves out the tokens that its parsers take.
-        if not stream and TOKEN_IDS not in quirks and self.endings.wants_tokens(completion.options):
+        lists = (
+            self.endings.lists_streams if stream else self.endings.wants_tokens(completion.options)
+        )
+        if lists and TOKEN_IDS not in quirks:
             fields[TOKEN_IDS] = True
         dropped = NO_SALT in quirks and completion.salt_optional
         if completion.cache_salt and self.takes_salt is not False and not dropped:

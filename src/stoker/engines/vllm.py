@@ -4,7 +4,6 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from stoker.config import InstanceConfig
 from stoker.control.executors import Completion
-from stoker.engines.aborts import TOKEN_IDS
 from stoker.engines.deltas import Fields
 from stoker.engines.failures import ENGINE_DOWN, SERVER_ERROR, EngineError
 from stoker.engines.generic import HEALTH, Activity, Cache, OpenAIEngine, int32
@@ -84,8 +83,6 @@ class VllmEngine(OpenAIEngine):
 
     def _dialect(self, completion: Completion, quirks: frozenset[str], stream: bool) -> Fields:
         fields: Fields = {}
-        if stream and self.endings.true_streamed and TOKEN_IDS not in quirks:
-            fields[TOKEN_IDS] = True
         if completion.priority and _NO_PRIORITY not in quirks:
             fields["priority"] = int32(completion.priority)
         return fields
