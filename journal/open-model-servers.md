@@ -17,3 +17,10 @@ character, so a sound stream would look as if it had lost a piece.
 **An older vLLM's abort is committed if a proxy strips every mark of vLLM.** The reply is then, byte
 for byte, another server's whole reply with fewer calls. Only paying twice for every server's tool
 calls would show it. `bug-a-proxy-disguises-an-older-vllm.md` has the marks that are read.
+
+**A request with no `timeout` that hangs on every attempt takes three hours to fail.** An honest
+request that is silent for longer looks the same until it ends, so the limit only chooses which of
+the two to serve badly. A limit of 25 minutes was tried. It failed a simulated reply of 40 minutes
+for good, with or without the engine's count of its requests, and that reply now succeeds. A late
+failure is the smaller harm, so the limit stays. Streaming the copies was considered and not built:
+it would show a reply that is being written, but not a queue, a long prefill or hidden reasoning.
