@@ -94,10 +94,13 @@ class Backoff:
             self._refusals, self.shunned_until_s = 0, -inf
 
     def refusal(self, now: float) -> Result:
-        """The answer to a request that it `holds`."""
+        """The answer to a request that it `holds`, which no server has seen."""
         if self._kind == QUOTA_SPENT and now < self.until_s:
-            return failed(QUOTA_SPENT, self._words, Retry.COUNTED)
-        return failed(OVERLOADED, self._words, Retry.FREE)
+            result = failed(QUOTA_SPENT, self._words, Retry.COUNTED)
+        else:
+            result = failed(OVERLOADED, self._words, Retry.FREE)
+        result.timing.attempts = 0
+        return result
 
     def trouble(self, now: float) -> str:
         if now >= self.shunned_until_s + SHOWN_S:

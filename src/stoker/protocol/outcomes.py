@@ -56,6 +56,7 @@ class Timing(Struct, array_like=True, gc=False):
     gated_s: float = 0.0
     """Held on the host for capacity. The host fills this in, and `attempts`."""
     attempts: int = 1
+    """In a controller's result, 0: the request was held back, and never reached its server."""
     warmed_s: float = 0.0
     """The part of `queued_s` in which its instance was computing its prompt, a slice at a time."""
 

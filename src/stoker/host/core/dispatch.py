@@ -286,9 +286,11 @@ class Dispatch:
         else:
             self.route(step)
 
-    def _bounce(self, step: Step) -> None:
+    def _bounce(self, step: Step, held_back: bool = False) -> None:
         delay_s = min(0.01 * 2 ** min(step.bounces, 10), BOUNCE_MAX_S) if step.bounces else 0.0
         step.bounces += 1
+        if held_back:
+            step.future.span.unsent_s += delay_s
         self._again(step, delay_s)
 
     # From controllers
@@ -348,11 +350,13 @@ class Dispatch:
             self.recall(step)
 
     def _on_failure(self, step: Step, done: Done, result: Result) -> None:
+        held_back = not result.timing.attempts
+        step.held_back += held_back
         if result.retry is Retry.FREE:
             self._drop(done.instance, done.key, done.shard)
             self._counters["retries_free"] += 1
             step.suspicion = result.suspicion or step.suspicion
-            self._bounce(step)
+            self._bounce(step, held_back)
         elif result.retry is Retry.COUNTED and step.failures < step.future.call.retries:
             self._drop(done.instance, done.key, done.shard)
             self._counters["retries"] += 1
@@ -369,7 +373,7 @@ class Dispatch:
             step.instance = done.instance
         result.timing.instance = step.instance  # The journal keeps it, so share the one string.
         result.timing.gated_s = step.gated_s
-        result.timing.attempts = step.sends or 1
+        result.timing.attempts = step.attempts
         if step.stateful and result.status is OK:
             item = step.future.call.object
             assert item is not None

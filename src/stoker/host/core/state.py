@@ -299,6 +299,7 @@ class Step(StepInfo):
         "failures",
         "future",
         "gated_s",
+        "held_back",
         "if_lost",
         "key",
         "move",
@@ -334,6 +335,8 @@ class Step(StepInfo):
         self.attempt = 0
         """The attempt whose failure counts. 0: one that an earlier owner sent."""
         self.sends = self.failures = self.bounces = self.move = self.claimed_round = 0
+        self.held_back = 0
+        """How many of its `sends` a controller kept from the server."""
         self.gated_s = 0.0
         self.suspicion: Suspicion | None = None
         self.if_lost: Suspicion | None = None
@@ -342,6 +345,10 @@ class Step(StepInfo):
         """Its suspicion if this host vanishes too, as the ledger has it."""
         self.result: Result | None = None
         self.timer: Timer[Timed] | None = None
+
+    @property
+    def attempts(self) -> int:
+        return max(self.sends - self.held_back, 1)
 
 
 @dataclass(slots=True, eq=False)

@@ -50,7 +50,7 @@ def timeline_of(runtime: Runtime, session: Session) -> Timeline:
             step = future.step
             if step is not None and step.phase is not GATED:
                 future.span.timing = Timing(
-                    step.instance or "", gated_s=step.gated_s, attempts=max(step.sends, 1)
+                    step.instance or "", gated_s=step.gated_s, attempts=step.attempts
                 )
     for queue in session.tree.held.values() if session.tree else ():
         for future in queue:
