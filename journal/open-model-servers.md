@@ -21,6 +21,6 @@ calls would show it. `bug-a-proxy-disguises-an-older-vllm.md` has the marks that
 **A request with no `timeout` that hangs on every attempt takes three hours to fail.** An honest
 request that is silent for longer looks the same until it ends, so the limit only chooses which of
 the two to serve badly. A limit of 25 minutes was tried. It failed a simulated reply of 40 minutes
-for good, with or without the engine's count of its requests, and that reply now succeeds. A late
+for good, with or without the engine's count of its requests. Three hours let it end. A late
 failure is the smaller harm, so the limit stays. Streaming the copies was considered and not built:
 it would show a reply that is being written, but not a queue, a long prefill or hidden reasoning.
