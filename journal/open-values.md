@@ -30,11 +30,3 @@ the machine are found by running them under a profiler, and the same trace could
 `lambda: list(DEFAULT_TAGS)`, which is common and steady, and nothing tells the two apart before the variable changes. Storing the defaults
 with the message would be sound, but a message is stored before its type is known, and a model's reply before it is read. It would need a
 second commit for every such receive. I tried neither.
-
-## Validators and unset fields
-
-A list is refused when a validator normalises one item's field to another item's value, since that is taken for a move, and the items'
-unset fields differ. Zones no longer have this fault, because they go in before validation (bug-validators-see-no-zone.md). Unset fields
-cannot go in the same way: leaving a field out would make its default anew, and a default may differ each time.
-
-A lead that is not reproduced: a serializer that drops `None` may turn an explicit `None` into an unset field.

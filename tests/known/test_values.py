@@ -2,7 +2,7 @@
 
 import asyncio
 from datetime import date
-from typing import Annotated, Any
+from typing import Any
 
 import pydantic
 import pytest
@@ -43,19 +43,6 @@ def test_the_calls_that_take_a_future_into_a_validated_record_share_the_work_of_
 
     answer(Driver(main), 0, b"{}")
     assert len(made) < 10
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a changed field looks like a move")
-def test_a_list_whose_fields_are_normalised_is_not_refused():
-    lower = Annotated[str, pydantic.AfterValidator(str.lower)]
-    loose = pydantic.create_model("Loose", label=(str, ...), size=(int, 0))
-    strict = pydantic.create_model("Strict", label=(lower, ...), size=(int, 0))
-    sent = [loose(label="Bug"), loose(label="bug"), loose(label="bug", size=1)]
-    try:
-        arrived = [each.label for each in by_send(list[strict], sent)]
-    except stoker.BadRequest as error:
-        arrived = error
-    assert arrived == ["bug"] * 3
 
 
 @pytest.mark.xfail(strict=True, reason="the journal holds the message, and not its defaults")

@@ -1,8 +1,9 @@
 """A type's validators have their say, and what they leave alone arrives whole."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, make_dataclass
 from datetime import UTC, datetime
-from typing import Annotated, Any
+from itertools import product
+from typing import Annotated, Any, Generic, TypeVar
 from zoneinfo import ZoneInfo
 
 import pydantic
@@ -183,3 +184,85 @@ def test_a_default_that_cannot_change_keeps_its_identity():
         return [budget is none is scope["of"], scope["files"] is everything, other.spent]
 
     assert Driver(main).result == Driver(main).result == [True, True, [1]]
+
+
+class Loose(BaseModel):
+    label: str
+    size: int = 0
+
+
+class Lowered(BaseModel):
+    label: Annotated[str, AfterValidator(str.lower)]
+    size: int = 0
+    tags: list[str] = []
+
+
+def in_a_model(items):
+    return pydantic.create_model("Board", items=(items, ...))
+
+
+def in_a_dataclass(items):
+    return make_dataclass("Board", [("items", items)])
+
+
+@pytest.mark.parametrize("holder", [in_a_model, in_a_dataclass])
+def test_items_that_are_normalised_one_by_one_keep_their_places(holder):
+    choices = [Loose(label=label, **size) for label in ("Bug", "bug") for size in ({}, {"size": 1})]
+    kind = holder(list[Lowered])
+    for sent in product(choices, repeat=3):
+        arrived = by_send(kind, {"items": list(sent)}).items
+        assert [(each.label, each.size, each.model_fields_set) for each in arrived] == [
+            ("bug", each.size, each.model_fields_set) for each in sent
+        ]
+
+
+@pytest.mark.parametrize("door", INSIDE + CLIENTS)
+def test_plain_items_that_are_normalised_one_by_one_are_not_refused(door):
+    choices = [{"label": label, **size} for label in ("Bug", "bug") for size in ({}, {"size": 1})]
+    for sent in product(choices, repeat=3):
+        assert door(list[Lowered], list(sent)) == [Lowered(**each) for each in sent]
+
+
+def by_label(items):
+    return sorted(items, key=lambda each: each.label)
+
+
+class SortsField(BaseModel):
+    items: list[Lowered]
+    _sort = pydantic.field_validator("items")(by_label)
+
+
+class SortsAfterwards(BaseModel):
+    items: list[Lowered]
+
+    def model_post_init(self, context):
+        self.items = by_label(self.items)
+
+
+Item = TypeVar("Item")
+
+
+class SortsAny(BaseModel, Generic[Item]):
+    items: Annotated[list[Item], AfterValidator(by_label)]
+
+
+SORTED = Annotated[list[Lowered], AfterValidator(by_label)]
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        SortsField,
+        SortsAfterwards,
+        SortsAny[Lowered],
+        in_a_model(SORTED),
+        in_a_model(SORTED | None),
+        in_a_dataclass(SORTED),
+    ],
+)
+def test_unset_fields_follow_their_items_wherever_the_list_is_sorted(kind):
+    arrived = by_send(kind, {"items": [Loose(label="b"), Loose(label="a", size=0)]})
+    assert [each.model_dump(exclude_unset=True) for each in arrived.items] == [
+        {"label": "a", "size": 0},
+        {"label": "b"},
+    ]

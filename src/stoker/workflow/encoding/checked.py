@@ -22,6 +22,7 @@ from stoker.workflow.encoding.comparing import (
     terms_of_rules,
 )
 from stoker.workflow.encoding.holes import Gap, defer, encode_future, is_chat, once, outcome
+from stoker.workflow.encoding.matching import may_move_items
 from stoker.workflow.encoding.notes import (
     Note,
     apply_notes,
@@ -94,11 +95,12 @@ def _write_untyped(
 class CheckedCodec:
     """Errors are `BadRequest` or `TooLarge`, and begin with `what`."""
 
-    __slots__ = ("_has_sets", "_reader", "_terms", "kind")
+    __slots__ = ("_has_sets", "_may_move", "_reader", "_terms", "kind")
 
     def __init__(self, kind: Any) -> None:
         self.kind, self._reader = kind, Reader(kind)
         self._has_sets = has_noted_sets(kind)
+        self._may_move = self._reader.may_rearrange and may_move_items(kind)
         self._terms = terms_of_rules(kind) if self._reader.has_rules else Terms.NONE
 
     def schema(self) -> dict[str, Any]:
@@ -241,9 +243,7 @@ class CheckedCodec:
             if self._reader.may_rearrange:
                 read = partial(self._reader.read, manner=Manner(True, literal))
                 notes = without_overruled(notes, data, read)
-            moved = self._has_sets or (
-                self._reader.may_rearrange and not is_written_as(value, data)
-            )
+            moved = self._has_sets or (self._may_move and not is_written_as(value, data))
             return apply_notes(value, notes, parse(data) if moved else None)
         except (Exception, SystemExit) as error:  # A type's own validators may raise anything.
             raise BadRequest(f"{what} does not fit its type: {error}") from None

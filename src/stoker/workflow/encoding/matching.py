@@ -2,15 +2,20 @@
 
 from __future__ import annotations
 
+import typing
 from collections import Counter
+from collections.abc import Sequence, Set
+from functools import partial
 from typing import Any
 
 import msgspec
 
 from stoker.errors import StokerError
+from stoker.workflow.encoding import records
 from stoker.workflow.encoding.writing import Writer, parse
 
 _SHAPES_MAX = 32
+_NEVER_NOTED = (str, int, float, bool, Ellipsis)
 _Parts = dict[Any, bytes]
 """An item's JSON by key or position. One that has no parts is its own, under None."""
 
@@ -20,6 +25,30 @@ def as_json(item: Any) -> Any:
         return parse(Writer().write(item, "it"))
     except StokerError:  # A validator may make anything.
         return None
+
+
+def may_move_items(kind: Any) -> bool:
+    """Whether reading it gives any code a list whose items may have notes. A validator that sees
+    one item at a time can change that item, but cannot move it."""
+    within = partial(records.types_within, in_models=True)
+    try:
+        given = (part for each in within(kind) if _has_code(each) for part in within(each))
+        return any(map(_may_be_noted_list, given))
+    except NameError:  # Pydantic can resolve names that `typing` cannot.
+        return True
+
+
+def _has_code(kind: Any) -> bool:
+    is_custom = hasattr(kind, "__get_pydantic_core_schema__") and not records.is_pydantic(kind)
+    return is_custom or hasattr(kind, "__metadata__") or records.may_rearrange(kind, itself=True)
+
+
+def _may_be_noted_list(kind: Any) -> bool:
+    origin, args = typing.get_origin(kind) or kind, typing.get_args(kind)
+    if origin in (Any, object) or isinstance(origin, typing.TypeVar | typing.ForwardRef | str):
+        return True
+    is_list = isinstance(origin, type) and issubclass(origin, Sequence | Set)
+    return is_list and not all(each in _NEVER_NOTED for each in args or [origin])
 
 
 def origins(sent: list[Any], read: list[Any]) -> list[int | None]:

@@ -174,29 +174,33 @@ def has_changing_fields(kind: type) -> bool:
     return any(map(has_changing_rules, field_types(kind).values()))
 
 
-def may_rearrange(kind: Any) -> bool:
-    """Whether reading this class runs code that could move the items of a list within it."""
+def may_rearrange(kind: Any, itself: bool = False) -> bool:
+    """Whether reading this class runs code that could move the items of a list within it. With
+    `itself`, the code of the models within it does not count."""
     kind = typing.get_origin(kind) or kind
     if not isinstance(kind, type):
         return False
-    schema = getattr(kind, "__pydantic_core_schema__", {})
-    return runs_own_code(kind) or hasattr(kind, "__attrs_attrs__") or _calls_out(schema)
+    if runs_own_code(kind) or hasattr(kind, "__attrs_attrs__"):
+        return True
+    return _calls_out(getattr(kind, "__pydantic_core_schema__", {}), kind if itself else None)
 
 
-def _calls_out(schema: Any) -> bool:
+def _calls_out(schema: Any, only: type | None) -> bool:
     """Whether Pydantic's core schema runs any code on reading but that for a path or a URL."""
     if isinstance(schema, list | tuple):
-        return any(map(_calls_out, schema))
+        return any(_calls_out(each, only) for each in schema)
     if not isinstance(schema, Mapping):
         return False
     if not isinstance(kind := schema.get("type"), str):  # Its keys are the names of fields.
-        return _calls_out([*schema.values()])
+        return _calls_out([*schema.values()], only)
+    if only and kind == "model" and schema["cls"] is not only:
+        return False
     if kind.startswith("function-"):
         function = schema["function"]["function"]
         is_path = getattr(function, "__qualname__", "").endswith("<locals>.path_validator")
         return not is_path and getattr(function, "__module__", "") != "pydantic.networks"
     inner = [part for key, part in schema.items() if key not in NOT_FOR_READING]
-    return bool(schema.get("post_init") or schema.get("custom_init")) or _calls_out(inner)
+    return bool(schema.get("post_init") or schema.get("custom_init")) or _calls_out(inner, only)
 
 
 def needs_base64(kind: Any) -> bool:
