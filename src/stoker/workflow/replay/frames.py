@@ -7,6 +7,7 @@ import asyncio
 import dis
 import gc
 import re
+from collections import Counter
 from collections.abc import Iterator
 from functools import lru_cache
 from types import AsyncGeneratorType, CellType, CodeType, CoroutineType, FrameType, GeneratorType
@@ -28,6 +29,8 @@ _GOES_NO_FURTHER = re.compile(r"RETURN_(VALUE|CONST)|(RE)?RAISE|JUMP_(FOR|BACK)W
 """The last goes on only if the awaited coroutine returns, which the `await`'s own path covers."""
 _NOT_LOCAL = ":"
 """Marks the name of an attribute or a global."""
+_READ_ANY_VARIABLE = {"locals", "vars", "eval", "exec"}
+_TESTS = "POP_JUMP", "JUMP_IF", "TO_BOOL", "UNARY_NOT", "STORE_"
 _JUMPS = {*dis.hasjrel, *dis.hasjabs}
 _VARIABLES = {*dis.haslocal, *dis.hasfree}
 
@@ -67,15 +70,32 @@ def still_usable(coroutine: Any, raising: bool) -> list[Any]:
     variables = variables_of(frame)
     names = _live_names(frame.f_code, frame.f_lasti, raising)
     awaited = getattr(coroutine, _PARTS[type(coroutine)][1])
-    others = {id(awaited), *map(id, variables.values())}
+    code = frame.f_code
+    if not _READ_ANY_VARIABLE.isdisjoint(code.co_names):
+        names = frozenset(variables)
+    elif _NOT_LOCAL + "super" in names:
+        names |= {*code.co_varnames[:1]}
+    cells = {*code.co_cellvars, *code.co_freevars}
+    referents = gc.get_referents(coroutine)
+    on_stack = Counter(map(id, referents))
+    on_stack.subtract(id(value) for name, value in variables.items() if name not in cells)
+    if type(awaited) in _PARTS or type(awaited).__name__ in _WRAPPERS:
+        del on_stack[id(awaited)]
     unnamed = [
-        each  # Such as the iterator of a `for`, and the manager of a `with`.
-        for each in gc.get_referents(coroutine)
-        if id(each) not in others
+        each  # Such as the iterator of a `for`, the manager of a `with`, and `a` in `a, await b`.
+        for each in referents
+        if on_stack[id(each)] > 0
         and type(each) is not CellType
-        and getattr(each, "__code__", None) is not frame.f_code
+        and getattr(each, "__code__", None) is not code
     ]
     return unnamed + [value for name, value in variables.items() if name in names]
+
+
+def usable_by(task: asyncio.Task[Any]) -> list[Any]:
+    """All that a waiting task leads to, but for the variables that it will not read again."""
+    coroutines = list(coroutines_of(task))
+    own = [each for each in gc.get_referents(task) if not coroutines or each is not task.get_coro()]
+    return own + [value for each in coroutines for value in still_usable(each, raising=False)]
 
 
 def names_to_come(frame: FrameType, raising: bool) -> set[str]:
@@ -98,9 +118,26 @@ class _Step(NamedTuple):
     handler: int
 
 
-@lru_cache(maxsize=1024)
+def looks_at_result(caller: FrameType) -> bool:
+    """It tests, or keeps for use, what the call that it is making will return."""
+    later = (each for each in dis.get_instructions(caller.f_code) if each.offset > caller.f_lasti)
+    after = next(each for each in later if each.opname not in ("CALL", "EXTENDED_ARG"))
+    if after.opname.startswith("STORE_FAST"):
+        name, *next_used = _variables_in(after)
+        return name in next_used or name in _live_names(caller.f_code, next(later).offset, False)
+    return after.opname.startswith(_TESTS)
+
+
 def _live_names(code: CodeType, offset: int, raising: bool) -> frozenset[str]:
     """The variables that some path from `offset` reads before it assigns them."""
+    steps, live = _analyse(code)
+    while offset > 0 and offset not in steps:
+        offset -= 1
+    return live[steps[offset].handler if raising else offset]
+
+
+@lru_cache(maxsize=256)
+def _analyse(code: CodeType) -> tuple[dict[int, _Step], dict[int, frozenset[str]]]:
     steps = _steps(code)
     live = {at: frozenset[str]() for at in (*steps, -1)}
     changed = True
@@ -110,9 +147,8 @@ def _live_names(code: CodeType, offset: int, raising: bool) -> frozenset[str]:
             later = frozenset[str]().union(*(live[each] for each in step.following))
             names = later - step.writes | step.reads | live[step.handler]
             changed |= names != live[at]
-            live[at] = names
-    here = max((at for at in steps if at <= offset), default=0)
-    return live[steps[here].handler if raising else here]
+            live[at] = later if names == later else names
+    return steps, live
 
 
 def _steps(code: CodeType) -> dict[int, _Step]:
@@ -134,10 +170,15 @@ def _steps(code: CodeType) -> dict[int, _Step]:
         elif type(each.argval) is CodeType:
             step.reads.update(_NOT_LOCAL + name for name in names_in(each.argval))
         elif each.opcode in _VARIABLES:
-            names = each.argval if type(each.argval) is tuple else (each.argval,)
+            names = _variables_in(each)
             for verb, name in zip(re.findall("LOAD|STORE", each.opname), names, strict=False):
                 if verb == "STORE":
                     step.writes.add(name)
                 elif name not in step.writes:
                     step.reads.add(name)
     return steps
+
+
+def _variables_in(instruction: dis.Instruction) -> tuple[str, ...]:
+    """From Python 3.13 one instruction can load or store two."""
+    return instruction.argval if type(instruction.argval) is tuple else (instruction.argval,)

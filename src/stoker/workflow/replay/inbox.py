@@ -9,8 +9,11 @@ from __future__ import annotations
 
 import asyncio
 import math
+import sys
 from bisect import insort
+from itertools import islice
 from operator import attrgetter
+from types import FrameType
 from typing import Any
 
 from stoker.errors import StokerError
@@ -18,13 +21,16 @@ from stoker.protocol.outcomes import Entry, Status
 from stoker.workflow.encoding.codecs import Codec
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.replay.book import Book
+from stoker.workflow.replay.frames import looks_at_result, usable_by
 from stoker.workflow.replay.futures import Future, Work
-from stoker.workflow.replay.loans import Carrier, Loan, is_dead_end
+from stoker.workflow.replay.loans import Carrier, Loan, is_dead_end, is_the_agent_s, is_waited_for
 from stoker.workflow.replay.loop import AgentLoop
 from stoker.workflow.replay.mailbox import MESSAGE, receive_call
 from stoker.workflow.replay.reach import Boundary, out_of_reach
 from stoker.workflow.replay.stints import Dismissal, is_spared
 from stoker.workflow.replay.waiters import Interest, interest_in, is_done
+
+_INDEX = attrgetter("call.index")
 
 
 class Receipt(Carrier, Future[Any]):
@@ -86,10 +92,20 @@ class Receipt(Carrier, Future[Any]):
         if (claim := self._claim) is not None:
             if isinstance(msg, Dismissal) and is_spared(claim.stint):
                 return False
-            claim.inbox.withdraw(claim)
+            if _asks_whether_it_came(claim, sys._getframe(1)):
+                self._poll()
+                self._mark_read()
+            if self._claim is not None:
+                claim.inbox.withdraw(claim)
         cancelled = super().cancel(msg)
         self._cancelling = self.cancelling() + cancelled
         return cancelled
+
+
+def _asks_whether_it_came(claim: Claim, caller: FrameType) -> bool:
+    """As `if not stop.cancel()` does."""
+    has_come = claim.loan is not None or bool(claim.inbox._queue)
+    return has_come and is_the_agent_s(caller) and looks_at_result(caller)
 
 
 class Claim(Work):
@@ -163,8 +179,8 @@ class Fetch(Work):
 
 class Inbox(Boundary):
     __slots__ = (
-        "_arrived", "_book", "_fetch", "_lane", "_line", "_loop", "_next", "_noted", "_queue",
-        "reserved",
+        "_aboard", "_arrived", "_book", "_fetch", "_lane", "_lent", "_line", "_loop", "_next",
+        "_noted", "_queue", "_reviewed", "reserved",
     )  # fmt: skip
 
     def __init__(self, loop: AgentLoop, book: Book) -> None:
@@ -172,18 +188,25 @@ class Inbox(Boundary):
         self._queue: list[tuple[int, bytes]] = []
         self._arrived = 0
         self._line: list[Claim] = []
-        """Oldest first. One that a later one has passed leaves, until the agent turns to it."""
+        """Those with no message, oldest first. One that is passed leaves until it is wanted."""
+        self._lent: dict[Claim, None] = {}
+        """Those whose message is not known to have been read."""
+        self._aboard: dict[int, tuple[Any, list[Claim]]] = {}
+        """More of those, by the future that waits to deliver them all, such as a `gather`."""
         self._lane: list[Work] = []
         self._fetch: Fetch | None = None
         self._next: Claim | None = None
         """The one that the next message is for, if that is known."""
         self._noted = 0, 0
+        self._reviewed = 0
+        """The receives with a lower index were there when all were last reviewed."""
         self.reserved = False
         """The agent is restarting, so a message would be lost on anything but its clean-up."""
 
     @property
     def claims(self) -> list[Claim]:
-        return list(self._line)
+        aboard = (claim for _, claims in self._aboard.values() for claim in claims)
+        return sorted((*self._line, *self._lent, *aboard), key=_INDEX)
 
     def add(self, message: bytes) -> None:
         self._arrived += 1
@@ -201,9 +224,9 @@ class Inbox(Boundary):
         return claim.future
 
     def join(self, claim: Claim) -> None:
-        if not claim.listed:
+        if not claim.listed and claim.loan is None:
             claim.listed = True
-            insort(self._line, claim, key=attrgetter("call.index"))
+            insort(self._line, claim, key=_INDEX)
 
     def withdraw(self, claim: Claim) -> None:
         """It is being cancelled. A message that nothing has heard of is the next receive's."""
@@ -227,9 +250,22 @@ class Inbox(Boundary):
                 claim.yields_from = min(claim.yields_from, self._book.next_index)
 
     def poll(self, claim: Claim) -> None:
+        """Serve it in mid-step, unless an earlier message may be about to come back."""
         self.join(claim)
-        while claim.loan is None and claim.listed and self._lend(self._first(polled=claim)):
-            pass
+        if not self._queue:
+            return
+        self._disembark()
+        for each in self._lent:
+            loan = each.loan
+            assert loan is not None
+            is_held = claim.call.index < loan.held_for
+            if not (is_held or each.was_read(self._book.fed) or each.takers or loan.conveyor()):
+                return
+        while claim.listed:
+            first = self._first(polled=claim)
+            may_be_dropped = first is not claim and claim.call.index >= self._reviewed
+            if may_be_dropped or not self._lend(first):
+                return
 
     def is_next(self, claim: Claim) -> bool:
         """A message is here, and no older receive lacks one."""
@@ -240,7 +276,9 @@ class Inbox(Boundary):
 
     def serve_calls(self) -> None:
         """The run is ending, and a call whose message is here must start before that."""
-        for claim in self.claims:
+        if asyncio.current_task(self._loop) is None:
+            self._review()
+        for claim in list(self._line):
             if claim.listed and claim.live_takers():
                 self.poll(claim)
 
@@ -253,23 +291,31 @@ class Inbox(Boundary):
     def _review(self) -> None:
         """Take back each message, and drop each receive, that the agent can no longer get at."""
         doubtful: dict[Claim, list[Any]] = {}
-        may_be_ahead = len(self._line) > 1
-        for claim in self.claims:
-            if (loan := claim.loan) is None:
-                may_be_ahead = may_be_ahead and claim.interest() is not Interest.WAITING
-                if may_be_ahead and not claim.awaited:
-                    doubtful[claim] = [claim.future]
-            elif claim.was_read(self._book.fed):
+        self._reviewed = self._book.next_index
+        self._disembark()
+        for claim in list(self._lent):
+            loan = claim.loan
+            assert loan is not None
+            loan.held_for = 0
+            if claim.was_read(self._book.fed):
                 self._close(claim)
-            elif not (claim.takers or loan.is_on_its_way()):
+            elif claim.takers:
+                continue
+            elif (conveyor := loan.conveyor()) is None:
                 stays_done = loan.needs_its_receive() or not claim.disowned
                 doubtful[claim] = [*loan.holders, *[claim.future] * stays_done]
+                loan.held_for = self._book.next_index
+            elif asyncio.isfuture(conveyor):
+                self._aboard.setdefault(id(conveyor), (conveyor, []))[1].append(claim)
+                del self._lent[claim]
+        for claim in self._line if self._queue or len(self._line) > 1 else ():
+            if claim.interest() is Interest.WAITING:
+                break
+            if not claim.awaited:
+                doubtful[claim] = [claim.future]
         if not doubtful:
             return
-        holders = {id(each): [each] for group in doubtful.values() for each in group}
-        roots = [*self._loop.roots(), *self._book.open.values(), *map(_callbacks, self._line)]
-        unreached = out_of_reach(list(holders.values()), roots, True, is_dead_end)
-        lost = {id(each) for (each,) in unreached}
+        lost = self._lost(doubtful)
         for claim, group in doubtful.items():
             if not lost.issuperset(map(id, group)):
                 continue
@@ -278,10 +324,29 @@ class Inbox(Boundary):
             else:
                 self._give_back(claim, claim.loan)
 
+    def _disembark(self) -> None:
+        for key, (conveyor, claims) in list(self._aboard.items()):
+            if not is_waited_for(conveyor):
+                del self._aboard[key]
+                self._lent |= dict.fromkeys(claims)
+
+    def _lost(self, doubtful: dict[Claim, list[Any]]) -> set[int]:
+        """The `id` of each of these futures that the agent's code can no longer come to."""
+        missing = list({id(each): [each] for group in doubtful.values() for each in group}.values())
+        tasks, makers = self._loop.tasks, {claim.maker for claim in doubtful}
+        likely = [task for n, task in enumerate(tasks) if n == 0 or hash(task) in makers]
+        roots = [value for task in likely for value in usable_by(task)]
+        if missing := out_of_reach(missing, roots, True, is_dead_end):
+            roots = [value for task in tasks for value in usable_by(task)]
+            roots += (claim.future._callbacks for claim in self._line)
+            roots += *self._loop.roots(), *self._book.open.values()
+            missing = out_of_reach(missing, roots, True, is_dead_end)
+        return {id(each) for (each,) in missing}
+
     def fetch(self) -> None:
         """Have the host look for a message just as long as a receive lacks one."""
-        lacking = list(filter(self._lacks_one, self._line))
-        del lacking[: len(self._queue)]
+        queued = len(self._queue)
+        lacking = list(islice(filter(self._lacks_one, self._line), queued, queued + 1))
         if self._next is None and lacking and not lacking[0].awaited:
             self._next = lacking[0]
         if self._fetch is not None and not self._fetch.future.done():
@@ -297,17 +362,18 @@ class Inbox(Boundary):
 
     def unread(self) -> list[bytes]:
         fed = self._book.fed + 1
-        lent = [each.loan.message for each in self._line if each.loan and not each.was_read(fed)]
+        lent = [each.loan.message for each in self.claims if each.loan and not each.was_read(fed)]
         return [message for _, message in sorted(self._queue + lent)]
 
     def forget(self) -> None:
         for claim in self.claims:
             claim.future._work = None
             self._close(claim)
+        self._aboard.clear()
         self._next = self._fetch = None
 
     def _lacks_one(self, claim: Claim) -> bool:
-        return claim.loan is None and (not self.reserved or is_spared(claim.stint))
+        return not self.reserved or is_spared(claim.stint)
 
     def _first(self, polled: Claim | None = None) -> Claim | None:
         """The receive that is due the next message."""
@@ -319,7 +385,7 @@ class Inbox(Boundary):
             if interest is Interest.ORPHANED and claim.passed and self._is_busy():
                 del ahead[claim]  # The agent is likely to come back for the next one too.
         most = max(ahead.values(), default=Interest.NONE)
-        if most < Interest.ORPHANED:
+        if most is Interest.NONE:
             return None
         wanted = next(claim for claim, interest in ahead.items() if interest is most)
         for claim, interest in ahead.items():
@@ -343,8 +409,10 @@ class Inbox(Boundary):
             self._close(claim)
             self._book.fail(claim, CallFailed("receive", type(error).__name__, str(error)))
         else:
-            claim.disowned = claim.interest() is Interest.ORPHANED
-            claim.loan = Loan(message)
+            claim.disowned = claim.interest() in (Interest.DORMANT, Interest.ORPHANED)
+            self._leave(claim)
+            claim.loan, self._lent[claim] = Loan(message), None
+            claim.loan.held_for = self._book.next_index
             claim.future._loans = [claim.loan]
             self._book.succeed(claim, value, data)
         return True
@@ -358,6 +426,8 @@ class Inbox(Boundary):
         claim.loan, claim.settled, claim.awaited = None, False, True
         asyncio.Future.__init__(claim.future, loop=self._loop)
         claim.future._work, claim.future._loans = claim, []
+        del self._lent[claim]
+        self.join(claim)
 
     def _leave(self, claim: Claim) -> None:
         if claim.listed:
@@ -366,10 +436,7 @@ class Inbox(Boundary):
 
     def _close(self, claim: Claim) -> None:
         self._leave(claim)
+        self._lent.pop(claim, None)
         claim.future._claim = None
         if claim.loan is not None:
             claim.loan.holders.clear()
-
-
-def _callbacks(claim: Claim) -> Any:
-    return claim.future._callbacks

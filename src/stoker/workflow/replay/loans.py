@@ -40,7 +40,7 @@ else:
 class Loan(Boundary):
     """A message that a receive has been given, and that may yet have to go back."""
 
-    __slots__ = ("holders", "message", "read", "reported")
+    __slots__ = ("held_for", "holders", "message", "read", "reported")
 
     def __init__(self, message: tuple[int, bytes]) -> None:
         self.message = message
@@ -48,6 +48,8 @@ class Loan(Boundary):
         self.read = False
         self.reported = False
         """A `wait` has said that the receive is done, so it must stay so."""
+        self.held_for = 0
+        """The receives with a lower index were made while the agent could still read it."""
         self.holders: list[Any] = []
         """The waiters that have heard of it."""
 
@@ -55,19 +57,20 @@ class Loan(Boundary):
         groups: list[Any] = [each for each in self.holders if isinstance(each, asyncio.TaskGroup)]
         return self.read or any(g._exiting and not (g._aborting or g._tasks) for g in groups)
 
-    def is_on_its_way(self) -> bool:
-        """Drop the holders that can no longer deliver it. True if one of the rest is waited for."""
+    def conveyor(self) -> Any:
+        """Drop the holders that can no longer deliver it, and give one that is waited for."""
         self.holders = list(filter(_may_deliver, self.holders))
-        return any(
-            interest_of(each, []) > Interest.DORMANT
-            for each in self.holders
-            if not asyncio.isfuture(each) or callbacks_of(each)
-        )
+        return next(filter(is_waited_for, self.holders), None)
 
     def needs_its_receive(self) -> bool:
         """Something counts on the receive to stay done."""
         pending = (isinstance(each, _GATHERING) and not is_done(each) for each in self.holders)
         return self.reported or any(pending)
+
+
+def is_waited_for(holder: Any) -> bool:
+    has_waiters = not asyncio.isfuture(holder) or callbacks_of(holder)
+    return bool(has_waiters) and interest_of(holder, []) > Interest.DORMANT
 
 
 def _may_deliver(holder: Any) -> bool:
@@ -86,6 +89,8 @@ def is_dead_end(item: Any) -> bool:
     """It refers to futures, but not in a way that an agent can take."""
     if type(item) in (FunctionType, MethodType):
         return from_asyncio(item)
+    if issubclass(type(item), asyncio.Task):
+        return not is_done(item)  # What it can still use is among the roots.
     return issubclass(type(item), _GATHERING) and is_done(item) and not _succeeded(item)
 
 
@@ -140,7 +145,7 @@ class Carrier(_Base):
 
     def _take(self, frame: FrameType | None) -> None:
         while frame is not None and frame.f_code is not AgentLoop.run_callbacks.__code__:
-            if _is_the_agent_s(frame):
+            if is_the_agent_s(frame):
                 return self._mark_read()
             frame = frame.f_back
         if (task := asyncio.current_task(self.get_loop())) is not None:
@@ -193,7 +198,7 @@ def _is_asyncio_s(frame: FrameType) -> bool:
     return frame.f_globals.get("__package__") == "asyncio"
 
 
-def _is_the_agent_s(frame: FrameType) -> bool:
+def is_the_agent_s(frame: FrameType) -> bool:
     return frame.f_globals.get("__package__") not in ("asyncio", __package__)
 
 
@@ -201,7 +206,7 @@ def _is_in_the_agent_s_code(task: asyncio.Task[Any]) -> bool:
     step: Any = task.get_coro()
     while type(step) in (CoroutineType, GeneratorType):
         is_coroutine = type(step) is CoroutineType
-        if _is_the_agent_s(step.cr_frame if is_coroutine else step.gi_frame):
+        if is_the_agent_s(step.cr_frame if is_coroutine else step.gi_frame):
             return True
         step = step.cr_await if is_coroutine else step.gi_yieldfrom
     return type(step).__name__ != "FutureIter"  # Else it drives an async generator, for instance.
