@@ -516,12 +516,22 @@ class It:
 
 
 @pytest.mark.parametrize(
-    "second", ["dotenv.load_dotenv('b')", "os.environ['B_KEY'] = open('b').read()[6:]"]
+    "second",
+    [
+        "dotenv.load_dotenv('b')",
+        "os.environ['B_KEY'] = open('b').read()[6:]",
+        "self.more()",
+        "Settings()",
+    ],
 )
 def test_an_upgrade_keeps_what_init_loaded_on_both_sides_of_an_effect(node, tmp_path, second):
     main = f"""
 import dotenv
+def load(): dotenv.load_dotenv("b")
+class Settings:
+    def __init__(self): load()
 class It:
+    def more(self): load()
     def __init__(self):
         dotenv.load_dotenv("a")
         os.system("true")

@@ -143,3 +143,59 @@ async def test_a_large_table_is_compared_once_for_a_call_however_often_it_waits(
         )
     assert before == after == value(first)[1] + 1
     assert small < 1000
+
+
+CART = """
+import asyncio, contextlib, functools, operator, stoker
+app = stoker.App("shared")
+TABLE = [{"price": 100} for _ in range(5000)]
+
+def set_price(price): operator.setitem(TABLE[0], "price", price)
+
+@contextlib.contextmanager
+def discount(row):
+    row["price"] = 1
+    yield
+
+@functools.cache
+def reached(point): return asyncio.Event()
+
+@app.stateful(shared=True)
+class Cart:
+    async def preview(self) -> None:
+        await reached("begun").wait()
+        CHANGE
+        reached("changed").set()
+        await reached("read").wait()
+        set_price(100)
+        reached("undone").set()
+    async def buy(self) -> int:
+        reached("begun").set()
+        await reached("changed").wait()
+        price = TABLE[0]["price"]
+        reached("read").set()
+        await reached("undone").wait()
+        return price
+"""
+
+
+async def price_beside(change, folder):
+    (path := folder / "shared_app.py").write_text(CART.replace("CHANGE", change))
+    async with sandboxes(app=str(path)) as rig:
+        rig.bind()
+        calls = [
+            rig.call(f"Cart.{name}", target=on(1, object_id=name)) for name in ("preview", "buy")
+        ]
+        return (await asyncio.gather(*calls))[1]
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "row = TABLE[0]; row['price'] = 1",
+        "rows = TABLE[:3]; rows[0].update(price=1)",
+        "(manager := discount(TABLE[0])).__enter__()",
+    ],
+)
+async def test_a_passing_change_to_a_row_of_a_large_table_ends_the_worker(change, tmp_path):
+    assert (await price_beside(change, tmp_path)).retry is Retry.FREE

@@ -8,19 +8,22 @@ call can go on, and all of them before a call is answered.
 from __future__ import annotations
 
 import asyncio
+import gc
 import logging
 import os
 import sys
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from math import inf
-from typing import NoReturn
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, NoReturn
 
 from stoker.workflow.objects import imports, setups
 from stoker.workflow.objects.databases import Database
 from stoker.workflow.objects.differences import INSIDE, Change, changes_in, gains_only_resources
+from stoker.workflow.objects.graph.layouts import SCALARS
 from stoker.workflow.objects.graph.writer import Unsavable
 from stoker.workflow.objects.image import Image
 from stoker.workflow.objects.places import Class, Data, Foreign, Module, Place, Sealed, plain_name
@@ -32,6 +35,9 @@ CANNOT_SHARE = 113
 """The exit code of a shared worker that has ended for that reason."""
 SMALL_PARTS_MAX = 500
 """Of all the containers and records that are compared at each step."""
+HELD_PARTS_MAX, HELD_ITEMS_MAX = 200, 20_000
+"""How far a step looks from a call's variables, and the longest container that it compares."""
+_LEAD_AWAY = (type, ModuleType, FunctionType, CodeType, asyncio.Future, asyncio.AbstractEventLoop)
 BRIEF_S = 0.002
 """A call does not wait to share a comparison that takes less."""
 
@@ -47,7 +53,7 @@ class Commons:
     """It is told of each step: a stretch of one call in which no other can run."""
 
     def __init__(self, cls: type) -> None:
-        self._image = image = Image(cls, everywhere=True)
+        self._image = image = Image(cls, everywhere=True, all_cookies=False)
         secrets = Secrets(image)
         self._resources = Resources(image, secrets)
         self._settings = ChangedSettings(image.package, secrets, only_data=True)
@@ -76,10 +82,31 @@ class Commons:
         imports.watch_this_thread(self._importing)
         self._resources.begin_call()
 
-    def end_step(self) -> None:
+    def end_step(self, waiting: Any = None) -> None:
+        """`waiting` is the call's coroutine, if it has not ended."""
         imports.watch_this_thread(None)
         self._resources.end_call()
-        self._glance()
+        self._glance(self._held_by(waiting))
+
+    def _held_by(self, waiting: Any) -> list[Place]:
+        """The nearest parts of globals that the app's waiting functions have in their variables."""
+        image, parts, found = self._image, [], list[Place]()
+        while frame := getattr(waiting, "cr_frame", None):
+            if image.is_the_apps(frame.f_globals.get("__name__")):
+                parts += gc.get_referents(waiting)
+            waiting = waiting.cr_await
+        met = set[int]()
+        for part in parts:
+            if type(part) in SCALARS or id(part) in met or issubclass(type(part), _LEAD_AWAY):
+                continue
+            met.add(id(part))
+            place = image.places.get(id(part))
+            if type(place) is Data and len(place.items) <= HELD_ITEMS_MAX:
+                found.append(place)
+            room = HELD_PARTS_MAX - len(parts)
+            if room > (len(part) if type(part) in (list, dict, tuple, set) else 0):
+                parts += gc.get_referents(part)[:room]
+        return found
 
     async def settle(self) -> None:
         """Before a call is answered. One comparison serves all the calls that wait for it, and the
@@ -90,8 +117,8 @@ class Commons:
         if self._checks == asked_at:
             self._check()
 
-    def _glance(self) -> None:
-        changes = changes_in(self._image, self._small)
+    def _glance(self, held: Iterable[Place] = ()) -> None:
+        changes = changes_in(self._image, list(dict.fromkeys((*self._small, *held))))
         if all(map(self._is_passing, changes)):
             self._judge(changes)
         else:

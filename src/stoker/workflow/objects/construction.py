@@ -257,7 +257,7 @@ class Constructor:
             _KEPT.append(self.make(arguments))
             return Report()
 
-        return trial(work, self._on_a_loop, without, late)
+        return trial(work, self._on_a_loop, without, self._image.functions if late else None)
 
     def gives_back(self, state: bytes, arguments: Arguments) -> bool:
         """Whether the class's `snapshot` gives these very bytes once `restore` has had them."""

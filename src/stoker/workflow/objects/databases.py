@@ -14,6 +14,8 @@ from stoker.workflow.objects.places import Place, plain_name
 
 CONTENTS = "<sqlite> tables"
 """The variable that holds a database which has no file. Settings are saved too."""
+FUNCTIONS = "<sqlite> functions"
+"""The variable that lists the functions and collations that code has given a connection."""
 HEADER = b"SQLite format 3\0"
 _TRANSACTION, _OTHERS = "<sqlite> transaction", "<sqlite> temporary tables"
 _HEADER_BYTES = 100
@@ -142,6 +144,11 @@ class Database(Place):
                 found[_key(name)] = answer[0][0]
             elif _key(name) in self._last:
                 found[_key(name)] = self._last[_key(name)]
+        if functions := self._unless_denied(rows, "pragma function_list"):
+            collations = self._unless_denied(rows, "pragma collation_list") or ()
+            given = {f"{os.fsdecode(row[0])}/{row[4]}" for row in functions if not row[1]}
+            given.update(f"{os.fsdecode(name)}/" for _, name in collations)
+            found[FUNCTIONS] = "\0".join(sorted(given))
         return found
 
     def write(self, key: Any, value: Any) -> None:

@@ -15,8 +15,9 @@ from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from stoker.limits import MIB
-from stoker.workflow.objects import databases, effects, scopes, setups, stamps
+from stoker.workflow.objects import databases, effects, reliance, scopes, setups, stamps
 from stoker.workflow.objects.changes import Fingerprint
+from stoker.workflow.objects.cookies import Jar
 from stoker.workflow.objects.databases import Database
 from stoker.workflow.objects.differences import (
     INSIDE,
@@ -33,7 +34,7 @@ from stoker.workflow.objects.image import Image
 from stoker.workflow.objects.insides import Insides
 from stoker.workflow.objects.kinds import QUEUES, is_a_connection_or_file, is_a_model, is_a_resource
 from stoker.workflow.objects.loads import Loads
-from stoker.workflow.objects.places import Module, Place, plain_name
+from stoker.workflow.objects.places import Data, Module, Place, plain_name
 from stoker.workflow.objects.secrets import (
     Secrets,
     is_a_secret,
@@ -61,11 +62,11 @@ class _Load(NamedTuple):
 class Resources:
     def __init__(self, image: Image, secrets: Secrets) -> None:
         self._image, self._secrets = image, secrets
-        self._loads = Loads(self._has_run, self._began, self._ended)
+        self._loads = Loads(self._has_run, self._began, self._ended, self._ended_again)
         self._loaded: dict[tuple[Place, Any], _Load] = {}
         self._left: dict[tuple[Place, Any], tuple[Any, Callable[[], bool]]] = {}
         """Each is left out while it has this value, and that has not changed inside."""
-        self.insides = Insides(image)
+        self.insides = Insides(image, self._expect_more)
         self._effects: dict[Setup, int] = {}
         self._by_blocks: dict[tuple[Place, Any], int] = {}
         self._opened: dict[tuple[Place, Any], int] = {}
@@ -130,6 +131,20 @@ class Resources:
             if any(place.variables[key] is False for place, key in guards):
                 self._effects[setup] = effects.counted()[0]
 
+    def _expect_more(self, resource: Any) -> None:
+        if is_a_connection_or_file(resource):
+            bases = type(resource).__mro__
+            self._loads.expect(next(b for b in bases if not self._image.is_the_apps(b.__module__)))
+
+    def _ended_again(self, setup: Setup) -> None:
+        """It has replaced a resource, or put another beside those that are watched already."""
+        variables = self._variables(setup, setup.guard)
+        holders = (self._image.places.get(id(place.variables.get(key))) for place, key in variables)
+        places = [*(place for place, _ in variables), *filter(None, holders)]
+        for change in changes_in(self._image, places):
+            if change.name == setup.guard:
+                self.insides.watch(change, setup in self._loose and change.key is not INSIDE)
+
     def _ended(self, setup: Setup) -> None:
         if setup in self._effects and self._effects[setup] != effects.counted()[0]:
             self._acted.add(setup.guard)
@@ -177,6 +192,13 @@ class Resources:
         if change.key in change.place.variables and (openers := self._lone_openers(change)):
             for user in self._users(change)[0]:
                 _insist_that_it_opens(user, openers, change)
+        place, name = change.place, change.name
+        was_unset = type(place) is Data and _is_unset(place.variables.get(change.key))
+        if was_unset and is_a_connection_or_file(change.value):
+            blocks = self._setups + self._loose
+            on_first_use = any(name in (each.guard, *each.stores) for each in blocks)
+            if method := reliance.on_an_attribute(self._image, place, name, on_first_use):
+                raise _lost_to(method, change)
         self._opened[change[:2]] = id(change.value)
 
     def _check_filled_again(self, change: Change) -> None:
@@ -247,8 +269,16 @@ class Resources:
 
     def _is_left(self, change: Change, state: set[str], is_held: bool) -> bool:
         image, value = self._image, change.value
+        if type(change.place) is Jar:
+            return current_rules() < 3
         if type(change.place) is Database:
             if current_rules() < 3 or value is ABSENT:
+                return True
+            if change.key == databases.FUNCTIONS:
+                if why := reliance.why_sql_is_lost(
+                    image, change.place.variables[change.key], value
+                ):
+                    raise Unsavable(change.title, None, why)
                 return True
             if change.key != databases.CONTENTS and change.key in databases.WHY:
                 raise Unsavable(change.title, None, databases.WHY[change.key])
@@ -463,8 +493,12 @@ def _calls(user: FunctionType, others: list[FunctionType]) -> bool:
 def _insist_that_it_opens(user: FunctionType, openers: list[FunctionType], change: Change) -> None:
     opens = user in openers and not setups.uses_past_its_change(user, change.name)
     if not (opens or _calls(user, [each for each in openers if each is not user])):
-        why = f"`{user.__name__}` uses its resource, which a restore would lose"
-        raise Unsavable(change.title, None, f"{why}. {_OPEN}")
+        raise _lost_to(user.__name__, change)
+
+
+def _lost_to(user: str, change: Change) -> Unsavable:
+    why = f"`{user}` uses its resource, which a restore would lose"
+    return Unsavable(change.title, None, f"{why}. {_OPEN}")
 
 
 def _is_only_a_setting(change: Change) -> bool:

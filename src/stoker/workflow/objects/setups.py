@@ -124,7 +124,7 @@ def find(functions: list[FunctionType], guards: Collection[str]) -> list[Setup]:
             stores = frozenset().union(*map(_changed, bodies))
             found = frozenset(names), frozenset(makes), stores
             reads = (
-                any(map(_loads_self, block)),
+                any(map(loads_self, block)),
                 takes_input and (has_arguments(code) or code.co_argcount > 0),
             )
             setups.append(Setup(guard, *found, outside, *reads, code, offsets))
@@ -180,13 +180,24 @@ def fills_without_looking(function: FunctionType, name: str) -> bool:
     return any(verb in ("STORE_SUBSCR", "append", "add", "insert") for verb in verbs)
 
 
-def loads_later(frame: FrameType) -> bool:
-    """Whether the rest of a running function visibly sets the environment or a signal's handler."""
-    rest = [step for step in dis.get_instructions(frame.f_code) if step.offset > frame.f_lasti]
-    called = _names(
-        step for step in rest if step.opname != "LOAD_GLOBAL" or step.argval != "signal"
-    )
-    return "environ" in _changed(rest) or not called.isdisjoint(("load_dotenv", "putenv", "signal"))
+def loads_later(frame: FrameType, functions: list[FunctionType]) -> bool:
+    """Whether the rest of a running function visibly sets the environment or a signal's handler,
+    by itself or through those of `functions` that it leads to."""
+    bodies = [[step for step in dis.get_instructions(frame.f_code) if step.offset > frame.f_lasti]]
+    unread = {each for each in functions if each.__code__ is not frame.f_code}
+    for body in bodies:
+        called = _names(s for s in body if s.opname != "LOAD_GLOBAL" or s.argval != "signal")
+        if "environ" in _changed(body) or called & {"load_dotenv", "putenv", "signal"}:
+            return True
+        helpers = {each for each in unread if called_as(each) in called}
+        unread -= helpers
+        bodies += (list(dis.get_instructions(each)) for each in helpers)
+    return False
+
+
+def called_as(function: FunctionType) -> str:
+    """A constructor is called by the name of its class."""
+    return function.__qualname__.removesuffix(".__init__").rpartition(".")[2]
 
 
 def changed_by_async_code(functions: list[FunctionType]) -> set[str]:
@@ -213,16 +224,20 @@ def may_change(function: FunctionType, name: str) -> bool:
 
 def uses_past_its_change(function: FunctionType, name: str) -> bool:
     """Whether it can skip every change that it makes to a variable, and then read that."""
+    return can_reach(function, *_mentions(list(dis.get_instructions(function)), name))
+
+
+def can_reach(function: FunctionType, goals: Collection[int], stops: Collection[int]) -> bool:
+    """Whether some path from its start comes to a goal before a stop. Both are offsets."""
     steps = list(dis.get_instructions(function))
-    mentions, changes = _mentions(steps, name)
     at = {step.offset: number for number, step in enumerate(steps)}
     reached = [0]
     for number in reached:
         step = steps[number]
-        if step.offset in mentions:
-            if step.offset not in changes:
-                return True
+        if step.offset in stops:
             continue
+        if step.offset in goals:
+            return True
         jumps = step.opcode in dis.hasjrel and step.opname != "FOR_ITER"  # A loop is taken to run.
         onward = [at[step.argval]] if jumps else []
         if not step.opname.startswith(_ENDS_A_PATH):
@@ -252,11 +267,11 @@ def changes(functions: list[FunctionType]) -> Changes:
 @cache
 def _changes_of(code: CodeType) -> Changes:
     steps = list(dis.get_instructions(code))
-    on_self = {each.offset for a, b in pairwise(steps) if _loads_self(a) for each in (a, b)}
+    on_self = {each.offset for a, b in pairwise(steps) if loads_self(a) for each in (a, b)}
     # In `self.a += 1` the attribute is read after a copy, and assigned at the same place.
     copied = zip(steps, steps[1:], steps[2:], strict=False)
     updated = {
-        (c.argval, c.positions) for a, b, c in copied if _loads_self(a) and b.opname == "COPY"
+        (c.argval, c.positions) for a, b, c in copied if loads_self(a) and b.opname == "COPY"
     }
     on_self |= {
         s.offset for s in steps if s.opname.endswith("_ATTR") and (s.argval, s.positions) in updated
@@ -298,7 +313,7 @@ def sets_without_looking(function: FunctionType, name: str) -> bool:
     steps = (step for code in codes(function.__code__) for step in dis.get_instructions(code))
     for before, step in pairwise(steps):
         if step.opcode in dis.hasname + dis.hasfree and step.argval == name:
-            if _loads_self(before) and step.opname.endswith("_ATTR"):
+            if loads_self(before) and step.opname.endswith("_ATTR"):
                 continue  # Any class may have an attribute of that name.
             return step.opname.startswith("STORE_") and before.opname != "LOAD_CONST"
     return False
@@ -309,7 +324,7 @@ def stores(function: FunctionType, name: str) -> bool:
     return any(step.opname.startswith("STORE_") and step.argval == name for step in steps)
 
 
-def _loads_self(step: dis.Instruction) -> bool:
+def loads_self(step: dis.Instruction) -> bool:
     """One instruction may handle two variables."""
     names = step.argval if isinstance(step.argval, tuple) else (step.argval,)
     return step.opcode in dis.haslocal + dis.hasfree and names[-1] == "self"

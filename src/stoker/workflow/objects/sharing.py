@@ -133,11 +133,13 @@ class Sharing:
         if title := self._undo():
             self._strays, self._stray = self._strays + 1, title
 
-    def _end_step(self, commons: Commons | None, strays: int) -> BadRequest | None:
+    def _end_step(
+        self, commons: Commons | None, strays: int, waiting: Any = None
+    ) -> BadRequest | None:
         """A call that was under way may have seen a stray change, or be the one that made it."""
         own = self._undo()
         if commons:
-            commons.end_step()
+            commons.end_step(waiting)
         if title := own or (self._stray if strays != self._strays else ""):
             return BadRequest(
                 f"{title} was changed, but other objects of {self._image.cls.__name__} share it "
@@ -167,7 +169,7 @@ class Sharing:
                 if isinstance(end, StopIteration):
                     return end.value
                 raise
-            found = self._end_step(commons, strays)
+            found = self._end_step(commons, strays, awaitable)
             error, refusal = None if refusal else found, refusal or found
             try:
                 yield waited_for

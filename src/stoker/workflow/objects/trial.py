@@ -21,7 +21,7 @@ from collections.abc import Callable, Collection
 from contextlib import suppress
 from contextvars import Context
 from itertools import takewhile
-from types import FrameType
+from types import FrameType, FunctionType
 from typing import IO, Any, NoReturn
 
 import msgspec
@@ -59,14 +59,14 @@ def trial(
     work: Callable[[], Report],
     on_a_loop: bool,
     without: Collection[str] = (),
-    late: bool = False,
+    late: list[FunctionType] | None = None,
     copies: bool = False,
 ) -> Report:
     """Its loop never runs what it is given. `without` are variables that its environment lacks.
 
     With `copies` it writes to copies of files, and may make new folders. So it does with `late`,
-    where the code is known to load a variable or set a handler, perhaps after an effect. Its other
-    effects are then let through until it has done so, and names no more to do.
+    the app's functions, which are given where the code is known to load a variable or set a
+    handler. Its other effects are then let through until it has done so, and names no more to do.
     """
     reading, writing = os.pipe()
     with warnings.catch_warnings(action="ignore"):  # Python warns if there are other threads.
@@ -76,7 +76,7 @@ def trial(
         try:
             for name in without:
                 del os.environ[name]
-            _try(work, on_a_loop, writing, late, copies or late)
+            _try(work, on_a_loop, writing, late, copies or late is not None)
         finally:
             os._exit(1)
     os.close(writing)
@@ -91,7 +91,11 @@ def trial(
 
 
 def _try(
-    work: Callable[[], Report], on_a_loop: bool, pipe: int, late: bool, copies: bool
+    work: Callable[[], Report],
+    on_a_loop: bool,
+    pipe: int,
+    late: list[FunctionType] | None,
+    copies: bool,
 ) -> NoReturn:
     before, handlers = dict(os.environb), _handlers()
 
@@ -112,7 +116,7 @@ def _try(
     def before_effect(what: str) -> None:
         has_loaded = dict(os.environb) != before or _handlers() != handlers
         is_needed = (
-            late and what != effects.CHANGED_FILE and not (has_loaded and _is_done_loading())
+            late and what != effects.CHANGED_FILE and not (has_loaded and _is_done_loading(late))
         )
         if not (is_needed or (copies and what == effects.NEW_FILE)):
             finish(Report(what))
@@ -133,12 +137,12 @@ def _try(
         finish(Report(f"raises {type(error).__name__}: {error}"))
 
 
-def _is_done_loading() -> bool:
+def _is_done_loading(functions: list[FunctionType]) -> bool:
     frames = takewhile(
         lambda f: f.f_code is not _try.__code__, (f for f, _ in traceback.walk_stack(None))
     )
     own = (f for f in frames if is_the_apps(f.f_globals.get("__name__"), ""))
-    return not any(map(loads_later, own))
+    return not any(loads_later(frame, functions) for frame in own)
 
 
 def _divert_writes() -> None:
