@@ -14,8 +14,10 @@
 
 The descriptor carries etcd's lock, and etcd waits for that lock when it opens a segment again. It does so as it starts, and after it has written a new segment's head. So the descriptor is taken only once etcd answers and the segment has more than its head. A member that is stopped just after a start on a proof waits up to 4 s for that.
 
+**Two stalls that this fix bred,** which a tester of the ledger saw in the code. A full disk kills etcd just as it ends a segment, and a full segment gave no proof, since a later one might have been deleted. It now does if the folder's time of change shows that none was begun. That time counts only if it was 2 s old when the folder was listed, since two changes within one tick of the clock look like one. And a segment that was begun during the stop itself was not followed. `tests/ledger/test_tail.py` has both.
+
 **What was rejected.**
-- Times of change, and inotify. Neither says who wrote, and inotify merges a copier's events with etcd's.
+- Times of change, and inotify, as proof of a segment's contents. Neither says who wrote, and inotify merges a copier's events with etcd's.
 - Asking etcd for its last index before the stop. It confirms more after it has answered, and a crash gives no chance to ask.
 - Taking any length that reaches past the position for a write that was broken off. A flipped bit in a length looks the same, so the record must also parse.
 

@@ -7,16 +7,22 @@ descriptor for as long as anyone shares that. A log only grows, so an image ends
 
 import contextlib
 import os
+import time
 from pathlib import Path
 
 from stoker.ledger.supervisor import wal
 from stoker.ledger.supervisor.descriptors import Descriptors
+
+_TICK_S = 2.0
+"""Changes to a folder that are closer together than this may be given the same time."""
 
 
 class Tail:
     def __init__(self, data: Path) -> None:
         self._data = data
         self._shared: tuple[Path, int] | None = None
+        self._listed_at = 0
+        """When the folder had last changed, as the shared segment was seen to be its last."""
 
     def follow(self, pid: int) -> None:
         """Share etcd's descriptor of the last segment. Raises `OSError`.
@@ -25,14 +31,27 @@ class Tail:
         does so as it starts, so call this only once it answers. It also does so after it has
         written a new segment's head.
         """
+        changed_at = self._changed_at()
+        settled = time.time() - changed_at / 1e9 > _TICK_S
         for last in wal.segments(self._data)[-1:]:
-            if (self._shared and self._shared[0] == last) or not wal.is_past_head(last):
-                return
-            with contextlib.closing(Descriptors(pid)) as descriptors:
-                for number, name in descriptors.named():
-                    shared = descriptors.borrow(number) if name.endswith(last.name) else None
-                    if shared is not None:
-                        self._keep(last, shared)
+            if not self._shares(last) and wal.is_past_head(last):
+                self._borrow(last, pid)
+            if settled and self._shares(last):
+                self._listed_at = changed_at
+
+    def _shares(self, segment: Path) -> bool:
+        return self._shared is not None and self._shared[0] == segment
+
+    def _changed_at(self) -> int:
+        """Unlike a time of modification, no copy can set this back."""
+        return (self._data / "member/wal").stat().st_ctime_ns
+
+    def _borrow(self, segment: Path, pid: int) -> None:
+        with contextlib.closing(Descriptors(pid)) as descriptors:
+            for number, name in descriptors.named():
+                shared = descriptors.borrow(number) if name.endswith(segment.name) else None
+                if shared is not None:
+                    self._keep(segment, shared)
 
     def _keep(self, segment: Path, shared: int) -> None:
         """The number may have gone to another file since it was listed."""
@@ -49,8 +68,9 @@ class Tail:
             return ""
         segment, shared = self._shared
         position, data = os.lseek(shared, 0, os.SEEK_CUR), segment.read_bytes()
-        whole = position < wal.SEGMENT_BYTES and wal.ends_at(data, position)
-        return wal.digest(segment, data) if whole else ""
+        # After a full segment there may have been another, unless a full disk prevented that.
+        last = position < wal.SEGMENT_BYTES or self._changed_at() == self._listed_at
+        return wal.digest(segment, data) if last and wal.ends_at(data, position) else ""
 
     def close(self) -> None:
         if self._shared:

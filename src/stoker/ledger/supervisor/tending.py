@@ -108,7 +108,7 @@ class Run:
             self._time_commits(),
             self._watch_links(),
             self._watch(),
-            self._follow_log(etcd.pid),
+            self._follow_log_once_voting(etcd),
             self._shred(),
             upkeep.keep_compacting(),
             keep_telling_time(ledger, self._member.name),
@@ -125,33 +125,34 @@ class Run:
                     task.cancel()
         finally:
             with contextlib.closing(self._open_log), contextlib.closing(self._tail):
-                try:
-                    await self._catch_up_with_log(etcd)
-                finally:
-                    await _stop(etcd)
+                await self._stop_watched(etcd)
                 with contextlib.suppress(OSError):
                     if self._open_log.in_place():
                         self.digest = await asyncio.to_thread(self._tail.digest)
         return await etcd.wait()
 
-    async def _follow_log(self, pid: int) -> None:
+    async def _follow_log_once_voting(self, etcd: asyncio.subprocess.Process) -> None:
         await self._votes.wait()
-        while True:
-            with contextlib.suppress(OSError):  # That only costs the proof of its stop.
-                self._tail.follow(pid)
-            await asyncio.sleep(2 * POLL_S)
+        await self._follow_log(etcd, 2 * POLL_S)
 
-    async def _catch_up_with_log(self, etcd: asyncio.subprocess.Process) -> None:
-        """Before a stop. An etcd that has only just started is given time to open its log."""
-        opened = self.served
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_OPENING_S):
-                while self.proven and not opened and etcd.returncode is None:
-                    await asyncio.sleep(POLL_S)
-                    opened = await self._listens(_OPENING_S)
-        if opened and etcd.returncode is None:
-            with contextlib.suppress(OSError):
+    async def _follow_log(self, etcd: asyncio.subprocess.Process, gap_s: float) -> None:
+        while etcd.returncode is None:
+            with contextlib.suppress(OSError):  # That only costs the proof of its stop.
                 self._tail.follow(etcd.pid)
+            await asyncio.sleep(gap_s)
+
+    async def _stop_watched(self, etcd: asyncio.subprocess.Process) -> None:
+        """It writes on as it stops. One that has only just started gets time to open its log."""
+        opened = self.served
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_OPENING_S):
+                    while self.proven and not opened and etcd.returncode is None:
+                        await asyncio.sleep(POLL_S)
+                        opened = await self._listens(_OPENING_S)
+        finally:
+            following = [self._follow_log(etcd, POLL_S / 20)] if opened else []
+            await asyncio.gather(*following, _stop(etcd))
 
     async def _await_exit(self, etcd: asyncio.subprocess.Process) -> None:
         await etcd.wait()
