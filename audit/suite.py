@@ -43,7 +43,11 @@ JOBS = [
     _probes("unruly_veterans", "unruly_crowds"),
     _probes("crowds_own_tenant")._replace(known=("turns of its own tenant are on time",)),
     _probes("trusted_veterans")._replace(
-        known=("it ends no host", "turns of another tenant are on time")
+        known=(
+            "one that crashes ends no host",
+            "one that makes a long call into C ends no host",
+            "turns of another tenant are on time",
+        )
     ),
     _probes("late_copies", "reuse_in_a_storm"),
     _probes("failed_copies", "late_imports", "stale_handles"),
@@ -92,7 +96,7 @@ def verdict(job, code, output):
         return False, f"NOT CAUGHT (exit {code})"
     if new := [name for name in found if name not in job.known]:
         return False, f"BROKEN: {'; '.join(new)}"
-    if found:
+    if found and code == 1:
         return True, f"fails as expected: {'; '.join(found)}"
     if job.known and code == 0:
         return False, "HOLDS, though it is listed as a known issue"

@@ -76,7 +76,7 @@ async def _misdeed(lab, how, count=3, judged=("blue",)):
         f"    it is {' or '.join(states)}; its own tenant's worst turn took {turns['red'][-1]:.1f}x"
     )
     exits = [e["name"] for e in lab.record() if e["kind"] == "exit" and e["t"] > since]
-    lab.expect("  it ends no host", exits, [])
+    lab.expect(f"  one that {how} ends no host", exits, [])
     lab.expect("  it stops no other session", await others.close(), [])
     for tenant in judged:
         ratios, whose = turns[tenant], "its own" if tenant == "red" else "another"

@@ -74,6 +74,7 @@ def test_a_verdict(must_break, code, output, passes):
     ("code", "output", "passes"),
     [
         (1, "BROKEN slow: 1", True),
+        (-9, "BROKEN slow: 1", False),
         (1, "BROKEN slow: 1\nBROKEN one_value: 1", False),
         (0, "all 31 checks hold", False),
         (1, "Traceback", False),
