@@ -16,10 +16,10 @@ The batch's agents start cold, a hundred at a time, and make some steps late. Th
 
 The next thing to try is a floor for the budget: what the tenants that do not fan out have lately used.
 
-## A crowd that opens before it speaks
+## A burst on an idle fleet
 
-Counting a silent session as a whole place for 10 s would refuse the crowd. It would also refuse, for that long, every program that opens some dozens of sessions on a small idle fleet before it sends to any.
-`test_sessions_that_open_and_wait_soon_take_no_place` requires the opposite. This was not built.
+At the door, 200 sessions that will stay idle look the same as a crowd that will speak in 3 s. One of the two must be treated wrongly, and a refusal is the one that can be undone ([the choice](bug-silent-crowd-is-admitted.md)).
+Only a session that declares its load when it opens could cure both.
 
 ## Long calls that look like short ones
 
@@ -27,8 +27,4 @@ Nothing is pre-empted, so a call that looks like its session's short ones can ta
 
 ## Not tried
 
-The door's one rate for all pools, its refusals on an idle fleet, the gate's trickle of one turn in 10 s, contexts that overflow the caches, lost caches, and the pauses for processes, replays and the ledger.
-
-## A long step while only kept slots come free
-
-A tester kept one tenant's 3 s test out of a sandbox for over a minute, with another's stream of short calls and six builds. By reading, `next_job` considers a long job only while a slot that is not kept is free, so neither the bounds on its wait nor the tenants' shares are reached. No fix has been tried.
+The gate's trickle of one turn in 10 s, contexts that overflow the caches, lost caches, and the pauses for processes, replays and the ledger.

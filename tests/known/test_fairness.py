@@ -72,22 +72,6 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@known("a session that has not yet spoken takes no place at the door")
-@in_office(slots=8)
-async def test_a_crowd_that_a_small_fleet_cannot_serve_is_refused(office):
-    async def user(number):
-        await asyncio.sleep(2 + number / 80)
-        for _ in range(20):
-            if session := await office.open("crowd"):
-                await asyncio.sleep(3)
-                return await office.work([session], "shell", 1)
-            await asyncio.sleep(0.5)
-
-    await asyncio.gather(*map(user, range(80)))
-    await asyncio.sleep(20)
-    assert office.p99("crowd") <= 3
-
-
 @known("only its arguments and its session's past tell a long step from a short one")
 @in_office(slots=16)
 async def test_short_steps_stay_prompt_beside_long_ones_that_look_the_same(office):
@@ -98,19 +82,6 @@ async def test_short_steps_stay_prompt_beside_long_ones_that_look_the_same(offic
     await office.work(builders, "script", 20, agents=4)
     await asyncio.sleep(30)
     assert office.p99("asker") <= 3
-
-
-@known("the door has one rate for all pools and tenants")
-@in_office(slots=16)
-async def test_a_full_pool_does_not_shut_the_door_on_a_tenant_that_uses_another(office):
-    await office.work(await office.admitted("user"), "model", 0.5, steps=5)
-    await office.work(await office.admitted("batch", 36), "tests", 20, agents=8)
-    await asyncio.sleep(25)
-    for _ in range(30):
-        if session := await office.open("user"):
-            break
-        await asyncio.sleep(1)
-    assert session
 
 
 @known("the door counts turns, however little of the fleet they use")
@@ -152,18 +123,3 @@ def test_working_contexts_do_not_push_each_other_out_of_the_cache(tmp_path):
 @known("steps wait while the lost contexts are made again")
 def test_short_steps_stay_prompt_when_a_fifth_of_the_servers_lose_their_caches(tmp_path):
     assert short_steps(tmp_path, A_FIFTH_LOST)["p99"] <= 3
-
-
-@known("a long step is not considered while only the kept slots come free")
-@in_office(slots=8)
-async def test_a_tenant_with_no_slot_gets_one_beside_anothers_builds_and_short_calls(office):
-    user, (stream, builds) = await office.admitted("user"), await office.admitted("batch", 2)
-    await office.work(user, "tests", 3, agents=4, steps=2)
-    await asyncio.sleep(20)
-    await office.work([stream], "shell", 0.5, agents=24)
-    await asyncio.sleep(5)
-    await office.work([builds], "script", 600, agents=6, steps=1)
-    await asyncio.sleep(15)
-    await office.work(user, "tests", 3, steps=1)
-    await asyncio.sleep(90)
-    assert office.done("user") == 9

@@ -32,11 +32,12 @@ def small_fleet():
 
 
 def test_sessions_that_open_and_wait_soon_take_no_place():
-    host, admitted = small_fleet(), 0
-    for _ in range(3):
-        admitted += knock(host, 1000)
+    host, admitted = small_fleet(), []
+    for _ in range(24):
+        admitted.append(knock(host, 1000))
         pass_time(host, 0.5)
-    assert admitted > 100
+    assert sum(admitted[:10]) == 13
+    assert sum(admitted[10:13]) > 100
     assert knock(host, 1000) == 1000
 
 

@@ -81,3 +81,34 @@ async def test_sessions_that_mix_short_and_long_steps_do_not_take_the_kept_slots
     await asyncio.sleep(65)
     short = [(end or office.now()) - at for at, s, end in office.steps["team"] if s == 0.5]
     assert max(short) <= 1.5 and office.done("team") >= len(short) + 16
+
+
+async def build_beside_a_stream(office):
+    """One tenant's builds take every slot that is not kept for its own short calls."""
+    user, (stream, builder) = await office.admitted("user"), await office.admitted("batch", 2)
+    await office.work(user, "tests", 3, agents=4, steps=2)
+    await asyncio.sleep(20)
+    await office.work([stream], "shell", 0.5, agents=24)
+    await asyncio.sleep(5)
+    await office.work([builder], "script", 600, agents=6, steps=1)
+    await asyncio.sleep(15)
+    return user
+
+
+@in_office(slots=8)
+async def test_a_tenant_with_no_slot_gets_one_beside_anothers_builds_and_short_calls(office):
+    user = await build_beside_a_stream(office)
+    await office.work(user, "tests", 3, steps=2)
+    await asyncio.sleep(25)
+    assert office.done("user") == 10
+
+
+@in_office(slots=8)
+async def test_long_calls_that_borrow_kept_slots_leave_half_of_them_to_short_ones(office):
+    others = [(await office.admitted(f"other {n}"))[0] for n in range(3)]
+    await build_beside_a_stream(office)
+    await office.work(others, "tests", 600, steps=1)
+    await asyncio.sleep(60)
+    done = office.done("batch")
+    await asyncio.sleep(10)
+    assert office.done("batch") >= done + 15

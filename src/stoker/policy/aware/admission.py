@@ -76,10 +76,15 @@ class Admission:
             if self._lost.update(now) >= LOST_SHARE and coping:
                 self._repaired_s = now + REPAIR_S
 
-    def admit(self, tenant: str, waited_s: float, now: float) -> float:
+    def admit(self, tenant: str, pools: set[str], waited_s: float, now: float) -> float:
+        """`pools` are those that the tenant is known to use."""
         if not self._switches.door:
             return 0.0
         places, speed = min(self.window.places(now), self._population.places), self._setting.speed
+        shut = places < self.door.waiting + 1 or self.door.rate is not None
+        if shut and self.window.room.takes_session(pools, now):
+            self.window.admitted(now)
+            return 0.0
         if places < 1 and waited_s < PATIENCE_S * speed and not self.door.waiting:
             return MOMENT_S * speed
         wait_s = self.door.admit(tenant, waited_s, now, places)

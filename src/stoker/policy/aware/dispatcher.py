@@ -60,8 +60,8 @@ class AwareDispatcher(StickyDispatcher):
         return self._admission.tick(share, sessions, now)
 
     def admit(self, tenant: str, waited_s: float, now: float) -> float:
-        speed = self._speed
-        return self._admission.admit(tenant, waited_s * speed, now * speed) / speed
+        speed, pools = self._speed, self._sessions.all_pools(tenant)
+        return self._admission.admit(tenant, pools, waited_s * speed, now * speed) / speed
 
     def turn_began(self, turn: TurnInfo, now: float) -> None:
         session = self._sessions.wake(turn.session, turn.idle_s * self._speed)
@@ -112,6 +112,7 @@ class AwareDispatcher(StickyDispatcher):
             turn.session = self._sessions.meet(step.agent.turn.root, step.transcript)
         family = turn.session.family
         turn.pools.add(step.pool)
+        self._room.calls[step.pool] += 1
         if agent.role is None:
             agent.role = family.role(step.agent.name)
             if step.instance is None and not (turn.inherited and step.agent.steps_done):

@@ -16,6 +16,8 @@ FEW_TURNS = 64
 CALM = 0.3
 BUSY_S = 8.0
 """After so long below that pressure, the limits are lifted."""
+IDLE_PLACES = 0.5
+"""They are lifted at once if fewer places than this are taken: whoever made the load has gone."""
 AVERAGING_S = 15.0
 SPARE_DEVIATIONS = 1.2
 """Short steps are prompt while this many standard deviations of the load fit in free slots."""
@@ -76,7 +78,9 @@ class Places:
         strain = self._strain.update(directive.strain, now) + 1e-9
         slots = max(self._agents.update(directive.running_agents, now) / pressure, 1.0)
         self.crowded = self._lately.update(working, share, now) >= HANDFUL / 2
-        if directive.pressure >= CALM or use.backed_up:
+        if max(directive.places_taken, taken) < IDLE_PLACES:
+            self._busy_s = self.late_s = -inf
+        elif directive.pressure >= CALM or use.backed_up:
             self._busy_s = now
         self.size = self.working_max = inf
         self.few = min(max(turns, working / share), use.slots) < FEW_TURNS

@@ -175,13 +175,17 @@ class Sessions:
         self._families: OrderedDict[int, Family] = OrderedDict()
         self._openings: OrderedDict[int, tuple[int, int]] = OrderedDict()
         self._met = 0
-        self._pools: OrderedDict[tuple[str, str], set[str]] = OrderedDict()
+        self._pools: OrderedDict[str, dict[str, set[str]]] = OrderedDict()
         self._idle: OrderedDict[str, SessionNotes] = OrderedDict()
         self._idle_by_chat: OrderedDict[str, str] = OrderedDict()
 
     def pools(self, tenant: str, root: str) -> set[str]:
-        key = tenant, root
-        return remember(self._pools, key, self._pools.get(key, set()), IDLE_SESSIONS_MAX)
+        roots = remember(self._pools, tenant, self._pools.get(tenant, {}), IDLE_SESSIONS_MAX)
+        return roots.setdefault(root, set())
+
+    def all_pools(self, tenant: str) -> set[str]:
+        """Those that any of the tenant's sessions has used here."""
+        return set().union(*self._pools.get(tenant, {}).values())
 
     def meet(self, root: str, transcript: Transcript | None) -> SessionNotes:
         """A new session takes its first step."""

@@ -51,7 +51,7 @@ class Reserve:
         self.holdings = Holdings()
         self._tools: dict[tuple[str, Record], Tool] = {}
         self._slots = slots
-        self._size = 0
+        self.size = 0
 
     def tool(self, job: Job) -> Tool:
         key = job.name, job.hint.record
@@ -63,14 +63,14 @@ class Reserve:
         uses = {tool: tool.slots_used(now) for tool in self._tools.values()}
         mean, spread = sum(uses.values()), sum(map(sqrt, uses.values()))
         margin = DEVIATIONS * sqrt(mean)
-        self._size = min(round(mean + margin), self._slots // SHARE_MAX)
+        self.size = min(round(mean + margin), self._slots // SHARE_MAX)
         for tool, use in uses.items():
-            part = (use + margin * sqrt(use) / spread) / (mean + margin) if self._size else 0.0
-            tool.kept = part * self._size
+            part = (use + margin * sqrt(use) / spread) / (mean + margin) if self.size else 0.0
+            tool.kept = part * self.size
 
     def spares(self, free: int) -> bool:
         """Whether any of the free slots is kept for no tool."""
-        if free > self._size:
+        if free > self.size:
             return True
         return free > round(sum(max(t.kept - t.running, 0.0) for t in self._tools.values()))
 
@@ -80,4 +80,4 @@ class Reserve:
         better = (t for t in self._tools.values() if t.record > max(tool.record, Record.MIXED))
         part = 1.0 if tool.record is Record.LONG else 0.5
         sure = sum(max(t.kept * part - t.running, 0.0) for t in better)
-        return tool.running < self._size and free > round(sure)
+        return tool.running < self.size and free > round(sure)

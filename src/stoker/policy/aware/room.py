@@ -9,7 +9,7 @@ from __future__ import annotations
 from collections import Counter
 
 from stoker.policy.aware import SHORT_S
-from stoker.policy.aware.estimates import Average
+from stoker.policy.aware.estimates import Average, Rate
 from stoker.policy.aware.places import prompt_load
 from stoker.policy.aware.waits import Waits
 from stoker.policy.fleet import Fleet, Member
@@ -18,6 +18,8 @@ from stoker.policy.interface import StepInfo
 AVERAGING_S = 2.0
 SPARE = 0.5
 """A pool is spare while its load is under this share both of its capacity and of another's load."""
+SHOWING_S = 5.0
+"""A session that is let in for a spare pool counts as a step there for about this long."""
 
 Kind = tuple[str, bool]
 """A pool, and whether the step is a tool that is known to be short. Such go first in a sandbox."""
@@ -36,6 +38,10 @@ class Room:
     def __init__(self, fleet: Fleet) -> None:
         self.steps: Counter[Kind] = Counter()
         """This host's, unless the window holds them."""
+        self.calls: Counter[str] = Counter()
+        """All the steps so far, by pool."""
+        self.width = 0.0
+        """The steps at once that would fill some pool, if they went where earlier ones did."""
         self.backed_up = False
         """This host has had more steps out than its share of some pool's slots."""
         self.spare: set[str] = set()
@@ -43,6 +49,18 @@ class Room:
         self._fleet = fleet
         self._usual: dict[Kind, Average] = {}
         self._steps_max: dict[Kind, float] = {}
+        self._let_in = Rate(SHOWING_S)
+
+    def takes_session(self, pools: set[str], now: float) -> bool:
+        """Whether all these pools are spare, with room for one more session, which is counted."""
+        if not pools or not pools <= self.spare:
+            return False
+        kinds = [(pool, False) for pool in pools]
+        free = min(self._steps_max.get(kind, 0.0) - self.steps[kind] for kind in kinds)
+        if self._let_in.update(now) * SHOWING_S >= free:
+            return False
+        self._let_in.add(1)
+        return True
 
     def has(self, kind: Kind) -> bool:
         return self.steps[kind] < self._steps_max.get(kind, 0.0)
@@ -53,6 +71,7 @@ class Room:
         loads = {pool: _load(members) for pool, members in self._fleet.pools.items() if members}
         spare_below = SPARE * min(max(loads.values(), default=0.0), 1.0)
         self.spare = {pool for pool, load in loads.items() if load < spare_below}
+        widths, calls = [], self.calls.total()
         for pool, members in self._fleet.pools.items():
             slots = sum(member.instance.slots for member in members)
             full = sum(member.instance.slots * member.load.strain for member in members) >= slots
@@ -63,6 +82,9 @@ class Room:
             if other < most / 2 and not full:
                 self._steps_max[pool, False] = most
             self.backed_up |= 0 < slots * share < short + other
+            if slots:
+                widths.append(slots * (calls + 1) / (self.calls[pool] + 1))
+        self.width = min(widths, default=0.0)
 
     def _usually(self, kind: Kind, now: float) -> float:
         return self._usual.setdefault(kind, Average(AVERAGING_S)).update(self.steps[kind], now)

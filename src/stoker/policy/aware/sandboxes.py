@@ -143,6 +143,10 @@ class SandboxScheduler(BaseScheduler):
         self._long_running = 0
         self._passed_over_s = inf
         """When a short job first took a slot from the long ones, since one of those started."""
+        self._long_moved_s = inf
+        """When a long job last started, or their queue began."""
+        self._borrowers: set[Job] = set()
+        """The long jobs that took a kept slot, until one that is not kept comes free."""
         self._pace = Pace()
         self._unplaced: list[Job] = []
 
@@ -151,7 +155,7 @@ class SandboxScheduler(BaseScheduler):
         free = self.instance.slots - self.running
         if self._is_long(job):
             if not self._long:
-                self._passed_over_s = inf
+                self._passed_over_s, self._long_moved_s = inf, now
             self._long.put(job, deadline_s)
             self._standstills.wait(job, deadline_s, now * self._speed)
             if not (free > 0 and self._reserve.spares(free)):
@@ -173,7 +177,11 @@ class SandboxScheduler(BaseScheduler):
     def next_job(self, now: float) -> Job | None:
         if (free := self.instance.slots - self.running) <= 0:
             return None
-        long = self._next_long(now) if self._long and self._reserve.spares(free) else None
+        if self._long and self._reserve.spares(free):
+            self._borrowers.clear()
+            long = self._next_long(now)
+        else:
+            long = self._next_borrower(now) if self._long else None
         if not (long and self._has_yielded_enough(long, now)) and (job := self._next_short(free)):
             self._dequeue(job)
             self._reserve.tool(job).running += 1
@@ -181,7 +189,9 @@ class SandboxScheduler(BaseScheduler):
             if long:
                 self._passed_over_s = min(self._passed_over_s, now)
         elif long:
-            job, self._passed_over_s = long, inf
+            job, self._passed_over_s, self._long_moved_s = long, inf, now
+            if not self._reserve.spares(free):
+                self._borrowers.add(job)
             self.remove(job, now)
             self._long_running += 1
             self._long_holdings.started(job)
@@ -200,6 +210,7 @@ class SandboxScheduler(BaseScheduler):
         self._pace.ended(job, service_s)
         if self._is_long(job):
             self._long_running -= 1
+            self._borrowers.discard(job)
             self._long_holdings.ended(job)
             self._standstills.count_running(job, -1, now * self._speed)
             return
@@ -253,6 +264,20 @@ class SandboxScheduler(BaseScheduler):
             if first and (best is None or first[0] < best[0]) and self._reserve.admits(tool, free):
                 best = first
         return best[1] if best else None
+
+    def _next_borrower(self, now: float) -> Job | None:
+        """While only kept slots come free, half of them are lent to the long jobs of tenants that
+        hold less than their share, provided that another holds more."""
+        still = (now - self._long_moved_s) * self._speed >= STANDSTILL_S
+        if not still or len(self._borrowers) >= self._reserve.size // 2:
+            return None
+        held = self._long_holdings.slots + self._reserve.holdings.slots
+        if max(held.values(), default=0) <= self._long_share:
+            return None
+        heads = [
+            head for head in self._long.heads() if held[head[1].hint.tenant] < self._long_share
+        ]
+        return min(heads, key=lambda head: head[0])[1] if heads else None
 
     def _has_yielded_enough(self, long: Job, now: float) -> bool:
         within = self._long_holdings.slots[long.hint.tenant] < self._long_share

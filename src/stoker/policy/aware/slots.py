@@ -71,6 +71,10 @@ class FairQueue:
             del self._lines[name]
         return True
 
+    def heads(self) -> Iterator[tuple[float, Job]]:
+        """The first of each line, and its key."""
+        return (line.peek() for line in self._lines.values())
+
     def first(self, favoured_only: bool = False) -> tuple[Place, Job] | None:
         best = None
         for (tenant, favoured), line in self._lines.items():

@@ -27,6 +27,9 @@ OPENING_S, ANSWERED_S = 0.3, 1.0
 """In real seconds: how long a session keeps its place after it opens, and after a turn."""
 THINKING_S = 10.0
 """On a small fleet it keeps its place for so long, if such sessions tend to go on."""
+SILENT_S, SILENT_PER_SLOT = 5.0, 1.5
+"""So many sessions for each slot may have opened in that time without a step yet, if such sessions
+tend to go on. No load shows until they do, and then they cannot be refused."""
 CALM_GROWTH, PACED_GROWTH = 0.5, 0.15
 """Long turns that fan out start in step with the load, or all their agents' first steps queue."""
 
@@ -49,6 +52,8 @@ class Window:
         """The same turns, by tenant."""
         self._opening = Pauses(OPENING_S * speed, 1.0, _thinking())
         self._answered = Pauses(ANSWERED_S * speed, 0.0, _thinking())
+        self._silent = Pauses(SILENT_S, 1.0)
+        self._silent_max = inf
         self._size, self._working_max = 1.0, inf
         """A host that restarts may have shards, and a crowd at its door, before its first tick."""
         self._settled = Average(SETTLING_S)
@@ -57,10 +62,12 @@ class Window:
     def places(self, now: float) -> float:
         soon = self._soon(now)
         kept = self._ever(now) if self.small.crowded else soon
-        return min(self._size - soon, self.small.size - kept) - self._turns
+        places = min(self._size - soon, self.small.size - kept) - self._turns
+        return min(places, self._silent_max - self._silent.soon(now))
 
     def admitted(self, now: float) -> None:
         self._opening.began(object(), now)
+        self._silent.began(object(), now)
 
     def turn_opened(self, turn: TurnInfo, under_way: bool) -> None:
         self._turns += 1
@@ -71,6 +78,7 @@ class Window:
             self._working_max += 1
         elif not self._answered.ended(turn.session):
             self._opening.ended()
+            self._silent.ended()
 
     def turn_ended(self, turn: TurnInfo, now: float) -> None:
         self._turns -= 1
@@ -136,6 +144,7 @@ class Window:
         use = Use(share, self.taken, working + called, start, slots, self.room.backed_up)
         self.small.update(directive, use, now)
         self._size = max(size, least)
+        self._silent_max = max(SILENT_PER_SLOT * self.room.width * share, 2 * least)
         self._working_max = max(min(working_max, self.small.working_max), 2 * least)
 
     def _is_modest(self, turn: TurnInfo) -> bool:

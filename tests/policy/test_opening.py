@@ -1,0 +1,62 @@
+"""Whom the door of a simulated cluster lets in."""
+
+import asyncio
+
+import pytest
+
+from tests.policy.office import in_office
+
+
+@pytest.mark.parametrize(("typing_s", "tenants"), [(1, 1), (3, 1), (4.5, 1), (3, 80)])
+@in_office(slots=8)
+async def test_a_crowd_that_a_small_fleet_cannot_serve_is_refused(office, typing_s, tenants):
+    async def user(number):
+        await asyncio.sleep(2 + number / 80)
+        for _ in range(20):
+            if session := await office.open(f"tenant {number % tenants}"):
+                await asyncio.sleep(typing_s)
+                await office.work([session], "shell", 1)
+                return session[1]
+            await asyncio.sleep(0.5)
+
+    admitted = [tenant for tenant in await asyncio.gather(*map(user, range(80))) if tenant]
+    await asyncio.sleep(20)
+    assert len(admitted) >= 8
+    assert all(office.p99(tenant) <= 3 for tenant in admitted)
+
+
+async def fill_the_sandbox(office):
+    await office.work(await office.admitted("user"), "model", 0.5, steps=5)
+    await office.work(await office.admitted("batch", 36), "tests", 20, agents=8)
+    await asyncio.sleep(25)
+
+
+@in_office(slots=16)
+async def test_a_full_pool_shuts_the_door_only_on_tenants_that_use_it(office):
+    await fill_the_sandbox(office)
+    assert not await office.open("batch")
+    session = await office.open("user")
+    office.steps.clear()
+    await office.work([session], "model", 0.5, steps=5)
+    await asyncio.sleep(4)
+    assert office.done("user") == 5
+
+
+@in_office(slots=16)
+async def test_beside_a_full_pool_the_door_admits_only_what_the_spare_one_can_serve(office):
+    await fill_the_sandbox(office)
+    opened = await asyncio.gather(*(office.open("user") for _ in range(200)))
+    assert 8 <= sum(session is not None for session in opened) <= 16
+
+
+@pytest.mark.parametrize(("sessions", "use", "agents"), [(1, "shell", 200), (3, "model", 50)])
+@in_office(slots=16)
+async def test_the_door_opens_as_soon_as_a_wide_job_has_ended(office, sessions, use, agents):
+    await office.work(await office.admitted("batch", sessions), use, 0.5, agents, steps=5)
+    while office.done("batch") < sessions * agents * 5:  # noqa: ASYNC110
+        await asyncio.sleep(0.25)
+    await asyncio.sleep(1)
+    for _ in range(4):
+        session = await office.open("user")
+        assert session
+        await office.work([session], "shell", 0.5)
