@@ -8,10 +8,11 @@ from stoker.protocol.signals import Directive, Instance, Load, Summary
 from tests.policy.rig import AWARE, Host, chat, setting
 
 
-def limit(host, budget):
+def limit(host, budget, strain=1.0):
     """The fleet is this host alone, and may run so many agents."""
     mine = host.tick()
     directive = Directive(budget, running_agents=mine.running_agents, repairing=mine.repairing)
+    directive.strain = strain
     host.dispatcher.on_directive(directive, host.now)
     return host.tick()
 
@@ -196,6 +197,12 @@ def test_short_turns_are_shed_only_for_steps_that_break_the_promise(overdue, she
 def test_late_steps_on_an_idle_lane_limit_the_contexts_instead(late, shed):
     load = Load("m", strain=0.2, cache_fill=1.0, late_per_s=late)
     assert (pressure_after_a_while(load, 1.0) > 1) is shed
+
+
+@pytest.mark.parametrize(("in_use", "shed"), [(0.3, False), (0.7, True)])
+def test_running_requests_leave_room_in_the_caches_before_any_step_is_late(in_use, shed):
+    load = Load("m", strain=0.5, cache_fill=1.0, cache_in_use=in_use)
+    assert (pressure_after_a_while(load, 0.0) > 1) is shed
 
 
 @pytest.mark.parametrize("seed", range(10))

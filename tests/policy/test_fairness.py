@@ -109,3 +109,37 @@ def test_one_agents_long_turns_do_not_make_anothers_count_as_long():
         host.dispatcher.turn_ended(agent.turn, True, host.now)
     assert turn_of(host, "tenant", "job", "tool").agent.turn.notes.long
     assert not turn_of(host, "tenant", "chat", "tool").agent.turn.notes.long
+
+
+def fan_out(host, agents):
+    """The first steps of a new turn's children."""
+    root = host.agent()
+    host.finish(host.call(root), 0.0)
+    return [host.call(child) for child in [host.agent(root.turn, root) for _ in range(agents)]]
+
+
+def test_a_wide_turn_gets_only_the_room_that_is_left_and_is_no_reason_to_hold_others():
+    host = Host()
+    for _ in range(6):
+        fan_out(host, 10)
+    limit(host, 100)
+    wide = fan_out(host, 200)
+    assert 40 <= sum(step.instance is not None for step in wide) <= 46
+    limit(host, 100)
+    assert all(step.instance for _ in range(3) for step in fan_out(host, 10))
+    assert not host.dispatcher.released(host.now)
+
+
+@pytest.mark.parametrize(("steps", "held"), [(20, False), (80, True)])
+def test_a_turn_of_some_dozens_of_steps_waits_at_its_start_before_a_pool_is_full(steps, held):
+    host = Host()
+    host.teach("tests", 20.0, steps)
+    root = host.agent()
+    host.call(root, "tests")
+    for _ in range(10):
+        host.call(host.agent(root.turn, root), "tests")
+    for _ in range(105):
+        host.call(host.agent(), "tests")
+    limit(host, 100, strain=0.8)
+    assert (host.call(host.agent(), "tests").instance is None) is held
+    assert all(host.call(host.agent(root.turn, root), "tests").instance for _ in range(15))

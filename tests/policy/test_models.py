@@ -4,8 +4,8 @@ from random import Random
 
 import pytest
 
-from stoker.protocol.signals import Load
-from tests.policy.rig import Host, Server, chat, message
+from stoker.protocol.signals import Instance, Load
+from tests.policy.rig import AWARE, Host, Server, chat, message, setting
 
 
 def trained(**options):
@@ -221,3 +221,27 @@ def test_any_order_of_events_keeps_the_books_and_ends_every_job(seed):
     assert (server.load.running, server.load.queued) == (0, 0)
     assert server.load.contexts == pytest.approx(0, abs=1e-6)
     assert server.load.backlog_s == pytest.approx(0, abs=1e-6)
+
+
+@pytest.mark.parametrize("tiered", [True, False])
+def test_evicted_contexts_are_warmed_again_only_if_the_engine_has_really_lost_them(tiered):
+    """Its cache holds five of the twelve. With a second tier, it still has them all."""
+    server = Server(hints=False, cache_tokens=1 << 22 if tiered else 100_000)
+    server.scheduler = AWARE.scheduler(Instance("m", "model", 16, 100_000, 512), setting())
+    server.train()
+    chats = {f"chat {n}": chat((f"brief {n}", 20_000)) for n in range(12)}
+    for _ in range(3):
+        warms = server.warms
+        for name, transcript in chats.items():
+            transcript.append(message("more", 20))
+            server.answer(name, transcript)
+    assert (server.warms == warms) is tiered
+
+
+@pytest.mark.parametrize("told", [True, False])
+def test_the_load_shows_the_cache_that_running_requests_hold_with_a_shared_prefix_once(told):
+    server = Server(cache_tokens=100_000, told=told)
+    for n in range(4):
+        server.ask(f"chat {n}", chat(("system", 20_000), (n, 10_000)), reply_tokens=10_000)
+    server.wait(30)
+    assert server.load.cache_in_use == pytest.approx(0.6 * told, abs=0.03)

@@ -80,8 +80,8 @@ class Fleet(Aware):
                     await work(label)
 
         @app.agent
-        async def family(width: int) -> None:
-            await asyncio.gather(*(child(f"child {n}") for n in range(width)))
+        async def family(width: int, first: int = 0) -> None:
+            await asyncio.gather(*(child(f"child {first + n}") for n in range(width)))
 
         @app.agent
         async def child(label: str) -> None:
@@ -215,9 +215,10 @@ async def test_a_held_turn_starts_whole_even_if_no_other_ever_ends(fleet):
     await reach(lambda: {"a", "b", "c"} <= set(fleet.began), within_s=1)
 
 
-async def fill(fleet):
+async def fill(fleet, width=150):
     """Runs 150 agents on a budget of 100."""
-    await fleet.user.open("family", {"width": 150})
+    for first in range(0, 150, width):
+        await fleet.user.open("family", {"width": width, "first": first})
     await reach(lambda: len(fleet.began) == 150)
     fleet.directive = lambda hosts: Directive(
         100, running_agents=sum(host.running_agents for host in hosts)
@@ -236,7 +237,7 @@ async def test_a_later_turn_of_a_session_is_held_like_its_first(fleet, slots, ea
         await asyncio.sleep(5)
     assert len(fleet.began) == 150 * earlier_turns
     fleet.began.clear()
-    await fill(fleet)
+    await fill(fleet, 30)
     await desk.send(["held"])
     assert await fleet.gated() == 1 and "held" not in fleet.began
     for n in range(51):

@@ -85,6 +85,8 @@ class Load(Struct, array_like=True, gc=False):
     """Those of both that also took over three times their service time."""
     refusing: bool = False
     """Send it no new steps. It goes on with those that it has started."""
+    cache_in_use: float = 0.0
+    """The share of the cache that the running requests hold."""
 
 
 class Summary(Struct):

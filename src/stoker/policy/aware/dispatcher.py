@@ -229,7 +229,9 @@ class AwareDispatcher(StickyDispatcher):
 
     def _is_welcome(self, step: StepInfo) -> bool:
         turn: TurnNotes = step.agent.turn.notes
-        return (not turn.long or turn.pools <= self._room.spare) and self._room.has(kind_of(step))
+        return (not turn.patient or turn.pools <= self._room.spare) and self._room.has(
+            kind_of(step)
+        )
 
     def _gate_holds(self, step: StepInfo, stop: Stop, time: float) -> bool:
         turn: TurnNotes = step.agent.turn.notes
@@ -248,4 +250,4 @@ class AwareDispatcher(StickyDispatcher):
 
 
 def _turn_stop(turn: TurnNotes) -> Stop:
-    return Stop.LONG_TURN if turn.long else Stop.SHORT_TURN
+    return Stop.LONG_TURN if turn.patient else Stop.SHORT_TURN

@@ -3,7 +3,8 @@
 The cheapest place to wait is a long turn's start: one step in hundreds is late, no context is lost,
 and a whole fan-out is put off. Stopping an agent in mid-course costs its context, which feeds the
 overload, and holding a short turn saves little and ruins it. Those wait for a larger excess.
-Only a tenant that asks for more than its share waits at all.
+Only a tenant that asks for more than its share waits at all. A wide turn would fill any room
+that there is, so its agents get what the others leave, and are no reason to hold those.
 """
 
 from __future__ import annotations
@@ -14,7 +15,7 @@ from math import inf
 
 from stoker.policy.aware import TRICKLE_S
 from stoker.policy.aware.estimates import Mean
-from stoker.policy.aware.progress import AgentNotes, TurnNotes
+from stoker.policy.aware.progress import WIDE_TURN_AGENTS, AgentNotes, TurnNotes
 from stoker.policy.aware.shares import Shares
 from stoker.policy.interface import StepInfo
 from stoker.policy.queues import KeyedHeap
@@ -60,7 +61,9 @@ class Gate:
         """A pool is all but full. Short of that, holding a short turn only makes it late."""
         self.running = 0.0
         """Agents with a step outstanding that is not held, and those expected of new turns."""
+        self._running_wide = 0.0
         self._held: KeyedHeap[StepInfo] = KeyedHeap()
+        self._wide: KeyedHeap[StepInfo] = KeyedHeap()
         self._short_turns: KeyedHeap[StepInfo] = KeyedHeap()
         self._openings: dict[StepInfo, tuple[float, float, float]] = {}
         """For each held turn: when it came, its slack, and the agents expected of it."""
@@ -73,16 +76,12 @@ class Gate:
 
     @property
     def held(self) -> int:
-        return len(self._held) + len(self._short_turns)
+        return len(self._held) + len(self._wide) + len(self._short_turns)
 
     @property
     def wanting(self) -> float:
         """The agents that would run with no gate."""
         return self.running + self.held + self._expected
-
-    @property
-    def excess(self) -> float:
-        return self.running / self._budget - 1
 
     def set_budget(self, budget: float) -> None:
         self._budget = budget
@@ -91,12 +90,17 @@ class Gate:
     def holds(self, step: StepInfo, stop: Stop, now: float) -> bool:
         agent: AgentNotes = step.agent.notes
         turn = agent.turn
-        if self.excess < stop.value or agent.active or not (turn.running or stop.opens_turn):
+        if not turn.wide and max(turn.live, turn.fan_out) > WIDE_TURN_AGENTS:
+            turn.wide = True
+            self._running_wide += turn.running + turn.coming
+        excess = self._excess(turn.wide)
+        limit = Stop.LONG_TURN if turn.wide and stop is Stop.NEW_AGENT else stop
+        if excess < limit.value or agent.active or not (turn.running or stop.opens_turn):
             return False
-        if not (turn.long or self.swamped):
+        if not (self.swamped or (turn.patient if stop.opens_turn else turn.long)):
             return False
         slack_s = agent.slack_s(now)
-        if slack_s <= 0 and self.excess < OVERDUE_EXCESS:
+        if slack_s <= 0 and excess < OVERDUE_EXCESS:
             return False
         opening = stop.opens_turn and not turn.held
         agents = 1 + turn.fan_out if opening else 1.0
@@ -107,7 +111,8 @@ class Gate:
             self._expected += turn.fan_out
             # In a lasting overload, each turn waits in proportion to its length.
             slack_s *= max(self._stretch.value, 1.0)
-        (self._short_turns if stop is Stop.SHORT_TURN else self._held).put(step, now + slack_s)
+        queue = self._short_turns if stop is Stop.SHORT_TURN else self._held
+        (self._wide if turn.wide else queue).put(step, now + slack_s)
         (self._turns_in_line if opening else self._agents_in_line).since_s[step] = now
         self._shares.hold(step, agents, now + slack_s)
         turn.held[step] = None
@@ -117,7 +122,8 @@ class Gate:
         agent: AgentNotes = step.agent.notes
         turn = agent.turn
         if opening and not turn.running:
-            turn.coming = turn.fan_out
+            room = max(self._budget - self.running, 0.0)
+            turn.coming = min(turn.fan_out, room) if turn.wide else turn.fan_out
             self._count(step, turn.coming)
         agent.active += 1
         if agent.active == 1:
@@ -154,26 +160,32 @@ class Gate:
                 steps.append(self._let_go(step, now))
         return steps
 
+    def _excess(self, wide: bool) -> float:
+        """Over the budget, as it counts for a wide turn or for another."""
+        return (self.running if wide else self.running - self._running_wide) / self._budget - 1
+
     def _count(self, step: StepInfo, agents: float) -> None:
         self.running += agents
+        self._running_wide += agents * step.agent.notes.turn.wide
         self._shares.count(step, agents)
 
     def _next(self, now: float) -> StepInfo | None:
         if step := self._shares.next_covered():
             return step
-        if self._short_turns and (self.excess < Stop.SHORT_TURN.value or not self.swamped):
+        if self._short_turns and (self._excess(False) < Stop.SHORT_TURN.value or not self.swamped):
             return self._short_turns.peek()[1]
-        if self._held:
-            deadline_s, step = self._held.peek()
-            if self.excess < (OVERDUE_EXCESS if deadline_s <= now else 0.0):
-                return step
+        for queue, wide in ((self._held, False), (self._wide, True)):
+            if queue:
+                deadline_s, step = queue.peek()
+                if self._excess(wide) < (OVERDUE_EXCESS if deadline_s <= now else 0.0):
+                    return step
         return None
 
     def _withdraw(self, step: StepInfo) -> None:
         turn: TurnNotes = step.agent.notes.turn
         del turn.held[step]
-        if not self._held.discard(step):
-            self._short_turns.discard(step)
+        for queue in (self._held, self._wide, self._short_turns):
+            queue.discard(step)
         self._shares.withdraw(step)
         if opening := self._openings.pop(step, None):
             self._expected -= opening[2]

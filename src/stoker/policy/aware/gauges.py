@@ -27,7 +27,7 @@ class Gauges:
         self._late, self._late_resuming = Rate(30.0), Rate(30.0)
         self._overdue = Rate(30.0)
         self._slowed = Mean(100)
-        self._slots_busy = Mean(10)
+        self._slots_busy, self._in_use = Mean(10), Mean(10)
 
     def step_took(self, seconds: float, warm_s: float, service_s: float, resuming: bool) -> None:
         self._slowed.add(seconds > SLOWED * warm_s)
@@ -35,10 +35,11 @@ class Gauges:
             self._overdue.add(seconds > LATE * service_s)
             (self._late_resuming if resuming else self._late).add(1)
 
-    def read(self, running: int, queued: int, waiting_s: float, now: float) -> Load:
+    def read(self, running: int, queued: int, waiting_s: float, in_use: float, now: float) -> Load:
         lane, keeper = self._lane, self._keeper
         backlog_s = lane.backlog_s(now) + max(waiting_s, 0.0)
         self._slots_busy.add((running + queued) / self._instance.slots)
+        self._in_use.add(in_use if self._instance.cache_tokens else 0.0)
         # The lane's load is only an upper bound. It counts as far as steps are seen to suffer.
         credence = min(0.4 + 12 * self._slowed.value, 1.0)
         self.last = Load(
@@ -61,5 +62,6 @@ class Gauges:
             late_per_s=self._late.update(now),
             late_resuming_per_s=self._late_resuming.update(now),
             overdue_per_s=self._overdue.update(now),
+            cache_in_use=self._in_use.value,
         )
         return self.last

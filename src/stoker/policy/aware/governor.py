@@ -19,6 +19,9 @@ TARGET_MIN, TARGET_MAX = 0.4, 0.92
 FILL_MIN = 0.8
 """Where contexts are large, one miss makes a step late even on an idle lane. So as the target nears
 its least, the running agents' contexts are held to this share of the caches."""
+IN_USE_MAX = 0.5
+"""The share of the caches that running requests may hold. The rest is for the contexts that are
+between two steps. Once those are evicted, steps slow down, so more run and more is evicted."""
 LATE_SHARE = 0.008
 """Of short steps. The promise allows 0.01."""
 TARGET_GAIN = 0.0002
@@ -70,15 +73,18 @@ class Governor:
         """The busiest pool's load over its target, and the highest load of any pool."""
         pools: dict[str, list[float]] = {}
         for instance, load in instances:
-            sums = pools.setdefault(instance.pool, [0.0, 0.0, 0.0])
+            sums = pools.setdefault(instance.pool, [0.0, 0.0, 0.0, 0.0])
             sums[0] += instance.slots
             sums[1] += instance.slots * load.strain
             sums[2] += instance.slots * load.cache_fill
+            sums[3] += instance.slots * load.cache_in_use
         memory = (TARGET_MAX - self._target) / (TARGET_MAX - TARGET_MIN) / FILL_MIN
         pressure = highest = 0.0
-        for pool, (slots, strain, fill) in pools.items():
+        for pool, (slots, strain, fill, in_use) in pools.items():
             target = 1.0 if pool == SANDBOX_POOL else self._target
-            pressure = max(pressure, strain / slots / target, fill / slots * memory)
+            pressure = max(
+                pressure, max(strain / target, fill * memory, in_use / IN_USE_MAX) / slots
+            )
             highest = max(highest, strain / slots)
         return pressure, highest
 

@@ -73,6 +73,7 @@ class Keeper:
             context = self.contexts[chat] = Context(chat, transcript, self.tokens_per_byte)
         elif not transcript.starts_with(context.count, context.digest):
             self.mirror.drop(context)
+            context.computed = 0
         self.contexts.move_to_end(chat)
         context.transcript = transcript
         context.count, context.digest = len(transcript.messages), transcript.digests[-1]

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from math import inf
 
+from stoker.policy.aware.estimates import Mean
 from stoker.policy.aware.waits import Ranks
 from stoker.policy.queues import KeyedHeap
 from stoker.protocol.signals import Instance
@@ -18,6 +19,8 @@ CORRECTION, CORRECTION_MAX = 0.4, 0.007
 """A wrong prediction moves the capacity by this share of the error, and at most this of itself."""
 UPWARD = 0.25
 """Of that, for a hit that was not expected. It costs little, and such a miss holds the lane."""
+FOUND_SAMPLES, FOUND_SHARE = 30, 0.8
+"""An engine that still has this share of the contexts that it evicted keeps them somewhere else."""
 GUESSED_SLOT_TOKENS = 32_768
 
 
@@ -47,6 +50,8 @@ class Context:
     count: int = 0
     digest: int = 0
     """Of the messages that the chain was made from."""
+    computed: int = 0
+    """The most of its tokens that this engine has had."""
     jobs: int = 0
     warming: int = 0
     """Its steps that are here, and its warmings in flight."""
@@ -82,6 +87,7 @@ class Mirror:
         self.idle: KeyedHeap[Context] = KeyedHeap()
         """The contexts that may be evicted, in the engine's order."""
         self._stated = self.capacity
+        self._found = Mean(FOUND_SAMPLES)
         self._shared: dict[int, Segment] = {}
         self._trimmed = trimmed
 
@@ -100,6 +106,25 @@ class Mirror:
             if segment := self._shared.get(context.transcript.digests[count]):
                 return segment.start + segment.size
         return 0
+
+    @property
+    def tiered(self) -> bool:
+        """Whether evicted contexts come back with no prefill, as they do from a host's memory."""
+        return self._found.count >= FOUND_SAMPLES / 6 and self._found.value > FOUND_SHARE
+
+    def reusable(self, context: Context) -> int:
+        """The tokens that need no prefill."""
+        return max(self.cached(context), context.computed * self.tiered)
+
+    def check_evicted(self, held: int, evicted: int, observed: int) -> None:
+        """A request had `held` tokens in the cache, and then `evicted` that had been there."""
+        if evicted >= 2 * self.block:
+            self._found.add(observed > held + evicted / 2)
+
+    def in_use(self, contexts: Iterable[Context]) -> float:
+        """The share of the stated cache that these hold between them."""
+        held = {segment for context in contexts for segment in context.chain}
+        return sum(segment.size for segment in held) / self._stated
 
     def own(self, context: Context) -> int:
         """The cached tokens that no other context holds."""

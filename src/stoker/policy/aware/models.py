@@ -65,6 +65,9 @@ class Request:
     put_off_s: float = 0.0
     cached: int = 0
     """Predicted, when it is sent."""
+    held: int = 0
+    evicted: int = 0
+    """Its tokens that the mirror had then, and those after them that it had given up."""
     sent_s: float = 0.0
     lane_s: float = 0.0
     """Predicted: the lane's backlog then, with its own prefill."""
@@ -114,7 +117,7 @@ class ModelScheduler(BaseScheduler):
     def enqueue(self, job: Job, now: float) -> None:
         assert job.chat is not None and job.transcript is not None
         context = self._keeper.find(job.chat, job.transcript)
-        count, cached = context.count, self._mirror.cached(context)
+        count, cached = context.count, self._mirror.reusable(context)
         free_to_go = job.movable and not (job.moves or job.notes) and self._switches.migration
         request = job.notes = Request(context, count, context.tokens())
         request.known = context.tokens(max(count - 1, 0))
@@ -239,7 +242,8 @@ class ModelScheduler(BaseScheduler):
         self._reserve.review(time)
         if self._waiting_s > SHED_S and self._switches.migration:
             self._shed(now)
-        return self._gauges.read(self.running, self._queued, self._waiting_s, time)
+        in_use = self._mirror.in_use(request.context for request in self._sent)
+        return self._gauges.read(self.running, self._queued, self._waiting_s, in_use, time)
 
     def offers(self, peers: Mapping[str, Load], now: float) -> Sequence[tuple[Job, str]]:
         self._peers = peers
@@ -313,7 +317,7 @@ class ModelScheduler(BaseScheduler):
         if not (chain := context.chain):
             return 0.0
         common = chain[0].size if len(chain) > 1 else 0
-        return (self._mirror.cached(context) - common) * self._lane.prefill_s
+        return (self._mirror.reusable(context) - common) * self._lane.prefill_s
 
     def _may_put_off(self, job: Job, time: float) -> bool:
         late = time > job.arrived_s * self._speed + LATE_S
@@ -332,7 +336,7 @@ class ModelScheduler(BaseScheduler):
         context: Context = job.notes.context
         if context.transcript is not job.transcript:
             return 0
-        return max(context.tokens() - self._mirror.cached(context), 0)
+        return max(context.tokens() - self._mirror.reusable(context), 0)
 
     def _needs_slice(self, request: Request, cold_tokens: int) -> bool:
         if not self._switches.slicing or request.context.misses > 1:
@@ -345,12 +349,12 @@ class ModelScheduler(BaseScheduler):
         return max(slice_s / self._lane.prefill_s, 4 * self._mirror.block, 256)
 
     def _to_rewarm(self) -> Context | None:
-        spare = self._lane.busy < REWARM_BUSY_MAX
+        spare = self._lane.busy < REWARM_BUSY_MAX and not self._mirror.tiered
         return self._keeper.to_rewarm() if spare and self._switches.rewarming else None
 
     def _slice(self, context: Context, time: float) -> None:
         mirror = self._mirror
-        cached = mirror.cached(context)
+        cached = mirror.reusable(context)
         self._slicing = self._warm(context, int(cached + self._slice_tokens()), time)
         if mirror.cached(context) <= cached:
             context.misses += 1
@@ -378,7 +382,10 @@ class ModelScheduler(BaseScheduler):
         mirror, lane, context = self._mirror, self._lane, request.context
         self._occupy(1)
         if context.transcript is not None:
-            request.cached = min(mirror.cached(context), mirror.whole(request.tokens))
+            whole = mirror.whole(request.tokens)
+            request.held = min(mirror.cached(context), whole)
+            request.evicted = min(context.computed, whole) - request.held
+            request.cached = min(mirror.reusable(context), whole)
             mirror.fill(context, request.tokens)
         request.sent_s = time
         lane.send(request.tokens - request.cached, time)
@@ -404,7 +411,10 @@ class ModelScheduler(BaseScheduler):
         else:
             self._gauges.predicted_hits.add(request.cached / max(request.tokens, 1))
             self._gauges.observed_hits.add(cached / max(prompt, 1))
-            self._mirror.correct(request.cached, cached)
+            self._mirror.correct(min(request.held, request.cached), cached)
+            self._mirror.check_evicted(request.held, request.evicted, cached)
+        context = request.context
+        context.computed = max(context.computed, self._mirror.whole(request.tokens))
         made = max(timing.output_tokens, 0)
         self._lane.observe(booked, prompt - cached, made, time - request.sent_s)
         return True

@@ -26,6 +26,10 @@ OPTIMISM = 0.2
 """The share of turns whose floor is below its estimate."""
 PRIOR_STEPS = 12
 LONG_TURN_STEPS = 100
+"""All such turns may wait at their start, and still only one step in a hundred is late."""
+PATIENT_TURN_STEPS = 60
+"""Such turns wait at their start too, but the door does not let a line of them stand."""
+WIDE_TURN_AGENTS = 32
 
 
 def remember(table: OrderedDict[Key, Value], key: Key, value: Value, limit: int) -> Value:
@@ -111,8 +115,9 @@ class TurnNotes:
     service_s: float = 0.0
     running: int = 0
     coming: float = 0.0
+    wide: bool = False
     held: dict[StepInfo, None] = field(default_factory=dict)
-    """These three are the gate's."""
+    """These four are the gate's."""
     chat: str | None = None
     home: str = ""
     delay_s: float = 0.0
@@ -126,6 +131,10 @@ class TurnNotes:
     def long(self) -> bool:
         """Whether turns of its family take many steps."""
         return not self.session or self.session.family.turn_steps.value >= LONG_TURN_STEPS
+
+    @property
+    def patient(self) -> bool:
+        return not self.session or self.session.family.turn_steps.value >= PATIENT_TURN_STEPS
 
 
 @dataclass(slots=True, eq=False)
