@@ -35,6 +35,8 @@ def test_sessions_that_open_and_wait_soon_take_no_place():
     host, admitted = small_fleet(), []
     for _ in range(24):
         admitted.append(knock(host, 1000))
+        for _ in range(admitted[-1]):
+            host.dispatcher.turn_ended(host.turn(), False, host.now)
         pass_time(host, 0.5)
     assert sum(admitted[:10]) == 13
     assert sum(admitted[10:13]) > 100

@@ -112,6 +112,8 @@ class Admission:
         self._turns -= 1
         if turn.opened:
             self.window.turn_ended(info, now)
+        elif info.first and not finished:
+            self.window.fell_silent(info, now)
         if finished and turn.steps:
             self._freed.add(1)
             self._steps.add(turn.steps)

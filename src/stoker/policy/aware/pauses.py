@@ -28,10 +28,13 @@ class Pauses:
         self._go_on.add(1)
         return True
 
-    def soon(self, now: float) -> float:
-        """How many will go on within `span_s`."""
+    def count(self, now: float) -> int:
         self._expire(now)
-        return len(self._since) * self._go_on.value
+        return len(self._since)
+
+    def soon(self, now: float, others: int = 0) -> float:
+        """How many will go on within `span_s`, of these and so many others like them."""
+        return (self.count(now) + others) * self._go_on.value
 
     def ever(self, now: float) -> float:
         """How many will go on within the longest span."""

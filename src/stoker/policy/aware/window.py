@@ -28,8 +28,8 @@ OPENING_S, ANSWERED_S = 0.3, 1.0
 THINKING_S = 10.0
 """On a small fleet it keeps its place for so long, if such sessions tend to go on."""
 SILENT_S, SILENT_PER_SLOT = 5.0, 1.5
-"""So many sessions for each slot may have opened in that time without a step yet, if such sessions
-tend to go on. No load shows until they do, and then they cannot be refused."""
+"""So many sessions for each slot may have opened in that time and be waiting for a message, if such
+sessions tend to go on. No load shows until they do, and then they cannot be refused."""
 CALM_GROWTH, PACED_GROWTH = 0.5, 0.15
 """Long turns that fan out start in step with the load, or all their agents' first steps queue."""
 
@@ -63,11 +63,14 @@ class Window:
         soon = self._soon(now)
         kept = self._ever(now) if self.small.crowded else soon
         places = min(self._size - soon, self.small.size - kept) - self._turns
-        return min(places, self._silent_max - self._silent.soon(now))
+        return min(places, self._silent_max - self._silent.soon(now, self._opening.count(now)))
 
     def admitted(self, now: float) -> None:
         self._opening.began(object(), now)
-        self._silent.began(object(), now)
+
+    def fell_silent(self, turn: TurnInfo, now: float) -> None:
+        """A new session waits for its first message."""
+        self._silent.began(turn.session, now)
 
     def turn_opened(self, turn: TurnInfo, under_way: bool) -> None:
         self._turns += 1
@@ -78,7 +81,7 @@ class Window:
             self._working_max += 1
         elif not self._answered.ended(turn.session):
             self._opening.ended()
-            self._silent.ended()
+            self._silent.ended(turn.session)
 
     def turn_ended(self, turn: TurnInfo, now: float) -> None:
         self._turns -= 1
