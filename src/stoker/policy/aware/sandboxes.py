@@ -177,11 +177,12 @@ class SandboxScheduler(BaseScheduler):
     def next_job(self, now: float) -> Job | None:
         if (free := self.instance.slots - self.running) <= 0:
             return None
+        long = None
         if self._long and self._reserve.spares(free):
             self._borrowers.clear()
             long = self._next_long(now)
-        else:
-            long = self._next_borrower(now) if self._long else None
+        elif self._long:
+            long = self._next_borrower(now)
         if not (long and self._has_yielded_enough(long, now)) and (job := self._next_short(free)):
             self._dequeue(job)
             self._reserve.tool(job).running += 1
