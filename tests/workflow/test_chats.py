@@ -182,3 +182,47 @@ def test_a_failed_add_counts_unless_it_is_truncated_away(count, fails, copied):
         assert d.prompt(4) == [*["rules", "first", "a"][:count], "next"]
         d.say(4, "b")
     assert d.result is (count <= 3)
+
+
+@pytest.mark.parametrize("counts", [[1], [3], [4], [4, 3], [3, 9], [9, 4]])
+@pytest.mark.parametrize("seen_first", [False, True])
+def test_a_truncate_behind_a_pending_call_removes_a_failed_add_in_its_turn(counts, seen_first):
+    async def main():
+        chat, source = model.chat("rules"), echo()
+        chat.ask("slow")
+        if seen_first:
+            await asyncio.gather(source, return_exceptions=True)
+        chat.add(source)
+        await asyncio.gather(source, return_exceptions=True)
+        for count in counts:
+            chat.truncate(count)
+        try:
+            return await chat.ask("next")
+        except stoker.CallFailed as error:
+            return [error.kind, await chat.ask("again")]
+
+    d = Driver(main)
+    d.fail(0)
+    d.say(1, "a")
+    d.say(*d.out, "b")
+    assert d.result == ("b" if min(counts) <= 3 else ["Boom", "b"])
+
+
+@pytest.mark.parametrize("behind_a_call", [False, True])
+@pytest.mark.parametrize("handled", [False, True])
+def test_an_add_that_is_truncated_away_neither_adds_a_failure_nor_hides_one(handled, behind_a_call):
+    async def main():
+        chat, source = model.chat("rules"), echo()
+        if handled:
+            await asyncio.gather(source, return_exceptions=True)
+        if behind_a_call:
+            chat.ask("slow")
+        chat.add(source)
+        chat.truncate(1)
+        await chat.ask("next")
+
+    d = Driver(main)
+    d.fail(0)
+    while d.confirm_cancels() or d.out:
+        d.say(*d.out, "a")
+    assert d.result is None if handled else d.failure.kind == "Boom"

@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 import asyncio
+import math
 from collections.abc import Callable, Iterable, Sequence
+from copy import copy as shallow_copy
 from functools import lru_cache, partial
-from itertools import takewhile
 from typing import Any, TypeVar, overload
 
 import msgspec
@@ -252,29 +253,53 @@ def _unpack(log: _Log, values: list[bytes]) -> None:
 class _Addition:
     """An `add` that could fail. Later calls fail with it, until one of those has been seen."""
 
-    __slots__ = ("_known", "_sources", "edit", "place")
+    __slots__ = ("_known", "_sources", "edit", "gates", "least", "place")
 
     def __init__(self, edit: Future[Any], sources: list[Future[Any]], place: Future[Any]) -> None:
         self.edit = edit
-        self.place: Future[Any] | None = place
+        self.place = place
         """It is done when the `add`'s turn has come, with the chat's length then as its data."""
+        self.gates: tuple[Future[Any], ...] = ()
+        """One for each `truncate` before that. It fails if that leaves a failed `add` in place."""
+        self.least = math.inf
+        """The least count among those."""
         self._sources = [each for each in sources if not each.cancelled()]
         self._known = _looks_at(edit)
         """What the agent knew before it called `add` says nothing of that `add`."""
 
+    @property
+    def needed(self) -> Future[Any]:
+        return self.gates[-1] if self.gates else self.edit
+
     def matters(self) -> bool:
+        if self.needed.done() and self.needed._exception is None:
+            return False
         if not self.edit.done():
             return True
         if self.edit._exception is None or any(each.cancelled() for each in self._sources):
             return False
-        return _looks_at(self.edit) == self._known
+        return sum(map(_looks_at, (self.edit, *self.gates))) == self._known
 
-    def survives(self, count: int) -> bool:
-        """False if truncating to `count` messages is known to remove it, and so all after it."""
-        if self.place is None or not self.place.done() or self.place._exception:
-            self.place = None  # Later ones may now come to stand before it.
-            return True
-        return int(self.place._data) < count
+    def is_removed_by(self, count: int) -> bool:
+        """Its turn must have come. If it goes, a failure that was handled is no news again."""
+        if self.place._exception or int(self.place._data) < count:
+            return False
+        if not any(each._log_traceback for each in self._sources):
+            self.edit._log_traceback = False
+        return True
+
+    def behind(self, gate: Future[Any], count: int) -> _Addition:
+        """Copies of a chat share their additions, so this one stays as it is."""
+        later = shallow_copy(self)
+        later.gates, later.least = (*self.gates, gate), count
+        return later
+
+
+def _truncate(log: _Log, count: int, gated: list[tuple[_Addition, Future[Any]]], _: Any) -> None:
+    log.keep(count)
+    for addition, gate in gated:
+        if not addition.is_removed_by(count) and addition.needed._exception and gate._work:
+            gate._work.depend_on_failed(addition.needed)
 
 
 def _looks_at(edit: Future[Any]) -> int:
@@ -335,7 +360,7 @@ class Chat(Owned):
 
     def _needed_edits(self) -> list[Future[Any]]:
         self._additions = [each for each in self._additions if each.matters()]
-        return [each.edit for each in self._additions]
+        return [each.needed for each in self._additions]
 
     def _submit(self, work: Work, holes: list[Future[Any]]) -> Future[Any]:
         if current("a chat") is not self._run:
@@ -370,9 +395,16 @@ class Chat(Owned):
         """Keep only the first `count` messages."""
         if count < 0:
             raise ValueError("count cannot be negative")
-        log = self._log
-        self._edit(lambda _: log.keep(count), [])
-        self._additions = list(takewhile(lambda each: each.survives(count), self._additions))
+        gated: list[tuple[_Addition, Future[Any]]] = []
+        self._edit(partial(_truncate, self._log, count, gated), [])
+        additions, self._additions = self._additions, []
+        for each in additions:
+            if each.place.done() and each.is_removed_by(count):
+                continue
+            if not each.place.done() and count < each.least:
+                gated.append((each, gate := self._edit(lambda _: None, [])))
+                each = each.behind(gate, count)
+            self._additions.append(each)
 
     def history(self) -> list[Message]:
         """The messages so far, without those of calls that have not settled."""

@@ -209,6 +209,11 @@ class Work:
         """The number of the entry in whose wake it was handed over."""
         self.settled = False
 
+    def depend_on_failed(self, future: Future[Any]) -> None:
+        """It is in a lane, and is to fail with that future when its turn comes."""
+        self.holes, self.waiting = [future], -1
+        future._consumers = future._consumers or []
+
     def prepare(self, values: list[bytes]) -> tuple[Any, bytes] | None:
         """Complete `call`, given the holes' values. Or return the outcome, as `accept` does."""
         raise NotImplementedError
