@@ -298,3 +298,155 @@ def test_a_child_s_clean_up_leaves_what_its_parent_s_needs():
     d.stop()
     d.answer(out(d)["make"], "destroy")
     assert finish(d) == ["tidy 1", "tidy 2", "destroy"]
+
+
+def cancelled(source):
+    """The calls that are seen through after `main` is cancelled, and how it ends."""
+    exec(textwrap.dedent(source), scope := dict(globals()))
+    d, done = Driver(scope["main"]), []
+    d.stop()
+    while d.confirm_cancels() or d.out:
+        call = d.out[index := min(d.out, key=lambda n: (max(d.out[n].at, d.now), n))]
+        d.now = max(d.now, call.at)
+        done += [d.args(index)["value"]] if call.kind is Kind.TOOL else []
+        d.answer(index, "made")
+        assert len(d.journal) < 2000, "it hangs"
+    return done, d.run.ended.status
+
+
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "for _ in range(150): await echo('tidy')",
+        "for _ in range(150): await echo('tidy'); await asyncio.sleep(1)",
+        "while left: await echo(left.pop()); await asyncio.sleep(1)",
+    ],
+)
+def test_a_loop_of_calls_in_a_clean_up_lets_no_earlier_work_go_on(loop):
+    done, status = cancelled(f"""
+        async def main():
+            task, left = asyncio.create_task(pipeline()), ['tidy'] * 5
+            try:
+                await stoker.receive()
+            finally:
+                {loop}
+                if not task.done():
+                    task.cancel()
+    """)
+    assert set(done) == {"build", "tidy"} and status is Status.CANCELLED
+
+
+@pytest.mark.parametrize("pause", ["asyncio.sleep(1)", "echo('report')"])
+def test_a_clean_up_that_polls_a_flag_does_not_hang(pause):
+    done, status = cancelled(f"""
+        async def main():
+            tasks = {{task := asyncio.create_task(pipeline())}}
+            task.add_done_callback(tasks.discard)
+            try:
+                await stoker.receive()
+            finally:
+                while tasks: await {pause}
+    """)
+    assert "deploy" in done and status is Status.CANCELLED
+
+
+@pytest.mark.parametrize("handler", ["return", "pass", "await echo('stopped')"])
+@pytest.mark.parametrize(
+    ("opening", "closing"),
+    [
+        ("try:", "finally: await in_turn(task)"),
+        ("async with stack:", ""),
+    ],
+)
+def test_clean_up_after_a_cancellation_that_was_caught_keeps_its_work(handler, opening, closing):
+    done, status = cancelled(f"""
+        async def main():
+            task, stack = asyncio.create_task(pipeline()), contextlib.AsyncExitStack()
+            stack.push_async_callback(in_turn, task)
+            {opening}
+                try:
+                    await stoker.receive()
+                except asyncio.CancelledError:
+                    {handler}
+            {closing}
+    """)
+    assert done[-2:] == ["tidy first", "deploy"] and status is Status.OK
+
+
+def test_an_agent_that_carries_on_in_a_loop_s_condition_is_not_cleaning_up():
+    done, _ = cancelled("""
+        async def main():
+            task = asyncio.create_task(pipeline())
+            with contextlib.suppress(asyncio.CancelledError):
+                await stoker.receive()
+            while await echo('next') != 'made':
+                task.get_name()
+    """)
+    assert done == ["next"]
+
+
+JOBS = """
+    async def in_order():
+        first, second = asyncio.create_task(steps('a')), asyncio.create_task(steps('b'))
+        try:
+            await asyncio.Event().wait()
+        finally:
+            await in_turn(first, second)
+            await echo('destroy')
+
+    async def queued():
+        asyncio.create_task(serve('w', queue := queue_of(1, 2)))
+        try:
+            await asyncio.Event().wait()
+        finally:
+            await queue.join()
+            await echo('destroy')
+
+    async def chained():
+        asyncio.create_task(announce('producer', event := asyncio.Event()))
+        consumer = asyncio.create_task(event.wait())
+        try:
+            await asyncio.Event().wait()
+        finally:
+            await in_turn(consumer)
+            await echo('destroy')
+
+    async def pages():
+        task = asyncio.create_task(steps('a'))
+        try:
+            yield
+        finally:
+            await in_turn(task)
+            await echo('destroy')
+
+    async def paged():
+        async for _ in pages():
+            await asyncio.Event().wait()
+"""
+
+
+@pytest.mark.parametrize("job", ["in_order()", "queued()", "chained()", "paged()"])
+@pytest.mark.parametrize(
+    "wait",
+    ["{}", "asyncio.gather({}, asyncio.sleep(1e6))", "asyncio.wait([asyncio.create_task({})])"],
+)
+def test_a_clean_up_keeps_its_tasks_wherever_it_runs(job, wait):
+    done, status = cancelled(f"{JOBS}\n    async def main(): await {wait.format(job)}")
+    assert done[-1:] == ["destroy"] and status is Status.CANCELLED
+
+
+def test_leftover_workers_that_share_a_queue_clean_up_together():
+    async def worker(name, queue):
+        try:
+            await queue.get()
+        finally:
+            await echo(name)
+            queue.put_nowait(name)
+
+    async def main():
+        queue = asyncio.Queue()
+        await asyncio.wait([asyncio.create_task(worker(name, queue)) for name in "abc"])
+
+    d = Driver(main)
+    d.stop()
+    assert sorted(out(d)) == ["a", "b", "c"]

@@ -511,8 +511,10 @@ def test_a_queue_s_workers_go_on_for_clean_up_but_not_for_an_agent_that_carries_
         try:
             with contextlib.suppress(*[asyncio.CancelledError] * carries_on):
                 await asyncio.wait([asyncio.create_task(work(queue))])
-        finally:
             await queue.join()
+        except asyncio.CancelledError:
+            await queue.join()
+            raise
 
     d = Driver(main)
     d.stop()

@@ -21,11 +21,12 @@ from stoker.protocol.outcomes import Entry, Status
 from stoker.workflow.encoding.codecs import Codec
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.replay.book import Book
-from stoker.workflow.replay.frames import looks_at_result, usable_by
+from stoker.workflow.replay.frames import usable_by
 from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.loans import Carrier, Loan, is_dead_end, is_the_agent_s, is_waited_for
 from stoker.workflow.replay.loop import AgentLoop
 from stoker.workflow.replay.mailbox import MESSAGE, receive_call
+from stoker.workflow.replay.paths import looks_at_result
 from stoker.workflow.replay.reach import Boundary, out_of_reach
 from stoker.workflow.replay.stints import Dismissal, is_spared
 from stoker.workflow.replay.waiters import Interest, interest_in, is_done

@@ -11,7 +11,8 @@ from collections.abc import Callable, Iterator, Mapping
 from types import FunctionType, ModuleType
 from typing import Any
 
-from stoker.workflow.replay.frames import frame_of, names_in, names_to_come, still_usable
+from stoker.workflow.replay.frames import frame_of, still_usable
+from stoker.workflow.replay.paths import names_in, names_to_come
 from stoker.workflow.replay.reach import reached
 
 _CALLED_UNNAMED = {

@@ -9,88 +9,58 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Iterable, Iterator
+from types import CodeType
 from typing import Any
 
 from stoker.workflow.calls import Kind
 from stoker.workflow.replay.frames import coroutines_of, frame_of, handled_by, variables_of
 from stoker.workflow.replay.futures import Future, Work
+from stoker.workflow.replay.loans import is_the_agent_s
 from stoker.workflow.replay.outlook import Outlook
+from stoker.workflow.replay.paths import loop_around, names_in, waits_in_finally
 from stoker.workflow.replay.reach import Boundary, reached
 from stoker.workflow.replay.stints import is_spared
-from stoker.workflow.replay.sweep import Needs, Task, is_unwinding
+from stoker.workflow.replay.sweep import Needs, Task, descends, is_unwinding
 from stoker.workflow.replay.waiters import callbacks_of, is_done, waiter_behind
 
 _SIGNALS = asyncio.Queue, asyncio.Event, asyncio.Condition, asyncio.Barrier
 """Whoever shares one with the clean-up may be what it is going to wait for."""
 _NO_WAY_THROUGH = Work, asyncio.TaskGroup, asyncio.Lock, asyncio.Semaphore
+_ROUNDS_MAX = 100
+"""After so many, a `while` that makes calls is taken to be waiting for what stands by."""
 
 
-class Standby(Boundary):
-    __slots__ = ("_calls_due", "_for_main", "_kept", "_waits")
+class _Cohort:
+    """Tasks that began to clean up together, and what stands by for them."""
 
-    def __init__(self) -> None:
-        self._kept: dict[int, Any] = {}
+    __slots__ = ("_called", "_rounds", "kept", "tasks")
+
+    def __init__(self, tasks: list[Task]) -> None:
+        self.tasks = tasks
+        self.kept: dict[int, Any] = {}
         """Tasks, and the futures of calls, by `id`."""
-        self._for_main = False
-        self._calls_due = True
-        self._waits: dict[Any, Any] = {}
-        """For each place at which the clean-up may be polling, the future that it waited for."""
+        self._rounds: dict[Any, tuple[Any, Any, int]] = {}
+        """For each place of a wait: its future, its task's last other wait, and the count."""
+        self._called: dict[Task, Any] = {}
+        """What each task last waited for, other than a sleep."""
 
-    def __bool__(self) -> bool:
-        return bool(self._kept)
-
-    def has(self, future: Any) -> bool:
-        return id(future) in self._kept
-
-    def holds_back(self, work: Work) -> bool:
-        return self.has(work.future) and not is_spared(work.stint) and work.call.kind != Kind.EMIT
-
-    def clear(self) -> None:
-        self._kept.clear()
-        self._waits.clear()
-        self._for_main, self._calls_due = False, True
-
-    def give_up(self) -> None:
-        self._kept.clear()
-
-    def choose_for_main(self, main: Task, needs: Needs) -> None:
-        """The clean-up of the agent's own function comes before that of the tasks it leaves."""
-        if not _cleans_up(main):
-            if self._for_main:
-                self.clear()
-        elif not self._for_main:
-            self._for_main, tasks, outlook = True, needs.tasks, Outlook(_is_an_end)
-            found = list(_found([task for task in tasks if task.stint.spared], outlook))
-            signals = {id(each) for each in found if _is_signal(each)}
-            found += _sharing(signals, [task for task in tasks if not task.stint.spared])
+    def choose(self, needs: Needs, among: list[Task]) -> None:
+        outlook = Outlook(_is_an_end)
+        ordinary = dict.fromkeys(task for task in among if not task.stint.spared)
+        found = list(_found([task for task in among if task.stint.spared], outlook))
+        while found:
             for each in found:
-                if self._keep(each):
+                is_task = isinstance(each, Task)
+                if (not is_task or each in ordinary) and _keep(each, self.kept):
                     found += [*needs.of(each), *_waiters_of(each)]
-                    if isinstance(each, Task):
+                    if is_task:
+                        del ordinary[each]
                         found += _found([each], outlook)
+            found = list(_sharing({id(each) for each in found if _is_signal(each)}, [*ordinary]))
 
-    def note_cancelled_tasks(self) -> None:
-        self._calls_due = True
-
-    def choose_calls(self, doomed: list[Work], needs: Needs) -> None:
-        """Leftover tasks are cancelled together, so their clean-up can count only on calls."""
-        if not any(map(_cleans_up, needs.tasks)):
-            return self.clear()
-        if self._calls_due:
-            self._calls_due = False
-            if all(is_spared(work.stint) or is_done(work.future) for work in doomed):
-                return
-            spared = [task for task in needs.tasks if task.stint.spared]
-            found = list(_found(spared, Outlook(_is_an_end)))
-            for each in found:
-                if not isinstance(each, Task) and self._keep(each):
-                    found += needs.of(each)
-
-    def is_called_for(self, main: Task, needs: Needs) -> bool:
-        """The clean-up's wait does not show what it is for, as on a queue, or by polling."""
-        if not (self._for_main and self._kept):
-            return False
-        for task in needs.awaited_by(main, _children_awaited_by):
+    def calls_for_it(self, needs: Needs) -> bool:
+        """Its wait does not show what it is for, as on a queue, or by polling."""
+        for task in needs.awaited_by(self.tasks, _children_awaited_by):
             waiter: Any = getattr(task, "_fut_waiter", None)
             if waiter is None or _children_awaited_by(task):
                 continue
@@ -98,25 +68,133 @@ class Standby(Boundary):
             sleeps = bool(frames) and frames[-1].f_code is asyncio.sleep.__code__
             if not (sleeps or needs.of(waiter) or isinstance(waiter, Task | Future)):
                 return True
-            own = [each for each in frames if each.f_globals.get("__package__") != "asyncio"]
-            if sleeps or any("done" in each.f_code.co_names for each in own):
-                place = task, *((each.f_code, each.f_lasti) for each in own)
-                if self._waits.setdefault(place, waiter) is not waiter:
-                    return True
+            if not sleeps:
+                self._called[task] = waiter
+            place = [(each.f_code, each.f_lasti) for each in filter(is_the_agent_s, frames)]
+            if self._polls(task, waiter, place):
+                return True
         return False
 
-    def _keep(self, item: Any) -> bool:
-        """False if it is kept already, or need not be."""
-        if not isinstance(item, asyncio.Future) or is_done(item) or self.has(item):
+    def _polls(self, task: Task, waiter: Any, place: list[tuple[CodeType, int]]) -> bool:
+        key, called = (task, *place), self._called.get(task)
+        last, called_before, rounds = self._rounds.get(key, (None, None, 0))
+        if last is waiter:
             return False
-        owner = item._work if isinstance(item, Future) else item
-        if is_spared(getattr(owner, "stint", None)):
+        self._rounds[key] = waiter, called, rounds + 1
+        if not rounds:
             return False
-        self._kept[id(item)] = item
-        return True
+        loops = [loop_around(*each) for each in place]
+        if rounds >= _ROUNDS_MAX and any(loop and loop.is_open_ended for loop in loops):
+            return True
+        names: set[str] = set()
+        for (code, _), loop in zip(place[::-1], loops[::-1], strict=True):
+            if loop is not None:
+                return called is called_before or "done" in names | loop.names
+            names |= names_in(code)
+        return False
+
+
+class Standby(Boundary):
+    __slots__ = ("_calls", "_calls_due", "_cohorts", "_kept", "_met")
+
+    def __init__(self) -> None:
+        self.clear()
+
+    def __bool__(self) -> bool:
+        return bool(self._kept or self._calls)
+
+    def has(self, future: Any) -> bool:
+        return id(future) in self._kept or id(future) in self._calls
+
+    def holds_back(self, work: Work) -> bool:
+        return self.has(work.future) and not is_spared(work.stint) and work.call.kind != Kind.EMIT
+
+    def clear(self) -> None:
+        self._met: set[int] | None = None
+        """The hashes of the tasks that have been in a cohort. None until the first choice."""
+        self._calls_due = True
+        self.give_up()
+
+    def give_up(self) -> None:
+        self._calls: dict[int, Any] = {}
+        """The futures of calls that any clean-up can refer to, by `id`."""
+        self._set_cohorts([])
+
+    def _set_cohorts(self, cohorts: list[_Cohort]) -> None:
+        self._cohorts = cohorts
+        self._kept: set[int] = set[int]().union(*(each.kept for each in cohorts))
+
+    def choose_tasks(self, main: Task, needs: Needs) -> None:
+        """A leftover task keeps only those that it made, or workers would clean up one by one."""
+        going = [each for each in self._cohorts if any(map(_cleans_up, each.tasks))]
+        if len(going) < len(self._cohorts):
+            self._calls, self._calls_due = {}, True
+            self._set_cohorts(going)
+        is_first, met = self._met is None, self._met or set()
+        new = [task for task in needs.tasks if hash(task) not in met and _cleans_up(task)]
+        makers, among = set(map(hash, new)), needs.tasks
+        self._met = met | makers if makers else met
+        if not (is_first or main in new or any(task.unwound for task in new)):
+            among = [task for task in among if descends(task.stint, makers)]
+            if all(task.stint.spared for task in among):
+                return
+        if new:
+            (cohort := _Cohort(new)).choose(needs, among)
+            if cohort.kept:
+                self._set_cohorts([*going, cohort])
+
+    def note_cancelled_tasks(self) -> None:
+        self._calls_due = True
+
+    def choose_calls(self, doomed: list[Work], needs: Needs) -> None:
+        """Every clean-up can count on calls, whoever made them."""
+        if not any(map(_cleans_up, needs.tasks)):
+            self._calls, self._calls_due = {}, True
+        elif self._calls_due:
+            self._calls_due = False
+            if all(is_spared(work.stint) or is_done(work.future) for work in doomed):
+                return
+            spared = [task for task in needs.tasks if task.stint.spared]
+            found = list(_found(spared, Outlook(_is_an_end)))
+            for each in found:
+                if not isinstance(each, Task) and _keep(each, self._calls):
+                    found += needs.of(each)
+
+    def release(self, needs: Needs) -> bool:
+        """Spare what stands by for a clean-up that may be waiting for any of it. False if none."""
+        due = [each for each in self._cohorts if each.calls_for_it(needs)]
+        if due:
+            needs.spare(also=lambda future: any(id(future) in each.kept for each in due))
+            self._set_cohorts([each for each in self._cohorts if each not in due])
+        return bool(due)
+
+
+def may_need_tasks(generators: list[Any]) -> bool:
+    """Then they must begin to clean up before those tasks are cancelled."""
+    found = reached([each for each in generators if each.ag_await is None], _is_an_end, {})
+    return any(issubclass(type(each), (asyncio.Future, *_SIGNALS)) for each in found)
+
+
+def _keep(item: Any, kept: dict[int, Any]) -> bool:
+    """False if it is kept already, or need not be."""
+    if not isinstance(item, asyncio.Future) or is_done(item) or id(item) in kept:
+        return False
+    owner = item._work if isinstance(item, Future) else item
+    if is_spared(getattr(owner, "stint", None)):
+        return False
+    kept[id(item)] = item
+    return True
 
 
 def _cleans_up(task: Task) -> bool:
+    """A `finally` counts even after an `except` has caught the cancellation."""
+    if _unwinds(task):
+        return True
+    frames = map(frame_of, coroutines_of(task)) if task.told and not is_done(task) else ()
+    return any(waits_in_finally(each.f_code, each.f_lasti) for each in frames)
+
+
+def _unwinds(task: Task) -> bool:
     """It handles a cancellation, or waits for tasks that do before it will."""
     if is_done(task) or not task.stint.spared:
         return False
@@ -138,7 +216,7 @@ def _found(tasks: Iterable[Task], outlook: Outlook) -> Iterator[Any]:
     """The futures and signals that these tasks can still refer to."""
     for task in tasks:
         outlook.add(_own_callbacks(task))
-        raising = _cleans_up(task)  # The frames above a clean-up run only their own clean-up.
+        raising = _unwinds(task)  # The frames above a clean-up run only their own clean-up.
         for coroutine in coroutines_of(task):
             raising = raising and not isinstance(handled_by(coroutine), BaseException)
             outlook.add_coroutine(coroutine, raising)
@@ -157,7 +235,11 @@ def _is_an_end(item: Any) -> bool:
 
 
 def _is_signal(item: Any) -> bool:
-    return isinstance(item, _SIGNALS) or not (isinstance(item, Task | Future) or is_done(item))
+    return isinstance(item, _SIGNALS) or _is_bare_future(item)
+
+
+def _is_bare_future(item: Any) -> bool:
+    return asyncio.isfuture(item) and not (isinstance(item, Task | Future) or is_done(item))
 
 
 def _sharing(signals: set[int], tasks: list[Task]) -> Iterator[Task]:

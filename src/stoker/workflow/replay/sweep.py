@@ -184,10 +184,10 @@ class Sweep:
         kept = set(map(id, shielded))
         makers = {hash(each) for each in shielded if isinstance(each, Task)}
         for task in tasks:
-            if id(task) in kept or _descends(task.origin, makers):
+            if id(task) in kept or descends(task.origin, makers):
                 task.spare()
         for work in calls:
-            if id(work.future) in kept or _descends(work.stint, makers):
+            if id(work.future) in kept or descends(work.stint, makers):
                 work.stint = Stint(spared=True)
 
     def has_work(self, loop: AgentLoop, calls: list[Work]) -> bool:
@@ -252,9 +252,9 @@ class Needs:
         work = future._work if isinstance(future, Future) else None
         return awaited if work is None else [*work.holes, *awaited]
 
-    def awaited_by(self, task: Task, others: Callable[[Any], list[Any]]) -> Iterator[Any]:
-        """It, and all that it waits for, however indirectly. `others` gives further such waits."""
-        return _closure([task], lambda each: self._awaited.get(id(each), []) + others(each))
+    def awaited_by(self, tasks: list[Task], others: Callable[[Any], list[Any]]) -> Iterator[Any]:
+        """They, and all that they wait for, however indirectly. `others` gives further waits."""
+        return _closure([*tasks], lambda each: self._awaited.get(id(each), []) + others(each))
 
     def spare(self, also: Callable[[Any], bool] = lambda _: False) -> None:
         """Whatever is spared keeps what it has started, and what it waits for."""
@@ -276,7 +276,7 @@ def _closure(due: list[Any], following: Callable[[Any], list[Any]]) -> Iterator[
             due += following(each)
 
 
-def _descends(stint: Stint | None, makers: set[int]) -> bool:
+def descends(stint: Stint | None, makers: set[int]) -> bool:
     """It is a stint of one of these tasks, or of a task that they started, however indirectly."""
     lineage = stint.lineage if stint is not None and makers else None
     while lineage is not None:

@@ -14,7 +14,7 @@ from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.inbox import Fetch, Inbox, Receipt
 from stoker.workflow.replay.loans import Carrier
 from stoker.workflow.replay.run import Run
-from stoker.workflow.replay.standby import Standby
+from stoker.workflow.replay.standby import Standby, may_need_tasks
 from stoker.workflow.replay.stints import Dismissal, is_spared, stint_of
 from stoker.workflow.replay.sweep import Needs, Sweep, Task, is_unwinding
 from stoker.workflow.replay.waiters import is_done, task_woken_by
@@ -217,21 +217,16 @@ class SweptRun(Run):
         (needs := Needs(self, calls)).spare()
         if self.book.release() or self._ready:
             return True
-        standby.choose_for_main(self._main, needs)
-        if sweep.cancel_tasks(self, self._main, standby.has):
-            standby.note_cancelled_tasks()
-            return True
-        if self.close_abandoned_generators(calls):
+        standby.choose_tasks(self._main, needs)
+        if (
+            (may_need_tasks(self._open_generators()) and self.close_abandoned_generators(calls))
+            or sweep.cancel_tasks(self, self._main, standby.has)
+            or self.close_abandoned_generators(calls)
+        ):
             standby.note_cancelled_tasks()
             return True
         standby.choose_calls(doomed, needs)
-        if sweep.cancel_calls(doomed, standby.has):
-            return True
-        if not standby.is_called_for(self._main, needs):
-            return False
-        needs.spare(also=standby.has)
-        standby.give_up()
-        return True
+        return sweep.cancel_calls(doomed, standby.has) or standby.release(needs)
 
     def _clean_up_is_busy(self) -> bool:
         """If a restart's clean-up neither calls nor sleeps, it must be waiting for other tasks."""
