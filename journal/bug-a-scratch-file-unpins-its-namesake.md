@@ -11,4 +11,4 @@ Removing or renaming a link likewise marked the file that it pointed to.
 
 **Test.** `test_deleting_a_file_of_the_same_name_lets_no_release_in`.
 
-**Cost.** None. Python's event for `os.open` does not carry its `dir_fd`, so a write made that way is still resolved against the working directory.
+**Cost.** None. Python's event for `os.open` does not carry its `dir_fd`: see `bug-a-write-from-a-descriptor-marks-another-file.md`.

@@ -14,5 +14,5 @@ Hiding is undone for a cluster with neither TLS nor tokens: it has no key, and a
 
 **Cost.** An open cluster's tools can read its file and its ledger's folders, as they could in format 2.
 
-**Still open.** With TLS or tokens, a later volume under a private mount is not seen (`known/test_sandboxes.py`). Making the machine's mounts shared is not a node's to do, and a new namespace
+For a cluster with TLS or tokens, see `bug-tools-write-beneath-a-later-volume.md`.
 would not reach the workers that hold objects. A readable key is the worse fault, so hiding stays there.

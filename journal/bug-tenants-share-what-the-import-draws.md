@@ -16,6 +16,6 @@ At first any reading of the clock counted, and so did numpy's seeding. A tester 
 
 **Cost.** The import is profiled until its first draw by chance. In one run, importing httpx, pydantic, numpy and openai went from 1.1 s to 1.4 s, and a loop of a million calls from 0.24 s to 0.55 s. An app that draws runs the rest of its import once for each tenant, and has a process of that size for each.
 
-**Still open.** numpy's global generator is in Cython, which a profile does not see, and a name that a library or a hash makes from the clock is not counted. What follows a true draw is repeated once for each tenant, even if it empties a folder; skipping the deletion would break the `mkdir` that follows.
+**Still open.** What follows a true draw is repeated once for each tenant, even if it empties a folder; skipping the deletion would break the `mkdir` that follows.
 
 **Tests:** `tests/sandbox/test_tenants_apart.py`. They replace `test_tenants_do_not_share_what_the_import_draws`, which asked for a value for each worker.

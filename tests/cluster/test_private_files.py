@@ -3,6 +3,7 @@
 import asyncio
 import os
 from contextlib import asynccontextmanager
+from functools import partial
 
 import pytest
 
@@ -134,23 +135,29 @@ async def test_it_starts_all_the_same_if(secured, tmp_path):
 WITHOUT_SYS_ADMIN = ("setpriv", "--bounding-set=-sys_admin,-mknod") if os.getuid() == 0 else ()
 MOUNTS_A_VOLUME = (
     *("unshare", "--map-root-user", "--mount", "sh", "-c"),
-    'volume=$1; shift; (while [ ! -e "$volume/wanted" ]; do sleep 0.05; done; '
-    'mount -t tmpfs volume "$volume"; touch "$volume/mounted" "$volume.$$") & exec "$@"',
+    'volume=$1; shift; on() { until [ -e "$volume $1" ]; do kill -0 $$ || exit; sleep .1; done; }; '
+    '(on wanted; mount -t tmpfs volume "$volume"; touch "$volume/mounted" "$volume.$$"; '
+    'on unwanted; umount -l "$volume") & exec "$@"',
     "sh",
 )
 
 
-async def files_of_a_later_volume(folder, until, secured):
-    (volume := folder / "volume").mkdir()
-    config = layout(folder)
-    async with running(config, (*MOUNTS_A_VOLUME, str(volume)), secured) as (cluster, ask):
-        await ask("by_shell", script=f"touch {volume}/wanted")
-        await until(lambda: len(list(folder.glob("volume.*"))) == len(cluster.children))
-        return await ask("by_shell", script=f"ls {volume}")
+@pytest.mark.parametrize(
+    ("secured", "user"), [(False, "this user"), *((True, user) for user in USERS)]
+)
+async def test_tools_see_a_volume_come_and_go(secured, user, tmp_path, until):
+    (volume := tmp_path / "a volume").mkdir()
+    prefix = (*MOUNTS_A_VOLUME, str(volume), *USERS[user])
+    async with running(layout(tmp_path), prefix, secured) as (cluster, ask):
 
+        async def lists(names):
+            return await ask("by_shell", script=f"ls '{volume}'") == names
 
-async def test_an_open_cluster_s_tools_see_a_volume_that_is_mounted_later(tmp_path, until):
-    assert await files_of_a_later_volume(tmp_path, until, secured=False) == "mounted\n"
+        (tmp_path / "a volume wanted").touch()
+        await until(partial(lists, "mounted\n"))
+        assert bool(await ask("by_tool", paths=[str(cluster.config_path)])) is not secured
+        (tmp_path / "a volume unwanted").touch()
+        await until(partial(lists, ""))
 
 
 @pytest.mark.parametrize("prefix", [WITHOUT_SYS_ADMIN, USERS["an ordinary user"]])

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from tests.cluster.test_private_files import files_of_a_later_volume, layout, running
+from tests.cluster.test_private_files import MOUNTS_A_VOLUME, layout, running
 from tests.sandbox.rig import forker_of, kill_forker_and_all_workers, on, sandboxes, value
-from tests.sandbox.test_deploys import BY_PATH, WRITES, evaluate, release, write
+from tests.sandbox.test_deploys import BY_PATH, evaluate, release, write
 from tests.sandbox.test_tenants_apart import app_in, ask_all
 
 APP = """
@@ -73,9 +73,19 @@ async def test_a_forker_and_its_standby_are_replaced_once_the_environment_is_gon
     assert answered and value(call.result()) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="private mounts do not propagate")
-async def test_tools_that_have_files_hidden_see_a_volume_that_is_mounted_later(tmp_path, until):
-    assert await files_of_a_later_volume(tmp_path, until, secured=True) == "mounted\n"
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the node passes it on")
+async def test_tools_that_have_files_hidden_see_a_later_volume_at_once(tmp_path, until):
+    (volume := tmp_path / "volume").mkdir()
+    async with running(layout(tmp_path), (*MOUNTS_A_VOLUME, str(volume))) as (cluster, ask):
+        forker = forker_of(int(await ask("by_shell", script="echo $PPID")))
+        (node := forker.parents()[1]).suspend()
+        try:
+            (tmp_path / "volume wanted").touch()
+            await until(lambda: len(list(tmp_path.glob("volume.*"))) == len(cluster.children))
+            seen = await asyncio.to_thread(os.listdir, f"/proc/{forker.pid}/root{volume}")
+        finally:
+            node.resume()
+    assert seen == ["mounted"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the forker covers it again")
@@ -101,31 +111,8 @@ async def test_the_app_s_code_in_a_host_s_own_process_cannot_read_the_cluster_s_
     assert not copy.read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they have nowhere to share marks")
-async def test_nodes_with_data_folders_of_their_own_import_each_other_s_code(tmp_path, monkeypatch):
-    release(folder := tmp_path / "app", 1)
-    async with sandboxes(app=str(folder / "shop.py")) as writer:
-        monkeypatch.setattr("tests.sandbox.rig._DATA.name", str(tmp_path / "data"))
-        async with sandboxes(app=str(folder / "shop.py")) as reader:
-            await evaluate(writer, WRITES[0].format(folder))
-            said = value(await evaluate(reader, "__import__('late').EDITION"))
-    assert said == 333
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the audit event has no dir_fd")
-async def test_a_write_from_a_folder_s_descriptor_lets_no_release_in(tmp_path, monkeypatch):
-    release(folder := tmp_path / "app", 1)
-    monkeypatch.chdir(folder)
-    async with sandboxes(app=str(folder / "shop.py")) as rig:
-        elsewhere = f"os.open('{tmp_path}', os.O_RDONLY)"
-        await evaluate(rig, f"os.open('late.py', os.O_WRONLY | os.O_CREAT, dir_fd={elsewhere})")
-        release(folder, 22)
-        said = value(await evaluate(rig, "__import__('late').EDITION"))
-    assert said == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a profile does not see Cython")
-async def test_tenants_do_not_share_a_name_from_numpy_s_global_generator(tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a number is not taken for a name")
+async def test_tenants_do_not_share_a_number_from_numpy_s_global_generator(tmp_path):
     app = app_in(tmp_path, "import numpy.random; DRAWN = numpy.random.rand()")
     async with sandboxes(app=app) as rig:
         said = await ask_all(rig, "ab", "DRAWN")

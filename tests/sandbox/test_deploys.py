@@ -226,6 +226,35 @@ async def test_nor_is_what_another_node_s_tool_has_written(writes, tmp_path):
         assert value(await evaluate(restarted, late)) == 333
 
 
+async def test_even_if_that_node_has_a_data_folder_of_its_own(tmp_path, monkeypatch):
+    release(folder := tmp_path / "app", 1)
+    async with sandboxes(app=str(folder / "shop.py")) as writer:
+        monkeypatch.setattr("tests.sandbox.rig._DATA.name", str(tmp_path / "data"))
+        async with sandboxes(app=str(folder / "shop.py")) as reader:
+            await evaluate(writer, WRITES[0].format(folder))
+            assert value(await evaluate(reader, "__import__('late').EDITION")) == 333
+
+
+@pytest.mark.parametrize(
+    "opens",
+    [
+        "open(os.open('late.py', os.O_WRONLY | os.O_CREAT, dir_fd={}), 'w')",
+        "open('late.py', 'w', opener=lambda name, flags: os.open(name, flags, dir_fd={}))",
+    ],
+)
+@pytest.mark.parametrize(("here", "there", "edition"), [("app", ".", 1), (".", "app", 333)])
+async def test_a_write_from_a_descriptor_counts_for_that_folder(
+    opens, here, there, edition, tmp_path, monkeypatch
+):
+    release(folder := tmp_path / "app", 1)
+    monkeypatch.chdir(tmp_path / here)
+    async with sandboxes(app=str(folder / "shop.py")) as rig:
+        file = opens.format(f"os.open('{tmp_path / there}', os.O_RDONLY)")
+        release(folder, 22)
+        value(await evaluate(rig, f"{file}.write('EDITION = 333')"))
+        assert value(await evaluate(rig, "__import__('late').EDITION")) == edition
+
+
 @pytest.mark.parametrize("is_a_link", [False, True])
 async def test_deleting_a_file_of_the_same_name_lets_no_release_in(
     is_a_link, tmp_path, monkeypatch

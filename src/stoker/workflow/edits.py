@@ -6,6 +6,7 @@ or the call asks for it as one asks for code that is no part of the app. That is
 the modules of the app's import are as they were.
 """
 
+import dis
 import glob
 import importlib
 import os
@@ -14,9 +15,11 @@ import sys
 import time
 from contextlib import suppress
 from contextvars import ContextVar
+from functools import lru_cache, partial, update_wrapper
 from itertools import product
 from math import inf
 from pathlib import PurePath
+from types import CodeType, FrameType
 from typing import Any
 
 from stoker.workflow.copies import CODE_SUFFIXES, Copies, loaded_modules, read_code
@@ -48,7 +51,7 @@ def begin_call() -> None:
 class Edits:
     def __init__(self, store: FileStore, copies: Copies, shared: str) -> None:
         self._store, self._copies = store, copies
-        self._marks = Marks(store, shared)
+        self.marks = Marks(store, shared)
         self._data = DataFiles(store, copies)
         self.in_tools = False
         self._searched: set[str] = set()
@@ -61,6 +64,9 @@ class Edits:
                     self._note(event, args)
 
         sys.addaudithook(hook)
+        # Like the built-in function, a partial does not become a method of a class that holds it.
+        os.open = update_wrapper(partial(_open), _plain_open)
+        os.supports_dir_fd.add(os.open)
 
     def app_is_loaded(self) -> None:
         self.in_tools, self._searched, self._imported = True, set(sys.path), list(loaded_modules())
@@ -84,9 +90,18 @@ class Edits:
             return
         elif args[2] & (os.O_WRONLY | os.O_RDWR):
             if (path := os.fsdecode(args[0])).endswith(CODE_SUFFIXES):
-                self._mark(path)
+                self._note_opening(path, sys._getframe(1).f_back)
         elif not self.in_tools:
             self._data.reading(os.fsdecode(args[0]))
+
+    def _note_opening(self, path: str, caller: FrameType | None) -> None:
+        """An opener may look for the name in another folder, and has an event of its own."""
+        if caller and caller.f_code is _open.__code__:
+            self._mark(_from_folder(path, caller.f_locals["dir_fd"]))
+        elif os.path.isabs(path) or not (
+            caller and _gives_an_opener(caller.f_code, caller.f_lasti)
+        ):
+            self._mark(path)
 
     def another_releases_data(self) -> str | None:
         """A file that this import has read, and that has changed along with the app's code."""
@@ -126,14 +141,14 @@ class Edits:
         folder, name = os.path.split(real)
         if self._copies.has_folder(folder) or real in self._store:
             # What an import writes is part of its release, which another node may not run.
-            self._marks.add(f"{how} {real}", for_all_nodes=self.in_tools)
+            self.marks.add(f"{how} {real}", for_all_nodes=self.in_tools)
         elif name == "__init__.py":  # Of a new package.
             self._mark_real(folder, how)
 
     def _is_marked(self, path: str, how: str = "written") -> bool:
         real = PurePath(os.path.realpath(path))
         places = _link_itself(path), real, *real.parents
-        return any(f"{how} {place}" in self._marks for place in places)
+        return any(f"{how} {place}" in self.marks for place in places)
 
     def made(self, path: str, module: str = "") -> bool:
         """Whether a tool is why this file is not as the node has it. `module` is being loaded."""
@@ -163,6 +178,23 @@ class Edits:
             and not self._is_marked(path)
             for _, path in self._imported or loaded_modules()
         )
+
+
+_plain_open = os.open
+
+
+def _open(path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None = None) -> int:
+    """Its audit event lacks `dir_fd`, which is read from this frame."""
+    return _plain_open(path, flags, mode, dir_fd=dir_fd)
+
+
+@lru_cache(maxsize=256)
+def _gives_an_opener(code: CodeType, offset: int) -> bool:
+    """Whether the call there does. A function that passes one on may have been given none."""
+    steps = [step for step in dis.get_instructions(code) if step.offset < offset][-3:]
+    names = (code.co_consts[step.arg or 0] for step in steps if step.opcode in dis.hasconst)
+    given = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
+    return "opener" not in given and any(type(each) is tuple and "opener" in each for each in names)
 
 
 def _link_itself(path: str) -> str:

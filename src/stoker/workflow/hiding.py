@@ -6,7 +6,8 @@ they could take a cover off. Since they have fewer than the node, or none in its
 the kernel also refuses them its memory, and its view of the files under /proc.
 
 As a program it needs only the standard library. `try PATHS` says why this machine cannot do that,
-and `run COMMAND` runs a forker in a user namespace.
+`run COMMAND` runs a forker in a user namespace, and `show PID POINTS -- PATHS` gives a forker the
+mounts that its node now has at those points.
 """
 
 import ctypes
@@ -27,6 +28,8 @@ _NEWNS, _NEWUSER = 0x20000, 0x10000000
 _INERT = 0xF
 """Read-only, with no devices, programs or set-user-id."""
 _REMOUNT, _BIND, _RECURSIVE, _SLAVE = 0x20, 0x1000, 0x4000, 0x80000
+_OPEN_TREE, _MOVE_MOUNT = 428, 429
+_HERE, _CLONE_ALL, _FROM_DESCRIPTOR, _DETACH = -100, 0x8001, 4, 2
 _PR_CAPBSET_READ, _PR_CAPBSET_DROP, _CAPABILITY_VERSION = 23, 24, 0x20080522
 _PR_CAP_AMBIENT, _PR_CAP_AMBIENT_RAISE = 47, 2
 _SETPCAP, _SYS_ADMIN = 8, 21
@@ -90,9 +93,10 @@ def _words(first: int, second: int = 0) -> list[ctypes.c_ulong]:
     return [ctypes.c_ulong(each) for each in (first, second, 0, 0)]
 
 
-def _call(name: str, *args: object) -> None:
-    if getattr(_libc, name)(*args):
+def _call(name: str, *args: object) -> int:
+    if (answer := int(getattr(_libc, name)(*args))) < 0:
         raise OSError(number := ctypes.get_errno(), f"{name}: {os.strerror(number)}")
+    return answer
 
 
 def _mount(source: str, path: str, kind: bytes | None, flags: int) -> None:
@@ -181,10 +185,36 @@ def _cover(path: str) -> None:
                 raise
 
 
+def _show(forker: str, points: list[str], paths: list[str]) -> None:
+    """Each is cloned from a new namespace like the forker's, so it comes with its covers."""
+    users, mounts = (os.open(f"/proc/{forker}/ns/{kind}", os.O_RDONLY) for kind in ("user", "mnt"))
+    if not os.path.samestat(os.fstat(users), os.stat("/proc/self/ns/user")):
+        _call("setns", users, _NEWUSER)
+    hidden = list(map(os.path.realpath, paths))
+    Covers(paths)
+    shown = [each for each in sorted(points) if not any(map(Path(each).is_relative_to, hidden))]
+    trees = {
+        point: _call("syscall", _OPEN_TREE, _HERE, point, _CLONE_ALL)
+        for point in filter(os.path.exists, map(os.fsencode, shown))
+    }
+    _call("setns", mounts, _NEWNS)
+
+    def differs(point: bytes) -> bool:
+        return not os.path.samestat(os.stat(point), os.fstat(trees[point]))
+
+    for point in filter(differs, trees):
+        _libc.umount2(point, _DETACH)  # It may have none there, or one that is locked.
+        if differs(point):
+            _call("syscall", _MOVE_MOUNT, trees[point], b"", _HERE, point, _FROM_DESCRIPTOR)
+
+
 if __name__ == "__main__":
     try:
         if sys.argv[1] == "run":
             _run(sys.argv[2:])
-        Covers(sys.argv[2:]).seal()
+        elif sys.argv[1] == "show":
+            _show(sys.argv[2], sys.argv[3 : (at := sys.argv.index("--"))], sys.argv[at + 1 :])
+        else:
+            Covers(sys.argv[2:]).seal()
     except OSError as refusal:
         sys.exit(str(refusal))

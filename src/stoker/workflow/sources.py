@@ -65,9 +65,12 @@ class Sources:
             key = f"app {source}"
             real = self.store.get(key) or self.store.first(key, os.fsencode(Path(source).resolve()))
             source = os.fsdecode(real)
-            self._copies.take_folder(os.path.dirname(source))
+            folder = os.path.dirname(source)
         else:
-            self._copies.take_folder(self.folder)
+            folder = self.folder
+        self._copies.take_folder(folder)
+        if self._edits:
+            self._edits.marks.share_beside(folder)
         return source + colon + name
 
     def load(self, spec: str) -> App:

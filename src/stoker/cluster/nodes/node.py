@@ -14,7 +14,7 @@ from stoker.api.server import serve
 from stoker.cluster.data.joining import join
 from stoker.cluster.data.ledgers import open_ledgers
 from stoker.cluster.nodes.hugepages import keep_on_huge_pages
-from stoker.cluster.nodes.private import private_files
+from stoker.cluster.nodes.private import pass_on_mounts, private_files
 from stoker.config import SANDBOX_POOL, ClusterConfig, NodeConfig
 from stoker.context import NodeContext
 from stoker.control.node import InstanceNode
@@ -55,6 +55,8 @@ async def run_nodes(
         for ledger in ledgers:
             if isinstance(ledger, EtcdLedger):
                 tasks.create_task(ledger.fail_if_rewound())
+        if hidden:
+            tasks.create_task(pass_on_mounts(hidden))
         search_beside(config.app)  # A policy may lie there, and not every node loads the app.
         warnings: dict[str, str] = {}
         cluster = await join(config, nodes, ledgers, warnings)
