@@ -266,3 +266,34 @@ def test_unset_fields_follow_their_items_wherever_the_list_is_sorted(kind):
         {"label": "a", "size": 0},
         {"label": "b"},
     ]
+
+
+class DropsNone(BaseModel):
+    name: str | None = None
+    email: str | None = None
+
+    @pydantic.model_serializer(mode="wrap")
+    def without_none(self, write):
+        return {key: each for key, each in write(self).items() if each is not None}
+
+
+class ExcludesNone(BaseModel):
+    name: str | None = None
+    email: str | None = pydantic.Field(None, exclude_if=lambda email: email is None)
+
+
+@pytest.mark.parametrize("door", INSIDE + CLIENTS)
+@pytest.mark.parametrize("kind", [DropsNone, ExcludesNone])
+@pytest.mark.parametrize("given", [{}, {"email": None}, {"name": "Ann", "email": None}])
+def test_a_field_that_was_set_stays_set_though_its_model_does_not_write_it(door, kind, given):
+    assert door(kind, kind(**given)).model_fields_set == given.keys()
+
+
+@pytest.mark.parametrize("door", INSIDE + CLIENTS)
+def test_a_field_that_an_outer_serializer_would_unset_is_refused(door):
+    inner = pydantic.create_model("Patch", email=(str | None, None))
+    brief = pydantic.PlainSerializer(lambda patch: patch.model_dump(exclude_none=True))
+    outer = pydantic.create_model("Request", patch=(Annotated[inner, brief], ...))
+    assert door(outer, outer(patch=inner())).patch.model_fields_set == set()
+    with pytest.raises(stoker.BadRequest, match="`email` of a Patch would come back unset"):
+        door(outer, outer(patch=inner(email=None)))

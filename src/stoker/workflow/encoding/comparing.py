@@ -201,8 +201,8 @@ class Comparison:
                     raise _another_value((place, back, name), sent)
                 if not _is_same_scalar(had[name], has[name]):
                     self._walk(had[name], has[name], terms | _EXACT, (place, back, name))
-        if is_model(sent.__class__) and back.model_fields_set & {*records.unset_fields(sent)}:
-            raise Changed(f"the unset fields of a {type(sent).__name__} would come back as set")
+        if is_model(sent.__class__):
+            _require_same_unset(sent, back)
 
     def _container(self, sent: Any, back: Any, terms: int, place: _Place) -> None:
         kind = type(sent)
@@ -332,6 +332,17 @@ def _require_given(record: Any, given: Iterable[str]) -> None:
 def _is_same_scalar(one: Any, other: Any) -> bool:
     """A quick test for most parts. It leaves out 0, since -0.0 equals it."""
     return type(one) in _JSON and type(one) is type(other) and one == other and one != 0
+
+
+def _require_same_unset(sent: Any, back: Any) -> None:
+    before, after = {*records.unset_fields(sent)}, {*records.unset_fields(back)}
+    if before - after:
+        raise Changed(f"the unset fields of a {type(sent).__name__} would come back as set")
+    if lost := after - before:
+        raise Changed(
+            f"`{min(lost)}` of a {type(sent).__name__} would come back unset, since a serializer "
+            "or a validator leaves it out"
+        )
 
 
 def _origins(sent: Any, back: Any) -> list[int | None]:

@@ -43,6 +43,8 @@ class Note(Struct, omit_defaults=True, forbid_unknown_fields=True):
     at: tuple[str, ...] = ()
     """The fields, keys and positions that lead to its part of the value."""
     unset: list[str] = []
+    given: list[str] = []
+    """Fields that were set, though the JSON may leave them out."""
     zone: str = ""
     """A key of the time zone database."""
     label: str = ""
@@ -196,8 +198,10 @@ def take_notes(
         if binary:
             yield Note(at, binary=True)
     else:
-        if is_model(value.__class__) and (unset := records.unset_fields(value)):
-            yield Note(at, unset)
+        if is_model(value.__class__):
+            unset, given = records.unset_fields(value), records.given_but_optional(value)
+            if unset or given:
+                yield Note(at, unset, given)
         kind = type(value)
         binary = binary and (not records.is_pydantic(kind) or records.needs_base64(kind))
         parts = parts_of(value)
@@ -323,6 +327,7 @@ def apply_note(value: Any, note: Note) -> Any:
         raise ValueError(f"bytes would arrive as base64 text, in a {type(value).__name__}")
     if is_model(value.__class__):
         value.model_fields_set.difference_update(note.unset)
+        value.model_fields_set.update(vars(value).keys() & note.given)
     elif isinstance(value, datetime | time) and not isinstance(value.tzinfo, ZoneInfo):
         zone, offset = value.tzinfo, value.utcoffset()
         if note.zone:

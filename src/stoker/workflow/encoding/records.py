@@ -294,6 +294,22 @@ def unset_fields(model: Any) -> list[str]:
     return [name for name in field_names(type(model)) or () if name not in given]
 
 
+def given_but_optional(model: Any) -> list[str]:
+    """The fields that were set, and that its class may yet leave out of the JSON."""
+    return [name for name in _may_be_omitted(model.__class__) if name in model.model_fields_set]
+
+
+@remembered
+def _may_be_omitted(kind: Any) -> list[str]:
+    has_serializer = kind.__pydantic_decorators__.model_serializers
+    return [
+        name
+        for name, field in pydantic_fields(kind).items()
+        if (has_serializer or field.exclude or getattr(field, "exclude_if", None))
+        and not field.is_required()
+    ]
+
+
 def has_plain_default(model: Any, name: str) -> bool:
     """Whether the field is unset, and would be the same if it were left out. A tag never is."""
     field = pydantic_fields(type(model)).get(name)
