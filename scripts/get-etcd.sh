@@ -32,9 +32,13 @@ from_apt() {
 # 3.5 recovers quickly from a partition only if its supervisor can reach its sockets.
 can_tend_sockets() {
   python3 -B - <<'END'
-import runpy, socket, subprocess
+import socket, subprocess, sys, types
+for package in ("stoker", "stoker.ledger"):  # What they import is not installed yet.
+    sys.modules[package] = types.ModuleType(package)
+    sys.modules[package].__path__ = ["src/" + package.replace(".", "/")]
+from stoker.ledger.supervisor.sockets import Sockets
 child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=socket.socket())
-runpy.run_path("src/stoker/ledger/supervisor/sockets.py")["Sockets"](child.pid).limit_new()
+Sockets(child.pid).limit_new()
 END
 }
 
