@@ -18,4 +18,6 @@ A reading of the history listed twelve places where a test had been made easier,
 | The `waking` profile is not in the suite | It is now, as a known issue: 7 of 141 short steps were late, with a p99 of 15.8x. |
 | A removed fence goes unnoticed on seed 299591504 | In one run of the suite's job on that seed, `one_value`, `right_ending` and `idempotent_chats` all caught it. A seed fixes the faults but not the timing, so that does not prove that it always is. |
 
+A second reader checked these, and closed two gaps. A job with a known issue passed even if it was killed for taking too long, and `trusted_veterans` excused a host that an endless loop ended.
+
 After these changes `single_faults` held for every fault in one run, as did `saved_or_refused`, `changed_files_and_lost_workers` and `one_wrong_clock`.

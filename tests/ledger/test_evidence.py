@@ -3,16 +3,18 @@
 import asyncio
 import os
 import signal
+from contextlib import AsyncExitStack
 from functools import partial
 
 import psutil
 import pytest
 
 from stoker.cluster.machine.local import Launch
+from stoker.cluster.members import find_member
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable, Put
 from stoker.ledger.retry import patiently
-from stoker.ledger.supervisor import wal
+from stoker.ledger.supervisor import reports, wal
 from stoker.ledger.supervisor.folder import Folder, Stamp
 from stoker.protocol import stored
 
@@ -166,10 +168,50 @@ async def test_a_member_that_has_reported_its_stop_no_longer_starts_on_its_own_w
     for name in (A, C):  # They are still reported as running, and commit nothing.
         os.kill(trio.pids(name)[1], signal.SIGSTOP)
     os.kill(trio.pids(B)[1], signal.SIGKILL)
+    witness = trio.config.ledgers[0].members[0]
+    await until(partial(reports.take_token, witness, None, B))  # That leaves only its own word.
     await until(partial(trio.waits, B, "a majority is running"))
     trio.crash(A, C)
     await until(partial(has_decided, trio, B))
     assert await trio.stays_out(B, until)
+
+
+@pytest.fixture
+async def useless(trio):
+    """Ends a member, and goes on giving its last report, as if only its links had been cut."""
+    async with AsyncExitStack() as stack:
+
+        async def replace(name):
+            report, (_, member) = (await trio.reports())[name], find_member(trio.config, name)
+            trio.crash(name)
+            answers = lambda: report, lambda: None, lambda: None
+            await stack.enter_async_context(reports.serving(member, None, *answers))
+
+        yield replace
+
+
+@pytest.mark.parametrize("how", ["stops", "loses its etcd", "comes back on an old disk"])
+async def test_a_proof_counts_beside_a_member_that_runs_but_cannot_commit(
+    trio, useless, until, how
+):
+    await trio.stop(B)
+    trio.save_disk(B)
+    await trio.bring_up(B)
+    await trio.copy_of(B)
+    await useless(C)
+    await trio.write(5)
+    if how == "loses its etcd":
+        await lose_etcds(trio, until, B)
+    else:
+        await trio.stop(B)
+        if how != "stops":
+            trio.roll_back(B)
+        trio.start(B)
+    if how == "comes back on an old disk":
+        await until(partial(trio.waits, B, "a majority is running"))
+        assert (trio.data / f"logs/{B}.log").read_text().count("starting etcd") == 2
+        return
+    assert await trio.copy_of(B) == trio.confirmed
 
 
 async def lose_etcds(cluster, until, *names, meanwhile=lambda: None):

@@ -350,8 +350,8 @@ async def test_a_web_page_has_no_way_in(make_members):
         assert (await http.post(url, data='{"key": "aw==", "value": "dg=="}')).status == 404
 
 
-async def test_a_member_with_a_full_disk_waits_for_room_and_keeps_its_seat(make_members, until):
-    trio = make_members()
+async def start_and_fill_a_disk(trio, until):
+    """Returns the file that fills B's."""
     disk = trio.data / B
     disk.mkdir(parents=True)
     script = 'mount -t tmpfs -o size=400m none "$0" && exec "$@"'
@@ -360,8 +360,6 @@ async def test_a_member_with_a_full_disk_waits_for_room_and_keeps_its_seat(make_
         cannot_run("this user cannot have a mount of its own")
     trio.launches[B] = Launch(on_small_disk)
     await trio.bring_up()
-    before = await trio.member_id(B)
-
     filler = Path(f"/proc/{trio.children[B].pid}/root{disk}/filler")
 
     def fill():
@@ -371,9 +369,54 @@ async def test_a_member_with_a_full_disk_waits_for_room_and_keeps_its_seat(make_
             return True
 
     await until(fill)
+    return filler
+
+
+async def test_a_member_with_a_full_disk_waits_for_room_and_keeps_its_seat(make_members, until):
+    trio = make_members()
+    filler = await start_and_fill_a_disk(trio, until)
+    before = await trio.member_id(B)
     await trio.write(20, size=500_000)
     await until(lambda: trio.waits(B, "MiB free"))
     await trio.write(5)
-    filler.unlink()  # noqa: ASYNC240
+    filler.unlink()
     assert await trio.member_id(B) == before
     await assert_whole(trio, B)
+
+
+async def test_a_member_that_the_majority_needs_resumes_once_its_disk_has_room(make_members, until):
+    trio = make_members()
+    filler = await start_and_fill_a_disk(trio, until)
+    trio.crash(C)
+    await trio.write(5)
+
+    async def waits_on_a_brimming_disk():
+        with filler.open("ab", 0) as file, contextlib.suppress(OSError):
+            file.write(bytes(2 << 20))
+        for server in trio.pids(B)[1:]:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(server, signal.SIGKILL)
+        return await trio.waits(B, "MiB free")
+
+    await until(waits_on_a_brimming_disk)
+    assert (filler.parent / "etcd/stop").exists(), "a later supervisor would have no proof"
+    filler.unlink()
+    assert await trio.copy_of(B) == trio.confirmed
+
+
+async def test_a_renewed_certificate_may_arrive_before_its_key(make_members, until):
+    trio = make_members(3, credentials.secure)
+    await trio.bring_up()
+    await trio.write(5)
+    seat, key = await trio.member_id(B), Path(trio.config.tls.key)
+    old = shutil.copy(key, key.with_suffix(".old"))
+    credentials.issue_certificates(trio.config.tls, [])
+    new = shutil.copy(key, key.with_suffix(".new"))
+    os.replace(old, key)
+    os.kill(trio.pids(B)[1], signal.SIGKILL)
+    await until(lambda: trio.waits(B, "cannot load the TLS files"))
+    await asyncio.sleep(2)
+    assert all((await trio.reports()).values())
+    os.replace(new, key)
+    assert await trio.copy_of(B) == trio.confirmed
+    assert await trio.member_id(B) == seat

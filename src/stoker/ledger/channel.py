@@ -1,7 +1,6 @@
 """Unary gRPC calls to one etcd member."""
 
 import asyncio
-import ssl
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TypeVar, cast
@@ -13,10 +12,10 @@ from stoker.config import TlsConfig, split_address
 from stoker.ledger.checksums import Damaged, decode, unseal
 from stoker.ledger.history import Read
 from stoker.ledger.interface import LedgerUnavailable
+from stoker.ledger.tls import member_context
 from stoker.ledger.vetting import IDENTITY_KEY, Vetting
 from stoker.ledger.wire import etcd_pb2 as pb
 from stoker.ledger.wire.http2 import Broken, Http2, Response, encode_headers
-from stoker.net.tls import client_context
 
 R = TypeVar("R", bound=Message)
 T = TypeVar("T")
@@ -133,7 +132,7 @@ class Channel:
         self.address = address
         self._objection = objection
         self._vetting = vetting
-        self._context = _context(tls) if tls else None
+        self._context = member_context(tls, "h2") if tls else None
         self._connection: _Connection | None = None
         self._connecting = asyncio.Lock()
         self._headers: dict[str, bytes] = {}
@@ -239,10 +238,3 @@ class Channel:
             "te": "trailers",
         }
         return self._headers.setdefault(method, encode_headers(headers))
-
-
-def _context(tls: TlsConfig) -> ssl.SSLContext:
-    context = client_context(tls)
-    context.minimum_version = ssl.TLSVersion.TLSv1_2  # The newest that etcd 3.4 speaks.
-    context.set_alpn_protocols(["h2"])
-    return context

@@ -15,8 +15,9 @@ from stoker.config import LedgerConfig, LedgerMember, TlsConfig, split_address
 from stoker.errors import ConfigError
 from stoker.ledger.supervisor.admission import Report
 from stoker.ledger.supervisor.member import url
+from stoker.ledger.tls import member_context
 from stoker.ledger.vetting import same_ledger
-from stoker.net.tls import client_context, server_context
+from stoker.net.tls import server_context
 
 EVERYONE = ""
 """In place of the name of a token's member."""
@@ -145,8 +146,4 @@ async def fetch(
 
 
 def _context(tls: TlsConfig | None) -> ssl.SSLContext | bool:
-    if tls is None:
-        return True
-    context = client_context(tls)
-    context.minimum_version = ssl.TLSVersion.TLSv1_2  # The newest that etcd 3.4 speaks.
-    return context
+    return member_context(tls) if tls else True

@@ -31,6 +31,7 @@ from stoker.ledger.supervisor.membership import Membership
 from stoker.ledger.supervisor.tending import POLL_S, UPKEEP_S, Run, Setting
 from stoker.ledger.supervisor.wal import commit_whole_log
 from stoker.ledger.supervisor.witnesses import Witnesses
+from stoker.net.tls import server_context
 
 log = logging.getLogger(__name__)
 
@@ -149,7 +150,7 @@ class Supervisor:
     def _as_stopped(self, peers: tuple[str, ...] = ()) -> Report:
         barred = self._folder.is_learner(self._log) or self._distrusted or self._moved
         giving_way = asyncio.get_running_loop().time() < self._giving_way_until
-        delayed = not barred and (giving_way or self._short_of_space)
+        delayed = not barred and (giving_way or bool(self._hindrance))
         unfit = barred or delayed
         return Report(self._log, False, unfit, self._waiting, False, peers, delayed, unchecked=True)
 
@@ -158,10 +159,17 @@ class Supervisor:
         return asyncio.get_running_loop().time() < self._distrusted_until
 
     @property
-    def _short_of_space(self) -> bool:
+    def _hindrance(self) -> str:
+        """Why etcd could not start just now, through no fault of its data."""
+        try:
+            if self._tls:
+                server_context(self._tls)
+        except ConfigError as error:
+            return str(error)
         with contextlib.suppress(FileNotFoundError):
-            return shutil.disk_usage(self._folder.path).free < FREE_BYTES_MIN
-        return True
+            if shutil.disk_usage(self._folder.path).free >= FREE_BYTES_MIN:
+                return ""
+        return f"{self._folder.path} has under {FREE_BYTES_MIN >> 20} MiB free"
 
     async def _admitted(self, membership: Membership) -> tuple[Version, list[str]]:
         """Wait until it is safe to start, and return etcd's version and command."""
@@ -190,8 +198,8 @@ class Supervisor:
         with contextlib.suppress(LedgerUnavailable):
             barrier = await membership.barrier()
             self._folder.drop_override()
-        if self._short_of_space:
-            return Wait(f"{self._folder.path} has under {FREE_BYTES_MIN >> 20} MiB free")
+        if hindrance := self._hindrance:
+            return Wait(hindrance)
         if barrier is None:
             return await self._decide_without_majority(membership)
         counted = self._folder.read_stamp().members
@@ -256,7 +264,8 @@ class Supervisor:
             # A member that has spent its tokens by now shows in the second reports.
             await self._witnesses.dismiss(reports.EVERYONE)
             return without_majority(name, await self._gather())
-        stuck = None in gathered.values() and not majority_runs(gathered)
+        # The barrier has failed, so a majority that is said to run cannot commit without it.
+        stuck = None in gathered.values() or majority_runs(gathered)
         fit = (me := gathered[name]) and not me.unfit
         if stuck and fit and (stop := self._witnesses.at_hand(gathered)):
             self._vouching = True
@@ -316,6 +325,7 @@ class Supervisor:
             self._folder.mark_rescue(len(self._ledger.members))
             await asyncio.to_thread(commit_whole_log, self._folder.data)
             await self._read_disk()
+        self._witnesses.reserve_room()
         log.info("starting etcd", extra={"how": start.name.lower()})
         return version, command(peers) + (["--force-new-cluster"] if start is Start.ALONE else [])
 
@@ -333,7 +343,7 @@ class Supervisor:
         now = asyncio.get_running_loop().time()
         self._wrong = run.wrong
         # A start that is only slow must not cost the disk.
-        failed = code >= 0 and not (run.checked or run.stopped or self._short_of_space)
+        failed = code >= 0 and not (run.checked or run.stopped or self._hindrance)
         self._distrusted_until = now + _DISTRUST_S if failed else 0.0
         self._giving_way_until = now + _PATIENCE_S if run.hung else 0.0
         self._patience_s = min(2 * self._patience_s, _PATIENCE_MAX_S) if run.hung else _PATIENCE_S

@@ -27,6 +27,8 @@ from stoker.ledger.supervisor import reports
 from stoker.ledger.supervisor.admission import Report
 from stoker.ledger.supervisor.tending import Setting
 
+_ROOM_BYTES = 1 << 16
+
 
 class Stop(Struct):
     nonce: str
@@ -40,6 +42,14 @@ class Witnesses:
         self._peers = {each.name: each for each in ledger.members if each != member}
         self._needed = len(ledger.members) // 2
         self._file = self._folder.data / "stop"
+        self._room = self._folder.path / "reserved"
+        self._told: Stop | None = None
+        """What the file is to hold, in case the disk did not take it."""
+
+    def reserve_room(self) -> None:
+        """For the record of the next stop, which a full disk may cause."""
+        with contextlib.suppress(OSError):
+            self._room.write_bytes(secrets.token_bytes(_ROOM_BYTES))
 
     async def tell(self, digest: str) -> None:
         """Of a log that holds all that this member ever confirmed. Failure only costs the proof."""
@@ -50,8 +60,11 @@ class Witnesses:
         )
         keeping = zip(self._peers, await asyncio.gather(*told), strict=True)
         witnesses = [name for name, keeps in keeping if keeps][: self._needed]
-        with contextlib.suppress(OSError), durable_file(self._file) as file:
-            file.write(msgspec.json.encode(Stop(nonce, witnesses)))
+        self._told = Stop(nonce, witnesses)
+        with contextlib.suppress(OSError):
+            self._room.unlink(missing_ok=True)
+            with durable_file(self._file) as file:
+                file.write(msgspec.json.encode(self._told))
 
     def at_hand(self, gathered: Mapping[str, Report | None]) -> Stop | None:
         """The member's last stop, if all of its witnesses run."""
@@ -65,7 +78,7 @@ class Witnesses:
         digest = await asyncio.to_thread(self._folder.digest_log)
         tokens = await self._take(stop.witnesses, self._name)
         if None not in tokens:
-            self._file.unlink(missing_ok=True)
+            self._forget()
         return set(tokens) == {stop.nonce + digest}
 
     async def spend(self) -> bool:
@@ -81,12 +94,16 @@ class Witnesses:
         silent = [name for name in silent if name in named or name not in unseated]
         if silent and len(silent) >= self._needed:
             raise LedgerUnavailable(f"the supervisor of {', '.join(silent)} does not answer")
+        self._forget()
+
+    def _forget(self) -> None:
+        self._told = None
         with contextlib.suppress(OSError):
             self._file.unlink()
 
     def _last_stop(self) -> Stop | None:
         try:
-            return msgspec.json.decode(self._file.read_bytes(), type=Stop)
+            return self._told or msgspec.json.decode(self._file.read_bytes(), type=Stop)
         except (OSError, ValueError, msgspec.DecodeError):
             return None
 

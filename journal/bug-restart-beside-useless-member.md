@@ -1,0 +1,13 @@
+# A member with a proof waited beside one that ran but could not commit
+
+**Found by** a tester of the ledger.
+
+**How it showed.** One member had a stalled disk or one cut link, and the other two committed. One of those was restarted cleanly, or lost its etcd. It then waited, since "a majority is running", and nothing committed.
+
+**Cause.** The witnesses were asked only if the reports showed no majority running. A report does not say whether its member can commit.
+
+**Fix.** They are asked whenever the barrier has failed beside such a majority. That allows no new start: the same one was already made if the useless member's report was lost on its way.
+
+**Cost.** None. The member first waits for one barrier to fail. One that has no proof still waits until the fault is mended.
+
+**Test:** `test_a_proof_counts_beside_a_member_that_runs_but_cannot_commit` in `tests/ledger/test_evidence.py`, which also tries an old disk. `test_a_member_that_has_reported_its_stop_no_longer_starts_on_its_own_word` used this stall to hold its member back. It now takes the witness's token away instead, and asserts the same.
