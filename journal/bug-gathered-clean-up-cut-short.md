@@ -11,3 +11,5 @@
 **Tests.** `test_a_clean_up_keeps_its_tasks_wherever_it_runs` and `test_leftover_workers_that_share_a_queue_clean_up_together` in `tests/workflow/test_clean_up.py`.
 
 **Limit.** A leftover task that turns late to a sibling finds it cancelled, as under `asyncio.run`.
+
+**What I got wrong.** After a return no call is cancelled, so one that had been held back was neither cancelled nor started, and the agent hung. The random agents of `test_replay.py` showed it. A return now holds back no call, and one that stood by after a cancel is cancelled even if the agent goes on to return. `test_clean_up.py` has a test of each.

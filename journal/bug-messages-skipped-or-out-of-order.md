@@ -8,6 +8,7 @@
 | `wait_for(shield(receive()), 5)` or `done()` gave message 2 before message 1 | These are served in mid-step, while message 1 was still with a receive that had been given up on in that step | In mid-step a receive passes an unread message, or an older receive, only if both were there at the last search. Otherwise it is served after the next one |
 | A `gather` of receives stayed pending after one timed `wait` | It got no message until it was awaited again | It is served when no other receive waits. Its message comes back once the code cannot read it |
 | `if not stop.cancel()` never saw a message | `cancel` always succeeded | If the code tests or assigns its result, it is a question like `done()` |
+| A timeline showed a call as following a receive that was still out (found by the random agents of `test_replay.py`) | The receive had got the message of a cancelled one, and its number now stood for a later receive's wait | That link is dropped |
 
 **Weighed: eager delivery.** Each message would go at once to the oldest receive. That needs the same tracking of who has read what, and the same search to take a message back, so it deletes only the polling. It would also make `r.cancel(); await gather(r, return_exceptions=True)` lose a message that had come. For that reason a `cancel()` whose result is thrown away still succeeds.
 

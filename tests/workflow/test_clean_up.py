@@ -10,7 +10,7 @@ import pytest
 import stoker
 from stoker.protocol.outcomes import Status
 from stoker.workflow.calls import LOOP_RULES, Kind
-from tests.workflow.driver import Box, Driver, echo
+from tests.workflow.driver import Box, Driver, echo, model
 from tests.workflow.test_receives import ring, send, waiting
 from tests.workflow.test_wind_down import careful, finish, out, pipeline
 
@@ -450,3 +450,51 @@ def test_leftover_workers_that_share_a_queue_clean_up_together():
     d = Driver(main)
     d.stop()
     assert sorted(out(d)) == ["a", "b", "c"]
+
+
+def test_a_call_that_stood_by_is_cancelled_although_the_agent_then_returns():
+    done, status = cancelled("""
+        async def main():
+            deploy = echo(echo('build'))
+            try:
+                await stoker.receive()
+            except asyncio.CancelledError:
+                await echo('log')
+                return deploy.id
+    """)
+    assert done == ["build", "log"] and status is Status.OK
+
+
+def test_after_a_return_a_call_that_a_leftover_task_s_clean_up_names_runs_to_its_end():
+    async def worker(deploy):
+        try:
+            await asyncio.Event().wait()
+        finally:
+            await echo("log")
+            deploy.done()
+
+    async def main():
+        task = asyncio.create_task(worker(echo(echo("build"))))
+        asyncio.create_task(asyncio.Event().wait())  # noqa: RUF006
+        await asyncio.sleep(0)
+        task.cancel()
+
+    d = Driver(main)
+    d.answer(out(d)["build"], "deploy")
+    assert sorted(finish(d)) == ["deploy", "log"] and d.result is None
+
+
+def test_a_copy_of_a_chat_in_a_clean_up_keeps_what_the_chat_s_edits_wait_for():
+    async def main():
+        chat = model.chat("rules")
+        chat.add(echo(echo("fetch")))
+        try:
+            await stoker.receive()
+        finally:
+            await chat.copy().ask("sum up")
+
+    d = Driver(main)
+    d.stop()
+    d.answer(out(d)["fetch"], "parse")
+    d.answer(out(d)["parse"], "text")
+    assert d.prompt(*waiting(d, Kind.MODEL)) == ["rules", "text", "sum up"]

@@ -16,6 +16,7 @@ from stoker.workflow.replay import inbox
 from stoker.workflow.replay.mailbox import UNREAD
 from tests.workflow.driver import Driver, echo, other
 from tests.workflow.test_receives import ring, send
+from tests.workflow.test_replay import check_order
 from tests.workflow.test_wind_down import finish
 
 GIVING_UP = [
@@ -223,3 +224,17 @@ def test_a_cancel_whose_result_is_assigned_but_never_used_loses_no_message():
     send(d := Driver(main), 1)
     finish(d)
     assert d.result == 1
+
+
+def test_a_call_is_not_shown_to_follow_a_receive_that_is_still_out():
+    async def main():
+        dropped = stoker.receive(int)
+        await echo("draft")
+        dropped.cancel()
+        await asyncio.gather(other(stoker.receive(int)), stoker.receive(int))
+
+    d = Driver(main)
+    d.answer(1)
+    d.answer(0, 7)
+    assert "other" in [call.name for call in d.out.values()]
+    check_order(d)

@@ -167,6 +167,11 @@ class Book:
         if call.kind is _EMIT:
             self._leave_lane(work)
 
+    def unlink(self, index: int) -> None:
+        """The calls that have just started did not wait for this one."""
+        for call in (work.call for work in self._fresh if index in work.call.after):
+            call.after = tuple(each for each in call.after if each != index)
+
     def hand_over(self, calls: list[Call]) -> None:
         """Add the calls that started since the last entry, unless they were cancelled since."""
         for work in self._fresh:

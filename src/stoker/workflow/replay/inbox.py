@@ -346,6 +346,8 @@ class Inbox(Boundary):
 
     def fetch(self) -> None:
         """Have the host look for a message just as long as a receive lacks one."""
+        for each in self._lane:  # The receive whose number it has may have got another's message.
+            self._book.unlink(each.call.index)
         queued = len(self._queue)
         lacking = list(islice(filter(self._lacks_one, self._line), queued, queued + 1))
         if self._next is None and lacking and not lacking[0].awaited:

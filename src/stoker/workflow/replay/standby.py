@@ -107,7 +107,8 @@ class Standby(Boundary):
         return id(future) in self._kept or id(future) in self._calls
 
     def holds_back(self, work: Work) -> bool:
-        return self.has(work.future) and not is_spared(work.stint) and work.call.kind != Kind.EMIT
+        has_effects = not work.local and work.call.kind is not Kind.EMIT
+        return has_effects and self.has(work.future) and not is_spared(work.stint)
 
     def clear(self) -> None:
         self._met: set[int] | None = None

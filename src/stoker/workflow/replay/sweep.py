@@ -11,7 +11,7 @@ from __future__ import annotations
 import asyncio
 import sys
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextvars import Context, copy_context
 from itertools import pairwise
 from typing import Any, cast
@@ -236,7 +236,7 @@ class Needs:
         self.futures: list[Any] = [*self.tasks, *(work.future for work in calls)]
         """With those in between, such as a `gather`."""
         self._awaited = _awaited(self.futures)
-        for lane in {id(work.lane): work.lane for work in calls if work.lane}.values():
+        for lane in _lanes_behind(calls):
             for earlier, later in pairwise(lane):  # A queue loses only its end.
                 self._awaited[id(later.future)].append(earlier.future)
         self._started: defaultdict[int, list[Any]] = defaultdict(list)
@@ -265,6 +265,19 @@ class Needs:
                 each.spare()
             elif isinstance(each, Future) and each._work and not is_spared(each._work.stint):
                 each._work.stint = Stint(spared=True)
+
+
+def _lanes_behind(calls: list[Work]) -> Iterable[list[Work]]:
+    """Theirs, and those of the chats that they have a copy of, which may hold only edits."""
+    lanes: dict[int, list[Work]] = {}
+    due = [*calls]
+    for work in due:
+        if work.lane and id(work.lane) not in lanes:
+            lanes[id(work.lane)] = work.lane
+            due += (each for each in work.lane if each.local)
+        edits = (each._work for each in work.holes if each._work and each._work.local)
+        due += (each for each in edits if id(each.lane) not in lanes)
+    return lanes.values()
 
 
 def _closure(due: list[Any], following: Callable[[Any], list[Any]]) -> Iterator[Any]:

@@ -33,7 +33,9 @@ _CUT_CLEAN_UP = (
 
 
 class SweptRun(Run):
-    __slots__ = ("_forced", "_search_at", "_standby", "_stirred", "_sweep", "_sweep_due")
+    __slots__ = (
+        "_doomed_below", "_forced", "_search_at", "_standby", "_stirred", "_sweep", "_sweep_due",
+    )  # fmt: skip
 
     _main: Task | None
     _mailbox: Inbox | None
@@ -47,6 +49,8 @@ class SweptRun(Run):
         self._stirred = False
         """Since the sweep last looked, it has begun or some code has run."""
         self._search_at = 0
+        self._doomed_below = -1
+        """Calls with a lower index may have stood by after a cancel, so no return saves them."""
         self._forced = False
         """Its clean-up waited for something that could never happen, and was cancelled."""
 
@@ -200,17 +204,28 @@ class SweptRun(Run):
         self._stirred = True
         self._spare_others_calls()
         self._standby.clear()
-        self.book.holds_back = self._standby.holds_back
+        self.book.holds_back = self._holds_back
         self._sweep.begin(self, self._own_calls(), stopped)
+
+    def _is_doomed(self, work: Work) -> bool:
+        """After a return, calls run to their end. A wait for a person does not."""
+        is_exempt = work.call.kind is not Kind.RECEIVE and work.call.index >= self._doomed_below
+        return not (is_exempt and self._has_returned())
+
+    def _doomed(self) -> list[Work]:
+        if self._has_returned() and self._doomed_below < 0:  # Thousands of calls may be running on.
+            return [*self._mailbox.claims] if self._mailbox else []
+        return list(filter(self._is_doomed, self._own_calls()))
+
+    def _holds_back(self, work: Work) -> bool:
+        return self._standby.holds_back(work) and self._is_doomed(work)
 
     def _own_calls(self) -> list[Work]:
         return [work for work in self._unsettled() if not isinstance(work, Fetch)]
 
     def _sweep_on(self) -> bool:
-        """After a return, calls run to their end. A wait for a person does not."""
         assert self._main is not None
-        sweep, receives = self._sweep, self._mailbox.claims if self._mailbox else []
-        doomed = cast(list[Work], receives) if self._has_returned() else self._own_calls()
+        sweep, doomed = self._sweep, self._doomed()
         if not sweep.has_work(self, doomed):
             return self.book.release()
         calls, standby = self._own_calls(), self._standby
@@ -226,6 +241,8 @@ class SweptRun(Run):
             standby.note_cancelled_tasks()
             return True
         standby.choose_calls(doomed, needs)
+        if standby and not self._has_returned():
+            self._doomed_below, self._spared = self.book.next_index, ()
         return sweep.cancel_calls(doomed, standby.has) or standby.release(needs)
 
     def _clean_up_is_busy(self) -> bool:
@@ -267,6 +284,7 @@ class SweptRun(Run):
 
     def close(self) -> None:
         super().close()
+        self.book.holds_back = None
         self._standby.clear()
 
     def _break_deadlock(self) -> None:
