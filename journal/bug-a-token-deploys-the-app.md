@@ -10,6 +10,6 @@
 
 **Test.** `test_a_new_token_deploys_nothing`, for both commands, with a module that a tool imports late.
 
-**Cost.** Up to two copies of the app's source on disk for each node. Data files are not kept, and nor is a policy's module.
+**Cost.** Up to two copies of the app's source on disk for each node. A policy's module is not kept. For data files, see `bug-a-token-deploys-half-of-the-app.md`.
 
 **Not built.** Applying tenants with no restart would be kinder, but the first token also changes what workers may read, and the second how they are forked. Stopping the cluster when the app has changed would turn every edit into an outage.

@@ -25,7 +25,7 @@ class Till:
 """
 
 
-@pytest.mark.xfail(strict=True, reason="a node copies its release's code, but not its data files")
+@pytest.mark.xfail(strict=True, reason="data that changes by itself is taken for state")
 async def test_an_import_that_each_worker_runs_reads_the_data_of_the_old_release(tmp_path):
     (tmp_path / "shop.py").write_text(APP)
     (tmp_path / "price.txt").write_text("old")

@@ -96,6 +96,11 @@ def browser(at_b, made="client()"):
 
 
 CARRIED = {
+    "headers that are replaced before a late import": source(
+        "import httpx\nAPI = httpx.Client()",
+        "",
+        "if x == 'a': API.headers = {'a': 'b'}; import tabnanny\nh = API.headers; return h['a']",
+    ),
     "a login by a cookie": browser("visit('bob')"),
     "one of a subclass": browser("pass", "client(Own)"),
     "one that the server ends": browser("visit('out')", "client(); visit('first')"),
@@ -409,7 +414,7 @@ REFUSED = {
     ),
     "API._auth": source("import httpx\nAPI = httpx.Client()", "", "API.auth = 'ann', x"),
     "API._auth (after a late import)": source(
-        "import httpx\nAPI = httpx.Client()", "", "API.auth = 'ann', x; import colorsys"
+        "import httpx\nAPI = httpx.Client()", "", "API.auth = 'ann', x; import tabnanny"
     ),
     "IT._auth": first_use("import httpx", "httpx.Client()", "IT.auth = 'ann', x"),
     "IT._default_headers": first_use(
@@ -443,6 +448,9 @@ REFUSED = {
     ),
     "LOG (of one function)": source(
         "LOG = None", "", "global LOG\nif x == 'a': LOG = open('main.py')\nLOG and LOG.read()"
+    ),
+    "LOG (that is only tested)": source(
+        LOG + "def name():\n    if LOG: return LOG.name", "", "if x == 'a': start()\nname()"
     ),
     "DB.transaction": database("DB.execute('insert into t values (1)')"),
     "DB.transaction (of a file)": database("DB.execute('insert into t values (1)')", path="file"),

@@ -9,6 +9,7 @@ import contextlib
 import os
 import shutil
 import socket
+import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -56,6 +57,7 @@ Say = Callable[[str], None]
 _STANDINS_A_POOL = 2
 _HOSTS = _SANDBOXES = _GLOBALS = 2
 _WATCH_S = 0.5
+_START_S = 60.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -107,6 +109,7 @@ def _no_sources(config: ClusterConfig) -> str:
 
 
 async def _supervise(cluster: LocalCluster, tenants: TenantWatch, sources: str, say: Say) -> None:
+    starting_until = 0.0
     while True:
         await asyncio.sleep(_WATCH_S)
         if tenants.changed():
@@ -114,6 +117,17 @@ async def _supervise(cluster: LocalCluster, tenants: TenantWatch, sources: str, 
             if tenants.serving:
                 cluster.config = tenants.config
                 cluster.start(*cluster.nodes)
+                starting_until = time.monotonic() + _START_S
+        failed = [n for n, c in cluster.children.items() if c.exit_code == 1 and n in cluster.nodes]
+        if failed and time.monotonic() < starting_until:
+            say(
+                f"{failed[0]} could not start again with the code that it had, so all nodes now "
+                f"load the app from disk. See {cluster.children[failed[0]].log}."
+            )
+            await cluster.stop(*cluster.nodes)
+            _no_sources(cluster.config)
+            cluster.start(*cluster.nodes)
+            starting_until = 0.0
         for name, child in list(cluster.children.items()):
             if child.exit_code is not None:
                 say(f"{name} exited with code {child.exit_code}; restarting it. See {child.log}.")

@@ -346,6 +346,8 @@ class Image:
             part = space[name]
             if name in place.links or type(part) in SCALARS or name in place.changed:
                 continue
+            if place.variables.get(name, part) is not part:  # A method has put it there.
+                continue
             if self._leads_on(part, behind.get(name, name) in self.changes.edited):
                 place.links[name] = part
                 self._waiting[_LINKED].append((part, place, name))

@@ -389,7 +389,7 @@ def _blocks(
             yield step.argval, block + is_the_guard
         elif jump.opname.endswith(_SKIPS_IF_UNSET):
             skipped = [each for each in steps if each.offset < jump.argval]
-            if skipped[-1].opname.startswith("RETURN"):
+            if skipped[-1].opname.startswith("RETURN") and _names(steps[len(skipped) :]):
                 yield step.argval, steps[len(skipped) :]
 
 
