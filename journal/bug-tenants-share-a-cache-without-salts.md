@@ -8,7 +8,7 @@
 
 **Fix.** A salted call to llama.cpp has `cache_prompt: false`, so it reads nobody's cache, and it is not warmed. A default salt that a server refuses is dropped, and the call is sent again. A private tenant's call fails there with `NoPrivateCache`.
 
-**Test.** `tests/engines/test_salts.py`, and `test_a_default_salt_keeps_caches_apart_where_the_adapter_has_a_way` on real engines.
+**Test.** `tests/engines/test_salts.py`, and `test_a_default_salt_keeps_caches_apart` on real engines.
 
 **Cost.** With several tenants, llama.cpp computes the whole prompt of every call. That was not measured.
 

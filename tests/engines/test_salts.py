@@ -72,3 +72,39 @@ async def test_a_slow_version_page_takes_none_of_the_timeout():
     async with engine_on(kind="sglang", pages=versioned("1.0.1")) as (engine, mock):
         mock.pages["/server_info"] = slow
         assert (await ask(engine, cache_salt="c", timeout_s=1)).status is Status.OK
+
+
+def owned_by(owner):
+    return {"/v1/models": {"data": [{"id": "m", "owned_by": owner}]}}
+
+
+@pytest.mark.parametrize(
+    ("owner", "fields"),
+    [
+        ("vllm", {"cache_salt": "a"}),
+        ("sglang", {"cache_salt": "a"}),
+        ("llamacpp", {"cache_prompt": False}),
+        ("openai", {}),
+        (["vllm"], {}),
+    ],
+)
+async def test_the_default_adapter_parts_tenants_on_an_engine_that_names_itself(owner, fields):
+    async with engine_on(pages=owned_by(owner)) as (engine, mock):
+        await ask(engine)
+        assert (await ask(engine, **DEFAULT)).cache_shared  # Its release may ignore salts.
+        assert failure(await ask(engine, cache_salt="c")) == ("NoPrivateCache", Retry.NEVER)
+    alone, among_others = mock.chats
+    assert among_others == alone | fields and not fields.keys() & alone.keys()
+
+
+async def test_the_default_adapter_drops_a_salt_that_an_old_vllm_refuses():
+    async def answer(request):
+        if "cache_salt" not in await request.json():
+            return web.json_response(said())
+        words = "[{'loc': ('body', 'cache_salt'), 'msg': 'Extra inputs are not permitted'}]"
+        return web.json_response({"object": "error", "message": words}, status=400)
+
+    async with engine_on(answer, pages=owned_by("vllm")) as (engine, mock):
+        for _ in range(2):
+            assert (await ask(engine, **DEFAULT)).status is Status.OK
+    assert ["cache_salt" in chat for chat in mock.chats] == [True, False, False]

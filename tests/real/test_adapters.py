@@ -91,10 +91,10 @@ async def test_a_salt_keeps_caches_apart(gpu_engine, engine):
     assert hits[:2] == [0, 0] and min(hits[2:]) >= 64
 
 
-async def test_a_default_salt_keeps_caches_apart_where_the_adapter_has_a_way(server, engine):
+async def test_a_default_salt_keeps_caches_apart(engine):
     secret = "The code of the safe is nine. " * 12
     results = [await ask(engine, secret, cache_salt=s, salt_optional=True) for s in "xy"]
-    assert (results[1].timing.cached_tokens == 0) is (server.adapter != "openai")
+    assert results[1].timing.cached_tokens == 0
 
 
 async def test_the_last_token_tells_whether_the_model_ended_a_reply(server, engine):

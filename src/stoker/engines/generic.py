@@ -34,7 +34,7 @@ from stoker.engines.options import offered_tools
 from stoker.engines.releases import at_least
 from stoker.errors import ConfigError
 from stoker.policy.interface import Evict, Rank
-from stoker.protocol.outcomes import Result, Retry
+from stoker.protocol.outcomes import Result, Retry, failed
 from stoker.protocol.signals import Instance
 
 PROBE_TIMEOUT_S = 5.0
@@ -47,6 +47,8 @@ _WRONG_KEY = 401
 _ABSENT = (_WRONG_KEY, 403, NOT_FOUND, 405, 501)
 """What servers and their proxies say of a page that they do not serve."""
 _NO_USAGE = "stream_options"
+_VLLM, _SGLANG, _LLAMACPP = _OWNERS = "vllm", "sglang", "llamacpp"
+"""What each engine says in `owned_by`, and the name of its adapter."""
 _API_VERSION = re.compile(r"/v\d+\w*(/|$)")
 _ONE_TOKEN = {"messages": [{"role": "user", "content": "hi"}], "max_tokens": 1, "stream": False}
 
@@ -85,8 +87,8 @@ class _Build(msgspec.Struct):
 
 
 class OpenAIEngine:
-    """Sends standard fields only, because some servers reject any other. The exception is for a
-    server that says that it is a vLLM, whose replies may need proof."""
+    """Sends standard fields only, because some servers reject any other. The exceptions are for a
+    server that says what it is: its tenants are kept apart, and a vLLM's replies are checked."""
 
     keepalive_s = 4.0
     """Under the 5 s after which vLLM, SGLang and llama.cpp close an idle connection."""
@@ -128,7 +130,8 @@ class OpenAIEngine:
         """It has listed its models or given a reply, so its address and key are right."""
         self._key_works = False
         """A request has shown so, since a page said otherwise."""
-        self._says_vllm = False
+        self._owner = ""
+        """The engine that its list of models names, if any."""
         self.endings = Endings(self._chat)
         self._cache: Cache | None = None
         self._trouble = ""
@@ -166,7 +169,9 @@ class OpenAIEngine:
     def complete(self, completion: Completion) -> asyncio.Future[Result]:
         call = Call()
         now = call.get_loop().time()
-        if self.backoff.holds(completion.chat, now):
+        if completion.warming and self._skips_cache(completion):
+            call.set_result(failed("Uncached", "no request would read what this one caches"))
+        elif self.backoff.holds(completion.chat, now):
             call.set_result(self.backoff.refusal(now))
         else:
             call.start(self, completion, now)
@@ -174,6 +179,10 @@ class OpenAIEngine:
 
     def salts(self, quirks: frozenset[str]) -> bool:
         return bool(self.takes_salt) and NO_SALT not in quirks
+
+    def _skips_cache(self, completion: Completion) -> bool:
+        """llama.cpp has no salts, so a prompt that must not share a cache reads none."""
+        return bool(completion.cache_salt) and _LLAMACPP in (self._config.engine, self._owner)
 
     async def check_salts(self) -> None:
         """Behind a proxy, nothing need show that another release has taken the server's place."""
@@ -187,6 +196,8 @@ class OpenAIEngine:
             said += f", and the server's version is unknown ({error})"
         elif self.takes_salt is None:
             said += ", and the server does not tell its version"
+        elif self._owner in (_VLLM, _SGLANG):
+            said += f', with engine = "{self._owner}"'
         raise EngineError(NO_PRIVATE_CACHE, said, Retry.FREE if error else Retry.NEVER)
 
     async def _refresh_release(self) -> EngineError | None:
@@ -242,8 +253,11 @@ class OpenAIEngine:
         if lists and TOKEN_IDS not in quirks:
             fields[TOKEN_IDS] = True
         dropped = NO_SALT in quirks and completion.salt_optional
-        if completion.cache_salt and self.takes_salt is not False and not dropped:
+        may_take = self.takes_salt is not False or self._owner in (_VLLM, _SGLANG)
+        if completion.cache_salt and may_take and not dropped:
             fields["cache_salt"] = completion.cache_salt
+        elif self._skips_cache(completion):
+            fields["cache_prompt"] = False
         fields["model"] = self._model
         fields["stream"] = stream
         if stream and _NO_USAGE not in quirks:
@@ -406,7 +420,7 @@ class OpenAIEngine:
             response = pages[root] = await self._http.request(b"%bmodels" % root.encode())
             if (models := _listed(response)) is not None:
                 self.roots = (root,)
-                self._note_owner(any(model.owned_by == "vllm" for model in models))
+                self._note_owner([model.owned_by for model in models])
                 for model in models:
                     if model.id == self._model:
                         self.context_tokens = model.max_model_len or 0
@@ -425,11 +439,11 @@ class OpenAIEngine:
             await self._check_key(self._refusal(path, response))
         return serves
 
-    def _note_owner(self, is_vllm: bool) -> None:
-        if is_vllm != self._says_vllm and not self.has_releases:
-            self._says_vllm = is_vllm
-            self._unread = True
-            self.endings.note_vllm("" if is_vllm else None)
+    def _note_owner(self, owners: list[object]) -> None:
+        owner = next((name for name in _OWNERS if name in owners), "")
+        if owner != self._owner and not self.has_releases:
+            self._owner, self._unread = owner, True
+            self.endings.note_vllm("" if owner == _VLLM else None)
 
     async def _read_vllm_version(self) -> str:
         return (await self._ask("version", _Build) or _Build()).version
@@ -449,7 +463,7 @@ class OpenAIEngine:
         with suppress(EngineError, ReplyTooLarge, OSError):
             async with asyncio.timeout(HEALTH_TIMEOUT_S):
                 await self._check(HEALTH)  # `has_died` believes only a page that has passed.
-        if self._says_vllm:
+        if self._owner == _VLLM:
             version = ""
             try:
                 with suppress(ReplyTooLarge, OSError):

@@ -1,6 +1,5 @@
 """llama.cpp's server: its cache is one context for each of its slots."""
 
-import asyncio
 from typing import Any
 
 from msgspec import Struct
@@ -9,7 +8,6 @@ from stoker.control.executors import Completion
 from stoker.engines.deltas import Fields
 from stoker.engines.failures import EngineError
 from stoker.engines.generic import HEALTH, Activity, Cache, OpenAIEngine
-from stoker.protocol.outcomes import Result, failed
 
 
 class _Settings(Struct):
@@ -22,13 +20,6 @@ class _Props(Struct):
 
 
 class LlamaCppEngine(OpenAIEngine):
-    def complete(self, completion: Completion) -> asyncio.Future[Result]:
-        if not (completion.warming and completion.cache_salt):
-            return super().complete(completion)
-        useless: asyncio.Future[Result] = asyncio.Future()
-        useless.set_result(failed("Uncached", "no request would read what this one caches"))
-        return useless
-
     async def _check_health(self) -> bool:
         return (await self._check(HEALTH)).status == 200 or await self._read_models()
 
@@ -53,8 +44,7 @@ class LlamaCppEngine(OpenAIEngine):
         return Cache(props.total_slots * props.default_generation_settings.n_ctx, block_tokens=1)
 
     def _dialect(self, completion: Completion, quirks: frozenset[str], stream: bool) -> Fields:
-        """It has no salts, so a prompt that must not share a cache reads none."""
-        fields: Fields = {"cache_prompt": not completion.cache_salt}
+        fields: Fields = {"cache_prompt": True}
         if stream:
             fields["timings_per_token"] = True  # So each piece has the count of tokens so far.
         return fields
