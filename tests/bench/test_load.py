@@ -19,6 +19,8 @@ def now():
 class Door:
     """Refuses the first `refusals` openings, and answers each turn in 5 s."""
 
+    own_refusals = 0
+
     def __init__(self, refusals=0, fails=False):
         self.refusals, self.fails, self.log = refusals, fails, []
 

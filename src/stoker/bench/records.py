@@ -112,6 +112,8 @@ LAYOUTS = DELIVERIES, STARTS, ENDS, WORK, VISITS
 class Seen(IntEnum):
     ASKED = 1
     REFUSED = 2
+    """A value is the milliseconds until the next try. Only a client with no request to open its
+    session gives one, since it never sees the moment of its admission."""
     ANSWERED = 3
     REFUSED_ADMITTED = 4
     REPEATED = 5

@@ -117,7 +117,11 @@ def _winners(evidence: Evidence) -> Array:
     in_time = finishes[
         finishes["at"] <= evidence.resolved_at(finishes["step"]) + evidence.skew_s + 1e-4
     ]
-    last: Array = in_time[np.diff(in_time["step"], append=-1) != 0]
+    return _last_of_each(in_time)
+
+
+def _last_of_each(rows: Array) -> Array:
+    last: Array = rows[np.diff(rows["step"], append=-1) != 0]
     return last
 
 
@@ -146,7 +150,11 @@ def _admitted_s(evidence: Evidence, turns: Array, clock: Clock) -> Array:
     """When each turn's session was admitted. Its agent may know before its client does."""
     firsts = turns >> SESSION_SHIFT << SESSION_SHIFT
     told_at = first_of(evidence.seen(Seen.ADMITTED), "at", firsts, np.inf)
-    return clock.at_s(np.minimum(told_at, evidence.resolved_at(firsts | WHOLE)))
+    opened_at = np.minimum(told_at, evidence.resolved_at(firsts | WHOLE))
+    refusals = evidence.seen(Seen.REFUSED)
+    last = _last_of_each(refusals[refusals["value"] > 0])
+    retried_at = first_of(last, "at", firsts, -np.inf) + first_of(last, "value", firsts, 0) / 1000
+    return clock.at_s(np.maximum(opened_at, retried_at))
 
 
 def _stalls(

@@ -12,12 +12,13 @@ from stoker.bench.kit import MODEL_POOL, Kit, sandbox_name
 from stoker.bench.peers.peer import Caller, Peer
 from stoker.bench.planning.scenario import MODEL
 from stoker.bench.planning.work import Agent, Session, Turn
-from stoker.bench.records import WHOLE, digest, place_of, step_id
+from stoker.bench.records import WHOLE, Seen, digest, place_of, step_id
 from stoker.bench.workload.script import Actor, Task
 from stoker.bench.workload.tools import Order, run_tool
 from stoker.errors import Unavailable
 
 _RETRY_S = 1.0
+_PLANNER = "planner"
 _BUSY = (408, 429, 502, 503, 504)
 
 
@@ -51,6 +52,7 @@ class Driver:
         self, peer: Peer, http: aiohttp.ClientSession, urls: Sequence[str], kit: Kit
     ) -> None:
         self.peer = peer
+        self.own_refusals = 0
         self._http = http
         self._urls = urls
         self._developers = dict.fromkeys(urls, 0)
@@ -100,7 +102,16 @@ class Driver:
                 return _decode_completion(reply).choices[0].message.content
             if got.status not in _BUSY:
                 raise Unavailable(f"the router answered {got.status}: {reply[:300]!r}")
-            await asyncio.sleep(float(got.headers.get("Retry-After", pause_s)))
+            pause_s = float(got.headers.get("Retry-After", pause_s))
+            if got.status == 429 and self.peer.has_door:
+                self._record_refusal(caller, pause_s)
+            await asyncio.sleep(pause_s)
+
+    def _record_refusal(self, caller: Caller, pause_s: float) -> None:
+        opens = caller.role == _PLANNER and not caller.step
+        event = Seen.REFUSED if opens else Seen.REFUSED_ADMITTED
+        self.kit.record_visit(event, step_id(caller.session, 0), round(pause_s * 1000))
+        self.own_refusals += 1
 
 
 class _Visit:
@@ -145,7 +156,7 @@ class _Agent(Actor):
         self.sandbox = sandbox
         self.router = router
         self.name = f"s{session.number}-{name}"
-        self._role = "planner" if name == "plan" else "developer"
+        self._role = _PLANNER if name == "plan" else "developer"
         self._driver = driver
         self._incarnation = driver.kit.stamp()
         self._chat: list[bytes] = []

@@ -31,6 +31,8 @@ class Peer(ABC):
     """`tuned` holds its best settings, and `cluster.peer_options` overrides them."""
 
     tuned: ClassVar[dict[str, Any]] = {}
+    has_door: ClassVar[bool] = False
+    """It admits a session at its first call, and must give no later one a 429."""
 
     def __init__(self, scenario: Scenario, speed: float) -> None:
         self.scenario = scenario

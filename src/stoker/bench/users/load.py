@@ -38,6 +38,9 @@ class Visit(Protocol):
 class Service(Protocol):
     """What the users talk to: Stoker, or a peer."""
 
+    own_refusals: int
+    """Those that it has waited out by itself."""
+
     async def open(self, session: Session, first: Turn | None, ticket: str) -> Visit:
         """Raises `Refused`. `first` is sent along with the request."""
 
@@ -70,6 +73,7 @@ class Users:
 
     def __init__(self, plan: Plan, kit: Kit, service: Service, crowd: Crowd) -> None:
         self._progress = Progress()
+        self._refusals = 0
         self._plan = plan
         self._kit = kit
         self._service = service
@@ -85,6 +89,7 @@ class Users:
         over = self._now_s() >= self._plan.scenario.run.window_end_s
         self._progress.settled = over and not self._progress.awaited
         self._progress.admitted = len(self._visits)
+        self._progress.refusals = self._refusals + self._service.own_refusals
         return self._progress
 
     async def prepare(self) -> None:
@@ -182,7 +187,7 @@ class Users:
             except Refused as refusal:
                 event = Seen.REFUSED if visit is None else Seen.REFUSED_ADMITTED
                 self._kit.record_visit(event, step_id(session.number, turn.index))
-                self._progress.refusals += 1
+                self._refusals += 1
                 ticket = refusal.ticket or ticket
                 pause_s = min(refusal.retry_after_s, RETRY_AFTER_MAX_S / self._speed)
             await asyncio.sleep(pause_s)

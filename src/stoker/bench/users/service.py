@@ -11,6 +11,8 @@ from stoker.errors import NotFound
 
 
 class StokerService:
+    own_refusals = 0
+
     def __init__(self, client: AsyncClient, kit: Kit) -> None:
         self.client = client
         self.kit = kit
