@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import random
 from contextlib import aclosing
 from itertools import accumulate, pairwise
 from random import Random
@@ -11,6 +12,8 @@ from aiohttp import web
 
 from stoker.config import InstanceConfig
 from stoker.engines import generic, open_engine
+from stoker.engines.failures import IrregularStream
+from stoker.engines.tallies import Tally
 from stoker.protocol.outcomes import Retry, Status
 from tests.engines.mock import DONE, ask, delta, either, engine_on, failure, said, streamed
 
@@ -279,6 +282,42 @@ async def test_the_default_adapter_asks_a_new_vllm_for_its_counts_too(fault):
 async def test_a_repeated_run_of_different_pieces_shows_in_the_total():
     async with engine_on(counting("1234", [0, 1, 2, 1, 2, 3, 4])) as (engine, _):
         assert json.loads((await ask(engine, on_text=len)).value)["content"] == "1234"
+
+
+def test_any_run_that_comes_again_at_once_shows_in_the_total():
+    rng = random.Random(1)
+    for _ in range(3000):
+        pieces = rng.choices("abcdef"[: rng.randint(1, 6)], k=rng.randint(1, 40))
+        start, end = sorted(rng.sample(range(len(pieces) + 1), 2))
+        tally = Tally()
+        for piece in pieces[:end] + pieces[start:end] * rng.randint(1, 2) + pieces[end:]:
+            tally.add(piece, b"", 0)
+        with pytest.raises(IrregularStream):
+            tally.check(len(pieces))
+
+
+def named(id, *pieces, opens=False):
+    chunks = [delta(role="assistant")] * opens + [delta(content=each) for each in pieces]
+    return [chunk | {"id": id, "obfuscation": str(n)} for n, chunk in enumerate(chunks)]
+
+
+@pytest.mark.parametrize(
+    ("chunks", "tokens", "whole"),
+    [
+        (named("a", *"abcb", *"abcbd"), 5, False),
+        (named("a", *"xyz") + named("b", *"abcbd"), 5, False),
+        (named("a", "x", opens=True) + named("b", *"abcbd", opens=True), 0, False),
+        (named("a", opens=True) * 2 + named("b", *"abcbd", opens=True), 5, True),
+        (named("1700", *"abc", opens=True) + named("1701", *"bd"), 5, True),
+        ([named(str(n), piece)[0] for n, piece in enumerate("abcbd")], 2, True),
+    ],
+    ids=["replayed", "begun anew", "opened anew", "opened twice", "id by the clock", "id a piece"],
+)
+async def test_a_stream_that_a_proxy_begins_again_is_not_committed(chunks, tokens, whole):
+    end = delta("stop") | {"usage": {"completion_tokens": tokens}}
+    async with engine_on(either(streamed(*chunks, end, DONE), said("abcbd"))) as (engine, mock):
+        assert json.loads((await ask(engine, on_text=len)).value)["content"] == "abcbd"
+    assert len(mock.chats) == 2 - whole
 
 
 @pytest.mark.parametrize(

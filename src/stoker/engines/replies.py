@@ -102,6 +102,7 @@ class _Body(Struct, gc=False):
     error: Any = None
     object: str | None = None
     system_fingerprint: Any = None
+    id: Any = None
 
 
 _decode_body = msgspec.json.Decoder(_Body | None).decode
@@ -270,9 +271,11 @@ class Reply(Struct, eq=False):
         for choice in choices:
             if choice.token_ids is not _ABSENT:
                 self._suspect_vllm(choice)
+            if choice.delta and body.id and type(body.id) is str:
+                self._tally.note_id(body.id, bool(choice.delta.get("role")))
             said += self._read_choice(choice)
         if self._streamed and (said or (self._latest is not latest and _is_made(self._latest))):
-            self._tally.add(encoded, _count_so_far(body))
+            self._tally.add(said or repr(self._latest), encoded, _count_so_far(body))
         return said
 
     def _suspect_vllm(self, choice: _Choice) -> None:
