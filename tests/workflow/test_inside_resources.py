@@ -186,6 +186,11 @@ CARRIED = {
         "READY = False",
     ),
     "a database that is only read behind an authorizer": database(ROWS, DENY),
+    "a large file that is only read behind one": database(
+        "return [*DB.execute('select 1')]",
+        "with DB: DB.execute('insert into t values (zeroblob(5000000))')\n" + DENY,
+        "file",
+    ),
     "rows from before an authorizer": database("if x == 'a':\n    " + ADD + "else: " + DENY + ROWS),
     "rows behind a later authorizer": database(DENY + ADD + ROWS),
     "rows behind a progress handler that has run out": database(
@@ -440,6 +445,8 @@ REFUSED = {
     "IT.row_factory": first_use(*MEMORY, "IT.row_factory = sqlite3.Row"),
     "DB.row_factory": database("DB.row_factory = lambda _, row: row"),
     "DB.rows": database(ADD, DENY),
+    "DB.rows (of a new table)": database("DB.execute('create table u as select 1')", DENY),
+    "DB.rows (of a dropped table)": database("DB.execute('drop table t')", DENY),
     "DB.rows (of one that is lifted)": database("DB.set_authorizer(None)\n" + ADD, DENY),
     "DB.rows (of one that ignores)": database(ADD, DENY.replace("int(", "2 * int(")),
     "FILES": source(FILES + "def read(name): return FILES.get(name)", "", "start(x)"),

@@ -152,6 +152,11 @@ TABLE = [{"price": 100} for _ in range(5000)]
 
 def set_price(price): operator.setitem(TABLE[0], "price", price)
 
+class Shop:
+    def __init__(self): self.prices = dict.fromkeys(range(5000))
+    def cut(self, price): self.prices[0] = price
+SHOP = Shop()
+
 @contextlib.contextmanager
 def discount(row):
     row["price"] = 1
@@ -167,7 +172,7 @@ class Cart:
         CHANGE
         reached("changed").set()
         await reached("read").wait()
-        set_price(100)
+        set_price(100); SHOP.cut(None)
         reached("undone").set()
     async def buy(self) -> int:
         reached("begun").set()
@@ -193,6 +198,7 @@ async def price_beside(change, folder):
     "change",
     [
         "row = TABLE[0]; row['price'] = 1",
+        "SHOP.cut(1)",
         "rows = TABLE[:3]; rows[0].update(price=1)",
         "(manager := discount(TABLE[0])).__enter__()",
     ],

@@ -198,9 +198,10 @@ def _small_places(image: Image, resources: Resources) -> list[Place]:
                 top = top.parent
             groups[top].append(place)
     room: float = SMALL_PARTS_MAX
-    edited = setups.changed_by_async_code(image.functions) - resources.loaded_names
+    edited = setups.changed_by_async_code(image.functions, resources.loaded_names)
     for top, group in sorted(groups.items(), key=lambda each: _parts(each[1])):
-        if (room := room - _parts(group)) >= 0 or plain_name(top.step) in edited:
+        names = {plain_name(top.step), *(base.__qualname__ for base in type(top.value).__mro__)}
+        if (room := room - _parts(group)) >= 0 or names & edited:
             found += group
     return found
 

@@ -20,6 +20,7 @@ HEADER = b"SQLite format 3\0"
 _TRANSACTION, _OTHERS = "<sqlite> transaction", "<sqlite> temporary tables"
 _HEADER_BYTES = 100
 _UNSEEN = "<sqlite> rows"
+_SMALL_PAGES, _PAGE_BYTES_LEAST = 1000, 512
 _PRAGMAS = (
     "foreign_keys", "recursive_triggers", "query_only", "ignore_check_constraints",
     "legacy_alter_table", "reverse_unordered_selects", "trusted_schema",
@@ -103,7 +104,7 @@ class Database(Place):
         found = self._unless_denied(self._ask_sqlite) or self._ask_past_an_authorizer(changes)
         if _UNSEEN in self.variables and CONTENTS in found:  # What it began with is not known.
             del found[CONTENTS]
-            found[_UNSEEN] = changes
+            found[_UNSEEN] = self._outline(changes)
         # With `autocommit=False` one is always open, whether or not it has changed anything.
         if connection.in_transaction and getattr(connection, "autocommit", None) is not False:
             found[_TRANSACTION] = changes
@@ -114,7 +115,7 @@ class Database(Place):
         """A backup needs no leave, but only an earlier reading can say that there is no file."""
         found = {key: value for key, value in self._last.items() if key != _TRANSACTION}
         if _ATTACHED not in found or _UNSEEN in found:
-            found[_UNSEEN] = changes
+            found[_UNSEEN] = self._outline(changes)
         elif CONTENTS in found and not self.value.in_transaction:
             with _opened(b"") as copy:
                 self.value.backup(copy)
@@ -122,6 +123,14 @@ class Database(Place):
             if contents[_HEADER_BYTES:] != found[CONTENTS][_HEADER_BYTES:]:
                 found[CONTENTS] = contents
         return found
+
+    def _outline(self, changes: int) -> tuple[int, Any]:
+        """With the schema, since making or dropping a table is not counted as a change."""
+        if not self.value.in_transaction:
+            with suppress(_NotCopied), _opened(b"") as copy:
+                self.value.backup(copy, pages=_SMALL_PAGES, progress=_stop_at_a_file)
+                return changes, copy.execute("select * from sqlite_master").fetchall()
+        return changes, self._last.get(_UNSEEN, (0, None))[1]
 
     def _ask_sqlite(self) -> dict[str, Any]:
         connection, rows = self.value, self._rows
@@ -178,6 +187,21 @@ class Database(Place):
                 if not os.path.exists(file):
                     raise BadRequest(f"the object's database {file} is not on this machine")
                 self.value.execute(f"attach ? as {_quoted(name)}", [file])
+
+
+class _NotCopied(Exception):
+    pass
+
+
+def _stop_at_a_file(status: int, _: int, pages: int) -> None:
+    """A database that is locked is in a file. A large one may be, if such a file is open."""
+    if status in (sys.modules["sqlite3"].SQLITE_BUSY, sys.modules["sqlite3"].SQLITE_LOCKED):
+        raise _NotCopied
+    for descriptor in map(int, os.listdir("/dev/fd")) if pages > _SMALL_PAGES else ():
+        with suppress(OSError):
+            is_large = os.fstat(descriptor).st_size >= pages * _PAGE_BYTES_LEAST
+            if is_large and os.pread(descriptor, len(HEADER), 0) == HEADER:
+                raise _NotCopied
 
 
 def _key(setting: str) -> str:

@@ -200,8 +200,9 @@ def called_as(function: FunctionType) -> str:
     return function.__qualname__.removesuffix(".__init__").rpartition(".")[2]
 
 
-def changed_by_async_code(functions: list[FunctionType]) -> set[str]:
-    """The names that async functions, and those that they name, visibly change."""
+def changed_by_async_code(functions: list[FunctionType], but: set[str]) -> set[str]:
+    """The names that async functions, and those that they name, visibly change. Among them is the
+    class of each method that changes `self`."""
     waiting = [each for each in functions if inspect.iscoroutinefunction(each)]
     by_name = defaultdict[str, list[FunctionType]](list)
     for each in functions:
@@ -209,13 +210,21 @@ def changed_by_async_code(functions: list[FunctionType]) -> set[str]:
     found: set[str] = set()
     for function in waiting:
         found.update(*map(_changed_in, codes(function.__code__)))
+        code = function.__code__
+        if _changed_in(code) - but and code.co_name != "__init__" and _changes_its_object(code):
+            found.add(function.__qualname__.rpartition(".")[0])
         waiting += (f for name in all_names(function.__code__) for f in by_name.pop(name, ()))
-    return found
+    return found - but
 
 
 @cache
 def _changed_in(code: CodeType) -> frozenset[str]:
     return frozenset(_changed(list(dis.get_instructions(code))))
+
+
+@cache
+def _changes_its_object(code: CodeType) -> bool:
+    return _changes_self(list(dis.get_instructions(code)), "")
 
 
 def may_change(function: FunctionType, name: str) -> bool:
@@ -352,7 +361,9 @@ def _only_acts(block: list[dis.Instruction], guard: str) -> bool:
 
 def _changes_self(steps: list[dis.Instruction], guard: str) -> bool:
     starts = {_start(step) for step in steps if _is_a_change(step) and step.argval != guard}
-    return any(step.argval == "self" and _start(step) in starts for step in steps)
+    # An instruction that loads two variables has the position of the first.
+    on_self = (b if b.opname.endswith("_ATTR") else a for a, b in pairwise(steps) if loads_self(a))
+    return any(_start(step) in starts for step in on_self)
 
 
 def _names(steps: Iterable[dis.Instruction]) -> set[str]:
