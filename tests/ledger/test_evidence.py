@@ -214,6 +214,33 @@ async def test_a_proof_counts_beside_a_member_that_runs_but_cannot_commit(
     assert await trio.copy_of(B) == trio.confirmed
 
 
+@pytest.mark.parametrize("after", ["its etcd died", "a clean stop"])
+async def test_a_stop_in_the_midst_of_resuming_keeps_the_proof(
+    make_members, etcd, tmp_path, until, after
+):
+    trio, armed, program = make_members(), tmp_path / "armed", tmp_path / "etcd"
+    spent = f"[ ! -e {trio.data / B}/etcd/stop ]"
+    program.write_text(f'#!/bin/sh\n{spent} && rm {armed} 2>&- && kill $PPID\nexec {etcd} "$@"\n')
+    program.chmod(0o700)
+    trio.launches = {B: Launch(env={"STOKER_ETCD": os.fspath(program)})}
+    await trio.bring_up()
+    trio.crash(C)
+    await trio.write(5)
+    await trio.copy_of(B)
+    if after == "a clean stop":
+        await trio.stop(B)
+        armed.touch()
+        trio.start(B)
+    else:
+        armed.touch()
+        await lose_etcds(trio, until, B)
+    await until(lambda: not armed.exists())
+    await until(lambda: trio.children[B].exit_code is not None)
+    trio.crash(B)
+    trio.start(B)
+    assert await trio.copy_of(B) == trio.confirmed
+
+
 async def lose_etcds(cluster, until, *names, meanwhile=lambda: None):
     """All at once, under supervisors that live."""
     processes = [cluster.pids(name)[:2] for name in names]

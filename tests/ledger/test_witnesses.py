@@ -9,7 +9,9 @@ from stoker.cluster.configuration.layout import plan
 from stoker.config import ClusterConfig
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.supervisor import reports
+from stoker.ledger.supervisor.admission import Log, Report, Start
 from stoker.ledger.supervisor.folder import Folder
+from stoker.ledger.supervisor.shell import Supervisor
 from stoker.ledger.supervisor.tending import Setting
 from stoker.ledger.supervisor.witnesses import Stop, Witnesses
 
@@ -47,3 +49,31 @@ async def test_a_removed_member_may_stay_silent_unless_the_disk_names_it(
     with nullcontext() if resumes else pytest.raises(LedgerUnavailable, match="does not answer"):
         await witnesses.dismiss(names[0], {names[n] for n in removed})
     assert file.exists() != resumes
+
+
+@pytest.mark.parametrize("stops_again", [False, True])
+async def test_no_majority_is_formed_without_a_member_that_has_just_left_a_new_token(
+    tmp_path, monkeypatch, stops_again
+):
+    """It could resume on that token, and elect a leader with an old disk's vote."""
+    (ledger,) = plan(ClusterConfig(app="unused", data=str(tmp_path)), members=3).ledgers
+    a, b, c = ledger.members
+    lagging, chosen = (Supervisor(ledger, each, tmp_path, None, 64) for each in (b, c))
+    for supervisor, index in (lagging, 5), (chosen, 6):
+        await supervisor._read_disk()
+        supervisor._log = Log(1, index, 2, index, index)
+
+    async def gather(*_):
+        return {a.name: Report(Log(1, 7, 2, 7, 7), True), b.name: lagging._report()}
+
+    async def take_token(*_):
+        lagging._proof = "digest" * stops_again
+        await lagging._pass_proof_on()
+        return ""
+
+    async def leave_token(*_):
+        return True
+
+    for fake in gather, take_token, leave_token:
+        monkeypatch.setattr(reports, fake.__name__, fake)
+    assert (await chosen._decide_without_majority(None) is Start.RESUME) != stops_again

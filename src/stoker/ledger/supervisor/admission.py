@@ -84,6 +84,8 @@ class Report(Struct, frozen=True):
     """Its data has not been found equal to a majority's since its etcd started."""
     steady: bool = False
     """Its connections to a majority have held of late."""
+    stop: str = ""
+    """Of a stopped member. It changes whenever the member may have left a new token."""
 
     @property
     def used(self) -> bool:

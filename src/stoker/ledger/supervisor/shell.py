@@ -3,10 +3,13 @@
 import asyncio
 import contextlib
 import logging
+import secrets
 import shutil
 from collections.abc import Callable, Mapping
 from functools import partial
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from stoker.config import LedgerConfig, LedgerMember, TlsConfig
 from stoker.errors import ConfigError
@@ -43,6 +46,7 @@ _PATIENCE_S = 10.0
 """For an etcd that does not answer. It doubles with each start that hangs."""
 _PATIENCE_MAX_S = 160.0
 _EXIT_WAIT_S = 3.0
+_TRANSIT_S = 4.0
 
 
 class Supervisor:
@@ -72,6 +76,9 @@ class Supervisor:
         """It may be about to start on a proof, so no other must count it as stopped."""
         self._proof = ""
         """The digest of the log that its etcd has just left, until it is used or passed on."""
+        self._proving = False
+        """It is reading the log that its etcd has just left."""
+        self._stop = secrets.token_hex(8)
         self._wrong = False
         """Its data must be copied anew. Its log is good, and may help to form a majority first."""
         self._distrusted_until = self._giving_way_until = 0.0
@@ -84,10 +91,23 @@ class Supervisor:
         self._folder.prepare()
         answers = self._report, self._check_soon, self._tokens
         async with reports.serving(self._member, self._tls, *answers):
+            running = asyncio.create_task(self._keep_running())
             try:
-                await self._keep_running()
+                await asyncio.shield(running)
             finally:
+                await self._interrupt(running)
                 await self._pass_proof_on()
+
+    async def _interrupt(self, running: asyncio.Task[None]) -> None:
+        """Not between the spending of one proof and the making of the next."""
+        try:
+            for _ in range(round(_TRANSIT_S / POLL_S)):
+                spent = self._vouching and not self._proof
+                if spent or self._proving or (self._run and not self._run.under_way):
+                    await asyncio.wait([running], timeout=POLL_S)
+        finally:
+            running.cancel()
+            await asyncio.wait([running])
 
     async def _keep_running(self) -> None:
         while True:
@@ -152,7 +172,8 @@ class Supervisor:
         giving_way = asyncio.get_running_loop().time() < self._giving_way_until
         delayed = not barred and (giving_way or bool(self._hindrance))
         unfit = barred or delayed
-        return Report(self._log, False, unfit, self._waiting, False, peers, delayed, unchecked=True)
+        report = Report(self._log, False, unfit, self._waiting, False, peers, delayed)
+        return replace(report, unchecked=True, stop=self._stop)
 
     @property
     def _distrusted(self) -> bool:
@@ -231,6 +252,7 @@ class Supervisor:
     async def _pass_proof_on(self) -> None:
         """Before it reports the stop, since others may then count on its staying out."""
         if self._proof:
+            self._stop = secrets.token_hex(8)
             await self._witnesses.tell(self._proof)
         self._proof, self._vouching = "", False
 
@@ -263,7 +285,10 @@ class Supervisor:
         if (verdict := without_majority(name, gathered)) is Start.RESUME:
             # A member that has spent its tokens by now shows in the second reports.
             await self._witnesses.dismiss(reports.EVERYONE)
-            return without_majority(name, await self._gather())
+            again = await self._gather()
+            if _stops(again) != _stops(gathered):
+                return Wait("another member has just started or stopped")
+            return without_majority(name, again)
         # The barrier has failed, so a majority that is said to run cannot commit without it.
         stuck = None in gathered.values() or majority_runs(gathered)
         fit = (me := gathered[name]) and not me.unfit
@@ -337,7 +362,9 @@ class Supervisor:
             code = await run.until_exit(version, command)
         finally:
             self._run = self._fingerprint = None
+            self._proving = True
             await self._keep_proof(run)
+            self._proving = False
         self._waiting = f"its etcd exited with code {code}"
         log.error("etcd exited", extra={"code": code})
         now = asyncio.get_running_loop().time()
@@ -356,3 +383,7 @@ class Supervisor:
                 left = await asyncio.to_thread(self._folder.read_log)
                 if left and left.member_id == run.log.member_id and left.index >= run.log.index:
                     self._proof, self._vouching = run.digest, True
+
+
+def _stops(gathered: Mapping[str, Report | None]) -> dict[str, str]:
+    return {name: report.stop for name, report in gathered.items() if report}

@@ -77,6 +77,8 @@ class Run:
         self.wrong = False
         """Its data is known to be wrong."""
         self.hung = False
+        self.under_way = False
+        """Its etcd is neither being launched nor being seen off."""
         self.tokens = {member.name: b"" for member in self._ledger.members}
         """Those that it keeps as a witness. They go when it stops."""
         self.digest = ""
@@ -120,7 +122,9 @@ class Run:
         try:
             async with asyncio.TaskGroup() as tasks:
                 running = [tasks.create_task(chore) for chore in chores]
+                self.under_way = True
                 await self._over.wait()
+                self.under_way = False
                 for task in running:
                     task.cancel()
         finally:
