@@ -6,10 +6,10 @@
 
 **Cause.** A generation expires after 1,024 deletions in its shard, because the shard can then no longer show that the id was not among them. The client's next try carries a generation from before its pause, and `Gone` is final.
 
-**Fix.** When the door refuses an id, its shard starts to watch it: it notes from which count on it knows all of that id's deletions, and drops the note if a tombstone that names the id is forgotten. So other ids' deletions no longer expire its generations, and nothing opens that could have run before. The client and the stored data are unchanged.
+**Fix.** A shard keeps every tombstone for at least five minutes, five times the longest pause at the door. A new owner counts from its takeover. Tombstones have numbered keys in place of the ring, and the commit that adds one deletes those that have expired. The ring of format 2 is read as before, and goes when all of it has expired. The clock decides only when to forget, and forgetting refuses more, never less.
+
+The first fix had the owner watch the ids that it had refused. That was in memory, so a takeover in the same pause still gave `Gone`, and to store it needs a write for each refusal.
 
 The plain fix was to read the generation after the pause. It is wrong, since a stalled copy can run and be deleted during the pause, and the session would then run twice. Renewing every second would have been safe, but costs a request a second for everyone in line.
 
-**What is left.** The note is in memory, for the last 16,384 refused ids of a shard. If the shard changes hosts and has 1,024 deletions within one pause, the `open` still raises `Gone`. That is in `tests/known/test_sessions.py`.
-
-**Cost.** One entry of a dictionary for each refused id. **Test:** `test_one_pause_at_the_door_outlasts_the_memory_of_deletions` in `tests/client/test_copies.py`.
+**Cost.** One more write in a commit that deletes, and the tombstones of five minutes, which stay until the shard's next deletion. **Tests:** `test_an_open_waits_in_line_through_a_takeover_and_many_deletions` in `tests/host/test_generations.py`, and `test_one_pause_at_the_door_outlasts_the_memory_of_deletions` in `tests/client/test_copies.py`.

@@ -54,6 +54,10 @@ CPU time for each entry, driving one agent by hand, best of 7 runs, three times 
 An agent that keeps a failed future for ever and never ends is never failed, since it could still await it. If its session is closed or
 expires first, the failure shows only on the step's timeline.
 
+The analysis of live variables that frees unread messages does not help. In `saves.append(archive(...))` the list stays live, and an
+agent that gathers it on some later message is in the same state. For a dead variable it would work, but it would fail
+`try: await a; await b; except: await undo()` for `b` in the middle of `undo`. Neither was built.
+
 ## Callbacks and leftover tasks
 
 A callback's exception was only logged, so `add_done_callback(lambda f: f.result())` counted as handling a failure and then lost it. It now

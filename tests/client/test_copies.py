@@ -80,6 +80,7 @@ async def test_a_wait_at_the_door_outlasts_the_memory_of_deletions(rig, monkeypa
         await (await rig.client.open("same", id=neighbour)).delete()
         raise Refused("full", 0.01)
 
+    monkeypatch.setattr(tombstones, "KEPT_S", 0)
     monkeypatch.setattr(tombstones, "TOMBSTONES_MAX", 4)
     neighbour = next(id for id in map(str, range(99)) if shard_of(id, 4) == shard_of("s", 4))
     async with AsyncClient(scripted(rig, rq.Open, *[refuse_as_others_come_and_go] * 8)) as client:

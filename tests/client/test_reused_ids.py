@@ -147,6 +147,27 @@ async def test_an_open_goes_on_if_another_client_got_there_first(rig):
         assert (await other.status()).tenant == "other"
 
 
+def bury(kept, ledger, ids, now_s):
+    tombstone, put = kept.prepare(kept.count + 1, ids)
+    ledger[put.key] = put.value
+    for start, end in kept.make_room(tombstone.number, now_s):
+        for key in [key for key in ledger if start <= key < end]:
+            del ledger[key]
+    kept.on_committed(tombstone, now_s)
+
+
+def test_a_ring_of_tombstones_and_a_burst_of_them_are_forgotten_in_time(monkeypatch):
+    monkeypatch.setattr(tombstones, "TOMBSTONES_MAX", 4)
+    kept = tombstones.Tombstones(0)
+    ring = {b"deleted/0000/%04x" % (n % 4): kept.prepare(n, "a")[1].value for n in range(1, 7)}
+    kept.inherit(sorted((ledger := dict(ring)).items()), 0)
+    for count in range(1, 21):
+        bury(kept, ledger, "b", tombstones.KEPT_S)
+        assert len(ledger) == count + 4 * (count < 4) and kept.was_deleted("a") == (count < 4)
+    bury(kept, ledger, "c", 2 * tombstones.KEPT_S)
+    assert len(ledger) == 4
+
+
 def test_tombstones_are_bounded_and_what_is_forgotten_is_never_taken_for_unused(monkeypatch):
     monkeypatch.setattr(tombstones, "TOMBSTONES_MAX", 4)
     rng, ledger, kept = Random(1), {}, tombstones.Tombstones(0)
@@ -154,13 +175,11 @@ def test_tombstones_are_bounded_and_what_is_forgotten_is_never_taken_for_unused(
     for number in range(1, 200):
         made.append((kept.count, kept.new_generation(rng)))
         ids = rng.sample("abcdefghijklmnop", 2)
-        tombstone, put = kept.prepare(number, ids)
-        ledger[put.key] = put.value
-        kept.on_committed(tombstone)
+        bury(kept, ledger, ids, now_s := number * tombstones.KEPT_S)
         deleted_at |= dict.fromkeys(ids, number)
         if rng.random() < 0.2:
             kept = tombstones.Tombstones(0)
-            kept.inherit(sorted(ledger.items()))
+            kept.inherit(sorted(ledger.items()), now_s)
         for count, generation in made[-8:]:
             for id in "abcd":
                 expected = number - count <= 4 and deleted_at.get(id, 0) <= count

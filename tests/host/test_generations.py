@@ -4,14 +4,16 @@ import asyncio
 
 import pytest
 
-from stoker.errors import Gone, NotFound, Unavailable
+from stoker.errors import Gone, NotFound, Refused, Unavailable
 from stoker.host.core import invariants
 from stoker.host.core.machine import HostCore
 from stoker.host.core.sessions import Sessions
+from stoker.host.serving.door import Door
 from stoker.host.serving.service import Service, ShardMoved
 from stoker.host.shards import tombstones
 from stoker.host.storage import chunks
 from stoker.protocol import requests as rq
+from stoker.protocol.sharding import shard_of
 from tests.host.rig import crash_hosts, reach, reach_state, simulated, turn
 
 ONE = {"hosts": 1, "shards": 1}
@@ -78,6 +80,7 @@ async def test_one_plain_request_opens_one_session(c, monkeypatch):
 
 
 async def forget_deletions(c, monkeypatch):
+    monkeypatch.setattr(tombstones, "KEPT_S", 0)
     monkeypatch.setattr(tombstones, "TOMBSTONES_MAX", 2)
     await c.user.open("mirror", {}, id="s")
     old = c.user.session("s")
@@ -159,3 +162,24 @@ async def test_a_sleeper_that_cannot_be_read_does_not_end_its_host(c, monkeypatc
         assert await (await c.user.open("once", {})).result() == "once@1"
     await reach(lambda: c.runs["ended awake"])
     assert await sleeper.result() >= 400
+
+
+@pytest.mark.parametrize("crash", [0, 2, 5])
+@simulated()
+async def test_an_open_waits_in_line_through_a_takeover_and_many_deletions(c, monkeypatch, crash):
+    def refuse_once(*_):
+        monkeypatch.setattr(Door, "admit", lambda *_: 0.0)
+        raise Refused("full", 60)
+
+    monkeypatch.setattr(tombstones, "TOMBSTONES_MAX", 2)
+    monkeypatch.setattr(Door, "admit", refuse_once)
+    opening = asyncio.create_task(c.user.open("once", id="s"))
+    await asyncio.sleep(1)
+    shards = c.config.shards
+    other = next(id for id in map(str, range(99)) if shard_of(id, shards) == shard_of("s", shards))
+    for deleted in range(6):
+        if deleted == crash:
+            await crash_hosts(c)
+        await (await c.user.open("once", id=other)).delete()
+    assert not opening.done()
+    assert (await (await opening).result()).startswith("once")

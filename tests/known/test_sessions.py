@@ -4,14 +4,10 @@ import asyncio
 
 import pytest
 
-from stoker.errors import Gone, Refused
 from stoker.gateway import agent, intake
-from stoker.host.serving.door import Door
-from stoker.host.shards import tombstones
 from stoker.protocol import requests as rq
-from stoker.protocol.sharding import shard_of
 from tests.gateway import test_busy_sessions as gateway
-from tests.host.rig import crash_hosts, simulated
+from tests.host.rig import simulated
 
 
 def known(reason):
@@ -41,23 +37,3 @@ def test_a_nearly_full_gateway_session_answers_beside_a_call_that_does_not_end(m
             assert await c.ask(gateway.say("short"), patience_s=60)
 
     gateway.run(scenario)
-
-
-@known("only the memory of a shard's owner keeps the generations of those in line from expiring")
-@simulated()
-async def test_an_open_waits_in_line_through_a_takeover_and_many_deletions(c, monkeypatch):
-    def refuse_once(*_):
-        monkeypatch.setattr(Door, "admit", lambda *_: 0.0)
-        raise Refused("full", 60)
-
-    monkeypatch.setattr(tombstones, "TOMBSTONES_MAX", 2)
-    monkeypatch.setattr(Door, "admit", refuse_once)
-    opening = asyncio.create_task(c.user.open("once", id="s"))
-    await asyncio.sleep(1)
-    await crash_hosts(c)
-    shards = c.config.shards
-    other = next(id for id in map(str, range(99)) if shard_of(id, shards) == shard_of("s", shards))
-    for _ in range(4):
-        await (await c.user.open("once", id=other)).delete()
-    (outcome,) = await asyncio.gather(opening, return_exceptions=True)
-    assert not isinstance(outcome, Gone)

@@ -140,7 +140,7 @@ def confirm_for_a_sender_that_has_left(patch):
 
 
 def forget_tombstones_in_a_takeover(patch):
-    patch.setattr(Tombstones, "inherit", lambda self, found: None)
+    patch.setattr(Tombstones, "inherit", lambda *_: None)
     tell_openings_apart(patch)
 
 

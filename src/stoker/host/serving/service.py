@@ -13,7 +13,6 @@ import msgspec
 from stoker.errors import (
     Conflict,
     NotFound,
-    Refused,
     Stale,
     StokerError,
     TooLarge,
@@ -245,11 +244,7 @@ class Service:
                 if session := await self._find_own(steward, request, load=True):
                     break  # A copy of this request got there first.
                 key = naming.free_key(steward.shard, request)
-            try:
-                moment_s = self._door.admit(request.session, tenant, request.ticket, waited_s)
-            except Refused:  # Room is made by deleting.
-                steward.shard.tombstones.watch(naming.tombstone_names(request)[0])
-                raise
+            moment_s = self._door.admit(request.session, tenant, request.ticket, waited_s)
             if moment_s:
                 await asyncio.sleep(moment_s)
                 waited_s += moment_s
@@ -353,6 +348,7 @@ class Service:
             if isinstance(found, Session) and found.waking and deadline_s < now() + STATUS_WAIT_S:
                 await self._await_replay(shard, found)
             page = rq.Events([], status_of(self._rt, id, found), [], request.tokens_after or 0)
+            page.reused = not request.wait_s and naming.is_reused(shard, request, found)
             if isinstance(found, Session):
                 _fill(page, found, request)
                 self._add_tokens(page, found, request)

@@ -62,7 +62,7 @@ class Recovery:
         found, log, tombstones = await self._read(
             [Range.prefix(prefix), Range.prefix(log_prefix(shard.number)), shard.tombstones.keys]
         )
-        shard.tombstones.inherit(tombstones)
+        shard.tombstones.inherit(tombstones, self._rt.now())
         contents = _Contents()
         await self._in_slices(contents.sort(len(prefix), found, log, folder.usage))
         folder.inherit(log, contents.weights)

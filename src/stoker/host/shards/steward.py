@@ -317,7 +317,7 @@ class Steward:
         def on_deleted() -> None:
             if not shard.owned:
                 return
-            shard.tombstones.on_committed(tombstone)
+            shard.tombstones.on_committed(tombstone, self._rt.now())
             for id, row in rows.items():
                 self._cancel_alarm(id)
                 self._folder.forget(id, row)
@@ -327,7 +327,7 @@ class Steward:
                     shard.log.purge(id)
                 shard.notify(id)
 
-        writes: list[Write] = [put]
+        writes: list[Write] = [put, *shard.tombstones.make_room(number, self._rt.now())]
         for id in rows:
             writes += chunks.chunks_of(shard.number, id), Range.key(row_key(shard.number, id))
         return Chore(writes, len(put.value), on_deleted)

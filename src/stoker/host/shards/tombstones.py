@@ -4,10 +4,11 @@ A generation names one life of an id, and is the end of its session's uid. It is
 session is opened, from a random part and the shard's count of tombstones. It can open a session
 only while the id is known not to have been deleted since that count, so it opens at most one.
 
-The ledger keeps the last `TOMBSTONES_MAX` under `deleted/SHARD/SLOT`. No clock enters any of this.
+The ledger keeps them under `deleted/SHARD/`. A clock decides only when one is forgotten, and to
+forget one refuses more, never less.
 """
 
-from collections import OrderedDict
+from collections import deque
 from collections.abc import Iterable
 from random import Random
 from typing import ClassVar
@@ -15,11 +16,14 @@ from typing import ClassVar
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
-from stoker.ledger.interface import Items, Put, Range
+from stoker.ledger.interface import Items, Put, Range, Write
+from stoker.limits import RETRY_AFTER_MAX_S
 from stoker.protocol import stored
 
 TOMBSTONES_MAX = 1024
-WATCHED_MAX = 16_384
+"""More are kept only for `KEPT_S`."""
+KEPT_S = 5 * RETRY_AFTER_MAX_S
+"""A client that waits in line renews its generation well within this."""
 _RANDOM_DIGITS = 10
 
 
@@ -55,32 +59,51 @@ class Tombstones:
         self.keys = Range.prefix(self._prefix)
         self.count = 0
         """How many have ever committed."""
-        self._kept: dict[int, Tombstone] = {}
+        self._kept: deque[tuple[Tombstone, float]] = deque()
+        """The latest, with no gap, and when this host came to know each."""
+        self._first_key = self._prefix
+        self._last_in_ring = 0
+        """Format 2 has them in a ring of keys, which sort first and go all at once."""
         self._latest: dict[int, int] = {}
         """The number of each id's last tombstone, by its digest."""
-        self._watched: OrderedDict[int, int] = OrderedDict()
-        """By an id's digest, a count after which no tombstone that named it has been forgotten."""
 
-    def inherit(self, found: Items) -> None:
-        tombstones = [stored.decode(value, Tombstone) for _, value in found]
-        for tombstone in sorted(tombstones, key=lambda tombstone: tombstone.number):
-            self.on_committed(tombstone)
+    def inherit(self, found: Items, now_s: float) -> None:
+        tombstones = {key: stored.decode(value, Tombstone) for key, value in found}
+        for key, tombstone in sorted(tombstones.items(), key=lambda item: item[1].number):
+            self.on_committed(tombstone, now_s)
+            if key != self._key(tombstone.number):
+                self._last_in_ring = tombstone.number
 
     def prepare(self, number: int, ids: Iterable[str]) -> tuple[Tombstone, Put]:
         """Tombstones must commit in the order of their numbers, which go on from `count`."""
         tombstone = Tombstone(number, [*map(_digest, ids)])
-        key = b"%s%04x" % (self._prefix, number % TOMBSTONES_MAX)
-        return tombstone, Put(key, stored.encode(tombstone))
+        return tombstone, Put(self._key(number), stored.encode(tombstone))
 
-    def on_committed(self, tombstone: Tombstone) -> None:
+    def make_room(self, number: int, now_s: float) -> list[Write]:
+        """Forget those that are old enough to give way to this one."""
+        kept, last = self._kept, 0
+        for tombstone, since_s in kept:
+            if tombstone.number > number - TOMBSTONES_MAX or now_s < since_s + KEPT_S:
+                break
+            last = tombstone.number
+        if last < max(self._last_in_ring, 1):
+            return []
+        while kept and kept[0][0].number <= last:
+            for digest in kept.popleft()[0].digests:
+                if self._latest.get(digest, 0) <= last:
+                    self._latest.pop(digest, None)
+        start, self._first_key = self._first_key, self._key(last + 1)
+        return [Range(start, self._first_key)]
+
+    def _key(self, number: int) -> bytes:
+        return b"%sn%012x" % (self._prefix, number)
+
+    def on_committed(self, tombstone: Tombstone, now_s: float) -> None:
+        if tombstone.number != self.count + 1:
+            self._kept.clear()
         self.count = tombstone.number
-        self._kept[self.count] = tombstone
+        self._kept.append((tombstone, now_s))
         self._latest |= dict.fromkeys(tombstone.digests, self.count)
-        if oldest := self._kept.pop(self.count - TOMBSTONES_MAX, None):
-            for digest in oldest.digests:
-                self._watched.pop(digest, None)
-                if self._latest.get(digest) == oldest.number:
-                    del self._latest[digest]
 
     def new_generation(self, rng: Random) -> str:
         count = f"{self.count:x}" if self.count else ""
@@ -90,18 +113,7 @@ class Tombstones:
         """Whether a tombstone names the id: any, or one that is later than a generation."""
         return self._latest.get(_digest(id), 0) > _count_in(since)
 
-    def watch(self, id: str) -> None:
-        """Keep this id's generations from expiring, however many other ids are deleted."""
-        digest = _digest(id)
-        self._watched[digest] = self._known_since(digest)
-        self._watched.move_to_end(digest)
-        if len(self._watched) > WATCHED_MAX:
-            self._watched.popitem(last=False)
-
-    def _known_since(self, digest: int) -> int:
-        return self._watched.get(digest, self.count - len(self._kept))
-
     def is_unused(self, id: str, generation: str) -> bool:
         """Whether it is certain that the id has not been deleted since the generation was made."""
-        remembered = self._known_since(_digest(id)) <= _count_in(generation) <= self.count
+        remembered = self.count - len(self._kept) <= _count_in(generation) <= self.count
         return remembered and not self.was_deleted(id, generation)
