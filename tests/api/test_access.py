@@ -93,6 +93,20 @@ async def test_only_operators_see_that_two_tenants_have_one_id(url):
         assert (await ops.session("s", tenant="bob").status()).tenant == "bob"
 
 
+async def test_a_tenant_that_becomes_an_operator_never_takes_anothers_session_for_its_own(rig, url):
+    for name in "ann", "bob":
+        async with AsyncClient(url, token=TOKENS[name]) as client:
+            await client.open("echo", id="s")
+    url = await rig.front(tenants=TENANTS | {"bob": replace(TENANTS["bob"], operator=True)})
+    async with aiohttp.ClientSession(url, headers=bearer("bob")) as http:
+        for route in ROUTES:
+            if "{id}" in route.path and route.handler.__name__ != "open_session":
+                assert (await http.request(route.method, path_of(route), json=1)).status == 409
+        for name in "ann", "bob":
+            status = await (await http.get("/v1/sessions/s", params={"tenant": name})).json()
+            assert status["tenant"] == name
+
+
 async def test_the_fleet_is_for_operators(url):
     calls = [(route.method, path_of(route)) for route in ROUTES if "sessions" not in route.path]
     async with aiohttp.ClientSession(url) as http:

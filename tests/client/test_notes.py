@@ -6,7 +6,9 @@ from zoneinfo import ZoneInfo
 import aiohttp
 import pytest
 
+from stoker.api.queries import read_query
 from stoker.client import AsyncClient
+from stoker.errors import BadRequest
 from tests.api.app import Booking
 from tests.api.rig import running
 from tests.client.test_client import client  # noqa: F401
@@ -43,3 +45,19 @@ async def test_a_client_that_ignores_notes_gets_plain_json():
 @pytest.mark.parametrize("value", [{"$stoker": [], "value": 1}, "\x1e[]"])
 async def test_a_value_that_looks_as_if_it_had_notes_has_none(client, value):  # noqa: F811
     assert await (await client.open("same", {"value": value})).result() == value
+
+
+async def test_a_host_that_cannot_read_notes_refuses_just_the_values_that_have_them(monkeypatch):
+    def read_as_an_earlier_host(request, kind, **overrides):
+        if "notes" in request.query:
+            raise BadRequest("unknown field `notes`")
+        return read_query(request, kind, **overrides)
+
+    monkeypatch.setattr("stoker.api.queries.read_query", read_as_an_earlier_host)
+    async with running() as rig, AsyncClient(rig.url) as own:
+        session = await own.open("echo")
+        await session.send("plain")
+        with pytest.raises(BadRequest, match="notes"):
+            await session.send(bookings(1))
+        with pytest.raises(BadRequest, match="notes"):
+            await own.open("confirm", {"bookings": bookings(1)})

@@ -1,9 +1,11 @@
 """A request that is repeated by a client of another release, which may send no notes."""
 
+import pydantic
 import pytest
 
 from stoker.errors import Conflict
 from stoker.protocol import requests as rq
+from stoker.workflow.encoding.clients import write_message
 from tests.host.rig import simulated
 
 PLAIN = b'"a"'
@@ -25,3 +27,19 @@ async def test_notes_that_only_one_try_has_make_no_conflict(c, first, again):
         for other in others:
             with pytest.raises(Conflict):
                 await c.hosts["host-0"].ask(request(other))
+
+
+@simulated(hosts=1)
+async def test_a_repeat_may_order_its_keys_anew_but_not_set_another_field(c):
+    class Patch(pydantic.BaseModel):
+        name: str = ""
+        email: str = ""
+
+    async def send(value):
+        await c.hosts["host-0"].ask(rq.Send("m", "default", "1", write_message(value)))
+
+    await c.user.open("mirror", id="m")
+    await send({"a": Patch(name="a"), "b": Patch(email="b")})
+    await send({"b": Patch(email="b"), "a": Patch(name="a")})
+    with pytest.raises(Conflict):
+        await send({"a": Patch(name="a", email=""), "b": Patch(name="", email="b")})

@@ -1,14 +1,18 @@
 """Stoker's own work on an agent's values does not park the agent, unless it never ends."""
 
 import asyncio
+import gc
 import time
+from functools import partial
 
 import pydantic
 import pytest
 
 import stoker
 from stoker.workflow.calls import Blocking
+from stoker.workflow.encoding.clients import write_arguments
 from stoker.workflow.replay import watchdog
+from stoker.workflow.replay.loop import run_watched
 from tests.workflow.doors import answer, as_a_sessions_result, as_an_event, tool_of
 from tests.workflow.driver import Driver
 
@@ -34,12 +38,32 @@ def fan_out(kind, rows):
     return rows if len(d.out) == 10 else None
 
 
+@pytest.fixture
+def own_heap():
+    """One collection of what other tests have left could take longer than the shortened limit."""
+    gc.freeze()
+    yield
+    gc.unfreeze()
+
+
+@pytest.mark.usefixtures("own_heap")
 @pytest.mark.parametrize("door", [as_an_event, as_a_sessions_result, fan_out])
 def test_a_large_value_may_take_longer_than_an_agent_may_compute(monkeypatch, door):
     began_s = time.thread_time()
     door(list[Row], ROWS)
     monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", (time.thread_time() - began_s) / 4)
     assert len(door(list[Row], ROWS)) == len(ROWS)
+
+
+@pytest.mark.usefixtures("own_heap")
+@pytest.mark.parametrize("large", [True, False])
+def test_so_may_a_hosts_check_but_only_of_a_large_value(monkeypatch, large):
+    check = partial(tool_of(list[Row]).signature.check, write_arguments({"value": ROWS}))
+    began_s = time.thread_time()
+    check()
+    monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", (time.thread_time() - began_s) / 4)
+    monkeypatch.setattr(watchdog, "FILL_S_MAX", 0)
+    assert run_watched(check, large) == large
 
 
 def test_an_agent_that_writes_values_for_ever_is_interrupted(monkeypatch):

@@ -162,3 +162,15 @@ def test_a_result_that_depends_on_which_of_two_zones_a_clock_is_in_is_refused():
     lagos = FRIDAY.astimezone(ZoneInfo("Africa/Lagos"))
     with pytest.raises(stoker.BadRequest, match="more than one zone"):
         by_send(list[Model], [{"start": FRIDAY}, {"start": lagos}])
+
+
+@pytest.mark.parametrize("door", [*INSIDE, *CLIENTS, as_an_event])
+@pytest.mark.parametrize("amount", [int, pydantic.PositiveInt])
+def test_an_attrs_record_is_not_converted_again_and_may_have_aliases(door, amount):
+    @attrs.define
+    class Payment:
+        at: datetime = attrs.field(alias="when")
+        cents: amount = attrs.field(converter=lambda euros: euros * 100)
+
+    sent = Payment(datetime(2031, 5, 1, tzinfo=ZoneInfo("Europe/Paris")), 5)
+    assert structure(door(Payment, sent)) == structure(sent)

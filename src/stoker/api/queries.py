@@ -45,6 +45,7 @@ class OfGeneration(Scoped):
 
 class Writing(OfSession):
     stream: Annotated[bool, Meta(description="Have this turn's model calls send tokens.")] = False
+    notes: Annotated[bool, Meta(description="A host that cannot read notes must refuse.")] = False
 
 
 class Describing(OfSession):

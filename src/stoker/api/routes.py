@@ -100,8 +100,8 @@ def _session(request: web.Request, query: queries.Scoped) -> tuple[str, str | No
     return id, caller.scope(query.tenant)
 
 
-def _pinned(question: Q, query: queries.OfSession) -> Q:
-    question.generation = query.generation
+def _pinned(request: web.Request, question: Q, query: queries.OfSession) -> Q:
+    question.generation, question.caller = query.generation, request[CALLER].tenant
     return question
 
 
@@ -182,7 +182,7 @@ async def open_session(request: web.Request, query: queries.Writing) -> web.Stre
     # An operator's later requests may name no tenant, and would reach the other session.
     exclusive = request[CALLER].operator
     question = requests.Open(session, tenant, agent, args, ticket, query.stream, exclusive)
-    return await _answer(request, _pinned(question, query))
+    return await _answer(request, _pinned(request, question, query))
 
 
 @_route("GET /v1/sessions/{id}/generation", queries.OfGeneration, requests.Generation)
@@ -191,7 +191,9 @@ async def get_generation(request: web.Request, query: queries.OfGeneration) -> w
     that id, and opens at most one, however late a copy of it arrives."""
     session, tenant = _session(request, query)
     tenant = tenant or (request[CALLER].tenant if query.opening else None)
-    question = requests.ReadGeneration(session, tenant, query.opening)
+    question = requests.ReadGeneration(
+        session, tenant, query.opening, caller=request[CALLER].tenant
+    )
     return await _answer(request, question)
 
 
@@ -203,21 +205,21 @@ async def send_message(request: web.Request, query: queries.Writing) -> web.Stre
     message_id = check_name("message id", request.match_info["message_id"])
     value = await parse(request, check_message, await read_body(request))
     question = requests.Send(session, tenant, message_id, value, query.stream)
-    return await _answer(request, _pinned(question, query))
+    return await _answer(request, _pinned(request, question, query))
 
 
 @_route("GET /v1/sessions/{id}", queries.Describing, bodies.Status)
 async def get_session(request: web.Request, query: queries.Describing) -> web.StreamResponse:
     """Get a session's state and result, after waiting up to `wait_s` for it to end or park."""
     question = requests.Describe(*_session(request, query), query.wait_s)
-    return await _answer(request, _pinned(question, query))
+    return await _answer(request, _pinned(request, question, query))
 
 
 @_route("GET /v1/sessions/{id}/events", queries.Polling, bodies.EventPage)
 async def poll_events(request: web.Request, query: queries.Polling) -> web.StreamResponse:
     """Read events past a cursor, waiting up to `wait_s` for the first."""
     question = requests.ReadEvents(*_session(request, query), query.after, query.wait_s)
-    return await _answer(request, _pinned(question, query))
+    return await _answer(request, _pinned(request, question, query))
 
 
 @_route("GET /v1/sessions/{id}/stream", queries.Following, None)
@@ -258,7 +260,7 @@ async def stream_events(request: web.Request, query: queries.Following) -> web.S
 
     # Until something is sent, an error can have its own status.
     first = requests.ReadEvents(*_session(request, query), query.after, 0.0, tokens_after)
-    question = await relay(_pinned(first, query))
+    question = await relay(_pinned(request, first, query))
     with suppress(StokerError):
         try:
             while question:
@@ -271,25 +273,33 @@ async def stream_events(request: web.Request, query: queries.Following) -> web.S
 @_route("POST /v1/sessions/{id}/cancel", queries.OfSession, bodies.Status)
 async def cancel_session(request: web.Request, query: queries.OfSession) -> web.StreamResponse:
     """Cancel the session's agent, and let it clean up."""
-    return await _answer(request, _pinned(requests.Cancel(*_session(request, query)), query))
+    return await _answer(
+        request, _pinned(request, requests.Cancel(*_session(request, query)), query)
+    )
 
 
 @_route("POST /v1/sessions/{id}/close", queries.OfSession, bodies.Status)
 async def close_session(request: web.Request, query: queries.OfSession) -> web.StreamResponse:
     """End the session now, running none of its code."""
-    return await _answer(request, _pinned(requests.Close(*_session(request, query)), query))
+    return await _answer(
+        request, _pinned(request, requests.Close(*_session(request, query)), query)
+    )
 
 
 @_route("POST /v1/sessions/{id}/resume", queries.OfSession, bodies.Status)
 async def resume_session(request: web.Request, query: queries.OfSession) -> web.StreamResponse:
     """Replay a parked session again."""
-    return await _answer(request, _pinned(requests.Resume(*_session(request, query)), query))
+    return await _answer(
+        request, _pinned(request, requests.Resume(*_session(request, query)), query)
+    )
 
 
 @_route("GET /v1/sessions/{id}/timeline", queries.OfSession, bodies.Timeline)
 async def get_timeline(request: web.Request, query: queries.OfSession) -> web.StreamResponse:
     """Get the futures of the current turn, or else the last one, and where its time went."""
-    return await _survey(request, _pinned(requests.ReadTimeline(*_session(request, query)), query))
+    return await _survey(
+        request, _pinned(request, requests.ReadTimeline(*_session(request, query)), query)
+    )
 
 
 @_route("DELETE /v1/sessions/{id}", queries.OfSession, bodies.Status)
@@ -297,7 +307,7 @@ async def delete_session(request: web.Request, query: queries.OfSession) -> web.
     """Close the session if it has not ended, and delete it now with its events and result.
     The reply is its last status, without the result."""
     question = requests.Close(*_session(request, query), delete=True)
-    return await _ask_once(request, _pinned(question, query))
+    return await _ask_once(request, _pinned(request, question, query))
 
 
 @_route("GET /v1/sessions", queries.Listing, bodies.SessionPage)

@@ -22,6 +22,7 @@ from stoker.errors import ConfigError, Refused, StokerError, Unavailable, error_
 from stoker.observe.overview import Overview
 from stoker.observe.watch import Watch
 from stoker.protocol import requests
+from stoker.protocol.outputs import ENVELOPE_OPENING
 from stoker.protocol.requests import ReadEvents, Request, Sessions
 from stoker.protocol.sharding import OWNER_HEADER, shard_of
 
@@ -109,6 +110,11 @@ def session_of(request: Request) -> str:
     return request.session if isinstance(request, requests.SessionRequest) else ""
 
 
+def _notes_flag(body: bytes) -> int | None:
+    """An earlier host would read the envelope as the value, but refuses a query that it lacks."""
+    return 1 if ENVELOPE_OPENING in body else None
+
+
 def _call_for(request: Request) -> _Call:
     match request:
         case requests.ListSessions():
@@ -126,9 +132,10 @@ def _call_for(request: Request) -> _Call:
             return _Call("GET", f"{path}/generation", requests.Generation, query)
         case requests.Open(agent=agent, args=args, ticket=ticket, stream=stream):
             body = msgspec.json.encode(bodies.Opening(agent, msgspec.Raw(args), ticket))
+            query["notes"] = _notes_flag(args)
             return _Call("PUT", path, bodies.Status, query | {"stream": int(stream)}, body)
         case requests.Send(message_id=message_id, value=value, stream=stream):
-            query["stream"] = int(stream)
+            query |= {"stream": int(stream), "notes": _notes_flag(value)}
             return _Call("PUT", f"{path}/messages/{message_id}", bodies.Status, query, value)
         case requests.Describe(wait_s=wait_s):
             return _Call("GET", path, bodies.Status, query | {"wait_s": wait_s})

@@ -2,6 +2,8 @@
 
 NOTES_MARK = b"\x1e"
 """JSON never holds this byte, so no value of any age can be mistaken for one with notes."""
+ENVELOPE_OPENING = b'{"$stoker":'
+"""How an argument or a message begins that has notes."""
 
 
 def split_output(output: bytes) -> tuple[bytes, bytes]:

@@ -24,6 +24,8 @@ class _Bounded(Wire, kw_only=True):
     """Another host answers `Oversize` in place of a reply whose `value_bytes` are more."""
     generation: str = ""
     """From `ReadGeneration`. The request then finds no other session that has, or gets, the id."""
+    caller: str = ""
+    """The tenant whose token sent it."""
 
 
 class SessionRequest(_Bounded):

@@ -12,6 +12,7 @@ from stoker.errors import BadRequest
 from stoker.protocol.replies import text_of
 from stoker.workflow.encoding.codecs import is_checked, to_json
 from stoker.workflow.encoding.holes import fill_each
+from stoker.workflow.encoding.writing import read_number
 from stoker.workflow.replay.futures import Future
 
 _ROLES = ("system", "developer", "user", "assistant", "tool", "function")
@@ -44,8 +45,11 @@ class ToolCall(Struct):
     @property
     def args(self) -> dict[str, Any]:
         """Raises `BadRequest` if the model did not write a JSON object."""
+        decoder = msgspec.json.Decoder(
+            dict[str, Any], float_hook=read_number if is_checked() else None
+        )
         try:
-            return msgspec.json.decode(self.arguments or "{}", type=dict[str, Any])
+            return decoder.decode(self.arguments or "{}")
         except (msgspec.DecodeError, RecursionError) as error:
             raise BadRequest(f"the arguments for {self.name} are malformed: {error}") from None
 

@@ -26,6 +26,7 @@ from stoker.workflow.calls import Blocking, MessagesDropped, Parked, Program, st
 from stoker.workflow.replay import watchdog
 from stoker.workflow.replay.loop import run_watched
 
+_QUICKLY_CHECKED_BYTES_MAX = 256 << 10
 SLEEP_TICK_S = 0.25
 """The host notices a sleeping step sooner, so the watchdog's thread can look seldom."""
 _FED = Entry("", 0, 0, Status.OK, b"", 0.0)
@@ -153,14 +154,14 @@ class Worker:
                     self.queue.release(job.playback.queue)
             case wire.CheckArgs():
                 queue = self.queue.hold(order.tenant, f"check {order.job}")
-                self._add_check(queue, order.job, partial(self._check_args, order))
+                self._add_check(queue, order, partial(self._check_args, order))
                 self.queue.release(queue)
             case wire.CheckMessage():
                 if (job := self._jobs.get(order.run)) is None:
                     self.send(wire.NotHere(order.job))
                 else:
                     check = partial(self._check_message, job, order)
-                    self._add_check(job.playback.queue, order.job, check)
+                    self._add_check(job.playback.queue, order, check)
 
     def _feed(self, job: _Job, feed: wire.Feed) -> None:
         playback = job.playback
@@ -194,13 +195,19 @@ class Worker:
             raise Parked
         job.playback.program.check_message(job.playback.run, order.index, order.value)
 
-    def _add_check(self, queue: SessionQueue, job: int, check: Callable[[], None]) -> None:
-        self.queue.add(queue, lambda: self.send(self._verdict(job, check)))
+    def _add_check(
+        self,
+        queue: SessionQueue,
+        order: wire.CheckArgs | wire.CheckMessage,
+        check: Callable[[], None],
+    ) -> None:
+        large = len(order.value) > _QUICKLY_CHECKED_BYTES_MAX
+        self.queue.add(queue, lambda: self.send(self._verdict(order.job, check, large)))
 
-    def _verdict(self, job: int, check: Callable[[], None]) -> wire.Report:
+    def _verdict(self, job: int, check: Callable[[], None], large: bool) -> wire.Report:
         self.pulse(job)
         try:
-            if run_watched(check):
+            if run_watched(check, large):
                 return wire.Checked(job)
         except StokerError as error:
             return wire.Checked(job, error.code, wire.text(error))

@@ -76,6 +76,7 @@ class FrontDesk:
         before it gives one, which leaves us time to read that the sender has left."""
         opening = isinstance(change, rq.Open)
         question = rq.ReadGeneration(change.session, change.tenant, opening, for_change=True)
+        question.caller = change.caller
         while True:
             generation = generation_in(await self._route(question))
             with suppress(Stale):

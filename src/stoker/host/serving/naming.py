@@ -26,6 +26,16 @@ def key_of(shard: Shard, request: rq.SessionRequest) -> str:
     return request.session
 
 
+def require_unambiguous(shard: Shard, request: rq.SessionRequest) -> None:
+    """An operator that names no tenant may mean its own session of an id that another holds."""
+    is_vague = request.tenant is None and request.caller and not request.generation
+    if is_vague and shard.has(key := own_key(request.session, request.caller)):
+        raise Conflict(
+            f"two tenants have a session {request.session!r}: name the tenant, or use "
+            f"{key!r} for your own"
+        )
+
+
 def free_key(shard: Shard, request: rq.Open) -> str:
     """For a tenant that has no session of this id."""
     require_unused(shard, request)

@@ -206,6 +206,7 @@ class Service:
     ) -> Session | Row:
         if (found := await self._find_own(steward, request, load)) is None:
             raise NotFound(f"there is no session {request.session!r}")
+        naming.require_unambiguous(steward.shard, request)
         if not naming.is_meant(found, request):
             raise NotFound(f"session {request.session!r} was deleted, and another now has its id")
         return found
@@ -330,7 +331,7 @@ class Service:
 
     async def _describe(self, steward: Steward, request: rq.Describe) -> rq.SessionStatus:
         poll = rq.ReadEvents(request.session, request.tenant, _NO_EVENTS, request.wait_s)
-        poll.generation = request.generation
+        poll.generation, poll.caller = request.generation, request.caller
         return (await self._poll(steward, poll)).status
 
     async def _poll(self, steward: Steward, request: rq.ReadEvents) -> rq.Events:

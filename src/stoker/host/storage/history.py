@@ -25,6 +25,7 @@ from stoker.host.storage.records import (
 )
 from stoker.protocol.bindings import Binding
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Status
+from stoker.protocol.outputs import ENVELOPE_OPENING
 
 RECORD_BYTES = 96
 """What a record is taken to weigh besides its values."""
@@ -55,7 +56,7 @@ def message_digest(value: bytes) -> int:
     Notes change only the lowest bits, since earlier clients send the same value without them.
     """
     plain, notes = _without_notes(value)
-    return _digest(plain) ^ (_digest(notes) & _NOTES_BITS | 1 if notes else 0)
+    return _digest(plain) ^ (sum(map(_digest, notes)) & _NOTES_BITS | 1 if notes else 0)
 
 
 def is_same_message(known: int, value: bytes, digest: int) -> bool:
@@ -66,12 +67,15 @@ def is_same_message(known: int, value: bytes, digest: int) -> bool:
     return not notes or known == _digest(plain)
 
 
-def _without_notes(value: bytes) -> tuple[bytes, bytes]:
-    if value.startswith(b'{"$stoker":'):
+def _without_notes(value: bytes) -> tuple[bytes, list[bytes]]:
+    if value.startswith(ENVELOPE_OPENING):
         with suppress(msgspec.DecodeError, KeyError, RecursionError):
             envelope = _decode_fields(value)
-            return bytes(envelope["value"]), bytes(envelope["$stoker"])
-    return value, b""
+            notes = [envelope["$stoker"]]
+            if len(notes[0]) <= _REFORMAT_BYTES_MAX:  # They come in the order of the keys.
+                notes = msgspec.json.decode(notes[0], type=list[msgspec.Raw])
+            return bytes(envelope["value"]), [*map(bytes, notes)]
+    return value, []
 
 
 def _digest(value: bytes) -> int:

@@ -36,10 +36,13 @@ from stoker.workflow.encoding.notes import (
     wrap,
 )
 from stoker.workflow.encoding.reading import Manner, Reader
+from stoker.workflow.encoding.records import copied
 from stoker.workflow.encoding.splicing import split
+from stoker.workflow.encoding.unions import Rivals
 from stoker.workflow.encoding.values import Owned, check_size
 from stoker.workflow.encoding.writing import (
     SIMPLE,
+    LongNumber,
     Writer,
     check_depth,
     is_same_data,
@@ -95,11 +98,11 @@ def _write_untyped(
 class CheckedCodec:
     """Errors are `BadRequest` or `TooLarge`, and begin with `what`."""
 
-    __slots__ = ("_has_sets", "_may_move", "_reader", "_terms", "kind")
+    __slots__ = ("_has_sets", "_may_move", "_reader", "_rivals", "_terms", "kind")
 
     def __init__(self, kind: Any) -> None:
         self.kind, self._reader = kind, Reader(kind)
-        self._has_sets = has_noted_sets(kind)
+        self._has_sets, self._rivals = has_noted_sets(kind), Rivals(kind)
         self._may_move = self._reader.may_rearrange and may_move_items(kind)
         self._terms = terms_of_rules(kind) if self._reader.has_rules else Terms.NONE
 
@@ -133,14 +136,27 @@ class CheckedCodec:
             if self.kind is Any and any(map(is_chat, owned)):
                 raise BadRequest(f"{what} holds a chat, so annotate it with stoker.Chat")
             encode = partial(self._encode, what, use)
-            splice = partial(self._splice, what) if use is _Use.ARGUMENT else None
+            splice = (
+                partial(self._splice, what)
+                if use is _Use.ARGUMENT and not writer.has_long_numbers
+                else None
+            )
             return defer(value, data, owned, holes, what, encode, (self, use), splice)
         data = _with_notes(data, writer, value, what)
+        if writer.has_long_numbers:
+            value = self._respelt(value, data, what)
+            return self._encode(what, use, value, loose and {id(value)})
         with _uncollected(data):
             data, back, converted = self._try_out(value, data, what, Terms.NONE, loose, outward)
         if converted and use is not _Use.ARGUMENT:
             data = self._settled(data, back, what, outward)
         return as_output(data) if outward else data
+
+    def _respelt(self, value: Any, data: bytes, what: str) -> Any:
+        """Each `LongNumber` becomes text if a `Decimal` is made from it, and else a float."""
+        marked = copied(value, lambda p: Number(p.text) if type(p) is LongNumber else p)
+        self._compare(marked, data, what, Terms.LOOSE | Terms.FOREIGN, ())
+        return copied(marked, lambda p: p.value() if type(p) is Number else p)
 
     def _splice(self, what: str, frozen: Any, data: bytes, given: list[bytes]) -> bytes | None:
         """Checks an argument part by part, if that is as good as checking it whole."""
@@ -176,6 +192,10 @@ class CheckedCodec:
         """Whether it survives only with `Note.literal`. Refuses one that does not even then."""
         data = write_noted(value, what)
         return self._try_out(value, data, what, terms, ())[0] is not data
+
+    def require_literal(self, value: Any, what: str, terms: Terms) -> None:
+        """Refuses one that would not survive with `Note.literal`."""
+        self._compare(value, write_noted(value, what, literal=True), what, terms, ())
 
     def _try_out(
         self,
@@ -228,6 +248,8 @@ class CheckedCodec:
 
     def _read(self, data: bytes, notes: list[Note], what: str, sealed: bool) -> Any:
         try:
+            named = [note for note in notes if note.kind in self._rivals.names]
+            notes = [note for note in notes if not note.kind]
             literal = _LITERAL in notes
             if notes and self._reader.may_rearrange:
                 value, notes = read_with_zones(
@@ -238,13 +260,15 @@ class CheckedCodec:
                 )
             else:
                 value = self._reader.read(data, Manner(sealed, literal))
-            if not notes:
+            if not notes and not named:
                 return value
             if self._reader.may_rearrange:
                 read = partial(self._reader.read, manner=Manner(True, literal))
                 notes = without_overruled(notes, data, read)
             moved = self._has_sets or (self._may_move and not is_written_as(value, data))
-            return apply_notes(value, notes, parse(data) if moved else None)
+            plain = parse(data) if moved else None
+            apply_notes(value, named, plain, apply=self._rivals.check)
+            return apply_notes(value, notes, plain)
         except (Exception, SystemExit) as error:  # A type's own validators may raise anything.
             raise BadRequest(f"{what} does not fit its type: {error}") from None
 
@@ -336,17 +360,26 @@ def _unsteady(what: str, change: Changed) -> BadRequest:
     )
 
 
-def write_noted(value: Any, what: str, literal: bool = False, binary: bool = False) -> bytes:
+def write_noted(
+    value: Any, what: str, literal: bool = False, binary: bool = False, more: Collection[Note] = ()
+) -> bytes:
     """`literal` and `binary` are as in a `Note`."""
     writer = Writer(literal=literal)
-    return _with_notes(writer.write(value, what), writer, value, what, binary)
+    return _with_notes(writer.write(value, what), writer, value, what, binary, more)
 
 
-def _with_notes(data: bytes, writer: Writer, value: Any, what: str, binary: bool = False) -> bytes:
+def _with_notes(
+    data: bytes,
+    writer: Writer,
+    value: Any,
+    what: str,
+    binary: bool = False,
+    more: Collection[Note] = (),
+) -> bytes:
     notes = [_LITERAL] if writer.literal else []
     if writer.noteworthy:
         notes += take_notes(value, binary)
-    return check_size(wrap(data, notes), what)
+    return check_size(wrap(data, [*notes, *more]), what)
 
 
 def _uncollected(data: bytes | msgspec.Raw) -> AbstractContextManager[None]:

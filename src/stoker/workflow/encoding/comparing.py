@@ -6,6 +6,7 @@ may become its annotated type, and then that type's own validators may change it
 
 from __future__ import annotations
 
+import asyncio
 import typing
 from collections import OrderedDict, deque
 from collections.abc import Collection, Iterable, Iterator, Mapping
@@ -46,13 +47,16 @@ class Unsteady(Changed):
 class Number:
     """A JSON number as it was spelt. One that a `Decimal` is made from is read again as text."""
 
-    __slots__ = ("quoted", "text")
+    __slots__ = ("is_decimal", "quoted", "text")
 
     def __init__(self, text: str) -> None:
-        self.text, self.quoted = text, False
+        self.text, self.quoted, self.is_decimal = text, False, False
 
     def plain(self) -> Any:
         return self.text if self.quoted else Raw(self.text)
+
+    def value(self) -> str | float:
+        return self.text if self.is_decimal else float(self.text)
 
 
 class Terms(IntFlag):
@@ -71,10 +75,16 @@ class Terms(IntFlag):
     """Its annotation has rules that may change it, or drop items, but no keys."""
     REPLAYED = auto()
     """Each replay reads it again, so it must not be given a default that could change."""
+    GENERIC = auto()
+    """Its class's parameters are not known, so the fields that depend on them are not compared."""
+    SERIALIZED = auto()
+    """Its model's own serializer may write it as an equal value, such as 19.9 for 19.90."""
 
 
 # Operations on a flag are slow, and these are made for every part of a value.
-_EXACT, _FOREIGN, _PARTIAL, _LOOSE, _OWN_CODE, _RULES, _REPLAYED = (int(each) for each in Terms)
+_EXACT, _FOREIGN, _PARTIAL, _LOOSE, _OWN_CODE, _RULES, _REPLAYED, _GENERIC, _SERIALIZED = map(
+    int, Terms
+)
 _VALIDATED = _OWN_CODE | _RULES
 
 
@@ -112,20 +122,23 @@ class Comparison:
             if kind is not type(back) or not is_same_data(sent, back):
                 self._container(sent, back, terms, place)
         elif isinstance(sent, Owned):
+            if isinstance(sent, asyncio.Future):
+                raise Changed(f"{_where(place)} is no field, but holds a future: await that first")
             if not isinstance(back, Owned):
                 raise Changed("it holds a chat, which needs the annotation stoker.Chat")
         elif records.generic_origin(kind) is not records.generic_origin(type(back)):
             self._other_type(sent, back, terms, place)
         elif records.field_names(kind) is not None or _is_opaque(kind):
             self._object(sent, back, terms, place)
-        elif not _is_same_leaf(sent, back):
+        elif not _is_same_leaf(sent, back) and not (terms & _SERIALIZED and sent == back):
             if not terms & _VALIDATED:
                 raise _another_value(place, sent)
             self._altered(sent, terms, place)
 
     def _scalar(self, sent: Any, back: Any, terms: int, place: _Place) -> None:
         if type(sent) is Number:
-            if isinstance(back, Decimal) and str(back) != str(Decimal(sent.text)):
+            sent.is_decimal = isinstance(back, Decimal)
+            if sent.is_decimal and str(back) != str(Decimal(sent.text)):
                 sent.quoted = True
             elif sent.quoted and not isinstance(back, Decimal):
                 raise Changed(f"it has {sent.text[:40]}, which would be rounded: send it as text")
@@ -196,7 +209,11 @@ class Comparison:
         if not (records.keeps_all_in_dict(type(sent)) and is_same_data(vars(sent), vars(back))):
             had, has = records.attributes_of(sent), records.attributes_of(back)
             self._seen[id(sent), id(back)] = sent, back
+            left_out = records.open_fields(type(sent)) if terms & _GENERIC else frozenset()
+            terms = terms & ~_GENERIC | (_SERIALIZED if records.has_serializers(type(sent)) else 0)
             for name in had | has:
+                if name in left_out:
+                    continue
                 if name not in has or name not in had:
                     raise _another_value((place, back, name), sent)
                 if not _is_same_scalar(had[name], has[name]):
@@ -289,13 +306,19 @@ class Comparison:
         inner |= _terms_of_fields(kind)
         for key, item in sent.items():
             if read is not None and key not in read:
-                if not terms & _PARTIAL:
+                if not terms & _PARTIAL and not _writes(back, key, item):
                     raise Changed(f"a {kind.__name__} has no field {str(key)[:80]!r}")
                 name = records.keys_as_read(kind).get(key)
                 if name and not terms & _OWN_CODE and as_json(has[name]) != as_json(item):
                     raise Changed(f"a {kind.__name__} writes {key!r} but does not read it")
             elif (name := names.get(key, key)) in has and not _is_same_scalar(item, has[name]):
                 self._walk(item, has[name], inner, (place, back, name))
+
+
+def _writes(record: Any, key: Any, item: Any) -> bool:
+    """Whether its serializer adds just that key and value, so that nothing is lost with them."""
+    written = as_json(record) if records.has_serializers(type(record)) else None
+    return type(written) is dict and key in written and is_same_data(written[key], item)
 
 
 def terms_of_rules(kind: Any) -> Terms:

@@ -19,7 +19,7 @@ from zoneinfo import ZoneInfo
 import msgspec
 from msgspec import Raw, Struct, structs
 
-from stoker.protocol.outputs import NOTES_MARK, split_output
+from stoker.protocol.outputs import ENVELOPE_OPENING, NOTES_MARK, split_output
 from stoker.workflow.encoding import records
 from stoker.workflow.encoding.matching import as_json, origins
 from stoker.workflow.encoding.models import is_model
@@ -33,7 +33,6 @@ from stoker.workflow.encoding.writing import (
     parse,
 )
 
-_OPENING = b'{"$stoker":'
 _MANY_NOTES = 100
 _AT_UTC = re.compile(rb'(:\d\d:[\d.]+)(?:Z|\+00:00)"')
 _SET_TYPES = (*SETS, Set, MutableSet)
@@ -45,6 +44,8 @@ class Note(Struct, omit_defaults=True, forbid_unknown_fields=True):
     unset: list[str] = []
     given: list[str] = []
     """Fields that were set, though the JSON may leave them out."""
+    kind: str = ""
+    """The name of its class, from a client, which cannot know that the agent reads a union."""
     zone: str = ""
     """A key of the time zone database."""
     label: str = ""
@@ -66,7 +67,7 @@ class _Envelope(Struct, forbid_unknown_fields=True):
 
 
 def wrap(data: bytes, notes: list[Note]) -> bytes:
-    if not notes and not data.startswith(_OPENING):
+    if not notes and not data.startswith(ENVELOPE_OPENING):
         return data
     return msgspec.json.encode(_Envelope(_in_runs(notes, data), Raw(data)))
 
@@ -78,7 +79,7 @@ def unwrap(data: bytes | Raw) -> tuple[bytes, list[Note]]:
 
 def open_envelope(data: bytes, at: tuple[str, ...] = ()) -> tuple[bytes, list[Note]]:
     """Its JSON, and its notes with their runs, as those of the part `at` of a larger value."""
-    if not data.startswith(_OPENING):
+    if not data.startswith(ENVELOPE_OPENING):
         return data, []
     envelope = msgspec.json.decode(data, type=_Envelope)
     for note in envelope.notes if at else ():
@@ -107,7 +108,7 @@ def _spread_all(notes: list[Note], data: bytes | Raw) -> list[Note]:
 
 def as_output(data: bytes) -> bytes:
     """Moves the notes of what `wrap` made to behind its JSON."""
-    if not data.startswith(_OPENING):
+    if not data.startswith(ENVELOPE_OPENING):
         return data
     json, runs = open_envelope(data)
     return b"".join((json, NOTES_MARK, msgspec.json.encode(runs)))
@@ -116,7 +117,7 @@ def as_output(data: bytes) -> bytes:
 def from_output(output: bytes) -> bytes:
     """Undoes `as_output`."""
     json, notes = split_output(output)
-    return b'%b%b,"value":%b}' % (_OPENING, notes, json) if notes else json
+    return b'%b%b,"value":%b}' % (ENVELOPE_OPENING, notes, json) if notes else json
 
 
 def _in_runs(notes: list[Note], data: bytes) -> list[Note]:

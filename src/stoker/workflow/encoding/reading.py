@@ -283,6 +283,9 @@ class _Record(_Built):
     def __init__(self, kind: Any, zoned: bool) -> None:
         super().__init__(kind, self._construct, zoned)
         self._class, self._types = typing.get_origin(kind) or kind, records.field_types(kind)
+        has_init = dataclasses.is_dataclass(self._class) or hasattr(self._class, "__attrs_attrs__")
+        self._is_msgspecs = has_init and is_msgspecs(kind)
+        """It is here only for its zones, so it is made as msgspec makes it, with no `__init__`."""
 
     @cached_property
     def _parameters(self) -> dict[str, bool]:
@@ -292,6 +295,10 @@ class _Record(_Built):
         if records.is_pydantic(cls):
             fields = records.pydantic_fields(cls).items()
             return {name: f.is_required() for name, f in fields if f.init is not False}
+        if attributes := getattr(cls, "__attrs_attrs__", ()):
+            return {
+                a.name: a.default is import_module("attr").NOTHING for a in attributes if a.init
+            }
         return {name: p.default is p.empty for name, p in inspect.signature(cls).parameters.items()}
 
     @cached_property
@@ -311,18 +318,28 @@ class _Record(_Built):
         ]
         return msgspec.defstruct(cls.__name__, fields, kw_only=True, **options)  # type: ignore[arg-type]
 
+    def read(self, plain: Any) -> Any:
+        record = super().read(plain)
+        return (
+            {key: record[key] for key in plain if key in record} if type(record) is dict else record
+        )
+
     def _default(self, name: str) -> Any:
         return NODEFAULT if self._parameters.get(name) else UNSET
 
     def _construct(self, struct: Struct) -> Any:
         pairs = zip(self._types, structs.astuple(struct), strict=True)
         given = {name: value for name, value in pairs if value is not UNSET}
-        fields = records.pydantic_fields(self._class)
+        if self._is_msgspecs:
+            return msgspec.convert(given, self._source, dec_hook=lambda _, made: made)
+        own = {each.name: each for each in getattr(self._class, "__attrs_attrs__", ())}
+        fields = own or records.pydantic_fields(self._class)
         aliases = {name: field.alias for name, field in fields.items() if field.alias}
         taken = {aliases.get(k, k): v for k, v in given.items() if k in self._parameters}
         record = self._class(**taken)
-        for name in given.keys() - self._parameters.keys():
-            assign(record, name, given[name])
+        for name, value in given.items():
+            if name not in self._parameters or (name in own and own[name].converter):
+                assign(record, name, value)
         return record
 
     def describe(self, definitions: _Schema) -> _Schema:

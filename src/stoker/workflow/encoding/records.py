@@ -160,6 +160,20 @@ def _changes(rule: Any) -> bool:
     return any(getattr(rule, name, None) is True for name in _TEXT_RULES)
 
 
+@remembered
+def has_serializers(kind: Any) -> bool:
+    """Whether a model's own code decides how any of its fields is written."""
+    if not is_pydantic(kind):
+        return False
+    own = kind.__pydantic_decorators__
+    if own.field_serializers or own.model_serializers or pydantic_config(kind).get("json_encoders"):
+        return True
+    fields = pydantic_fields(kind).values()
+    hints = (each for field in fields for each in types_within(field.rebuild_annotation()))
+    rules = (rule for each in hints for rule in getattr(each, "__metadata__", ()))
+    return any(type(rule).__module__ == "pydantic.functional_serializers" for rule in rules)
+
+
 def changes_text(kind: type) -> bool:
     return any(pydantic_config(kind).get(f"str_{name}") for name in _TEXT_RULES)
 
@@ -360,8 +374,22 @@ def copied(value: Any, leaf: Callable[[Any], Any]) -> Any:
         items = value.values() if isinstance(value, dict) else value
         return with_items(value, [copied(item, leaf) for item in items])
     if field_names(type(value)) is not None:
-        return with_fields(value, {k: copied(v, leaf) for k, v in written_fields(value).items()})
+        parts = written_fields(value) | _plain_attributes(value)
+        return with_fields(value, {k: copied(v, leaf) for k, v in parts.items()})
     return leaf(bytearray(value) if isinstance(value, bytearray) else value)
+
+
+def _plain_attributes(record: Any) -> dict[str, Any]:
+    """Those that are no fields and hold no record, which could lead back to this one."""
+    fields = field_names(type(record)) or ()
+    found = {} if is_model(record.__class__) else attributes_of(record)
+    return {k: v for k, v in found.items() if k not in fields and not _holds_record(v)}
+
+
+def _holds_record(value: Any) -> bool:
+    if isinstance(value, (dict, *SEQUENCES, *SETS)):
+        return any(map(_holds_record, value.values() if isinstance(value, dict) else value))
+    return field_names(type(value)) is not None
 
 
 @remembered
@@ -378,6 +406,18 @@ def field_types(kind: Any) -> dict[str, Any]:
     hints = typing.get_type_hints(origin, include_extras=True)
     given = dict(zip(getattr(origin, "__parameters__", ()), typing.get_args(kind), strict=False))
     return {name: _bound(hints.get(name, Any), given) for name in names or hints}
+
+
+@remembered
+def open_fields(kind: Any) -> frozenset[str]:
+    """Those whose type depends on a generic class's parameters, which an instance does not know."""
+    if is_pydantic(kind) or not getattr(kind, "__parameters__", ()):
+        return frozenset()
+    with suppress(NameError):
+        hints = field_types(kind).items()
+        within = {name: map(type, all_types_within(hint)) for name, hint in hints}
+        return frozenset(name for name, types in within.items() if TypeVar in types)
+    return frozenset()
 
 
 def _bound(hint: Any, given: dict[Any, Any]) -> Any:

@@ -12,12 +12,14 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from datetime import datetime, time
+from functools import lru_cache, partial
 from importlib import import_module
 from typing import Any
 
 from stoker.workflow.encoding import records
 from stoker.workflow.encoding.matching import as_json
-from stoker.workflow.encoding.notes import Note, apply_note
+from stoker.workflow.encoding.notes import Note, apply_note, parts_of
+from stoker.workflow.encoding.places import aliases_within, find
 from stoker.workflow.encoding.writing import parse
 
 _TIME = re.compile(rb'"((?:\d{4}-\d\d-\d\d[T ])?\d\d:\d\d[\d:.Z+-]*)"')
@@ -52,13 +54,22 @@ def read_with_zones(
     doubtful = {at: each for at, each in choices.items() if at not in sure}
     for n in range(max(map(len, doubtful.values()), default=0)):
         tried = {at: each[n] for at, each in doubtful.items() if n < len(each)}
-        if as_json(read(Zones(sure | tried))) != as_json(value):
+        if _contents(read(Zones(sure | tried))) != _contents(value):
             raise ValueError(
                 f"{min(tried)} is given in more than one zone, and a validator's result depends "
                 "on which: give them one zone, or work that out in the agent"
             )
     done = {id(note) for at in sure if zones.given[at] >= counts[at] for note in noted[at]}
     return value, [note for note in notes if id(note) not in done]
+
+
+def _contents(value: Any, above: tuple[int, ...] = ()) -> Any:
+    """As its JSON, which names no zone, but with the attributes that are no fields."""
+    is_record = records.field_names(type(value)) is not None
+    parts = records.attributes_of(value) if is_record else parts_of(value)
+    above = (*above, id(value))
+    inner = {step: _contents(part, above) for step, part in parts.items() if id(part) not in above}
+    return inner or as_json(value)
 
 
 def _zone(note: Note) -> tuple[str, str, int]:
@@ -68,33 +79,11 @@ def _zone(note: Note) -> tuple[str, str, int]:
 def _by_time(kind: Any, data: bytes, notes: list[Note]) -> dict[str, list[Note]]:
     found: dict[str, list[Note]] = {}
     if timely := [note for note in notes if any(_zone(note))]:
-        plain, aliases = parse(data), _aliases(kind)
+        plain, aliases = parse(data), aliases_within(kind)
         for note in timely:
-            if at := _spelt(note.at[-1] if note.key and note.at else _find(plain, note, aliases)):
+            if at := _spelt(note.at[-1] if note.key and note.at else find(plain, note, aliases)):
                 found.setdefault(at, []).append(note)
     return found
-
-
-def _aliases(kind: Any) -> dict[str, list[str]]:
-    """A note names a field, which the JSON may call by another key."""
-    found: dict[str, list[str]] = {}
-    for each in records.all_types_within(kind):
-        if isinstance(each, type):
-            for key, name in records.json_names(each).items():
-                found.setdefault(name, []).append(key)
-    return found
-
-
-def _find(plain: Any, note: Note, aliases: dict[str, list[str]]) -> Any:
-    for step in note.at:
-        keys = (step, *aliases.get(step, ()))
-        if type(plain) is list and step.isdecimal() and int(step) < len(plain):
-            plain = plain[int(step)]
-        elif type(plain) is dict and (there := [key for key in keys if key in plain]):
-            plain = plain[there[0]]
-        elif step != "root":  # A root model is written as its one field.
-            return None
-    return plain
 
 
 def _spelt(text: Any) -> str:
@@ -104,8 +93,11 @@ def _spelt(text: Any) -> str:
     return ""
 
 
-def zoned_validator(schema: Any, config: Any, give: Callable[[Any], Any]) -> Any:
-    """Pydantic's validator for a core schema, which passes each time through `give` first."""
+def zoned_validator(
+    schema: Any, config: Any, give: Callable[[Any], Any], within: Any = None
+) -> Any:
+    """Pydantic's validator for a core schema, which passes each time through `give` first.
+    `within` is the model whose own `__init__` will use it."""
     core = import_module("pydantic_core")
 
     def rewrite(part: Any) -> Any:
@@ -113,15 +105,35 @@ def zoned_validator(schema: Any, config: Any, give: Callable[[Any], Any]) -> Any
             return type(part)(map(rewrite, part))
         if type(part) is not dict:
             return part
+        inner = {key: each for key, each in part.items() if key != "ref"}
         if part.get("type") in _TIME_SCHEMAS:
-            inner = {key: each for key, each in part.items() if key != "ref"}
             wrap = core.core_schema.no_info_after_validator_function
             return wrap(give, inner, ref=part.get("ref"))
+        if part.get("custom_init") is True and part["cls"] is not within and not part["root_model"]:
+            wrap = core.core_schema.no_info_before_validator_function
+            return wrap(partial(_initialise, part["cls"], give), inner, ref=part.get("ref"))
         return dict(_rewritten(part, rewrite))
 
     # Otherwise it takes each model's own validator, and passes over the schema.
     options = {"_use_prebuilt"}.intersection(inspect.signature(core.SchemaValidator).parameters)
     return core.SchemaValidator(rewrite(schema), config, **dict.fromkeys(options, False))
+
+
+def _initialise(kind: Any, give: Callable[[Any], Any], plain: Any) -> Any:
+    """A model's own `__init__` would use its class's validator. One that is put on the instance is
+    found first, and is gone once that has its fields."""
+    if type(plain) is not dict:
+        return plain
+    model = kind.__new__(kind)
+    vars(model)["__pydantic_validator__"] = _own_validator(kind, give)
+    model.__init__(**plain)
+    return model
+
+
+@lru_cache(maxsize=1024)
+def _own_validator(kind: Any, give: Callable[[Any], Any]) -> Any:
+    kind.model_rebuild()
+    return zoned_validator(kind.__pydantic_core_schema__, None, give, kind)
 
 
 def _rewritten(part: dict[Any, Any], rewrite: Callable[[Any], Any]) -> Iterator[tuple[Any, Any]]:

@@ -125,6 +125,7 @@ class AgentLoop(asyncio.AbstractEventLoop):
         "_early", "_generators", "_ready", "_serial", "_timers", "_timers_max",
         "blocked_at", "clock", "replaying", "rules", "tasks",
     )  # fmt: skip
+    excuses_values = True
 
     def __init__(self, clock: float, seed: int, rules: int = LOOP_RULES) -> None:
         self.clock = clock
@@ -346,10 +347,15 @@ class AgentLoop(asyncio.AbstractEventLoop):
             _log.warning("in an agent: %s: %r", context["message"], error)
 
 
-def run_watched(work: Callable[[], None]) -> bool:
-    """For users' code outside an agent, such as a validator. False if it had to be interrupted."""
+class _BriefLoop(AgentLoop):
+    excuses_values = False
+
+
+def run_watched(work: Callable[[], None], large: bool = False) -> bool:
+    """For users' code outside an agent, such as a validator. False if it had to be interrupted.
+    Only for a `large` value does Stoker's own work get the extra time that it has in an agent."""
     WATCHDOG.start()
-    loop = AgentLoop(0.0, 0)  # type: ignore[abstract]
+    loop = (AgentLoop if large else _BriefLoop)(0.0, 0)  # type: ignore[abstract]
     loop.enter(lambda _: work(), None)
     return loop.blocked_at is None
 

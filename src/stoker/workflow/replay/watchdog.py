@@ -56,6 +56,7 @@ class Blocked(BaseException):
 class Watched(Protocol):
     blocked_at: str | None
     replaying: bool
+    excuses_values: bool
 
 
 def _is_ours(frame: FrameType) -> bool:
@@ -184,7 +185,7 @@ class Watchdog:
         if self._charged_step != self.steps:
             self._excused_s = 0.0
         self._charged_s, self._charged_step = self.charged_s + spent_s, self.steps
-        if self.budget_s is None and hasattr(running, "origin") and _works_on_values(frame):
+        if self.budget_s is None and self.watched.excuses_values and _works_on_values(frame):
             self._excuse(spent_s)
         limit_s = self.budget_s or BLOCKING_S_MAX + self._excused_s
         if frame is not None and self._charged_s >= limit_s:

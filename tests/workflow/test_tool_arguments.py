@@ -1,0 +1,59 @@
+"""Arguments that an agent passes on from a model's tool call, or from other calls."""
+
+from dataclasses import dataclass
+from decimal import Decimal
+from typing import Any
+
+import pydantic
+import pytest
+
+from stoker.workflow.messages import ToolCall
+from tests.workflow.doors import INSIDE, as_an_event, going, structure, tool_of
+from tests.workflow.driver import Driver, echo
+
+DIGITS = "1.234567890123456789"
+
+
+class Order(pydantic.BaseModel):
+    price: Decimal
+    weight: float
+
+
+@dataclass
+class Parcel:
+    price: Decimal
+    weight: float
+
+
+@pytest.mark.parametrize("door", [*INSIDE, as_an_event])
+@pytest.mark.parametrize(
+    ("kind", "expected"),
+    [
+        (Order, Order(price=DIGITS, weight=float(DIGITS))),
+        (Parcel, Parcel(Decimal(DIGITS), float(DIGITS))),
+        (Any, {"price": float(DIGITS), "weight": float(DIGITS)}),
+    ],
+)
+def test_a_models_number_reaches_a_decimal_with_all_its_digits(door, kind, expected):
+    call = ToolCall("1", "ship", f'{{"price": {DIGITS}, "weight": {DIGITS}}}')
+    assert structure(door(kind, call.args)) == structure(expected)
+
+
+@dataclass
+class Pair:
+    x: int
+    y: int
+
+    def __post_init__(self):
+        self.both = [self.x, self.y]
+
+
+def test_a_record_may_keep_its_futures_in_another_attribute_too():
+    tool = tool_of(Pair)
+
+    async def main():
+        await tool(Pair(echo(), 2))
+
+    d = going(Driver(main))
+    d.answer(0, 1)
+    assert tool.signature.decode(going(d).out[1].args)["value"].both == [1, 2]
