@@ -11,3 +11,5 @@
 **Weighed.** To keep work on standby until the agent ends is simpler, but the child agents of one that carries on would then run for ever after a user's Stop.
 
 **Tests.** `test_clean_up_after_a_cancellation_that_was_caught_keeps_its_work` and the `chained` cases in `tests/workflow/test_clean_up.py`. A test in `test_wind_down.py` expected this failure, since its agent "carried on" in a `finally`. That agent now carries on in ordinary code, with the same assertions.
+
+**What I got wrong.** A second tester left the block by another exception, where the copy that runs is the deeper one. A task that was told to stop now also cleans up while it handles any exception.

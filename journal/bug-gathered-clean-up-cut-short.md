@@ -13,3 +13,5 @@
 **Limit.** A leftover task that turns late to a sibling finds it cancelled, as under `asyncio.run`.
 
 **What I got wrong.** After a return no call is cancelled, so one that had been held back was neither cancelled nor started, and the agent hung. The random agents of `test_replay.py` showed it. A return now holds back no call, and one that stood by after a cancel is cancelled even if the agent goes on to return. `test_clean_up.py` has a test of each.
+
+That fix first cancelled the calls of the clean-up's own tasks too, which a second tester found. It now covers only the calls from before the cancel.

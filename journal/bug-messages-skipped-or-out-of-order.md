@@ -12,10 +12,10 @@
 
 **Weighed: eager delivery.** Each message would go at once to the oldest receive. That needs the same tracking of who has read what, and the same search to take a message back, so it deletes only the polling. It would also make `r.cancel(); await gather(r, return_exceptions=True)` lose a message that had come. For that reason a `cancel()` whose result is thrown away still succeeds.
 
-**What I got wrong.** I first let a check pass any message that was held at the last search. The random agents showed that the variable can die in the very step of the check. They then showed the same for an older receive with no message yet. A search in mid-step is no way out, since a running frame's stack cannot be seen. A review then found three holes in the rule on live variables: `first, await receive()` has `first` on the stack though its variable is dead, `super()` reads `self` without loading it, and `_ = r.cancel()` counted as a question.
+**What I got wrong.** I first let a check pass any message that was held at the last search. The random agents showed that the variable can die in the very step of the check. They then showed the same for an older receive with no message yet. A search in mid-step is no way out, since a running frame's stack cannot be seen. A review then found three holes in the rule on live variables: `first, await receive()` has `first` on the stack though its variable is dead, `super()` reads `self` without loading it, and `_ = r.cancel()` counted as a question. A tester found that a method named `exec` kept every variable alive, as did a later `r.cancel()`.
 
 **Tests.** `tests/workflow/test_mail_order.py`. Its random agents give up on receives in 14 ways and read in 11, and must read every message in order. Those that give up on none do the same under rules 2. 18,000 further programs were run once, on Python 3.11, 3.12 and 3.14. `test_like_asyncio.py` compares with plain asyncio and a queue.
 
-**Limits.** A receive that the code can still read keeps its message, as under asyncio. If the agent then never reads it, that message comes after later ones.
+**Limits.** A receive that the code can still read keeps its message, as under asyncio. If the agent then never reads it, that message comes after later ones. `tests/known/test_replay_loop.py` shows that. To take it back at once would give an agent that does read the receive another message than the one that was sent for it, and which branch it will take cannot be known.
 
 **Cost.** A check that is made in the same step as its receive can say "not yet" of a message that is queued in the agent.

@@ -1,11 +1,15 @@
 """Open bugs of an agent's loop."""
 
 import asyncio
+from contextlib import suppress
 
+import msgspec
 import pytest
 
 import stoker
+from stoker.workflow.replay.mailbox import UNREAD
 from tests.host.rig import crash_hosts, simulated
+from tests.workflow.driver import Driver, other
 
 
 @pytest.mark.xfail(
@@ -30,3 +34,18 @@ async def test_a_failure_that_is_held_for_ever_comes_to_light(c):
     await session.send("a note")
     await asyncio.sleep(5)
     assert "archive is down" in repr(await session.status())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="which branch the code will take cannot be known"
+)
+def test_a_receive_that_only_a_branch_not_taken_would_read_gives_its_message_back():
+    async def main(again: bool = False):
+        approval = stoker.receive(int)
+        with suppress(stoker.CallFailed):
+            await asyncio.gather(approval, other())
+        return [await stoker.receive(int), again and await approval]
+
+    d = Driver(main, msgspec.json.encode({UNREAD: [1, 2]}))
+    d.fail(*d.out)
+    assert d.result == [1, False]

@@ -498,3 +498,85 @@ def test_a_copy_of_a_chat_in_a_clean_up_keeps_what_the_chat_s_edits_wait_for():
     d.answer(out(d)["fetch"], "parse")
     d.answer(out(d)["parse"], "text")
     assert d.prompt(*waiting(d, Kind.MODEL)) == ["rules", "text", "sum up"]
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "await echo('tidy'); it.done = it.done + 1",
+        "await grouped('tidy'); await asyncio.sleep(1)",
+        "await asyncio.gather(echo('tidy'), dots())",
+        "await asyncio.gather(limited(), limited())",
+        "while await echo('tidy') == 'made' and left.pop(): await asyncio.sleep(1)",
+    ],
+)
+def test_a_clean_up_that_cannot_be_waiting_for_earlier_work_lets_none_go_on(body):
+    done, _ = cancelled(f"""
+        async def main():
+            async def dots():
+                for _ in range(3): await asyncio.sleep(1)
+            async def limited():
+                async with limit: await echo('tidy')
+            task, it, limit = asyncio.create_task(pipeline()), Holder(), asyncio.Semaphore()
+            it.done, left = 0, [0, 1, 1] * 3
+            try:
+                await stoker.receive()
+            finally:
+                for _ in range(3):
+                    {body}
+                task.cancel()
+    """)
+    assert len(done) > 3 and "deploy" not in done
+
+
+@pytest.mark.parametrize("is_over", ["finished()", "not tasks", "flag", "it.over"])
+def test_a_clean_up_that_polls_for_a_while_and_reports_lets_its_task_finish(is_over):
+    done, _ = cancelled(f"""
+        async def main():
+            async def work():
+                nonlocal flag
+                await pipeline()
+                flag = it.over = True
+            flag, it, tasks = False, Holder(), {{task := asyncio.create_task(work())}}
+            it.over, finished = False, lambda: task.done()
+            task.add_done_callback(tasks.discard)
+            try:
+                await stoker.receive()
+            finally:
+                for _ in range(20):
+                    if {is_over}: break
+                    await echo('report'); await asyncio.sleep(1)
+                task.cancel()
+    """)
+    assert "deploy" in done and done.count("report") < 5
+
+
+def test_a_clean_up_that_follows_a_caught_cancellation_and_an_error_keeps_its_work():
+    done, status = cancelled("""
+        async def main():
+            task = asyncio.create_task(pipeline())
+            try:
+                with contextlib.suppress(asyncio.CancelledError):
+                    await stoker.receive()
+                raise ValueError
+            finally:
+                await in_turn(task)
+    """)
+    assert done[-1] == "deploy" and status is Status.FAILED
+
+
+def test_a_call_of_the_clean_up_s_own_task_runs_to_its_end_after_a_return():
+    done, status = cancelled("""
+        async def main():
+            async def tell():
+                echo(['notify', echo(echo('report'))])
+                await asyncio.sleep(1e6)
+            draft = echo('draft')
+            try:
+                await stoker.receive()
+            except asyncio.CancelledError:
+                asyncio.create_task(tell())
+                await echo('log')
+                return draft.id
+    """)
+    assert done[-1] == ["notify", "made"] and status is Status.OK

@@ -238,3 +238,33 @@ def test_a_call_is_not_shown_to_follow_a_receive_that_is_still_out():
     d.answer(0, 7)
     assert "other" in [call.name for call in d.out.values()]
     check_order(d)
+
+
+def test_the_search_leaves_the_agent_s_own_locals_alone():
+    async def main(env: str = "staging"):
+        given = locals()
+        note = stoker.receive(int)
+        await echo("build")
+        return [given, await note]
+
+    send(d := Driver(main), 1)
+    finish(d)
+    assert d.result == [{"env": "staging"}, 1]
+
+
+def test_neither_a_later_cancel_nor_a_method_named_exec_keeps_a_message():
+    class Shell:
+        exec = str
+
+    async def main():
+        approval = stoker.receive(int)
+        try:
+            await asyncio.gather(approval, other())
+        except stoker.CallFailed:
+            return Shell.exec(await stoker.receive(int))
+        finally:
+            approval.cancel()
+
+    d = Driver(main, msgspec.json.encode({UNREAD: [1, 2]}))
+    d.fail(*d.out)
+    assert d.result == "1"

@@ -143,10 +143,10 @@ class Book:
             self._queue.clear()
             self._advancing = False
 
-    def release(self) -> bool:
+    def release(self, is_doomed: Callable[[Work], bool]) -> bool:
         """Start the calls that were held back and have been spared since. False if none."""
-        due = [work for work in self._held if is_spared(work.stint)]
-        self._held = [work for work in self._held if not (work.settled or is_spared(work.stint))]
+        due = dict.fromkeys(w for w in self._held if is_spared(w.stint) or not is_doomed(w))
+        self._held = [work for work in self._held if not (work.settled or work in due)]
         self._queue += due
         self._advance()
         return bool(due)

@@ -7,7 +7,15 @@ import asyncio
 import gc
 from collections import Counter
 from collections.abc import Iterator
-from types import AsyncGeneratorType, CellType, CoroutineType, FrameType, GeneratorType
+from itertools import takewhile
+from types import (
+    AsyncGeneratorType,
+    CellType,
+    CoroutineType,
+    FrameType,
+    FunctionType,
+    GeneratorType,
+)
 from typing import Any
 
 from stoker.workflow.replay.paths import variables_to_come
@@ -48,18 +56,31 @@ def handled_by(coroutine: Any) -> Any:
     return gc.get_referents(coroutine)[-1]
 
 
-def variables_of(frame: FrameType) -> dict[str, Any]:
+def variables_of(coroutine: Any) -> dict[str, Any]:
+    """Before Python 3.13 this fills a dict that the frame keeps, and that `locals()` gives."""
+    frame = frame_of(coroutine)
+    before_function = takewhile(
+        lambda each: type(each) is not FunctionType, gc.get_referents(coroutine)
+    )
+    earlier = next((dict(each) for each in before_function if type(each) is dict), {})
     variables = dict(snapshot := frame.f_locals)
     if type(snapshot) is dict:
-        snapshot.clear()  # Before Python 3.13 the frame keeps it, and so each value in it.
+        snapshot.clear()
+        snapshot.update(earlier)
     return variables
 
 
-def still_usable(coroutine: Any, raising: bool) -> list[Any]:
-    """The values that it may yet use. `raising`: its `await` is going to raise."""
-    frame = frame_of(coroutine)
-    variables = variables_of(frame)
-    names = variables_to_come(frame, raising)
+def values_of(coroutine: Any, names: frozenset[str]) -> list[Any]:
+    """With the cells through which other functions can assign these variables."""
+    values = {id(value): value for name, value in variables_of(coroutine).items() if name in names}
+    cells = (each for each in gc.get_referents(coroutine) if type(each) is CellType)
+    holding = [each for each in cells if values.keys() & map(id, gc.get_referents(each))]
+    return [*values.values(), *holding]
+
+
+def still_usable(coroutine: Any, names: frozenset[str]) -> list[Any]:
+    """The values of these variables, and those that it holds under no name."""
+    frame, variables = frame_of(coroutine), variables_of(coroutine)
     awaited = getattr(coroutine, _PARTS[type(coroutine)][1])
     code = frame.f_code
     cells = {*code.co_cellvars, *code.co_freevars}
@@ -82,4 +103,6 @@ def usable_by(task: asyncio.Task[Any]) -> list[Any]:
     """All that a waiting task leads to, but for the variables that it will not read again."""
     coroutines = list(coroutines_of(task))
     own = [each for each in gc.get_referents(task) if not coroutines or each is not task.get_coro()]
-    return own + [value for each in coroutines for value in still_usable(each, raising=False)]
+    for each in coroutines:
+        own += still_usable(each, variables_to_come(frame_of(each), raising=False, cancels=False))
+    return own

@@ -12,7 +12,7 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from stoker.workflow.replay.frames import frame_of, still_usable
-from stoker.workflow.replay.paths import names_in, names_to_come
+from stoker.workflow.replay.paths import names_in, names_to_come, variables_to_come
 from stoker.workflow.replay.reach import reached
 
 _CALLED_UNNAMED = {
@@ -39,9 +39,9 @@ class Outlook:
 
     def add_coroutine(self, coroutine: Any, raising: bool) -> None:
         """`raising`: its `await` is going to raise."""
-        self._due += still_usable(coroutine, raising)
         frame = frame_of(coroutine)
-        if _is_the_app_s(frame.f_globals.get("__name__")):
+        self._due += still_usable(coroutine, variables_to_come(frame, raising, cancels=True))
+        if is_the_app_s(frame.f_globals.get("__name__")):
             self._mention(names_to_come(frame, raising), frame.f_globals)
 
     def search(self) -> Iterator[Any]:
@@ -58,13 +58,13 @@ class Outlook:
 
     def _open(self, item: Any) -> None:
         kind = type(item)
-        if kind is FunctionType and _is_the_app_s(item.__module__):
+        if kind is FunctionType and is_the_app_s(item.__module__):
             self._mention(names_in(item.__code__), item.__globals__)
-        elif kind is ModuleType and _is_the_app_s(item.__name__):
+        elif kind is ModuleType and is_the_app_s(item.__name__):
             self._offer(vars(item), only_code=True)
         elif issubclass(kind, type):
             self._open_class(item)
-        elif _is_the_app_s(kind.__module__):
+        elif is_the_app_s(kind.__module__):
             self._open_class(kind)
             if _has_attributes(item):
                 self._offer(attributes := vars(item), only_code=False)
@@ -73,7 +73,7 @@ class Outlook:
 
     def _open_class(self, kind: type) -> None:
         for each in kind.__mro__:
-            if id(each) not in self._opened and _is_the_app_s(each.__module__):
+            if id(each) not in self._opened and is_the_app_s(each.__module__):
                 self._opened.add(id(each))
                 self._offer(vars(each), only_code="<locals>" not in each.__qualname__)
 
@@ -93,9 +93,9 @@ class Outlook:
 
 def _has_attributes(item: Any) -> bool:
     kind = type(item)
-    return bool(kind.__dictoffset__) and _is_the_app_s(kind.__module__)
+    return bool(kind.__dictoffset__) and is_the_app_s(kind.__module__)
 
 
-def _is_the_app_s(module: Any) -> bool:
+def is_the_app_s(module: Any) -> bool:
     package = str(module).partition(".")[0]
     return package != "stoker" and package not in sys.stdlib_module_names

@@ -5,9 +5,11 @@ It follows from the agent's code alone, so replay repeats it exactly.
 
 import dis
 import re
+import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import lru_cache
+from itertools import pairwise
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
@@ -16,19 +18,21 @@ _GOES_NO_FURTHER = re.compile(r"RETURN_(VALUE|CONST)|(RE)?RAISE|JUMP_(FOR|BACK)W
 """The last goes on only if the awaited coroutine returns, which the `await`'s own path covers."""
 _NOT_LOCAL = ":"
 """Marks the name of an attribute or a global."""
+_CANCELLED = "!"
+"""Marks a variable that is read only to cancel it."""
+_CALLING = "PRECALL", "CALL"
+_PREFIXES = "EXTENDED_ARG", "TO_BOOL"
 _TESTS = "POP_JUMP", "JUMP_IF", "TO_BOOL", "UNARY_NOT", "STORE_"
 _HANDLES = {"PUSH_EXC_INFO": 1, "POP_EXCEPT": -1}
 _JUMPS = {*dis.hasjrel, *dis.hasjabs}
 _VARIABLES = {*dis.haslocal, *dis.hasfree}
 
 
-def variables_to_come(frame: FrameType, raising: bool) -> frozenset[str]:
-    """Those that it may yet read. `raising`: its `await` is going to raise."""
-    code = frame.f_code
-    if not _READ_ANY_VARIABLE.isdisjoint(code.co_names):
-        return frozenset((*code.co_varnames, *code.co_cellvars, *code.co_freevars))
-    names = _live_names(code, frame.f_lasti, raising)
-    return names | {*code.co_varnames[:1]} if _NOT_LOCAL + "super" in names else names
+def variables_to_come(frame: FrameType, raising: bool, cancels: bool) -> frozenset[str]:
+    """Those that it may yet read. `raising`: its `await` is going to raise. `cancels`: a statement
+    such as `job.cancel()` counts."""
+    names = _live_names(frame.f_code, frame.f_lasti, raising)
+    return frozenset(name.removeprefix(_CANCELLED) for name in names) if cancels else names
 
 
 def names_to_come(frame: FrameType, raising: bool) -> set[str]:
@@ -62,8 +66,10 @@ def looks_at_result(caller: FrameType) -> bool:
 
 
 class Loop(NamedTuple):
-    names: frozenset[str]
-    """The attributes and globals that it mentions."""
+    variables: frozenset[str]
+    calls_done: bool
+    has_a_test: bool
+    """A condition can end it, and not only its iterator or an exception."""
     is_open_ended: bool
     """It is, or is within, a `while`."""
 
@@ -82,11 +88,40 @@ def loop_around(code: CodeType, offset: int) -> Loop | None:
             before[target].append(at)
     if start not in (ahead := _beyond(start, after.__getitem__)):
         return None
-    names = (name for at in ahead & _beyond(start, before.__getitem__) for name in steps[at].reads)
-    without_for = _beyond(
-        start, lambda at: () if instructions[at].opname == "FOR_ITER" else after[at]
+    body = ahead & _beyond(start, before.__getitem__)
+    is_for = {at for at in body if instructions[at].opname in ("FOR_ITER", "GET_ANEXT")}
+    listed = [each for each in instructions.values() if each.opname not in _PREFIXES]
+    return Loop(
+        frozenset(name for at in body for name in steps[at].reads),
+        any(_is_method(instructions[at], "done") for at in body),
+        any(
+            _is_a_test(previous, each) and not body.issuperset(steps[each.offset].following)
+            for previous, each in pairwise(listed)
+            if each.offset in body
+        ),
+        start in _beyond(start, lambda at: () if at in is_for else after[at]),
     )
-    return Loop(frozenset(n[1:] for n in names if n.startswith(_NOT_LOCAL)), start in without_for)
+
+
+def calls_done(code: CodeType) -> bool:
+    return any(_is_method(each, "done") for each in dis.get_instructions(code))
+
+
+def _is_a_test(previous: dis.Instruction, each: dis.Instruction) -> bool:
+    on_an_exception = previous.opname in ("CHECK_EXC_MATCH", "WITH_EXCEPT_START")
+    return each.opname.startswith("POP_JUMP") and not on_an_exception
+
+
+def _is_method(each: dis.Instruction, name: str) -> bool:
+    """It looks this one up in order to call it."""
+    if sys.version_info < (3, 12):
+        return each.opname == "LOAD_METHOD" and bool(each.argval == name)
+    return each.opname == "LOAD_ATTR" and each.argval == name and bool((each.arg or 0) & 1)
+
+
+def _only_cancels(following: list[dis.Instruction]) -> bool:
+    rest = (each.opname for each in following[1:] if each.opname not in _CALLING)
+    return bool(following) and _is_method(following[0], "cancel") and next(rest, "") == "POP_TOP"
 
 
 def _beyond(start: int, following: Callable[[int], Iterable[int]]) -> set[int]:
@@ -150,14 +185,19 @@ def _steps(code: CodeType) -> dict[int, _Step]:
         for at in range(entry.start, entry.end)
     }
     steps = {}
-    for each, after in zip(instructions, [*instructions[1:], None], strict=True):
+    for n, each in enumerate(instructions):
+        following = instructions[n + 1 : n + 5]
         step = steps[each.offset] = _Step(set(), set(), [], handlers.get(each.offset, -1))
-        if after is not None and not _GOES_NO_FURTHER.match(each.opname):
-            step.following.append(after.offset)
+        if following and not _GOES_NO_FURTHER.match(each.opname):
+            step.following.append(following[0].offset)
         if each.opcode in _JUMPS:
             step.following.append(each.argval)
         elif each.opcode in dis.hasname and each.opname.startswith("LOAD"):
             step.reads.add(_NOT_LOCAL + each.argval)
+            if each.opname == "LOAD_GLOBAL" and each.argval in _READ_ANY_VARIABLE:
+                step.reads.update(code.co_varnames, code.co_cellvars, code.co_freevars)
+            elif each.opname == "LOAD_GLOBAL" and each.argval == "super":
+                step.reads.update(code.co_varnames[:1])
         elif type(each.argval) is CodeType:
             step.reads.update(_NOT_LOCAL + name for name in names_in(each.argval))
         elif each.opcode in _VARIABLES:
@@ -166,7 +206,8 @@ def _steps(code: CodeType) -> dict[int, _Step]:
                 if verb == "STORE":
                     step.writes.add(name)
                 elif name not in step.writes:
-                    step.reads.add(name)
+                    is_cancelled = name == names[-1] and _only_cancels(following)
+                    step.reads.add(_CANCELLED * (is_cancelled and names.count(name) == 1) + name)
     return steps
 
 

@@ -8,16 +8,25 @@ See journal/bug-clean-up-finds-earlier-work-cancelled.md.
 from __future__ import annotations
 
 import asyncio
+from collections import deque
 from collections.abc import Iterable, Iterator
-from types import CodeType
+from itertools import chain
+from types import CellType, SimpleNamespace
 from typing import Any
 
 from stoker.workflow.calls import Kind
-from stoker.workflow.replay.frames import coroutines_of, frame_of, handled_by, variables_of
+from stoker.workflow.replay.frames import (
+    coroutines_of,
+    frame_of,
+    handled_by,
+    values_of,
+    variables_of,
+)
 from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.loans import is_the_agent_s
-from stoker.workflow.replay.outlook import Outlook
-from stoker.workflow.replay.paths import loop_around, names_in, waits_in_finally
+from stoker.workflow.replay.loop import CANCELLATIONS
+from stoker.workflow.replay.outlook import Outlook, is_the_app_s
+from stoker.workflow.replay.paths import calls_done, loop_around, waits_in_finally
 from stoker.workflow.replay.reach import Boundary, reached
 from stoker.workflow.replay.stints import is_spared
 from stoker.workflow.replay.sweep import Needs, Task, descends, is_unwinding
@@ -26,6 +35,18 @@ from stoker.workflow.replay.waiters import callbacks_of, is_done, waiter_behind
 _SIGNALS = asyncio.Queue, asyncio.Event, asyncio.Condition, asyncio.Barrier
 """Whoever shares one with the clean-up may be what it is going to wait for."""
 _NO_WAY_THROUGH = Work, asyncio.TaskGroup, asyncio.Lock, asyncio.Semaphore
+_ACQUIRING = asyncio.Lock.acquire.__code__, asyncio.Semaphore.acquire.__code__
+_CHANGING = (
+    CellType,
+    list,
+    dict,
+    set,
+    deque,
+    SimpleNamespace,
+    asyncio.Future,
+    *_SIGNALS,
+    *_NO_WAY_THROUGH,
+)
 _ROUNDS_MAX = 100
 """After so many, a `while` that makes calls is taken to be waiting for what stands by."""
 
@@ -33,16 +54,14 @@ _ROUNDS_MAX = 100
 class _Cohort:
     """Tasks that began to clean up together, and what stands by for them."""
 
-    __slots__ = ("_called", "_rounds", "kept", "tasks")
+    __slots__ = ("_rounds", "kept", "tasks")
 
     def __init__(self, tasks: list[Task]) -> None:
         self.tasks = tasks
         self.kept: dict[int, Any] = {}
         """Tasks, and the futures of calls, by `id`."""
-        self._rounds: dict[Any, tuple[Any, Any, int]] = {}
-        """For each place of a wait: its future, its task's last other wait, and the count."""
-        self._called: dict[Task, Any] = {}
-        """What each task last waited for, other than a sleep."""
+        self._rounds: dict[Any, tuple[Any, int]] = {}
+        """For each place of a wait, its last future and how many there have been."""
 
     def choose(self, needs: Needs, among: list[Task]) -> None:
         outlook = Outlook(_is_an_end)
@@ -64,34 +83,47 @@ class _Cohort:
             waiter: Any = getattr(task, "_fut_waiter", None)
             if waiter is None or _children_awaited_by(task):
                 continue
-            frames = list(map(frame_of, coroutines_of(task)))
-            sleeps = bool(frames) and frames[-1].f_code is asyncio.sleep.__code__
-            if not (sleeps or needs.of(waiter) or isinstance(waiter, Task | Future)):
+            coroutines = list(coroutines_of(task))
+            code = frame_of(coroutines[-1]).f_code if coroutines else None
+            sleeps = code is asyncio.sleep.__code__
+            if code in _ACQUIRING:
+                if self._shares([variables_of(coroutines[-1])["self"]]):
+                    return True
+            elif not (sleeps or needs.of(waiter) or isinstance(waiter, Task | Future)):
                 return True
-            if not sleeps:
-                self._called[task] = waiter
-            place = [(each.f_code, each.f_lasti) for each in filter(is_the_agent_s, frames)]
-            if self._polls(task, waiter, place):
+            own = [each for each in coroutines if is_the_agent_s(frame_of(each))]
+            if self._polls(task, waiter, own, sleeps):
                 return True
         return False
 
-    def _polls(self, task: Task, waiter: Any, place: list[tuple[CodeType, int]]) -> bool:
-        key, called = (task, *place), self._called.get(task)
-        last, called_before, rounds = self._rounds.get(key, (None, None, 0))
+    def _polls(self, task: Task, waiter: Any, coroutines: list[Any], sleeps: bool) -> bool:
+        place = [(each.f_code, each.f_lasti) for each in map(frame_of, coroutines)]
+        last, rounds = self._rounds.get(key := (task, *place), (None, 0))
         if last is waiter:
             return False
-        self._rounds[key] = waiter, called, rounds + 1
+        self._rounds[key] = waiter, rounds + 1
         if not rounds:
             return False
-        loops = [loop_around(*each) for each in place]
-        if rounds >= _ROUNDS_MAX and any(loop and loop.is_open_ended for loop in loops):
-            return True
-        names: set[str] = set()
-        for (code, _), loop in zip(place[::-1], loops[::-1], strict=True):
-            if loop is not None:
-                return called is called_before or "done" in names | loop.names
-            names |= names_in(code)
+        asks = False
+        for coroutine, (code, offset) in zip(coroutines[::-1], place[::-1], strict=True):
+            if (loop := loop_around(code, offset)) is None:
+                asks = asks or calls_done(code)
+            elif loop.is_open_ended and rounds >= _ROUNDS_MAX:
+                return True
+            elif loop.has_a_test:
+                watched = values_of(coroutine, loop.variables) if sleeps else []
+                if asks or loop.calls_done or self._shares(watched):
+                    return True
+            if isinstance(handled_by(coroutine), CANCELLATIONS):
+                break  # The loops above it are not the clean-up's.
         return False
+
+    def _shares(self, values: list[Any]) -> bool:
+        """They lead to what stands by, or to something that this can change."""
+        near = {id(each) for each in reached(values, _is_shut, {}) if _can_change(each)}
+        tasks = [each for each in self.kept.values() if isinstance(each, Task) and near]
+        roots = [each for task in tasks for each in (task.get_coro(), *_own_callbacks(task))]
+        return not near.isdisjoint(chain(self.kept, map(id, reached(roots, _is_shut, {}))))
 
 
 class Standby(Boundary):
@@ -191,8 +223,13 @@ def _cleans_up(task: Task) -> bool:
     """A `finally` counts even after an `except` has caught the cancellation."""
     if _unwinds(task):
         return True
-    frames = map(frame_of, coroutines_of(task)) if task.told and not is_done(task) else ()
-    return any(waits_in_finally(each.f_code, each.f_lasti) for each in frames)
+    for each in coroutines_of(task) if task.told else ():
+        frame = frame_of(each)
+        if isinstance(handled_by(each), BaseException) or waits_in_finally(
+            frame.f_code, frame.f_lasti
+        ):
+            return True
+    return False
 
 
 def _unwinds(task: Task) -> bool:
@@ -204,8 +241,8 @@ def _unwinds(task: Task) -> bool:
 
 def _children_awaited_by(task: Any) -> list[Task]:
     """Those of the `TaskGroup` that it is leaving."""
-    frames = map(frame_of, coroutines_of(task)) if isinstance(task, Task) else ()
-    exits = (each for each in frames if each.f_globals is vars(asyncio.taskgroups))
+    coroutines = coroutines_of(task) if isinstance(task, Task) else ()
+    exits = (each for each in coroutines if frame_of(each).f_globals is vars(asyncio.taskgroups))
     return next((list(variables_of(each)["self"]._tasks) for each in exits), [])
 
 
@@ -233,6 +270,15 @@ def _is_an_end(item: Any) -> bool:
     return issubclass(kind, _NO_WAY_THROUGH) or (
         issubclass(kind, asyncio.Future) and not is_done(item)
     )
+
+
+def _is_shut(item: Any) -> bool:
+    """What is inside Stoker's own handles is not for an agent to watch."""
+    return _is_an_end(item) or str(type(item).__module__).startswith("stoker.")
+
+
+def _can_change(item: Any) -> bool:
+    return issubclass(type(item), _CHANGING) or is_the_app_s(type(item).__module__)
 
 
 def _is_signal(item: Any) -> bool:

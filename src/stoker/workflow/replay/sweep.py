@@ -123,9 +123,9 @@ class Task(NumberedTask):
 
 def _hide_result_from_wait_for(task: Task) -> None:
     """That of Python 3.11 drops a cancellation if its future is done, as a held task's may be."""
-    for frame in map(frame_of, coroutines_of(task)):
-        if frame.f_code is asyncio.wait_for.__code__:
-            future = variables_of(frame)["fut"]
+    for coroutine in coroutines_of(task):
+        if frame_of(coroutine).f_code is asyncio.wait_for.__code__:
+            future = variables_of(coroutine)["fut"]
             if asyncio.isfuture(future) and is_done(future):
                 future.done = _done_but_to_wait_for  # type: ignore[method-assign]
 

@@ -35,6 +35,7 @@ _CUT_CLEAN_UP = (
 class SweptRun(Run):
     __slots__ = (
         "_doomed_below", "_forced", "_search_at", "_standby", "_stirred", "_sweep", "_sweep_due",
+        "_swept_at",
     )  # fmt: skip
 
     _main: Task | None
@@ -49,6 +50,7 @@ class SweptRun(Run):
         self._stirred = False
         """Since the sweep last looked, it has begun or some code has run."""
         self._search_at = 0
+        self._swept_at = 0
         self._doomed_below = -1
         """Calls with a lower index may have stood by after a cancel, so no return saves them."""
         self._forced = False
@@ -201,7 +203,7 @@ class SweptRun(Run):
 
     def _begin_sweep(self, stopped: Task | None = None) -> None:
         self._sweep_due, self._stopping = False, max(self._stopping, 1)
-        self._stirred = True
+        self._stirred, self._swept_at = True, self.book.next_index
         self._spare_others_calls()
         self._standby.clear()
         self.book.holds_back = self._holds_back
@@ -227,10 +229,10 @@ class SweptRun(Run):
         assert self._main is not None
         sweep, doomed = self._sweep, self._doomed()
         if not sweep.has_work(self, doomed):
-            return self.book.release()
+            return self.book.release(self._is_doomed)
         calls, standby = self._own_calls(), self._standby
         (needs := Needs(self, calls)).spare()
-        if self.book.release() or self._ready:
+        if self.book.release(self._is_doomed) or self._ready:
             return True
         standby.choose_tasks(self._main, needs)
         if (
@@ -242,7 +244,7 @@ class SweptRun(Run):
             return True
         standby.choose_calls(doomed, needs)
         if standby and not self._has_returned():
-            self._doomed_below, self._spared = self.book.next_index, ()
+            self._doomed_below, self._spared = self._swept_at, ()
         return sweep.cancel_calls(doomed, standby.has) or standby.release(needs)
 
     def _clean_up_is_busy(self) -> bool:
