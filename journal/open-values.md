@@ -14,8 +14,9 @@ I tried having the Python client put a `literal` note around every plain dict. T
   error. Today only values that need notes are exposed to that; then nearly every message would be.
 - The same message from an older client or from `curl` had another digest, so a repeat became a conflict.
 
-A sound fix needs the host to say that it reads such notes, and digests that leave them out. It would still change what a web server gets
-that forwards a browser's JSON through the Python client. Inside an agent, text for `bytes` must stay base64, since that is how a model
+Both obstacles have since gone: an old host refuses a request with notes, and a digest overlooks notes that only one try has. So a
+client's records now name their class (bug-a-record-arrives-as-another.md). I still left plain dicts alone. A web server that forwards a
+browser's JSON through the Python client means the model by it, gets the model in both releases, and would silently get a dict. Inside an agent, text for `bytes` must stay base64, since that is how a model
 spells it in `tool(**call.args)`.
 
 ## A future inside a record with validators
@@ -30,3 +31,7 @@ the machine are found by running them under a profiler, and the same trace could
 `lambda: list(DEFAULT_TAGS)`, which is common and steady, and nothing tells the two apart before the variable changes. Storing the defaults
 with the message would be sound, but a message is stored before its type is known, and a model's reply before it is read. It would need a
 second commit for every such receive. I tried neither.
+
+It cannot make two answers disagree. If the first value reached a call or an event, the replay's differs from the journal and the session
+parks, as it does for an agent that reads the variable itself (`test_a_replay_with_another_default_parks_if_the_first_was_passed_on`). If
+it reached neither, nobody saw it.
