@@ -16,6 +16,6 @@
 
 **Tests.** `tests/workflow/test_mail_order.py`. Its random agents give up on receives in 14 ways and read in 11, and must read every message in order. Those that give up on none do the same under rules 2. 18,000 further programs were run once, on Python 3.11, 3.12 and 3.14. `test_like_asyncio.py` compares with plain asyncio and a queue.
 
-**Limits.** A receive that the code can still read keeps its message, as under asyncio. If the agent then never reads it, that message comes after later ones. `tests/known/test_replay_loop.py` shows that. To take it back at once would give an agent that does read the receive another message than the one that was sent for it, and which branch it will take cannot be known.
+**Limits.** A receive that the code can still read keeps its message, as under asyncio. If the agent then never reads it, that message comes after later ones. `tests/known/test_replay_loop.py` shows that. I tried taking it back as soon as the receive is given up on. That closes this, but an agent that held `name` and `city` across a failed `gather` then read them swapped. To take it back only for a receive that is made later has the same fault if the agent asks "retry?" first. Both programs work under rules 2, and which branch an agent will take cannot be known.
 
 **Cost.** A check that is made in the same step as its receive can say "not yet" of a message that is queued in the agent.
