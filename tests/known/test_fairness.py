@@ -8,6 +8,7 @@ from stoker.bench.harness import run_job
 from stoker.bench.runs import make_job
 from tests.policy.office import in_office
 from tests.policy.test_admission import full_host
+from tests.policy.test_passes import fill_caches, held_for_a_minute
 
 LONG_CONTEXTS = """
 name = "long-contexts"
@@ -91,14 +92,11 @@ async def test_the_door_does_not_refuse_a_burst_that_an_idle_fleet_could_serve(o
     assert None not in await asyncio.gather(*(office.open("user") for _ in range(200)))
 
 
-@known("with no room at the gate, only one turn goes every 10 s")
-def test_no_turn_waits_over_a_minute_at_the_gate():
+@known("with full caches and no room at the gate, only one turn goes every 10 s")
+def test_no_turn_waits_over_a_minute_while_the_caches_are_full():
     host, _ = full_host()
-    held = {host.call(host.agent()) for _ in range(20)}
-    for _ in range(60):
-        host.now += 1
-        held.difference_update(host.dispatcher.released(host.now))
-    assert not held
+    fill_caches(host)
+    assert not held_for_a_minute(host)
 
 
 @known("a batch tenant's cold starts and late steps lower the budget that all tenants share")

@@ -4,7 +4,7 @@ import asyncio
 import functools
 import inspect
 from collections import defaultdict
-from itertools import count
+from itertools import count, cycle, islice
 
 import msgspec
 
@@ -51,6 +51,14 @@ class Office:
         async def bash(command: str) -> None:
             await asyncio.sleep(float(command.split()[1]))
 
+        @app.tool
+        async def terminal(command: str) -> None:
+            await asyncio.sleep(float(command.split()[-1]))
+
+        def type_in(seconds):
+            program = "pytest" if seconds > 2 else "cat"
+            return terminal(f"cd repo && {program} file_{stoker.now()}.py {seconds}")
+
         async def generate(seconds):
             await model.ask("go on", max_tokens=round(seconds * TOKENS_A_S))
 
@@ -62,10 +70,11 @@ class Office:
 
         uses = {"shell": shell, "tests": tests, "model": generate, "served": beside_a_server}
         uses["script"] = lambda seconds: bash(f"sleep {seconds}")
+        uses["terminal"] = type_in
 
         @app.agent
-        async def lane(tenant: str, use: str, seconds: float, steps: int) -> None:
-            for _ in range(steps):
+        async def lane(tenant: str, use: str, times: list[float], steps: int) -> None:
+            for seconds in islice(cycle(times), steps):
                 self.steps[tenant].append(step := [self.now(), seconds, None])
                 await uses[use](seconds)
                 step[2] = self.now()
@@ -73,7 +82,7 @@ class Office:
         @app.agent
         async def team(tenant: str) -> None:
             while True:
-                agents, *work = await stoker.receive(tuple[int, str, float, int])
+                agents, *work = await stoker.receive(tuple[int, str, list[float], int])
                 await asyncio.gather(*(lane(tenant, *work) for _ in range(agents)))
 
         return app
@@ -101,17 +110,23 @@ class Office:
         return opened
 
     async def work(self, sessions, use, seconds, agents=1, steps=10_000):
-        """Each begins a turn, in which so many agents take one step after another."""
-        value = msgspec.json.encode([agents, use, seconds, steps])
+        """Each begins a turn, in which so many agents take one step after another. A list of
+        `seconds` is gone through again and again."""
+        times = seconds if isinstance(seconds, list) else [seconds]
+        value = msgspec.json.encode([agents, use, times, steps])
         for session in sessions:
             await self.ask(rq.Send(*session, f"m{next(self._ids)}", value))
 
     def done(self, tenant):
         return sum(ended is not None for *_, ended in self.steps[tenant])
 
+    def ratios(self, tenant, seconds=None):
+        """Its steps' times over their service times, in order. Unfinished ones count until now."""
+        steps = (step for step in self.steps[tenant] if seconds in (None, step[1]))
+        return sorted(((end or self.now()) - at) / s for at, s, end in steps)
+
     def p99(self, tenant):
-        """Of its steps' times over their service times. Unfinished ones count until now."""
-        ratios = sorted(((end or self.now()) - at) / s for at, s, end in self.steps[tenant])
+        ratios = self.ratios(tenant)
         return ratios[int(0.99 * len(ratios))]
 
 

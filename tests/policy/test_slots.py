@@ -112,3 +112,30 @@ async def test_long_calls_that_borrow_kept_slots_leave_half_of_them_to_short_one
     done = office.done("batch")
     await asyncio.sleep(10)
     assert office.done("batch") >= done + 15
+
+
+@pytest.mark.parametrize(("use", "other"), [("shell", "tests"), ("shell",) * 2, ("model",) * 2])
+@in_office(slots=8, model_slots=8)
+async def test_a_user_who_comes_now_and_then_finds_a_slot_beside_long_calls(office, use, other):
+    user, batch = await office.admitted("user"), await office.admitted("batch")
+    await office.work(user, use, 0.5, steps=1)
+    await asyncio.sleep(120)
+    await office.work(batch, other, 600, agents=12)
+    await asyncio.sleep(30)
+    await office.work(user, use, 0.5, steps=2)
+    await asyncio.sleep(3)
+    assert office.done("user") == 3
+
+
+@in_office(slots=4)
+async def test_long_calls_that_need_every_slot_get_them_in_the_end(office):
+    user, batch = await office.admitted("user"), await office.admitted("batch", 2)
+    await office.work(user, "shell", 0.1, steps=1)
+    await asyncio.sleep(5)
+    await office.work(batch[:1], "tests", 9000, agents=3)
+    await asyncio.sleep(1)
+    await office.work(batch[1:], "tests", 5, steps=1)
+    for _ in range(6):
+        await office.work(user, "shell", 0.1, steps=1)
+        await asyncio.sleep(55)
+    assert office.done("batch") == 1

@@ -41,9 +41,9 @@ one step that is late at the gate hardly counts. Short turns need room kept for 
 
 class Admission:
     def __init__(self, setting: Setting, fleet: Fleet) -> None:
-        self.gate = Gate()
         self.door = Door()
         self.window = Window(fleet, self.door, setting.speed)
+        self.gate = Gate(self.window.passes)
         self.short_steps = Rate(30.0)
         self.gated_short_steps = Rate(30.0)
         self._setting = setting

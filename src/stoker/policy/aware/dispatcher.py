@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from stoker.policy.aware import SHORT_S
 from stoker.policy.aware.admission import Admission
@@ -39,6 +39,7 @@ class AwareDispatcher(StickyDispatcher):
         self._gate = self._admission.gate
         self._window = self._admission.window
         self._room = self._window.room
+        self._passes = self._window.passes
         self._router = Router(self.fleet, self._switches.sharing)
         self._sessions = Sessions()
         self._records = Records()
@@ -74,6 +75,7 @@ class AwareDispatcher(StickyDispatcher):
         self._admission.turn_ended(turn, finished, now * self._speed)
         if finished and notes.session and notes.steps:
             notes.session.family.turn_steps.add(notes.steps)
+            self._records.turn_ended(turn.session, notes.steps)
         if finished and notes.session and notes.chat:
             self._sessions.rest(turn.session, notes, now * self._speed)
             self._advise(notes.home, notes.chat, notes.session.family.person.ranks)
@@ -138,7 +140,7 @@ class AwareDispatcher(StickyDispatcher):
                 stop = stop or Stop.LONG_TOOL
         if step.instance is not None:
             self._count_sent(step)
-        elif opening and step.agent.turn not in self._window.held and self._is_welcome(step):
+        elif opening and step.agent.turn not in self._window.held and self._may_pass(step, now):
             stop = None
         elif (crowded or step.agent.turn in self._window.held) and self._window_holds(step, now):
             return False
@@ -209,6 +211,10 @@ class AwareDispatcher(StickyDispatcher):
             agent.turn.session.ran(step.name, ideal_s)
         if ideal_s <= SHORT_S:
             self._admission.short_steps.add(1)
+            self._passes.took_short_step(step, now * speed)
+            waited_s = timing.queued_s + (timing.gated_s if agent.turn.steps > 1 else 0.0)
+            if waited_s > timing.service_s + QUEUED_MIN_S:
+                self._passes.slowed_s = now * speed
             if timing.gated_s * speed > SHORT_S:
                 self._admission.gated_short_steps.add(1)
             elif timing.queued_s > 2 * timing.service_s + QUEUED_MIN_S:
@@ -217,15 +223,28 @@ class AwareDispatcher(StickyDispatcher):
     def released(self, now: float) -> Sequence[StepInfo]:
         time = now * self._speed
         steps = self._gate.release(time)
+        while light := self._passes.next_light(time):
+            steps += self._gate.let_pass(light, time)
+            steps += self._leave_window(self._window.let_pass(light.agent.turn), False, time)
         while self._window.held and (turn_steps := self._window.release(time)):
-            for step in turn_steps:
-                agent: AgentNotes = step.agent.notes
-                gated = len(turn_steps) == 1 and not self._is_welcome(step)
-                self._room.steps[kind_of(step)] += 1
-                if not (gated and self._gate_holds(step, _turn_stop(agent.turn), time)):
-                    self._gate.passed(step, True)
-                    steps.append(step)
+            steps += self._leave_window(turn_steps, len(turn_steps) == 1, time)
         return steps
+
+    def _leave_window(
+        self, steps: Iterable[StepInfo], to_gate: bool, time: float
+    ) -> Iterator[StepInfo]:
+        for step in steps:
+            agent: AgentNotes = step.agent.notes
+            gated = to_gate and not self._is_welcome(step)
+            self._room.steps[kind_of(step)] += 1
+            if not (gated and self._gate_holds(step, _turn_stop(agent.turn), time)):
+                self._gate.passed(step, True)
+                yield step
+
+    def _may_pass(self, step: StepInfo, now: float) -> bool:
+        return self._is_welcome(step) or (
+            self._records.is_light(step) and self._passes.takes_light(step, now * self._speed)
+        )
 
     def _is_welcome(self, step: StepInfo) -> bool:
         turn: TurnNotes = step.agent.turn.notes

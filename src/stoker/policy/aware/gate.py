@@ -10,11 +10,12 @@ that there is, so its agents get what the others leave, and are no reason to hol
 from __future__ import annotations
 
 from collections import OrderedDict
+from collections.abc import Callable
 from enum import Enum
 from math import inf
 
-from stoker.policy.aware import TRICKLE_S
 from stoker.policy.aware.estimates import Mean
+from stoker.policy.aware.passes import Passes, trickles
 from stoker.policy.aware.progress import WIDE_TURN_AGENTS, AgentNotes, TurnNotes
 from stoker.policy.aware.shares import Shares
 from stoker.policy.interface import StepInfo
@@ -41,21 +42,22 @@ class Stop(Enum):
 class Trickle:
     """Held steps in order of arrival. The oldest goes now and then, since room may never come."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_due: Callable[[float, float, float], bool]) -> None:
+        self._is_due = is_due
         self.since_s: OrderedDict[StepInfo, float] = OrderedDict()
         self._last_s = -inf
 
     def take(self, now: float) -> StepInfo | None:
         if self.since_s:
             step = next(iter(self.since_s))
-            if now >= max(self.since_s[step], self._last_s) + TRICKLE_S:
+            if self._is_due(self.since_s[step], self._last_s, now):
                 self._last_s = now
                 return step
         return None
 
 
 class Gate:
-    def __init__(self) -> None:
+    def __init__(self, passes: Passes) -> None:
         self._budget = inf
         self.swamped = True
         """A pool is all but full. Short of that, holding a short turn only makes it late."""
@@ -72,7 +74,7 @@ class Gate:
         """How many times their slack turns have had to wait."""
         self._stalled: list[TurnNotes] = []
         self._shares = Shares()
-        self._turns_in_line, self._agents_in_line = Trickle(), Trickle()
+        self._turns_in_line, self._agents_in_line = Trickle(passes.is_due), Trickle(trickles)
 
     @property
     def held(self) -> int:
@@ -159,6 +161,9 @@ class Gate:
             if step := line.take(now):
                 steps.append(self._let_go(step, now))
         return steps
+
+    def let_pass(self, step: StepInfo, now: float) -> list[StepInfo]:
+        return [self._let_go(step, now)] if step in step.agent.notes.turn.held else []
 
     def _excess(self, wide: bool) -> float:
         """Over the budget, as it counts for a wide turn or for another."""

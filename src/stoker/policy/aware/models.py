@@ -165,6 +165,7 @@ class ModelScheduler(BaseScheduler):
             return None
         self._ready.discard(job := first[1])
         self._reserve.holdings.started(job)
+        self._reserve.started(free, time)
         if job.hint.record is Record.BRIEF:
             self._reserve.tool(job).running += 1
         self._queued -= 1
@@ -187,6 +188,7 @@ class ModelScheduler(BaseScheduler):
                 lost_s = self._keeper.check_hit(request.cached, cached, request.sent_s)
                 if lost_s is not None:
                     self._rebook(lost_s, cached, time)
+            self._reserve.ended(job, timing.service_s * self._speed, time)
             lost = max(self._mirror.whole(request.known) - cached, 0)
             timing.recompute_s = min(lost * lane.prefill_s / self._speed, timing.service_s)
             decode_s = max(timing.output_tokens, 0) * lane.pace
@@ -239,7 +241,7 @@ class ModelScheduler(BaseScheduler):
             self.offers({}, now)
         self._keeper.advance(time)
         self._lane.review(time)
-        self._reserve.review(time)
+        self._reserve.review(self._queued > 0, time)
         if self._waiting_s > SHED_S and self._switches.migration:
             self._shed(now)
         in_use = self._mirror.in_use(request.context for request in self._sent)

@@ -6,13 +6,13 @@ from __future__ import annotations
 from collections import OrderedDict
 
 from stoker.policy.aware import SHORT_S
-from stoker.policy.aware.progress import IDLE_SESSIONS_MAX, remember
+from stoker.policy.aware.progress import IDLE_SESSIONS_MAX, PATIENT_TURN_STEPS, remember
+from stoker.policy.aware.words import OPENING_BYTES, Words
 from stoker.policy.interface import StepInfo
 from stoker.protocol.signals import Record
 
 RUNS = 8
 """A long run is forgotten after so many short ones."""
-OPENING_BYTES = 256
 
 
 class Records:
@@ -21,8 +21,20 @@ class Records:
     def __init__(self) -> None:
         self._by_name: OrderedDict[int, int] = OrderedDict()
         self._by_likeness: OrderedDict[int, int] = OrderedDict()
+        self._words = Words()
+        self._short_turns: OrderedDict[str, bool] = OrderedDict()
+
+    def turn_ended(self, session: str, steps: int) -> None:
+        remember(self._short_turns, session, steps < PATIENT_TURN_STEPS, IDLE_SESSIONS_MAX)
+
+    def is_light(self, step: StepInfo) -> bool:
+        """Its session's last turn took few steps, and steps like this one were short."""
+        short_turn = self._short_turns.get(step.agent.turn.session, False)
+        return short_turn and self.of(step) >= Record.LIKELY_BRIEF
 
     def of(self, step: StepInfo) -> Record:
+        if not step.chat and (long := self._words.is_long(step)) is not None:
+            return Record.LONG if long else Record.BRIEF
         name, likeness = _keys(step)
         if (owed := self._by_likeness.get(likeness)) is not None:
             return Record.LONG if owed == RUNS else Record.MIXED if owed else Record.BRIEF
@@ -31,8 +43,14 @@ class Records:
         return Record.NONE
 
     def ran(self, step: StepInfo, seconds: float) -> None:
+        long = seconds > SHORT_S
+        if not step.chat:
+            foreseen = long and self._words.is_long(step)
+            self._words.ran(step, long)
+            if foreseen:  # so it says nothing of the session's other calls
+                return
         for table, key in zip((self._by_name, self._by_likeness), _keys(step), strict=True):
-            owed = RUNS if seconds > SHORT_S else max(table.get(key, 0) - 1, 0)
+            owed = RUNS if long else max(table.get(key, 0) - 1, 0)
             remember(table, key, owed, IDLE_SESSIONS_MAX)
 
 

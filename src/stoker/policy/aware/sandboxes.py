@@ -185,6 +185,7 @@ class SandboxScheduler(BaseScheduler):
             long = self._next_borrower(now)
         if not (long and self._has_yielded_enough(long, now)) and (job := self._next_short(free)):
             self._dequeue(job)
+            self._reserve.started(free, now * self._speed)
             self._reserve.tool(job).running += 1
             self._reserve.holdings.started(job)
             if long:
@@ -194,6 +195,7 @@ class SandboxScheduler(BaseScheduler):
             if not self._reserve.spares(free):
                 self._borrowers.add(job)
             self.remove(job, now)
+            self._reserve.started(free, now * self._speed)
             self._long_running += 1
             self._long_holdings.started(job)
             self._standstills.count_running(job, 1, now * self._speed)
@@ -209,6 +211,7 @@ class SandboxScheduler(BaseScheduler):
             service_s = (result.timing.service_s - result.timing.recompute_s) * self._speed
         self.running -= 1
         self._pace.ended(job, service_s)
+        self._reserve.ended(job, service_s, now * self._speed)
         if self._is_long(job):
             self._long_running -= 1
             self._borrowers.discard(job)
@@ -219,7 +222,7 @@ class SandboxScheduler(BaseScheduler):
         self._reserve.holdings.ended(job)
 
     def load(self, now: float) -> Load:
-        self._reserve.review(now * self._speed)
+        self._reserve.review(bool(self._long or self._wanting), now * self._speed)
         self._unplaced.clear()  # with no peers, nobody asks for offers
         for tool in self._wanting:
             for job in islice(tool.queue, OFFERS_MAX):
@@ -249,7 +252,7 @@ class SandboxScheduler(BaseScheduler):
 
     def accepts(self, job: Job, now: float) -> bool:
         tool, free = self._reserve.tool(job), self.instance.slots - self.running
-        return free > len(tool.queue) and self._reserve.admits(tool, free)
+        return free > len(tool.queue) and self._reserve.admits(job, free)
 
     def _dequeue(self, job: Job) -> bool:
         tool = self._reserve.tool(job)
@@ -262,7 +265,8 @@ class SandboxScheduler(BaseScheduler):
         best: tuple[Place, Job] | None = None
         for tool in self._wanting:
             first = tool.queue.first()
-            if first and (best is None or first[0] < best[0]) and self._reserve.admits(tool, free):
+            assert first
+            if (best is None or first[0] < best[0]) and self._reserve.admits(first[1], free):
                 best = first
         return best[1] if best else None
 

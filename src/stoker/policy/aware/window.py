@@ -11,9 +11,9 @@ from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Collection
 from math import inf, sqrt
 
-from stoker.policy.aware import TRICKLE_S
 from stoker.policy.aware.door import Door
 from stoker.policy.aware.estimates import Average
+from stoker.policy.aware.passes import Passes
 from stoker.policy.aware.pauses import Pauses
 from stoker.policy.aware.places import CALM, HANDFUL, Places, Use
 from stoker.policy.aware.room import Kind, Room, kind_of
@@ -39,6 +39,7 @@ class Window:
         self.held: OrderedDict[TurnInfo, dict[StepInfo, None]] = OrderedDict()
         """The turns that wait, in order, and their steps."""
         self.room = Room(fleet)
+        self.passes = Passes(fleet)
         self.small = Places()
         self.taken = 0.0
         """The small fleet's places that are in use here."""
@@ -88,6 +89,7 @@ class Window:
         self._tenants[turn.tenant] -= 1
         if not self._tenants[turn.tenant]:
             del self._tenants[turn.tenant]
+        self.passes.turn_ended(turn)
         self._answered.began(turn.session, now)
 
     def holds(self, step: StepInfo, now: float) -> bool:
@@ -114,15 +116,19 @@ class Window:
         return True
 
     def release(self, now: float) -> Collection[StepInfo]:
-        """The steps of the next turn that may go, if any."""
+        """The steps of the next turn that may go, if any. Asked only while some are held."""
         for kind, turns in self._short.items():
             if turns and self.room.has(kind):
                 return self._let_go(next(iter(turns)))
+        first = next(iter(self.held))
         room = self._turns - len(self.held) + 1 <= self._working_max
-        if not self.held or not (room or now >= self._released_s + TRICKLE_S):
+        if not (room or self.passes.is_due(first.notes.began_s, self._released_s, now)):
             return ()
         self._released_s = now
-        return self._let_go(next(iter(self.held)))
+        return self._let_go(first)
+
+    def let_pass(self, turn: TurnInfo) -> Collection[StepInfo]:
+        return self._let_go(turn) if turn in self.held else ()
 
     def update(
         self, directive: Directive, share: float, fan_out: float, long: bool, now: float
@@ -144,6 +150,7 @@ class Window:
         called = self._door.waiting > 0 and self.places(now) >= 1  # kept for one in line
         self.taken = begun + self._ever(now) + called
         self.room.update(share, now)
+        self.passes.update(share, self.room.width)
         use = Use(share, self.taken, working + called, start, slots, self.room.backed_up)
         self.small.update(directive, use, now)
         self._size = max(size, least)
