@@ -13,6 +13,7 @@
 
 **What failed.** Two sessions a slot gave 3.0x on real processes, since the window held four of the sixteen turns. Counting the largest pool's slots let in 24 beside a 16-slot model server, and gave 28x.
 At first every session that had taken no step counted, so agents that begin with a sleep were refused, and a test of the ledger's space failed.
+It still failed once those counted only for their first 0.3 s, since requests were refused after 0.5 s. A request that waits only on that doubt now waits it out.
 The smallest pool would throttle a large fleet that has one tiny pool, so each pool's slots are divided by its share of the steps so far.
 
 **Cost.** A program that opens many sessions and sends to none is refused for 5 s at a time until the host has learnt that: on `stoker dev`, from the 49th.

@@ -11,7 +11,7 @@ from stoker.policy.aware.governor import AGENTS_MIN, Governor
 from stoker.policy.aware.population import Population
 from stoker.policy.aware.progress import TurnNotes
 from stoker.policy.aware.switches import Switches
-from stoker.policy.aware.window import THINKING_S, Window
+from stoker.policy.aware.window import OPENING_S, THINKING_S, Window
 from stoker.policy.fleet import Fleet
 from stoker.policy.interface import Setting, TurnInfo
 from stoker.protocol.signals import Directive, Summary
@@ -85,8 +85,10 @@ class Admission:
         if shut and self.window.room.takes_session(pools, now):
             self.window.admitted(now)
             return 0.0
-        if places < 1 and waited_s < PATIENCE_S * speed and not self.door.waiting:
-            return MOMENT_S * speed
+        if places < 1 and not self.door.waiting:
+            in_doubt = self.window.places(now) < 1 <= self.window.places(now, hopeful=True)
+            if waited_s < (PATIENCE_S + OPENING_S * in_doubt) * speed:
+                return MOMENT_S * speed
         wait_s = self.door.admit(tenant, waited_s, now, places)
         if not wait_s:
             self.window.admitted(now)

@@ -60,11 +60,13 @@ class Window:
         self._settled = Average(SETTLING_S)
         self._released_s = 0.0
 
-    def places(self, now: float) -> float:
+    def places(self, now: float, hopeful: bool = False) -> float:
+        """`hopeful`: if none of the sessions that have only just opened falls silent."""
         soon = self._soon(now)
         kept = self._ever(now) if self.small.crowded else soon
         places = min(self._size - soon, self.small.size - kept) - self._turns
-        return min(places, self._silent_max - self._silent.soon(now, self._opening.count(now)))
+        unheard = 0 if hopeful else self._opening.count(now)
+        return min(places, self._silent_max - self._silent.soon(now, unheard))
 
     def admitted(self, now: float) -> None:
         self._opening.began(object(), now)
