@@ -9,3 +9,5 @@ Their tests are in `tests/known/test_sessions.py`, `test_clients.py` and `test_h
 **A gateway session at 192 MiB holds new requests until its calls have ended.** Its agent sheds its history by a restart, which ends its calls. Cancelling them and having their hosts send them again is possible, but it ends a stream that has begun in an error, and a call that is longer than one filling of the session would never finish. That is worse than the wait, which ends with the calls. A whole fix is a restart that keeps calls under way, which needs new rules for replay. It was not tried.
 
 **A session that restarts keeps its events.** Dropping the oldest would turn a loud failure into a loss of confirmed events, which a slow reader has been promised. Leaving them out of the limit would let one session outgrow its host's memory, because a session is loaded whole. A whole fix stores old events under keys of their own and reads them by the page. That changes folding, deletion and the accounts of space, and was not tried. Until then, hand a very long conversation on to a new session.
+
+**A paused tenant's session with a large event or result waiting cannot end by `cancel`.** A tester of the core found it. The agent cannot end before what it has emitted is stored, and a clean-up may store only 256 KB during a pause. Adding what is waiting to that allowance would let a tenant fill the ledger for everyone by cancelling its sessions. Dropping the event needs an outcome for an `emit` that stores nothing, which replay does not have. Neither was built. Nothing is lost, and `close` ends such a session.

@@ -144,11 +144,15 @@ async def test_one_cancel_is_enough_if_a_slow_replay_then_parks(c, monkeypatch, 
             await crash_hosts(c)
     for order in () if crash else held:
         order()
+    if crash:  # The next host cannot tell that no clean-up had begun, so it must not drop one.
+        await reach_state(session, "parked")
+        await session.cancel()
     await reach_state(session, "cancelled")
 
 
+@pytest.mark.parametrize("settled", [0, 1])
 @simulated(hosts=1)
-async def test_a_session_that_parks_part_way_through_its_clean_up_can_finish_it(c):
+async def test_a_session_that_parks_part_way_through_its_clean_up_can_finish_it(c, settled):
     @c.app.tool
     async def sweep(mood: int, seconds: float) -> None:
         c.runs["sweep"] += 1
@@ -157,13 +161,17 @@ async def test_a_session_that_parks_part_way_through_its_clean_up_can_finish_it(
     @c.app.agent
     async def neat() -> None:
         try:
-            await stoker.receive()
+            if not settled:
+                await sweep(c.runs["mood"], 0)
+            await (stoker.receive() if settled else asyncio.sleep(1e5))
         finally:
-            await sweep(c.runs["mood"], 0)
+            if settled:
+                await sweep(c.runs["mood"], 0)
             await sweep(0, 20)
 
     await crash_hosts(c)
     session = await c.user.open("neat", {})
+    await reach_state(session, "waiting")
     await session.cancel()
     await reach(lambda: c.runs["sweep"] == 2)
     c.runs["mood"] = 1

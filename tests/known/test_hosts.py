@@ -1,5 +1,6 @@
 """Limits and pauses of hosts that are still not as promised."""
 
+import asyncio
 import contextlib
 import signal
 import subprocess
@@ -10,6 +11,7 @@ import pytest
 
 import stoker
 from tests.host.rig import simulated, turn
+from tests.host.test_bad_moments import crash_hosts, pause_everyone
 
 TRUSTING_HOST = """
 import asyncio, pytest
@@ -44,3 +46,23 @@ async def test_a_session_that_restarts_can_live_for_ever(c):
 def test_a_trusted_agent_cannot_end_its_host():
     command = [sys.executable, "-c", TRUSTING_HOST]
     assert subprocess.run(command, cwd=Path(__file__).parents[2]).returncode != -signal.SIGSEGV
+
+
+@known(
+    "an agent cannot end before its events are stored, and the pause leaves no room for this one"
+)
+@simulated(hosts=1)
+async def test_a_paused_session_with_a_large_event_can_be_cancelled(c, monkeypatch):
+    @c.app.agent
+    async def wordy() -> None:
+        while True:
+            await asyncio.sleep(1)
+            await stoker.emit("x" * 300_000)
+
+    await crash_hosts(c)
+    session = await c.user.open("wordy", {})
+    pause_everyone(c, monkeypatch)
+    await asyncio.sleep(5)
+    await session.cancel()
+    await asyncio.sleep(60)
+    assert (await session.status()).state == "cancelled"

@@ -27,7 +27,7 @@ from stoker.host.storage.records import (
     Restarted,
     Row,
 )
-from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Failure
+from stoker.protocol.outcomes import Entry, Failure
 from stoker.protocol.requests import Provisional
 from stoker.workflow.calls import KNOWN_LOOP_RULES, Blocking, Kind, Parked, Start
 
@@ -161,7 +161,6 @@ class Sessions:
             session.name, opened.uid, opened.tenant, ROOT, opened.agent, opened.args, opened.at
         )
         if self._agents.add(session, tree, start, None).cancelled:
-            tree.cancelled_unseen = history.journals[ROOT][-1].index == CANCEL_INDEX
             self._allow_clean_up(session)
         self._state.stirred[session] = None
 

@@ -101,7 +101,7 @@ class Tree:
     unrun: dict[str, int] = field(default_factory=dict)
     """For agents that have yet to catch up: the first step that no host has run, if it is known."""
     cancelled_unseen: bool = False
-    """While it wakes: it is cancelled, and its agents have yet to act on that."""
+    """While it wakes: it was cancelled here, and its agents have yet to act on that."""
     spans_from: float = inf
     """A replayed call belongs to the timeline if it ended at this wall time or later."""
     heard: Heard | None = None
