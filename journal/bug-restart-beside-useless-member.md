@@ -11,3 +11,5 @@
 **Cost.** None. The member first waits for one barrier to fail. One that has no proof still waits until the fault is mended.
 
 **Test:** `test_a_proof_counts_beside_a_member_that_runs_but_cannot_commit` in `tests/ledger/test_evidence.py`, which also tries an old disk. `test_a_member_that_has_reported_its_stop_no_longer_starts_on_its_own_word` used this stall to hold its member back. It now takes the witness's token away instead, and asserts the same.
+
+**The same mistake in `force-start`,** which the same tester then showed: it was ignored for a member with no proof. It now counts once the barrier has failed for 10 s beside a majority that has loaded and checked its data. One failed barrier would not do, since the word could then start an old disk during a mere election. `--alone` never counts beside a majority. The test is `test_an_operators_word_counts_beside_a_member_that_cannot_commit`.
