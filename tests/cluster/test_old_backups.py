@@ -1,6 +1,8 @@
 """An earlier release's backup does not record its settings, but its sessions can show them."""
 
 import asyncio
+import time
+from contextlib import nullcontext
 
 import pytest
 
@@ -11,8 +13,10 @@ from stoker.cluster.data.shape import check_shape
 from stoker.cluster.data.usage import record_usage
 from stoker.config import ClusterConfig
 from stoker.errors import ConfigError
+from stoker.host.storage.records import head_key, row_key
 from stoker.ledger.interface import Put
 from stoker.ledger.memory import MemoryLedger
+from stoker.protocol import stored
 from tests.formats.app import app
 from tests.formats.test_old_ledgers import cluster
 
@@ -56,3 +60,16 @@ def test_results_that_have_outlived_the_default_are_not_deleted_unasked(tmp_path
     with pytest.raises(ConfigError, match="kept with a longer `retention_s`"):
         asyncio.run(restore([MemoryLedger()], PLAIN, path))
     asyncio.run(restore([MemoryLedger()], ClusterConfig(app="", shards=2, retention_s=1e9), path))
+
+
+@pytest.mark.parametrize(("state", "key"), [("done", "retention_s"), ("waiting", "idle_expiry_s")])
+@pytest.mark.parametrize("outlived", [False, True])
+async def test_format_1_shows_its_limits_by_dates(tmp_path, state, key, outlived):
+    at = time.time() - getattr(PLAIN, key) * (2 if outlived else 1)
+    row = ["default", "patient", "1", state, at, at, 0, 0, 0.0, None, 1, [], 0]
+    await check_shape([ledger := MemoryLedger()], 2)
+    items = {head_key(0): [1, "", 1], row_key(0, "s"): row}
+    ledger.apply([], [Put(name, stored.encode(value)) for name, value in items.items()])
+    await back_up([ledger], 2, path := tmp_path / "backup")
+    with pytest.raises(ConfigError, match=f"a longer `{key}`") if outlived else nullcontext():
+        await restore([MemoryLedger()], PLAIN, path)

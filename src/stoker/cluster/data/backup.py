@@ -129,7 +129,7 @@ def summarise(path: Path) -> Summary:
     if USAGE_KEY not in dict(evidence) and not usage.real_pools:
         usage = replace(usage, pools_unknown=True)
     if not usage.limits_s:
-        usage = infer_usage(usage, header.shards, _items_in(_SESSIONS, path))
+        usage = infer_usage(usage, header.shards, _items_in(_SESSIONS, path), header.taken_at)
     if header.token_digests is not None:
         usage = usage.keeping_tokens(header.token_digests)
     return Summary(header, usage)

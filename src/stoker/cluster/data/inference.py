@@ -17,7 +17,7 @@ _LATE_S = 3600.0
 """A session that has outlived a limit by this much was not just about to be removed."""
 
 
-def infer_usage(usage: Usage, shards: int, items: Items) -> Usage:
+def infer_usage(usage: Usage, shards: int, items: Items, taken_at: float) -> Usage:
     """`items` are the heads, rows and logs. A limit that is known only to be longer than the
     default is infinite, and a tenant whose token is not known has none."""
     heads, defaults = dict(items), ClusterConfig(app="")
@@ -32,9 +32,11 @@ def infer_usage(usage: Usage, shards: int, items: Items) -> Usage:
         for _, value in by_prefix.get(row_prefix(shard), []):
             row, head = stored.decode(value, Row), stored.decode(heads[head_key(shard)], Head)
             tenants.add(row.tenant)
-            if has_expired(row, head.uptime_s - _LATE_S, defaults):
+            # Format 1 has no uptime, and went by dates.
+            uptime_s = head.uptime_s or taken_at - row.updated_at
+            if has_expired(row, uptime_s - _LATE_S, defaults):
                 limits_s["retention_s"] = inf
-            if seems_idle(row, head.uptime_s - _LATE_S, defaults):
+            if seems_idle(row, uptime_s - _LATE_S, defaults):
                 limits_s["idle_expiry_s"] = inf
     if usage.tenants is None and (named := sorted(tenants - {DEFAULT_TENANT, ""})):
         usage = replace(usage, tenants={name: TenantConfig() for name in named})
