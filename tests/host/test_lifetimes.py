@@ -6,7 +6,8 @@ from random import Random
 
 import pytest
 
-from tests.host.rig import noise, reach, reach_state, simulated, stored, turn
+import stoker
+from tests.host.rig import crash_hosts, noise, reach, reach_state, simulated, stored, turn
 
 SEEDS = range(int(os.environ.get("STOKER_LIFETIME_SEEDS", "6")))
 DURATION_S = 240
@@ -92,3 +93,21 @@ async def test_time_without_a_ledger_expires_nothing(c):
     await asyncio.sleep(100)
     assert await done.result() == "once@1"
     assert await turn(waiting, "still here") == "still here"
+
+
+@simulated(hosts=1, idle_expiry_s=400)
+async def test_a_session_whose_agent_holds_an_unread_message_is_not_idle(c):
+    @c.app.agent
+    async def pairs() -> None:
+        while True:
+            stoker.emit(await asyncio.gather(stoker.receive(str), stoker.receive(str)))
+
+    await crash_hosts(c)
+    session = await c.user.open("pairs", {})
+    await session.send("a")
+    await asyncio.sleep(300)
+    await crash_hosts(c)
+    await asyncio.sleep(700)
+    assert await turn(session, "b") == ["a", "b"]
+    await asyncio.sleep(1000)
+    assert (await session.status()).state == "closed"

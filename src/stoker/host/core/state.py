@@ -22,7 +22,7 @@ from stoker.policy.interface import AgentInfo, Dispatcher, StepInfo, TurnInfo
 from stoker.protocol.outcomes import Entry, Failure, Result, Suspicion
 from stoker.protocol.requests import GATEWAY_AGENT, Provisional, Span, State
 from stoker.protocol.sharding import id_in
-from stoker.workflow.calls import Call, ChatState, Ended
+from stoker.workflow.calls import HOLDING, Call, ChatState, Ended
 
 SKEW_S = 1.0
 """A record from further in the future than this was made on a clock that is ahead of ours."""
@@ -233,6 +233,11 @@ class Session:
     def keeps_time(self, now: float, wall: float) -> bool:
         """It has a timer that the host's clock cannot ring."""
         return self.wall(now, wall) > wall + SKEW_S and bool(self.wake_at())
+
+    def holds_unread(self) -> bool:
+        if self.tree is not None:
+            return any(future.call.args == HOLDING for future in self.tree.receivers)
+        return self.row is not None and self.row.holds_unread
 
     def wake_at(self) -> float | None:
         """When it needs a host's attention without being asked. 0: at once."""

@@ -15,9 +15,9 @@ def has_expired(row: Row, uptime_s: float, config: ClusterConfig) -> bool:
 
 
 def seems_idle(row: Row, uptime_s: float, config: ClusterConfig) -> bool:
-    """It has no timer, and does not wait for its code to be fixed."""
+    """It has no timer or unread message, and does not wait for its code to be fixed."""
     old = uptime_s - row.since_s > config.idle_expiry_s
-    return old and row.state == "waiting" and row.wake_at is None
+    return old and row.state == "waiting" and row.wake_at is None and not row.holds_unread
 
 
 def is_idle(session: Session, row: Row) -> bool:

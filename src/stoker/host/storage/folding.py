@@ -264,6 +264,7 @@ class Folder:
             history.updated_at, history.turns, len(history.events), session.turn_s,
             session.wake_at(), seq, (*kept, (seq, chunk.parts)) if chunk.parts else kept, size,
             packed + chunk.size, self._uptime_s(), generation_of(opened.uid),
+            session.holds_unread(),
         )  # fmt: skip
         self.usage.replace_row(old, row)
         encoded = stored.encode(row)

@@ -181,6 +181,8 @@ class Row(Struct, array_like=True, gc=False):
     """The shard's uptime when the row was made. The session has not changed since."""
     generation: str = ""
     """Empty before format 3, until the session is loaded."""
+    holds_unread: bool = False
+    """One of its agents has been given a message, and has not read it."""
 
 
 def first_seq(epoch: int) -> int:

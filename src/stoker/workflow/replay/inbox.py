@@ -18,6 +18,7 @@ from typing import Any
 
 from stoker.errors import StokerError
 from stoker.protocol.outcomes import Entry, Status
+from stoker.workflow.calls import HOLDING
 from stoker.workflow.encoding.codecs import Codec
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.replay.book import Book
@@ -359,13 +360,14 @@ class Inbox(Boundary):
             claim = self._next or lacking[0]
             index = self._book.take_index() if claim.fetched else claim.call.index
             self._fetch = Fetch(self, self._lane, index)
+            if self._aboard or self._queue or not all(map(self._is_read, self._lent)):
+                self._fetch.call.args = HOLDING
             claim.fetched = True
             self._book.submit(self._fetch)
             self._fetch.call.after = self._fetch.call.after or claim.call.after
 
     def unread(self) -> list[bytes]:
-        fed = self._book.fed + 1
-        lent = [each.loan.message for each in self.claims if each.loan and not each.was_read(fed)]
+        lent = [each.loan.message for each in self.claims if each.loan and not self._is_read(each)]
         return [message for _, message in sorted(self._queue + lent)]
 
     def forget(self) -> None:
@@ -374,6 +376,10 @@ class Inbox(Boundary):
             self._close(claim)
         self._aboard.clear()
         self._next = self._fetch = None
+
+    def _is_read(self, claim: Claim) -> bool:
+        """A call that has started in this step counts."""
+        return claim.was_read(self._book.fed + 1)
 
     def _lacks_one(self, claim: Claim) -> bool:
         return not self.reserved or is_spared(claim.stint)
