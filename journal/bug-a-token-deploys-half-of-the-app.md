@@ -6,8 +6,10 @@
 
 **Cause.** The restarted nodes had the old code but not the old data. Sandboxes refused that and were given the code on disk, while hosts made no such check.
 
-**Fix.** Nodes keep the data files that the import opens in the app's folders, and a later import gets those once the code has changed too. A file that a tool has written is state, and is read from disk. Hidden files are never copied. A host that starts again refuses data that it could not keep, and `up` then restarts all its nodes on the new release.
+**Fix.** Before it starts the nodes again, `up` makes the sandboxes' check itself. If both code and data have changed, it says so and all nodes load the new release.
 
-**Cost.** Up to 16 MiB for each copy of the app, on disk under `up` and `dev`, where that includes a `.env`. State that something other than a tool changes after a release is copied in is read as it was until the restart. Each write by a tool resolves its path.
+**Built and undone.** Nodes kept up to 16 MiB of the files that the import read, and served those through a wrapper of `open` once the code had changed, unless a tool had written them. That kept the old release under both commands. But a tester's import loaded a file of notes and saved it back, and a host, which does not see tools' writes, so erased confirmed notes. Nothing sees an operator's writes either. The wrapper also made `FORBIDDEN = {open}` miss the real `open`.
 
-**Test:** `test_a_new_token_deploys_nothing` in `tests/cluster/test_folders.py`, and `test_an_import_has_the_small_data_of_its_own_release`. The test of the refusal now uses a file that is too large to keep.
+**Cost.** No release is mixed, but the token does deploy that one, and `dev` still exits. Both are known issues.
+
+**Test:** `test_a_new_token_deploys_nothing` in `tests/cluster/test_folders.py`.

@@ -12,6 +12,6 @@
 
 **Cost.** Such a sandbox runs out of workers between the copy and its restart, and calls wait. That is so even if the file is the app's own state and no part of the release.
 
-**Options that lost.** Serving a copy would keep the node up. But a file of state, which another node's tool has rewritten, would be loaded as it once was and then saved over the newer one. `bug-a-token-deploys-half-of-the-app.md` later solved that, and serves copies.
+**Options that lost.** Serving a copy would keep the node up. But a file of state, which another node's tool has rewritten, would be loaded as it once was and then saved over the newer one.
 
 **Still open.** Data that changes with no change of code, data that is read during a call or by a host, and what a program reads (`known/test_sandboxes.py`).

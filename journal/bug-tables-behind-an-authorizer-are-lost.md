@@ -8,6 +8,8 @@
 
 **Fix.** Its schema is compared too, in a backup, which no guard stops. A change is refused, like one of rows.
 
-**Cost.** A copy of such a database after each call. That stops at 1,000 pages if the process has an SQLite file open that is large enough to be this one, and its schema is then not compared.
+**Wrong at first.** A file's schema was compared too, and a tester's `select` was refused once another process had added an index.
+
+**Cost.** A copy of such a database after each call. It is known to be in memory only if the process had no SQLite file open, so beside one the loss remains (`tests/known/test_objects.py`).
 
 **Test:** the cases of `DB.rows` in `tests/workflow/test_inside_resources.py`.

@@ -4,19 +4,25 @@ Each has a test in `tests/known/test_objects.py`.
 
 ## What a library keeps for itself
 
-A type that `mimetypes.add_type` registers, or a cookie of a client that is made on first use, is lost at a restore.
+A type that `mimetypes.add_type` registers, or a cookie that a client stores, is lost at a restore.
 
 The attempt was to compare the globals of every library, by identity and length. With httpx imported that is about 10,000 variables. `add_type` changed `mimetypes._db` and its four tables. But `mimetypes.init()` with a lookup changed the same five, and `re.match`, `tempfile.gettempdir` and parsing one URL each changed a global too. Nothing in a change says whether it is a cache. Refusing them all refuses nearly every method. Saving them all would write one release's private state into another's, and cannot reach what C keeps. So a fix needs knowledge of each library, which SQLite now has.
 
-The cookies of a client that the import made are saved (`bug-a-restore-logs-a-client-out.md`). Those that a server gives to a client made on first use are not. Many servers set one on every reply, so refusing them would stop ordinary clients. Giving them to the next client that the block makes was weighed and not built: a method that logs out with `CLIENT = None` changes nothing in a restored process, so the login would come back.
+Saving cookies was built and undone. Each cookie of Python's jar became a variable, and a method's login through an httpx or requests client then survived a restore. But a tester showed two worse faults. A server's renewal of the node's own login was saved, and a restore wrote it over the new process's valid one. And a token that a first-use block read from a file into a jar reached the ledger. Nothing in a cookie says whether it is the object's or the node's. Many servers set one on every reply, so refusing them would stop ordinary clients.
 
-## A resource or an SQL function whose use cannot be seen
+## A resource or an SQL function that is made once
 
-`bug-a-method-counts-on-an-earlier-call-s-resource.md` has the rule and its limit. Taking every attribute of the right name for a use would refuse an app whose store has a `get` wherever it calls `get` of a dict.
+`STORE.start()` sets `self.log = open(...)`, and `STORE.log` is `None` after a restore. A function that a method gave an SQLite connection is missing likewise, and Python gives no way to get its callable.
+
+A refusal was built and undone. It followed each public method's bytecode, and refused if one could come to a use with no opening before or after. It passed 81 ordinary programs. But a tester's working apps had every call refused for a `health()` that asked whether the connection was open, a guarded rollback, or a ping in a `try`. The code does not show whether a missing resource matters to its reader. A stand-in that fails on use would break every guard that tests for `None`.
 
 ## Text that is read from a file on first use
 
 Plain words are saved (`bug-text-read-on-first-use-differs.md`). Text with a code, a setting or a secret's name in it is read again, and may differ. A token must stay out of the ledger, and its rotation must not fail a restore, which rules out a digest. Such text belongs on `self` if it must stay the same.
+
+## A secret from a file, beside other data
+
+A container is saved whole, and a file's secret has no name by which a restore could fetch it, as one of the environment has. Leaving the container out would lose the other data, and refusing every key that is named like a secret would refuse tokens that are the object's own. So only a first-use block, and a line that reads the file straight into a key, are recognised (`bug-a-header-from-a-file-reaches-the-ledger.md`).
 
 ## A passing change to a large global, with `shared=True`
 

@@ -1,6 +1,6 @@
 # Open bugs of tools and deploys
 
-Each has a test in `tests/known/test_sandboxes.py`. The options below were weighed, and not built.
+Each has a test in `tests/known/test_sandboxes.py`. An option was only weighed unless its section says that it was built.
 
 ## A program's write, or a release
 
@@ -10,9 +10,9 @@ A module that a program rewrote in an earlier call, and one that a release chang
 
 A tenant's own name needs the code after the draw to run again. Skipping that code's deletions would break what follows them, such as `mkdir`, `git clone`, `create table` or `bind`, and that tenant could then never be served.
 
-## A number from numpy
+## A name from numpy, a hash or a library
 
-Counting every draw would repeat the whole import for each tenant of any app that fits a model or makes weights there, with the harm above. So only names count (`bug-tenants-share-a-name-from-numpy-or-a-hash.md`).
+A rule was built and undone. It counted a hash after a reading of the clock, a library's use of `random`, and a generator of numpy that had moved, if some name had a word that the source did not. That kept six kinds of name apart. But a tester's import read the time, hashed its prompt and emptied a fixed folder, and a second tenant's first call then deleted the first one's files. Only following values could tell the two apart.
 
 ## A replaced key, and a new volume
 

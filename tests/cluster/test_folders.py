@@ -20,7 +20,6 @@ from stoker.config import ClusterConfig, InstanceConfig
 from stoker.ledger.interface import Range
 from stoker.ledger.vetting import IDENTITY_KEY
 from stoker.standins.server import Fleet, Served, serving
-from stoker.workflow.datafiles import KEPT_BYTES_MAX
 
 SMALL = {"dev": (), "up": ("--hosts", "1", "--sandboxes", "1")}
 SHOP = """
@@ -361,20 +360,20 @@ PROMPT = open(__file__.replace("app.py", "prompt.txt")).read().strip()
 @app.tool
 def late() -> str:
     import helper
-    return helper.NAME if helper.NAME == PROMPT else "mixed"
+    return helper.NAME if PROMPT in ("", helper.NAME) else "mixed"
 
 @app.agent
 async def names() -> list[str]:
-    return [app.version if app.version == PROMPT else "mixed", await late()]
+    return [app.version if PROMPT in ("", app.version) else "mixed", await late()]
 """
 
 
-@pytest.mark.parametrize(("command", "padding"), [("dev", 0), ("up", 0), ("up", KEPT_BYTES_MAX)])
-async def test_a_new_token_deploys_nothing(command, padding, etcd, stoker, ready, until, tmp_path):
-    """Or all of the release, if the old one's data was too large to keep."""
+@pytest.mark.parametrize(("command", "data"), [("dev", False), ("up", False), ("up", True)])
+async def test_a_new_token_deploys_nothing(command, data, etcd, stoker, ready, until, tmp_path):
+    """Or all of the release, if that has replaced the old one's data."""
 
     def release(name):
-        (tmp_path / "prompt.txt").write_text(name + " " * padding)
+        (tmp_path / "prompt.txt").write_text(name * data)
         (tmp_path / "app.py").write_text(EDITION % name)
         (tmp_path / "helper.py").write_text(f"NAME = {name!r}")
 
@@ -392,6 +391,6 @@ async def test_a_new_token_deploys_nothing(command, padding, etcd, stoker, ready
     release("newer")
     token = admin.add_tenant(tmp_path / "stoker-data/cluster.toml", "acme", False)
     await until(closed, 120)
-    assert await names(url, token) == ["newer" if padding else "old"] * 2
+    assert await names(url, token) == ["newer" if data else "old"] * 2
     await running.stop()
     assert await names(await ready(start()), token) == ["newer", "newer"]

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.workflow.processes import nodes, write
-from tests.workflow.test_inside_resources import SITE, store
+from tests.workflow.test_inside_resources import API, DENY, database
 from tests.workflow.test_objects import source
 from tests.workflow.test_shared_objects import price_beside
 
@@ -25,13 +25,25 @@ LOST = {
         "",
         "if x == 'a': mimetypes.add_type('a/b', '.zz')\nreturn mimetypes.guess_type('f.zz')",
     ),
-    "a server's cookie in a client that is made on first use": source(
-        SITE + "API = None",
-        "",
-        "global API\nif API is None: API = client()\nif x == 'a': visit('ann')\nreturn visit()",
+    "a client's cookie": source(
+        API + "\nIT = Api()", "", "return IT.get('http://a.test').request.headers.get('cookie')"
     ),
-    "a resource that is used through another name for a global object": store(
-        "it = IT\nif x == 'a': it.start()\nreturn it.log is None"
+    "a resource that a global object opens once": source(
+        "class Store:\n    log = None\n    def start(self): self.log = open('main.py')\n"
+        "IT = Store()",
+        "",
+        "if x == 'a': IT.start()\nreturn IT.log is None",
+    ),
+    "a table behind an authorizer, beside a file": database(
+        "if x == 'a': DB.execute('drop table t')\n"
+        "return [*DB.execute('select 1 from sqlite_master')]",
+        DENY + "OTHER = sqlite3.connect('file')",
+    ),
+    "a database's function": source(
+        "import sqlite3\nDB = sqlite3.connect(':memory:')",
+        "",
+        "if x == 'a': DB.create_function('one', 0, lambda: 1)\n"
+        "return list(DB.execute('select one()'))",
     ),
 }
 
@@ -54,3 +66,12 @@ def test_text_with_a_code_that_was_read_from_a_file_on_first_use_stays_the_same(
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step skips a large table")
 async def test_a_shared_object_does_not_see_a_passing_change_to_a_large_table(tmp_path):
     assert (await price_beside("set_price(1)", tmp_path)).value != b"1"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dict is saved whole")
+def test_a_secret_that_a_method_reads_into_a_dict_of_the_import_s_is_not_saved(tmp_path):
+    (tmp_path / "key").write_text("sk-0123456789")
+    use = "text = open('key').read()\nif x == 'a': HEADERS['key'] = text"
+    write(tmp_path, main=source("HEADERS = {'accept': 'text'}", "", use))
+    with nodes(1) as [node]:
+        assert b"sk-0123456789" not in (node.run(tmp_path, ["a"])[1] or b"")

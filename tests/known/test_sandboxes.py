@@ -25,7 +25,7 @@ class Till:
 """
 
 
-@pytest.mark.xfail(strict=True, reason="data that changes by itself is taken for state")
+@pytest.mark.xfail(strict=True, reason="a node copies its release's code, but not its data files")
 async def test_an_import_that_each_worker_runs_reads_the_data_of_the_old_release(tmp_path):
     (tmp_path / "shop.py").write_text(APP)
     (tmp_path / "price.txt").write_text("old")
@@ -111,7 +111,7 @@ async def test_the_app_s_code_in_a_host_s_own_process_cannot_read_the_cluster_s_
     assert not copy.read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a number is not taken for a name")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a profile does not see Cython")
 async def test_tenants_do_not_share_a_number_from_numpy_s_global_generator(tmp_path):
     app = app_in(tmp_path, "import numpy.random; DRAWN = numpy.random.rand()")
     async with sandboxes(app=app) as rig:

@@ -12,7 +12,6 @@ import pytest
 from stoker.protocol.outcomes import Retry
 from stoker.sandbox.killing import fuse
 from stoker.sandbox.pool.crew import SPARES
-from stoker.workflow.datafiles import KEPT_BYTES_MAX
 from tests.sandbox.rig import (
     alive,
     failure,
@@ -290,14 +289,14 @@ async def test_an_import_can_generate_its_own_modules(how, tmp_path):
 READS_DATA = """
 import pathlib
 FILE = open(__file__)
-DATA = (pathlib.Path(__file__).parent / "texts/edition.txt").read_text().strip()
+DATA = (pathlib.Path(__file__).parent / "texts/edition.txt").read_text()
 """
 
 
 @pytest.mark.parametrize("deployed", [True, False])
 async def test_an_import_does_not_mix_old_code_with_a_new_release_s_data(deployed, tmp_path):
     release(tmp_path, 1, READS_DATA)
-    write(data := tmp_path / "texts/edition.txt", large := "1" + " " * KEPT_BYTES_MAX)
+    write(data := tmp_path / "texts/edition.txt", "1")
     async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
         await rig.until_no_worker_is_starting()
         worker = value(await evaluate(rig, "os.getpid()"))
@@ -307,25 +306,8 @@ async def test_an_import_does_not_mix_old_code_with_a_new_release_s_data(deploye
         await kill_forker_and_all_workers(worker)
         if deployed:
             await until(lambda: str(data) in rig.ctx.warnings.get("import", ""), 20)
-            write(data, large)
+            write(data, "1")
         assert value(await evaluate(rig, "connection.DATA")) == ("1" if deployed else "22")
-
-
-@pytest.mark.parametrize(
-    ("by", "expected"), [("a release", "1"), ("deleting", "1"), ("a tool", "3")]
-)
-async def test_an_import_has_the_small_data_of_its_own_release(by, expected, tmp_path):
-    release(tmp_path, 1, READS_DATA)
-    write(data := tmp_path / "texts/edition.txt", "1")
-    async with sandboxes(app=str(tmp_path / "shop.py")) as rig:
-        if by == "a tool":
-            value(await evaluate(rig, f"open('{data}', 'w').write('3')"))
-        write(tmp_path / "early.py", "EDITION = 22")
-        if by != "a tool":
-            data.unlink() if by == "deleting" else write(data, "22")
-        await lose_every_process(rig)
-        async with asyncio.timeout(30):
-            assert value(await evaluate(rig, "connection.DATA")) == expected
 
 
 FOUND_BY_A_HOOK = """

@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import sys
 
 import psutil
 import pytest
@@ -142,31 +141,6 @@ async def test_and_so_it_has_beside_what_cannot_be_forked(at_import, tmp_path):
     assert all(drawn.endswith("True)") for _, drawn in said)
 
 
-@pytest.mark.parametrize(
-    "at_import",
-    [
-        "import numpy; DRAWN = f'job-{numpy.random.randint(1 << 60)}'",
-        "import numpy; DRAWN = ''.join(numpy.random.default_rng().choice([*'abcdef'], 30))",
-        "import hashlib; DRAWN = hashlib.md5(str(time.time()).encode()).hexdigest()[:12]",
-        "DRAWN = HERE / uuid.uuid5(uuid.NAMESPACE_OID, str(os.getpid())).hex",
-        "import library; DRAWN = library.stamp()",
-        "import library; DRAWN = library.name()",
-    ],
-)
-async def test_and_of_a_name_that_a_library_or_a_hash_makes(at_import, tmp_path, monkeypatch):
-    monkeypatch.setenv("PYTHONUSERBASE", str(tmp_path / "user"))
-    site = tmp_path / "user/lib/python{}.{}/site-packages".format(*sys.version_info)
-    site.mkdir(parents=True)
-    (site / "library.py").write_text(
-        "import random, time\ndef stamp(): return str(time.time())\n"
-        "def name(): return ''.join(random.choices('abcdef', k=30))"
-    )
-    monkeypatch.setenv("PYTHONPATH", str(site), prepend=os.pathsep)
-    async with sandboxes(app=app_in(tmp_path, at_import)) as rig:
-        said = await ask_all(rig, "ab", "DRAWN")
-    assert len(said) == len({drawn for _, drawn in said}) == 2
-
-
 async def test_one_tenant_causes_one_import(tmp_path):
     async with sandboxes(app=app_in(tmp_path, "DRAWN = tempfile.mkdtemp(dir=HERE)")) as rig:
         assert len(await ask_all(rig, "a", "DRAWN")) == 1
@@ -185,9 +159,6 @@ async def test_a_seed_gives_every_tenant_the_same_numbers(tmp_path):
     [
         "import logging, multiprocessing; tempfile.gettempdir(); logging.warning('loaded')",
         "import numpy; R = numpy.random.default_rng()",
-        "import numpy; WEIGHTS, FILE = numpy.random.rand(9), HERE / 'weights.npy'",
-        "import hashlib; VERSION = hashlib.md5(b'prompt').hexdigest()",
-        "import httpx, openai; A, B = httpx.Client(), openai.OpenAI(api_key='key')",
         "random.seed(7); DATA = [random.random(), random.Random(8).random()]",
         "BEGAN, PID = time.time(), os.getpid(); print(f'{datetime.datetime.now()}: started')",
     ],

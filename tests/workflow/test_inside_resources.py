@@ -67,32 +67,7 @@ def guarded(test, use, first="None", name="IT"):
     return source(f"{top}    if {test}: {name} = {ANSWERS}\n    return {name}", "", use)
 
 
-def store(use, body="", start="self.log = open('main.py')", more=""):
-    """A global object has a file that its `start` opens."""
-    top = (
-        f"class Store:\n    log = None\n    def start(self):\n        {start}\n"
-        f"    def name(self): return self.log.name\n{more}\nIT = Store()"
-    )
-    return source(top, body, use)
-
-
-SITE = """import httpx
-def cookie(path): return 'who=; Max-Age=0' if path == '/out' else f'who={path[1:]}' * (path != '/')
-def answer(request):
-    headers = {'set-cookie': cookie(request.url.path)}
-    return httpx.Response(200, headers=headers, text=request.headers.get('cookie', ''))
-def client(cls=httpx.Client, **more): return cls(transport=httpx.MockTransport(answer), **more)
-def visit(path=''): return API.get(f'http://site.test/{path}').text
-class Own(httpx.Client): pass
-"""
-ONE, USES_ONE = "DB.create_function('one', 0, lambda: 1)", "return [*DB.execute('select one()')]"
 CLIENTS = "ALL = {}\ndef client(n):\n    if n not in ALL: ALL[n] = %s\n    return ALL[n]"
-
-
-def browser(at_b, made="client()"):
-    """It logs in at its first call."""
-    use = f"global API\nif x == 'a': visit('ann')\nif x == 'b': {at_b}\nreturn visit()"
-    return source(f"{SITE}API = {made}", "", use)
 
 
 CARRIED = {
@@ -101,61 +76,6 @@ CARRIED = {
         "",
         "if x == 'a': API.headers = {'a': 'b'}; import tabnanny\nh = API.headers; return h['a']",
     ),
-    "a login by a cookie": browser("visit('bob')"),
-    "one of a subclass": browser("pass", "client(Own)"),
-    "one that the server ends": browser("visit('out')", "client(); visit('first')"),
-    "one that is cleared": browser("API.cookies.clear()", "client(cookies={'a': 'b'})"),
-    "one whose jar is replaced": browser("API.cookies = {'who': 'bob'}"),
-    "one whose client is replaced": browser("renew()").replace(
-        "class Own", "def renew():\n    global API\n    API = client()\nclass Own"
-    ),
-    "a cookie that a method sets": source(
-        "import requests\nAPI = requests.Session()",
-        "",
-        "API.cookies.set(x, x); return API.cookies.get_dict()",
-    ),
-    "a jar by itself": source(
-        "import requests\nJAR = requests.cookies.RequestsCookieJar()",
-        "",
-        "JAR[x] = x; return JAR.get_dict()",
-    ),
-    "a function that each call creates": database(f"{ONE}\n{USES_ONE}"),
-    "a function that is created if it is missing": database(
-        f"try: {USES_ONE}\nexcept sqlite3.Error: {ONE}\n{USES_ONE}"
-    ),
-    "a function that a cached function creates": database(
-        f"prepare()\n{USES_ONE}", f"@functools.cache\ndef prepare(): {ONE}"
-    ),
-    "a store that each call starts": store("IT.start(); return IT.name()"),
-    "a store that is started if need be": store("IT.log or IT.start(); return IT.name()"),
-    "a store that says whether it is started": store(
-        "if not IT.is_up(): IT.start()\nreturn IT.name()",
-        more="    def is_up(self): return 'log' in vars(self)",
-    ),
-    "a store behind a flag": store(
-        "global UP\nif not UP: IT.start(); UP = True\nreturn IT.name()", more="UP = False"
-    ),
-    "a store that `with` starts": store(
-        "with IT: return IT.name()",
-        more="    def __enter__(self): self.start()\n    def __exit__(self, *_): pass",
-    ),
-    "a store that a decorator starts": store(
-        "return name()",
-        more="def started(f): return lambda: IT.start() or f()\n"
-        "@started\ndef name(): return IT.name()",
-    ),
-    "a store that a public helper uses": store(
-        "IT.start(); return self.name()", "def name(self): return IT.name()"
-    ),
-    "a store that another method closes": store(
-        "IT.start()", "def end(self): IT.log and IT.log.close()"
-    ),
-    "a store that another method flushes if it is open": store(
-        "IT.start()",
-        "def flush(self):\n    if IT.log: IT.log.flush()",
-        "if self.log is None: self.log = open('main.py')",
-    ),
-    "a store whose method has a namesake": store("IT.start()", "def of(self, a): return a.name()"),
     "clients in a dict that are only used": source(
         "import httpx\n" + CLIENTS % ANSWERS, "", "client(1); client(x).get('http://a')"
     ),
@@ -190,6 +110,12 @@ CARRIED = {
         "return [*DB.execute('select 1')]",
         "with DB: DB.execute('insert into t values (zeroblob(5000000))')\n" + DENY,
         "file",
+    ),
+    "a guarded file that another connection changes": database(
+        "sqlite3.connect('file').execute(f'create index if not exists {x} on t (x)')", DENY, "file"
+    ),
+    "a key of the object's beside a file that it reads": source(
+        "HEADERS = {1: 2}", "", "open('main.py').read()\nHEADERS['key'] = x + '-0123456789'"
     ),
     "rows from before an authorizer": database("if x == 'a':\n    " + ADD + "else: " + DENY + ROWS),
     "rows behind a later authorizer": database(DENY + ADD + ROWS),
@@ -384,25 +310,6 @@ def test_it_is_carried_through_restores(node, tmp_path, name):
 
 MEMORY = "import sqlite3", "sqlite3.connect(':memory:')"
 REFUSED = {
-    "IT.log": store("if x == 'a': IT.start()\nIT.log is None"),
-    "IT.log (of another method)": store("IT.start()", "def name(self): return IT.name()"),
-    "IT.log (by way of helpers)": store(
-        "IT.start()",
-        "def _name(self): return name()\ndef ask(self): return self._name()",
-        "if self.log is None: self.log = open('main.py')",
-        "def name(): return IT.name()",
-    ),
-    "IT.log (that `__init__` starts)": store("IT.name()", "def __init__(self): IT.start()"),
-    "DB.functions": database(f"if x == 'a': {ONE}\nDB.execute('select one()')"),
-    "DB.functions (that `__init__` creates)": source(
-        "import sqlite3\nDB = sqlite3.connect('file')\nSQL = 'SELECT 1 ORDER BY 1 COLLATE odd'",
-        "def __init__(self): DB.create_collation('odd', max)",
-        "DB.execute(SQL)",
-    ),
-    "IT.functions": first_use(*MEMORY, f"if x == 'a': {ONE.replace('DB', 'IT')}")
-    + "    def ask(self): IT.execute('select one()')",
-    "IT.cookies": first_use("import httpx", "httpx.Client()", "IT.cookies.set('who', x)"),
-    "It.it.cookies": cached("import requests", "requests.Session()", "self.it.cookies['who'] = x"),
     "ALL._headers (of a second client)": source(
         "import httpx\n" + CLIENTS % ANSWERS, "", "client(1); client(2).headers['a'] = x"
     ),
@@ -459,6 +366,11 @@ REFUSED = {
     "LOG (that is only tested)": source(
         LOG + "def name():\n    if LOG: return LOG.name", "", "if x == 'a': start()\nname()"
     ),
+    "HEADERS": source(
+        "HEADERS = {'accept': 'text'}",
+        "",
+        "if 'key' not in HEADERS: HEADERS['key'] = open('main.py').read()",
+    ),
     "DB.transaction": database("DB.execute('insert into t values (1)')"),
     "DB.transaction (of a file)": database("DB.execute('insert into t values (1)')", path="file"),
     "DB.temporary tables": database("DB.execute('create temp table u (x)')"),
@@ -494,6 +406,20 @@ def test_what_a_restore_would_lose_is_refused_by_name_in_new_sessions(node, tmp_
     assert state is None
     assert answer.startswith(f"BadRequest: {name.partition(' (')[0]} cannot be saved")
     assert node.run(tmp_path, ["a"], rules=2)[0] == [None]
+
+
+@pytest.mark.parametrize(
+    "made", ["httpx.Client()", "requests.Session()", "type('A', (), {'headers': {1: 2}})"]
+)
+def test_a_header_that_a_block_reads_from_a_file_is_read_again(node, tmp_path, made):
+    use = "global UP\nif not UP: API.headers['Authorization'] = open('key').read(); UP = True\n"
+    top = f"import httpx, requests\nAPI, UP = {made}, False"
+    write(tmp_path, main=source(top, "", use + "return API.headers['Authorization']"))
+    state = None
+    for key in ("sk-0123456789", "sk-9876543210"):
+        (tmp_path / "key").write_text(key)
+        answers, state = node.run(tmp_path, [*"ab"], state)
+        assert answers == [key, key] and key.encode() not in state
 
 
 def test_so_is_a_later_change_to_a_resource_in_a_dict(node, tmp_path):

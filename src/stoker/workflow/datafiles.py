@@ -1,139 +1,58 @@
-"""Gives a later import of the app the data files that the first read, once a release replaces them.
+"""Notices when a later import of the app reads other data, beside its code, than the first did."""
 
-While the app's code is as it was, a file that has changed is taken for state, and read from disk.
-"""
-
-import builtins
-import io
 import os
-from collections.abc import Callable, Collection, Iterator
-from contextlib import contextmanager, suppress
-from functools import partial, update_wrapper
+from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import PurePath
-from typing import Any
 
 from xxhash import xxh3_128_digest
 
-from stoker.limits import MIB
-from stoker.workflow.copies import (
-    CODE_SUFFIXES,
-    Copies,
-    is_installed,
-    is_standard,
-    loaded_modules,
-    read_code,
-)
+from stoker.workflow.copies import CODE_SUFFIXES, Copies, is_installed, is_standard, read_code
 from stoker.workflow.filestore import FileStore
-from stoker.workflow.keeping import open_copies
 
-KEPT_BYTES_MAX = 16 * MIB
-"""Of all the files of one import."""
-_WHOLE, _DIGEST = b"=", b"#"
-_plain_open = io.open
+_IMPORTED = "imported"
+_COMPARED_BYTES = 1 << 20
 
 
 class DataFiles:
-    def __init__(self, store: FileStore) -> None:
-        self._store, self._copies = store, Copies(store)
-        self.is_marked: Callable[[str, str], bool] = lambda path, how: False
-        """Whether a tool has "written" a file, or "named" it to a program."""
-        self._read: dict[str, bytes] = {}
-        """What this import has had from disk."""
-        self._watching, self._room = False, KEPT_BYTES_MAX
+    def __init__(self, store: FileStore, copies: Copies) -> None:
+        self._store, self._copies = store, copies
+        self._seen: set[str] = set()
+        self.changed: list[str] = []
 
-    @contextmanager
-    def watching(self) -> Iterator[None]:
-        """Around the import. A library may keep the wrapper for good."""
-        plain = builtins.open
-        wrapper: Any = update_wrapper(partial(self._open, plain), plain)
-        builtins.open = io.open = wrapper
-        self._watching = True
-        try:
-            yield
-        finally:
-            self._watching = False
-            if builtins.open is wrapper:
-                builtins.open = io.open = plain
-
-    def _open(self, plain: Any, /, file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
-        if (
-            self._watching
-            and mode in ("r", "rb", "rt")
-            and "opener" not in options
-            and not args[5:]
-        ):
-            with suppress(OSError, TypeError, ValueError):  # A descriptor, or no path at all.
-                if (copy := self._copy_of(os.path.abspath(os.fsdecode(file)))) is not None:
-                    options["opener"] = lambda *_: _holding(copy)
-        return plain(file, mode, *args, **options)
-
-    def _copy_of(self, path: str) -> bytes | None:
-        """None if it is to be read from disk."""
-        if path.endswith((*CODE_SUFFIXES, ".pyc")) or is_installed(path) or is_standard(path):
-            return None
-        if "cwd" in self._store and not self._is_the_apps(path):  # Before that, any may be.
-            return None
-        room = self._room + len(self._read.get(path, b""))
-        now, kept = _contents(path, room), self._store.get(f"data {path}") or b""
-        is_replaced = kept != now and kept.startswith(_WHOLE) and self._is_a_releases(path)
-        if is_replaced and not self.is_marked(path, "named"):
-            return kept.removeprefix(_WHOLE)
-        if kept.startswith(_DIGEST):
-            now = _contents(path, 0)
-        self._room = room - len(self._read.setdefault(path, now))
-        return None
-
-    def _is_the_apps(self, path: str) -> bool:
+    def reading(self, path: str) -> None:
+        """The import is about to open it. Raises `OSError`."""
+        path = os.path.abspath(path)
+        is_code = path.endswith((*CODE_SUFFIXES, ".pyc"))
+        if path in self._seen or is_code or is_installed(path) or is_standard(path):
+            return
+        self._seen.add(path)
         folders = map(str, PurePath(os.path.realpath(path)).parents)
-        return f"data {path}" in self._store or any(map(self._copies.has_folder, folders))
+        if f"data {path}" in self._store or any(map(self._copies.has_folder, folders)):
+            digest = _digest(path)
+            if self._store.first(f"data {path}", digest) != digest:
+                self.changed.append(path)
 
-    def _is_a_releases(self, path: str) -> bool:
-        return not self.is_marked(path, "written") and self.is_deployed()
+    def note_code(self, paths: Iterable[str]) -> None:
+        if _IMPORTED not in self._store:
+            self._store.add({_IMPORTED: os.fsencode("\0".join(paths))})
 
-    def is_deployed(self, but: str = "") -> bool:
-        """Whether a module of the app's import has changed, other than by a tool."""
-        listed = self._store.get("imported")
-        paths = os.fsdecode(listed).split("\0") if listed else dict(loaded_modules()).values()
-        return any(
-            path != but
-            and self._copies.code(path) not in (None, read_code(path))
-            and not self.is_marked(path, "written")
-            for path in paths
+
+def are_replaced(copies_file: os.PathLike[str]) -> bool:
+    """Whether a release has changed both the code and the data that a sandbox's import read."""
+    with suppress(OSError), open(copies_file, "r+b") as file:
+        store = FileStore(file.fileno())
+        read = (key.removeprefix("data ") for key in store if key.startswith("data "))
+        code = filter(None, os.fsdecode(store.get(_IMPORTED) or b"").split("\0"))
+        return any(store.get(f"data {path}") != _digest(path) for path in read) and any(
+            Copies(store).code(path) not in (None, read_code(path)) for path in code
         )
-
-    def keep(self, hidden: Collection[str] = ()) -> list[str]:
-        """Copy those that the import has read in the app's folders, unless they are `hidden`.
-        Returns those in which it has read another release's data."""
-        read, self._read, mixed = self._read, {}, []
-        self._store.add({"imported": os.fsencode("\0".join(dict(loaded_modules()).values()))})
-        private = set(map(os.path.realpath, hidden))
-        for path, contents in read.items():
-            real = PurePath(os.path.realpath(path))
-            if self._is_the_apps(path) and not any(map(real.is_relative_to, private)):
-                self._store.add({f"read {real}": b""})
-                differs = self._store.first(f"data {path}", contents) != contents
-                if differs and self._is_a_releases(path):
-                    mixed.append(path)
-        return mixed
-
-    def has(self, path: str) -> bool:
-        return f"read {os.path.realpath(path)}" in self._store
+    return False
 
 
-def _contents(path: str, room: int) -> bytes:
-    """Empty for what is no ordinary file. Of a large one, a digest of its size and its start."""
-    if not os.path.isfile(path):
+def _digest(path: str) -> bytes:
+    """Empty for what is not a file with a size, such as a pipe or a file of the kernel's."""
+    if not (os.path.isfile(path) and (size := os.path.getsize(path))):
         return b""
-    if not (size := os.path.getsize(path)):  # Reading one of the kernel's may have effects.
-        return _WHOLE
-    with _plain_open(path, "rb") as file:
-        if size > room:
-            return _DIGEST + xxh3_128_digest(file.read(MIB), seed=size)
-        return _WHOLE + file.read()
-
-
-def _holding(contents: bytes) -> int:
-    with _plain_open(descriptor := open_copies("", ""), "wb", closefd=False) as file:
-        file.write(contents)
-        file.seek(0)
-    return descriptor
+    with open(path, "rb") as file:
+        return xxh3_128_digest(file.read(_COMPARED_BYTES), seed=size)

@@ -22,7 +22,7 @@ from pathlib import PurePath
 from types import CodeType, FrameType
 from typing import Any
 
-from stoker.workflow.copies import CODE_SUFFIXES, Copies
+from stoker.workflow.copies import CODE_SUFFIXES, Copies, loaded_modules, read_code
 from stoker.workflow.datafiles import DataFiles
 from stoker.workflow.filestore import FileStore
 from stoker.workflow.marks import FILE_CLOCK_S, Marks
@@ -49,12 +49,13 @@ def begin_call() -> None:
 
 
 class Edits:
-    def __init__(self, store: FileStore, copies: Copies, data: DataFiles, shared: str) -> None:
+    def __init__(self, store: FileStore, copies: Copies, shared: str) -> None:
         self._store, self._copies = store, copies
         self.marks = Marks(store, shared)
-        self._data, data.is_marked = data, self._is_marked
+        self._data = DataFiles(store, copies)
         self.in_tools = False
         self._searched: set[str] = set()
+        self._imported: list[tuple[str, str]] = []
         begin_call()
 
         def hook(event: str, args: tuple[Any, ...]) -> None:
@@ -68,7 +69,8 @@ class Edits:
         os.supports_dir_fd.add(os.open)
 
     def app_is_loaded(self) -> None:
-        self.in_tools, self._searched = True, set(sys.path)
+        self.in_tools, self._searched, self._imported = True, set(sys.path), list(loaded_modules())
+        self._data.note_code(path for _, path in self._imported)
         begin_call()
 
     def _note(self, event: str, args: tuple[Any, ...]) -> None:
@@ -83,15 +85,15 @@ class Edits:
             paths = list(map(_from_folder, args[:count], args[count:]))
             is_a_folder = os.path.isdir(paths[0]) and not os.path.islink(paths[0])
             for path in paths:
-                if is_a_folder or self._is_kept(path):
+                if is_a_folder or path.endswith(CODE_SUFFIXES):
                     self._mark_real(_link_itself(path))
         elif event != "open":
             return
-        elif args[2] & (os.O_WRONLY | os.O_RDWR) and self._is_kept(path := os.fsdecode(args[0])):
-            self._note_opening(path, sys._getframe(1).f_back)
-
-    def _is_kept(self, path: str) -> bool:
-        return path.endswith(CODE_SUFFIXES) or self._data.has(path)
+        elif args[2] & (os.O_WRONLY | os.O_RDWR):
+            if (path := os.fsdecode(args[0])).endswith(CODE_SUFFIXES):
+                self._note_opening(path, sys._getframe(1).f_back)
+        elif not self.in_tools:
+            self._data.reading(os.fsdecode(args[0]))
 
     def _note_opening(self, path: str, caller: FrameType | None) -> None:
         """An opener may look for the name in another folder, and has an event of its own."""
@@ -102,6 +104,10 @@ class Edits:
         ):
             self._mark(path)
 
+    def another_releases_data(self) -> str | None:
+        """A file that this import has read, and that has changed along with the app's code."""
+        return self._data.changed[0] if self._data.changed and self._is_deployed() else None
+
     def _note_names(self, command: Any, folder: str) -> None:
         """A folder that is searched for modules says too little: it holds the whole app."""
         parts = command if isinstance(command, list | tuple) else [command]
@@ -110,7 +116,7 @@ class Edits:
         starts = {folder, *filter(self._holds_code, paths)}  # A script may change to any of them.
         for start, word in product(starts, words):
             for path in self._expanded(start, word):
-                if self._is_kept(path) or self._is_package(path):
+                if path.endswith(CODE_SUFFIXES) or self._is_package(path):
                     self._mark(path, "named")
 
     def _is_package(self, path: str) -> bool:
@@ -134,7 +140,7 @@ class Edits:
 
     def _mark_real(self, real: str, how: str = "written") -> None:
         folder, name = os.path.split(real)
-        if self._copies.has_folder(folder) or real in self._store or self._data.has(real):
+        if self._copies.has_folder(folder) or real in self._store:
             # What an import writes is part of its release, which another node may not run.
             self.marks.add(f"{how} {real}", for_all_nodes=self.in_tools)
         elif name == "__init__.py":  # Of a new package.
@@ -151,7 +157,7 @@ class Edits:
             return True
         in_this_call = _changed_at(path) >= _first_start.get(_next_start[0])[0]
         by_a_program = in_this_call or self._is_marked(path, "named")
-        if not (by_a_program or self._is_foreign(path, module)) or self._data.is_deployed(but=path):
+        if not (by_a_program or self._is_foreign(path, module)) or self._is_deployed(but=path):
             return False
         self._mark(path)
         return True
@@ -165,6 +171,14 @@ class Edits:
             return True
         root = PurePath(path).parents[module.count(".") + path.endswith("/__init__.py")]
         return any(root == PurePath(os.path.abspath(e)) for e in set(sys.path) - self._searched)
+
+    def _is_deployed(self, but: str = "") -> bool:
+        return any(
+            path != but
+            and self._copies.code(path) not in (None, read_code(path))
+            and not self._is_marked(path)
+            for _, path in self._imported or loaded_modules()
+        )
 
 
 _plain_open = os.open

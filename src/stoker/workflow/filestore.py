@@ -38,6 +38,10 @@ class FileStore:
             self.refresh()
         return key in self._places
 
+    def __iter__(self) -> Iterator[str]:
+        self.refresh()
+        return iter(list(self._places))
+
     def get(self, key: str) -> bytes | None:
         if key not in self or self._size() is None:
             return None

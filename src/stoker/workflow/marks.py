@@ -1,6 +1,5 @@
 """What a node's workers, and those of nodes with its data or its app, have said of files."""
 
-import io
 import os
 import time
 from contextlib import suppress
@@ -41,8 +40,8 @@ class Marks:
         if mark in self._own or mark in self._store:
             return True
         for file in self._files(mark):
-            with suppress(OSError, ValueError), io.FileIO(file) as held:  # `open` may be watched.
-                if float(held.read() or file.stat().st_mtime) >= self._since:
+            with suppress(OSError, ValueError):  # A copy of the app's folder has new times.
+                if float(file.read_text() or file.stat().st_mtime) >= self._since:
                     return True
         return False
 

@@ -15,7 +15,7 @@ import os
 import pkgutil
 import stat
 import sys
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from importlib import _bootstrap_external
 from importlib.machinery import ExtensionFileLoader, FileFinder, ModuleSpec, SourceFileLoader
@@ -34,7 +34,6 @@ from stoker.workflow.copies import (
     loaded_modules,
     read_code,
 )
-from stoker.workflow.datafiles import DataFiles
 from stoker.workflow.edits import Edits
 from stoker.workflow.filestore import FileStore
 from stoker.workflow.loading import load_app
@@ -49,8 +48,7 @@ class Sources:
     def __init__(self, descriptor: int, marks: str = "") -> None:
         self.store = FileStore(descriptor)
         self._copies = Copies(self.store)
-        self._data = DataFiles(self.store)
-        self._edits = Edits(self.store, self._copies, self._data, marks) if marks else None
+        self._edits = Edits(self.store, self._copies, marks) if marks else None
         self.folder = os.fsdecode(self.store.get("cwd") or self.store.first("cwd", os.getcwdb()))
         """The working directory that the node started in, which may be gone."""
         self._change_what_finders_see()
@@ -75,16 +73,14 @@ class Sources:
             self._edits.marks.share_beside(folder)
         return source + colon + name
 
-    def load(self, spec: str, hidden: Collection[str] = (), starting: bool = False) -> App:
-        """A host that is not `starting` goes on even with another release's data."""
-        with self._data.watching():
-            app = load_app(spec, self.folder)
-        self._copy_what_is_in_reach()
-        if (path := min(self._data.keep(hidden), default="")) and (self._edits or starting):
+    def load(self, spec: str) -> App:
+        app = load_app(spec, self.folder)
+        if self._edits and (path := self._edits.another_releases_data()):
             raise ConfigError(
                 f"the app's import reads {path}, which has changed along with its code since this "
                 "node started. Restart the node"
             )
+        self._copy_what_is_in_reach()
         return app
 
     def tools_begin(self) -> None:

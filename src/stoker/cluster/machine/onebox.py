@@ -9,7 +9,6 @@ import contextlib
 import os
 import shutil
 import socket
-import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -51,13 +50,13 @@ from stoker.engines import open_engine
 from stoker.errors import ConfigError
 from stoker.ledger.binary import find_etcd
 from stoker.standins.server import Fleet, Served, serving
+from stoker.workflow.datafiles import are_replaced
 
 Say = Callable[[str], None]
 
 _STANDINS_A_POOL = 2
 _HOSTS = _SANDBOXES = _GLOBALS = 2
 _WATCH_S = 0.5
-_START_S = 60.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -108,26 +107,22 @@ def _no_sources(config: ClusterConfig) -> str:
     return sources
 
 
+def _forget_code_whose_data_is_gone(sources: str, say: Say) -> None:
+    """Hosts would run it with the new data, while sandboxes refused it."""
+    if any(map(are_replaced, Path(sources).glob("*/tools"))):
+        say("The app and data that its import reads have changed, so all nodes load it from disk.")
+        shutil.rmtree(sources, ignore_errors=True)
+
+
 async def _supervise(cluster: LocalCluster, tenants: TenantWatch, sources: str, say: Say) -> None:
-    starting_until = 0.0
     while True:
         await asyncio.sleep(_WATCH_S)
         if tenants.changed():
             await cluster.stop(*cluster.nodes)  # Together, so that none is left open.
+            _forget_code_whose_data_is_gone(sources, say)
             if tenants.serving:
                 cluster.config = tenants.config
                 cluster.start(*cluster.nodes)
-                starting_until = time.monotonic() + _START_S
-        failed = [n for n, c in cluster.children.items() if c.exit_code == 1 and n in cluster.nodes]
-        if failed and time.monotonic() < starting_until:
-            say(
-                f"{failed[0]} could not start again with the code that it had, so all nodes now "
-                f"load the app from disk. See {cluster.children[failed[0]].log}."
-            )
-            await cluster.stop(*cluster.nodes)
-            _no_sources(cluster.config)
-            cluster.start(*cluster.nodes)
-            starting_until = 0.0
         for name, child in list(cluster.children.items()):
             if child.exit_code is not None:
                 say(f"{name} exited with code {child.exit_code}; restarting it. See {child.log}.")

@@ -7,7 +7,7 @@ import os
 import secrets
 import time
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 
 from stoker.api.server import serve
@@ -31,8 +31,6 @@ from stoker.observe.garbage import collect_garbage
 from stoker.policy.registry import load_policy
 from stoker.sandbox.node import open_sandboxes
 from stoker.workflow.app import App
-from stoker.workflow.datafiles import DataFiles
-from stoker.workflow.filestore import FileStore
 from stoker.workflow.keeping import open_copies
 from stoker.workflow.loading import load_app, search_beside
 from stoker.workflow.sources import Sources
@@ -99,20 +97,15 @@ def _has_workers(node: NodeConfig) -> bool:
     return node.role == "host" or any(each.pool == SANDBOX_POOL for each in node.instances)
 
 
-_APPS: dict[tuple[str, str], App] = {}
-"""A process imports each once, though its nodes may start again with other files hidden."""
-
-
-def _pinned_app(spec: str, folder: str, hidden: tuple[str, ...]) -> App:
+@cache
+def _pinned_app(spec: str, folder: str) -> App:
     """A host runs the app's code too. It is copied after the import, which may generate some."""
     copies = open_copies(folder, "host")
     if os.fstat(copies).st_size:
         sources = Sources(copies)
-        return sources.load(sources.pin(spec), hidden, starting=True)
-    with (data := DataFiles(FileStore(copies))).watching():
-        app = load_app(spec)
+        return sources.load(sources.pin(spec))
+    app = load_app(spec)
     Sources(copies).pin(spec)
-    data.keep(hidden)
     return app
 
 
@@ -123,9 +116,7 @@ def _start(
     if ctx.node.role == "host":
         name, apps = ctx.node.name, (ctx.cluster.app, gateway_agent.__name__)
         workers = WorkerSpec(apps, name, ctx.cluster.trust_agents, ctx.hidden, ctx.sources)
-        if (key := (ctx.cluster.app, ctx.sources)) not in _APPS:
-            _APPS[key] = _pinned_app(*key, ctx.hidden)
-        host = Host(ctx, _APPS[key], gateway_agent.app, workers)
+        host = Host(ctx, _pinned_app(ctx.cluster.app, ctx.sources), gateway_agent.app, workers)
         tasks.create_task(host.run())
     elif ctx.node.role == "global":
         tasks.create_task(GlobalNode(ctx).run())

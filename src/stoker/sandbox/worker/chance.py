@@ -4,7 +4,7 @@ import gc
 import os
 import random
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import partial, wraps
 from typing import Any
 from weakref import WeakValueDictionary
@@ -42,32 +42,17 @@ class Generators:
 
     def _list(self) -> None:
         self._renewals = [generator.seed for generator in self._unseeded.values()]
-        self._renewals += (partial(_renew_numpy, each) for each in _numpys_unseeded())
+        if numpy := sys.modules.get("numpy.random"):
+            for each in gc.get_objects():
+                if issubclass(type(each), getattr(numpy, "BitGenerator", ())):
+                    entropy = getattr(each._seed_seq, "entropy", None)
+                    if isinstance(entropy, int) and entropy >= _ENTROPY_LEAST:
+                        self._renewals.append(partial(_renew_numpy, each))
 
     def renew(self) -> None:
         """In a new worker."""
         for renew in self._renewals:
             renew()
-
-
-def _numpys_unseeded() -> Iterator[Any]:
-    if numpy := sys.modules.get("numpy.random"):
-        for each in gc.get_objects():
-            if issubclass(type(each), getattr(numpy, "BitGenerator", ())):
-                entropy = getattr(each._seed_seq, "entropy", None)
-                if isinstance(entropy, int) and entropy >= _ENTROPY_LEAST:
-                    yield each
-
-
-def numpy_has_drawn(made: int) -> bool:
-    """No profile sees that, but a generator with no seed is then not as it began, or is gone.
-    The app has `made` so many, beside numpy's own."""
-    left = list(_numpys_unseeded())
-    own = left and sys.modules["numpy.random"].mtrand._rand._bit_generator
-    known = (each for each in left if type(each).__module__.startswith("numpy."))
-    return sum(each is not own for each in left) < made or any(
-        repr(each.state) != repr(type(each)(each._seed_seq).state) for each in known
-    )
 
 
 def _renew_numpy(generator: Any) -> None:

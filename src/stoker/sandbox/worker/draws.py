@@ -3,7 +3,6 @@
 Every fork would have the same one, so tenants would meet in a folder that each takes for its own.
 """
 
-import linecache
 import os
 import random
 import re
@@ -16,7 +15,6 @@ from pathlib import PurePath
 from types import FrameType, ModuleType
 from typing import Any
 
-from stoker.sandbox.worker.chance import numpy_has_drawn
 from stoker.workflow.copies import is_installed, is_standard
 from stoker.workflow.objects.graph.layouts import space_of
 
@@ -31,9 +29,7 @@ _READINGS = (
     "getpid", "time", "time_ns", "strftime", "localtime", "gmtime", "now", "utcnow", "today",
 )  # fmt: skip
 _DIRECT = frozenset(_CHANCE + _READINGS)
-"""Functions in C. Libraries call them for ends of their own, so their calls count for less."""
-_DISGUISES = frozenset({"hexdigest", "digest", "hash", "hex", "crc32", "adler32", "b2a_base64"})
-_WORD = re.compile(r"[^\W_]{3,}")
+"""Functions in C. Libraries call them for ends of their own, so only the app's calls count."""
 _NAME_CHARACTERS_MAX = 300
 
 
@@ -41,8 +37,7 @@ class Draws:
     """It watches from `start` on, and calls `before` just ahead of the first draw.
 
     What a library draws as it is imported does not count. The time and the process id are mostly
-    read for a log, so they count only if they turn up in a name. A hash of them, and what numpy or
-    another library draws for the app, count if some name has a word that nothing else explains.
+    read for a log, so they count only if they turn up in a name.
     """
 
     def __init__(self, spec: str) -> None:
@@ -50,8 +45,6 @@ class Draws:
         self._seeded: set[int] = set()
         self._before: Callable[[], None] | None = None
         self._by_chance = False
-        self._unsure = self._app_has_read = False
-        self._numpys = 0
         self._read_at: float | None = None
 
     def start(self, before: Callable[[], None]) -> None:
@@ -67,25 +60,19 @@ class Draws:
 
     def matter(self) -> bool:
         """Whether the import has made something that tenants may not share."""
-        if self._by_chance:
-            return True
-        modules = (each for each in list(sys.modules.values()) if type(each) is ModuleType)
-        spaces = list(filter(self._owns, map(vars, modules)))
-        names = [name for space in spaces for name in _names_in(space)]
-        if self._read_at and any(map(_marks(self._read_at, time.time()).search, names)):
-            return True
-        return (self._unsure or numpy_has_drawn(self._numpys)) and _has_a_new_word(names, spaces)
+        if self._by_chance or self._read_at is None:
+            return self._by_chance
+        marks = _marks(self._read_at, time.time())
+        spaces = (vars(each) for each in list(sys.modules.values()) if type(each) is ModuleType)
+        names = (name for space in spaces if self._owns(space) for name in _names_in(space))
+        return any(map(marks.search, names))
 
     def _watch(self, frame: FrameType, event: str, called: Any) -> None:
         if event == "c_call":
             if (name := called.__name__) in _DIRECT:
-                if not self.is_seeded(called.__self__) and (caller := _caller(frame)):
-                    self._called_by(caller, name in _CHANCE)
-            elif name in _DISGUISES and self._app_has_read:
-                self._unsure |= self._is_the_apps(_caller(frame))
-            elif name == "urandom" and _seeds_numpy(frame):
-                self._numpys += self._is_the_apps(_statement(frame))
-            elif name == "urandom":
+                if self._is_the_apps(_caller(frame)) and not self.is_seeded(called.__self__):
+                    self._found(name in _CHANCE)
+            elif name == "urandom" and not _seeds_numpy(frame):
                 self._found_if_led_by_the_app(frame)
         elif event == "call":
             if frame.f_code.co_filename == tempfile.__file__ and frame.f_code in _TEMPORARY:
@@ -93,14 +80,6 @@ class Draws:
             elif frame.f_code is _SEED:
                 note = self._seeded.discard if frame.f_locals["a"] is None else self._seeded.add
                 note(id(frame.f_locals["self"]))
-
-    def _called_by(self, caller: FrameType, by_chance: bool) -> None:
-        if self._is_the_apps(caller):
-            self._app_has_read = True
-            self._found(by_chance)
-        elif _is_a_librarys(caller) and self._is_the_apps(_statement(caller)):
-            self._unsure |= by_chance
-            self._found(by_chance=False)
 
     def _found_if_led_by_the_app(self, frame: FrameType) -> None:
         if self._is_the_apps(_statement(frame)):
@@ -139,22 +118,6 @@ def _marks(first: float, last: float) -> re.Pattern[str]:
     return re.compile("|".join(found))
 
 
-def _has_a_new_word(names: list[str], spaces: list[dict[str, Any]]) -> bool:
-    """One that is not in these modules' source or paths, or in the environment."""
-    paths = [space["__file__"] for space in spaces]
-    lines = (line for path in paths for line in linecache.getlines(path))
-    known = " ".join(
-        [*paths, *sys.path, str(tempfile.tempdir), *os.environ.values(), *lines]
-    ).lower()
-    words = set(_WORD.findall(" ".join(names).lower()))
-    return any(word not in known for word in words - set(_WORD.findall(known)))
-
-
-def _is_a_librarys(frame: FrameType) -> bool:
-    is_ours = str(frame.f_globals.get("__name__")).startswith("stoker.")
-    return not is_ours and is_installed(frame.f_code.co_filename)
-
-
 def _names_in(space: dict[str, Any]) -> Iterator[str]:
     """The short texts and paths in a module's variables, and directly inside those."""
     for variable, value in list(space.items()):
@@ -176,7 +139,7 @@ def _seeds_numpy(frame: FrameType) -> bool:
 
 
 def _caller(frame: FrameType | None) -> FrameType | None:
-    while frame and frame.f_globals.get("__name__") in ("random", "uuid", "base64"):
+    while frame and frame.f_globals.get("__name__") in ("random", "uuid"):
         frame = frame.f_back
     return frame
 

@@ -53,7 +53,7 @@ class _Forker:
         self._node, self._sources, self._covers, self._draws = node, sources, covers, draws
         self._drew = draws is None
         self._to_origin, self._origins_end = socket.socketpair()
-        self._origin_is_due = draws is not None
+        self._origin_is_due = False
         self._has_an_origin = False
         self._spared: set[int] = set()
         """Its own children: the reapers and the origin."""
@@ -70,6 +70,7 @@ class _Forker:
 
     def _before_the_draw(self, draws: Draws, hazards: Hazards) -> None:
         """If no copy can be made here, each other tenant's forker is a new program."""
+        self._origin_is_due = True
         if hazards.find() is None and self._leave_an_origin():
             draws.stop()
             self._draws, self._drew = None, True

@@ -53,7 +53,7 @@ class Commons:
     """It is told of each step: a stretch of one call in which no other can run."""
 
     def __init__(self, cls: type) -> None:
-        self._image = image = Image(cls, everywhere=True, all_cookies=False)
+        self._image = image = Image(cls, everywhere=True)
         secrets = Secrets(image)
         self._resources = Resources(image, secrets)
         self._settings = ChangedSettings(image.package, secrets, only_data=True)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import stat
 import sys
 from collections.abc import Callable
 from contextlib import closing, suppress
@@ -14,13 +15,10 @@ from stoker.workflow.objects.places import Place, plain_name
 
 CONTENTS = "<sqlite> tables"
 """The variable that holds a database which has no file. Settings are saved too."""
-FUNCTIONS = "<sqlite> functions"
-"""The variable that lists the functions and collations that code has given a connection."""
 HEADER = b"SQLite format 3\0"
 _TRANSACTION, _OTHERS = "<sqlite> transaction", "<sqlite> temporary tables"
 _HEADER_BYTES = 100
 _UNSEEN = "<sqlite> rows"
-_SMALL_PAGES, _PAGE_BYTES_LEAST = 1000, 512
 _PRAGMAS = (
     "foreign_keys", "recursive_triggers", "query_only", "ignore_check_constraints",
     "legacy_alter_table", "reverse_unordered_selects", "trusted_schema",
@@ -125,12 +123,15 @@ class Database(Place):
         return found
 
     def _outline(self, changes: int) -> tuple[int, Any]:
-        """With the schema, since making or dropping a table is not counted as a change."""
-        if not self.value.in_transaction:
-            with suppress(_NotCopied), _opened(b"") as copy:
-                self.value.backup(copy, pages=_SMALL_PAGES, progress=_stop_at_a_file)
-                return changes, copy.execute("select * from sqlite_master").fetchall()
-        return changes, self._last.get(_UNSEEN, (0, None))[1]
+        """With the schema, since making or dropping a table is not counted as a change. But not if
+        it may be in a file, which others can change."""
+        schema = self._last.get(_UNSEEN, (0, None))[1]
+        is_in_memory = schema is not None if _UNSEEN in self._last else not _has_a_file_open()
+        if is_in_memory and not self.value.in_transaction:
+            with _opened(b"") as copy:
+                self.value.backup(copy)
+                schema = copy.execute("select * from sqlite_master").fetchall()
+        return changes, schema
 
     def _ask_sqlite(self) -> dict[str, Any]:
         connection, rows = self.value, self._rows
@@ -153,11 +154,6 @@ class Database(Place):
                 found[_key(name)] = answer[0][0]
             elif _key(name) in self._last:
                 found[_key(name)] = self._last[_key(name)]
-        if functions := self._unless_denied(rows, "pragma function_list"):
-            collations = self._unless_denied(rows, "pragma collation_list") or ()
-            given = {f"{os.fsdecode(row[0])}/{row[4]}" for row in functions if not row[1]}
-            given.update(f"{os.fsdecode(name)}/" for _, name in collations)
-            found[FUNCTIONS] = "\0".join(sorted(given))
         return found
 
     def write(self, key: Any, value: Any) -> None:
@@ -189,19 +185,15 @@ class Database(Place):
                 self.value.execute(f"attach ? as {_quoted(name)}", [file])
 
 
-class _NotCopied(Exception):
-    pass
-
-
-def _stop_at_a_file(status: int, _: int, pages: int) -> None:
-    """A database that is locked is in a file. A large one may be, if such a file is open."""
-    if status in (sys.modules["sqlite3"].SQLITE_BUSY, sys.modules["sqlite3"].SQLITE_LOCKED):
-        raise _NotCopied
-    for descriptor in map(int, os.listdir("/dev/fd")) if pages > _SMALL_PAGES else ():
+def _has_a_file_open() -> bool:
+    """Whether this process has one that is a database, or is still empty."""
+    for descriptor in map(int, os.listdir("/dev/fd")):
         with suppress(OSError):
-            is_large = os.fstat(descriptor).st_size >= pages * _PAGE_BYTES_LEAST
-            if is_large and os.pread(descriptor, len(HEADER), 0) == HEADER:
-                raise _NotCopied
+            status = os.fstat(descriptor)
+            is_a_file = descriptor > 2 and stat.S_ISREG(status.st_mode) and status.st_nlink
+            if is_a_file and os.pread(descriptor, len(HEADER), 0) in (HEADER, b""):
+                return True
+    return False
 
 
 def _key(setting: str) -> str:

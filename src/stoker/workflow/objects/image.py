@@ -25,7 +25,7 @@ from typing import Any
 
 from xxhash import xxh3_64
 
-from stoker.workflow.objects import cookies, setups, stamps
+from stoker.workflow.objects import setups, stamps
 from stoker.workflow.objects.databases import Database, is_a_connection, is_a_cursor
 from stoker.workflow.objects.graph.layouts import SCALARS, layout_of, space_of
 from stoker.workflow.objects.graph.stored import CLASS, HOME
@@ -56,15 +56,10 @@ _NAMED, _BY_POSITION, _LINKED = range(3)
 
 
 class Image:
-    """With `everywhere` it covers the whole app. Without, only what the class holds.
+    """With `everywhere` it covers the whole app. Without, only what the class holds."""
 
-    Without `all_cookies` it overlooks those that servers set.
-    """
-
-    def __init__(self, cls: type, everywhere: bool, all_cookies: bool = True) -> None:
-        self.cls, self.everywhere, self._all_cookies = cls, everywhere, all_cookies
-        self.relying: dict[tuple[str, str], str] = {}
-        """By a connection's first and present SQL functions: a method that needs the new ones."""
+    def __init__(self, cls: type, everywhere: bool) -> None:
+        self.cls, self.everywhere = cls, everywhere
         self.home = cls.__module__
         self.package = self.home.partition(".")[0]
         self.places: dict[int, Place] = {}
@@ -190,19 +185,11 @@ class Image:
         place.library |= bool(place.parent and place.parent.library and type(place) is not Function)
         self.places[id(value)] = place
         place.accept()
-        if self.everywhere and extends_a_handle(type(value), self.package):
-            self._link_cookies(place)
         if type(place) is Foreign:
             self._foreign.append(place)
         if type(place) is not Place:
             self.watched.append(place)
         self._enqueue(place)
-
-    def _link_cookies(self, client: Place) -> None:
-        """At once, so that their path does not depend on what the app's code names."""
-        if (jar := cookies.jar_of(client.value)) is not None:
-            client.links[cookies.LINK] = jar
-            self._add(jar, client, cookies.LINK)
 
     def _enqueue(self, place: Place) -> None:
         for step, value in place.children() if type(place) is not Foreign else ():
@@ -226,8 +213,6 @@ class Image:
             return self._of_a_function(value)
         if self.everywhere and is_a_connection(cls):
             return Database(value)
-        if self.everywhere and cookies.is_a_jar(cls) and not self.is_the_apps(cls.__module__):
-            return cookies.Jar(value, self._all_cookies)
         own, layout = self.is_the_apps(cls.__module__), layout_of(cls)
         if issubclass(cls, Enum):
             return Data(value, None) if own and self.everywhere else None

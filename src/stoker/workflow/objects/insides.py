@@ -13,8 +13,8 @@ from functools import cache, cached_property
 from types import FunctionType, ModuleType
 from typing import Any
 
-from stoker.workflow.objects import cookies, reliance, setups
-from stoker.workflow.objects.databases import FUNCTIONS, WHY, Database
+from stoker.workflow.objects import setups
+from stoker.workflow.objects.databases import WHY, Database
 from stoker.workflow.objects.differences import (
     INSIDE,
     Change,
@@ -38,7 +38,7 @@ class Inside(Image):
         vars(self).update(vars(whole))
         self._whole, self._value, self.title = whole, value, title
         self.places, self.watched, self.routes, self._foreign = {}, [], {}, []
-        self._assigned_in, self._set_freely, self._all_cookies = {}, set(), False
+        self._assigned_in, self._set_freely = {}, set()
         self._waiting = [deque(), deque(), deque()]
         self._add(value, None, "")
         self._walk()
@@ -65,8 +65,7 @@ class Inside(Image):
             name = value.__module__ if isinstance(value, type) else value.__name__
             if name in sys.modules and not self.is_the_apps(name):
                 return
-        is_a_name = type(step) is str and step != cookies.LINK
-        if not (type(parent) is Data and is_a_name and self._is_private(parent, step)):
+        if not (type(parent) is Data and type(step) is str and self._is_private(parent, step)):
             super()._add(value, parent, step)
 
     def _is_private(self, place: Place, name: Any) -> bool:
@@ -154,8 +153,6 @@ def _why_it_is_lost(inside: Inside, change: Change) -> str:
     """Nothing, if it would not be saved in a resource that the import had made either."""
     place, value = change.place, change.value
     if type(place) is Database:
-        if change.key == FUNCTIONS and value is not ABSENT:
-            return reliance.why_sql_is_lost(inside, place.variables[FUNCTIONS], value)
         return "" if value is ABSENT else WHY.get(change.key, _AFRESH)
     if change.key == "__stoker__" or gains_only_resources(inside, change):
         return ""

@@ -7,7 +7,7 @@ saved or refused. See journal/one-graph.md.
 from __future__ import annotations
 
 import re
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from contextvars import ContextVar
 from functools import cached_property
 from math import inf
@@ -15,9 +15,8 @@ from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from stoker.limits import MIB
-from stoker.workflow.objects import databases, effects, reliance, scopes, setups, stamps
+from stoker.workflow.objects import databases, effects, scopes, setups, stamps
 from stoker.workflow.objects.changes import Fingerprint
-from stoker.workflow.objects.cookies import Jar
 from stoker.workflow.objects.databases import Database
 from stoker.workflow.objects.differences import (
     INSIDE,
@@ -34,7 +33,7 @@ from stoker.workflow.objects.image import Image
 from stoker.workflow.objects.insides import Insides
 from stoker.workflow.objects.kinds import QUEUES, is_a_connection_or_file, is_a_model, is_a_resource
 from stoker.workflow.objects.loads import Loads
-from stoker.workflow.objects.places import Data, Module, Place, plain_name
+from stoker.workflow.objects.places import Module, Place, plain_name
 from stoker.workflow.objects.secrets import (
     Secrets,
     is_a_secret,
@@ -86,6 +85,7 @@ class Resources:
                     self._unset.setdefault(name, []).append((place, key))
         vars(self).pop("_setups", None)
         vars(self).pop("_loose", None)
+        vars(self).pop("_read_keys", None)
 
     @cached_property
     def _setups(self) -> list[Setup]:
@@ -155,6 +155,9 @@ class Resources:
                     if setup not in self._loose:
                         self._by_blocks[change[:2]] = id(change.value)
                     self.insides.watch(change, afresh=setup in self._loose)
+                elif _is_a_login_from_a_file(change, setup):
+                    differs = stamps.of_a_setting(image.package, change.value)
+                    self._left[change[:2]] = change.value, differs
         for name in setup.makes:
             for place, key in self._variables(setup, name):
                 value = place.read().get(key)
@@ -192,13 +195,6 @@ class Resources:
         if change.key in change.place.variables and (openers := self._lone_openers(change)):
             for user in self._users(change)[0]:
                 _insist_that_it_opens(user, openers, change)
-        place, name = change.place, change.name
-        was_unset = type(place) is Data and _is_unset(place.variables.get(change.key))
-        if was_unset and is_a_connection_or_file(change.value):
-            blocks = self._setups + self._loose
-            on_first_use = any(name in (each.guard, *each.stores) for each in blocks)
-            if method := reliance.on_an_attribute(self._image, place, name, on_first_use):
-                raise _lost_to(method, change)
         self._opened[change[:2]] = id(change.value)
 
     def _check_filled_again(self, change: Change) -> None:
@@ -252,13 +248,27 @@ class Resources:
             is_held = type(change.value) not in SCALARS and id(change.value) in held
             is_held = is_held or self._has_a_held_part(change, held)
             if self._is_left(change, state, is_held):
-                left.add(change.name)
+                left.add(_as_code_names_it(change))
                 change.place.changed.pop(change.key, None)
                 change.place.refill &= change.key is not INSIDE
             else:
                 data.append(change)
         blocks = self._repeated(left, data, changes) if self._setups else []
-        return [change for change in data if not self._is_made_again(change, blocks, state)]
+        data = [change for change in data if not self._is_made_again(change, blocks, state)]
+        for change in data if current_rules() >= 3 else ():
+            self._check_entries(change)
+        return data
+
+    def _check_entries(self, change: Change) -> None:
+        for key, text in _new_secrets(change).items() if self._read_keys else ():
+            if key.lower() in self._read_keys.get(
+                _as_code_names_it(change), ()
+            ) and not self._secrets.is_known(text):
+                raise Unsavable(change.title, None, f"its {key!r} looks like a secret. {_CACHE}")
+
+    @cached_property
+    def _read_keys(self) -> dict[str, set[str]]:
+        return setups.keys_read_from_files(self._image.functions)
 
     def _has_a_held_part(self, change: Change, held: Collection[int]) -> bool:
         """A table is saved once a snapshot holds one of its rows, or the two would part."""
@@ -269,16 +279,8 @@ class Resources:
 
     def _is_left(self, change: Change, state: set[str], is_held: bool) -> bool:
         image, value = self._image, change.value
-        if type(change.place) is Jar:
-            return current_rules() < 3
         if type(change.place) is Database:
             if current_rules() < 3 or value is ABSENT:
-                return True
-            if change.key == databases.FUNCTIONS:
-                if why := reliance.why_sql_is_lost(
-                    image, change.place.variables[change.key], value
-                ):
-                    raise Unsavable(change.title, None, why)
                 return True
             if change.key != databases.CONTENTS and change.key in databases.WHY:
                 raise Unsavable(change.title, None, databases.WHY[change.key])
@@ -485,6 +487,30 @@ def _is_prose_from_a_file(change: Change, setup: Setup) -> bool:
     return is_prose(change.value) and not any(map(is_a_secrets_name, labels))
 
 
+def _new_secrets(change: Change) -> dict[str, str]:
+    """The entries that a dict or a client's headers may have gained, and that look like secrets."""
+    value = change.value
+    if change.key is not INSIDE or not (type(value) is dict or change.place.library):
+        return {}
+    first = {each for each in change.place.items if type(each) is str}
+    entries = value.items() if isinstance(value, Mapping) else ()
+    texts = ((k, v) for k, v in entries if type(k) is str and type(v) is str and v not in first)
+    return {k: v for k, v in texts if is_a_secret(k.lower().replace("authorization", "auth"), v)}
+
+
+def _is_a_login_from_a_file(change: Change, setup: Setup) -> bool:
+    if change.is_saved or setup.reads_self or setup.has_chance or current_rules() < 3:
+        return False
+    is_its_own = _as_code_names_it(change) in setup.stores & setup.makes - {setup.guard}
+    return is_its_own and bool(setup.names & setups.READS_A_FILE and _new_secrets(change))
+
+
+def _as_code_names_it(change: Change) -> str:
+    """A client may keep its headers behind a property."""
+    is_a_librarys = change.key is INSIDE and change.place.library
+    return change.name.removeprefix("_") if is_a_librarys else change.name
+
+
 def _calls(user: FunctionType, others: list[FunctionType]) -> bool:
     names = setups.all_names(user.__code__)
     return any(scopes.may_call(user, names, other) for other in others)
@@ -493,12 +519,8 @@ def _calls(user: FunctionType, others: list[FunctionType]) -> bool:
 def _insist_that_it_opens(user: FunctionType, openers: list[FunctionType], change: Change) -> None:
     opens = user in openers and not setups.uses_past_its_change(user, change.name)
     if not (opens or _calls(user, [each for each in openers if each is not user])):
-        raise _lost_to(user.__name__, change)
-
-
-def _lost_to(user: str, change: Change) -> Unsavable:
-    why = f"`{user}` uses its resource, which a restore would lose"
-    return Unsavable(change.title, None, f"{why}. {_OPEN}")
+        why = f"`{user.__name__}` uses its resource, which a restore would lose"
+        raise Unsavable(change.title, None, f"{why}. {_OPEN}")
 
 
 def _is_only_a_setting(change: Change) -> bool:

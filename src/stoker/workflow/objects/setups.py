@@ -180,6 +180,25 @@ def fills_without_looking(function: FunctionType, name: str) -> bool:
     return any(verb in ("STORE_SUBSCR", "append", "add", "insert") for verb in verbs)
 
 
+def keys_read_from_files(functions: list[FunctionType]) -> dict[str, set[str]]:
+    """For each `a` of a line such as `a["key"] = file.read()`, the keys, in lower case."""
+    found = defaultdict[str, set[str]](set)
+    for function in (each for each in functions if READS_A_FILE & {*each.__code__.co_names}):
+        lines = defaultdict[object, list[dis.Instruction]](list)
+        for step in dis.get_instructions(function):
+            lines[step.positions and step.positions.lineno].append(step)
+        for line in lines.values():
+            if _names(line) & {"read", "readline", "read_text"}:
+                keys = {
+                    a.argval
+                    for a, b in pairwise(line)
+                    if b.opname == "STORE_SUBSCR" and a.opname == "LOAD_CONST"
+                }
+                for name in _changed(line):
+                    found[name].update(str(key).lower() for key in keys)
+    return found
+
+
 def loads_later(frame: FrameType, functions: list[FunctionType]) -> bool:
     """Whether the rest of a running function visibly sets the environment or a signal's handler,
     by itself or through those of `functions` that it leads to."""
@@ -233,20 +252,16 @@ def may_change(function: FunctionType, name: str) -> bool:
 
 def uses_past_its_change(function: FunctionType, name: str) -> bool:
     """Whether it can skip every change that it makes to a variable, and then read that."""
-    return can_reach(function, *_mentions(list(dis.get_instructions(function)), name))
-
-
-def can_reach(function: FunctionType, goals: Collection[int], stops: Collection[int]) -> bool:
-    """Whether some path from its start comes to a goal before a stop. Both are offsets."""
     steps = list(dis.get_instructions(function))
+    mentions, changes = _mentions(steps, name)
     at = {step.offset: number for number, step in enumerate(steps)}
     reached = [0]
     for number in reached:
         step = steps[number]
-        if step.offset in stops:
+        if step.offset in mentions:
+            if step.offset not in changes:
+                return True
             continue
-        if step.offset in goals:
-            return True
         jumps = step.opcode in dis.hasjrel and step.opname != "FOR_ITER"  # A loop is taken to run.
         onward = [at[step.argval]] if jumps else []
         if not step.opname.startswith(_ENDS_A_PATH):
