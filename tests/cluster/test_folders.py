@@ -371,7 +371,11 @@ async def names() -> list[str]:
 @pytest.mark.parametrize(("command", "data"), [("dev", False), ("up", False), ("up", True)])
 async def test_a_new_token_deploys_nothing(command, data, etcd, stoker, ready, until, tmp_path):
     """Or all of the release, if that has replaced the old one's data."""
+    said = await names_after_a_token(command, data, stoker, ready, until, tmp_path)
+    assert said == ["newer" if data else "old"] * 2
 
+
+async def names_after_a_token(command, data, stoker, ready, until, tmp_path):
     def release(name):
         (tmp_path / "prompt.txt").write_text(name * data)
         (tmp_path / "app.py").write_text(EDITION % name)
@@ -391,6 +395,7 @@ async def test_a_new_token_deploys_nothing(command, data, etcd, stoker, ready, u
     release("newer")
     token = admin.add_tenant(tmp_path / "stoker-data/cluster.toml", "acme", False)
     await until(closed, 120)
-    assert await names(url, token) == ["newer" if data else "old"] * 2
+    said = await names(url, token)
     await running.stop()
     assert await names(await ready(start()), token) == ["newer", "newer"]
+    return said

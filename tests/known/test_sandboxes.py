@@ -7,10 +7,14 @@ from pathlib import Path
 
 import pytest
 
+from tests.cluster import conftest as cluster_fixtures
+from tests.cluster.test_folders import names_after_a_token
 from tests.cluster.test_private_files import MOUNTS_A_VOLUME, layout, running
 from tests.sandbox.rig import forker_of, kill_forker_and_all_workers, on, sandboxes, value
 from tests.sandbox.test_deploys import BY_PATH, evaluate, release, write
 from tests.sandbox.test_tenants_apart import app_in, ask_all
+
+stoker, ready = cluster_fixtures.stoker, cluster_fixtures.ready
 
 APP = """
 import pathlib, stoker
@@ -128,3 +132,8 @@ async def test_a_new_tenant_does_not_empty_the_folder_that_the_import_empties(tm
         await ask_all(rig, "a", "(HERE / 'work').mkdir(exist_ok=True)")
         await ask_all(rig, "b", "0")
     assert (tmp_path / "work").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old code's data is gone")
+async def test_a_token_deploys_no_release_that_has_new_data(etcd, stoker, ready, until, tmp_path):
+    assert await names_after_a_token("up", True, stoker, ready, until, tmp_path) == ["old", "old"]
