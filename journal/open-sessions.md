@@ -6,7 +6,7 @@ Their tests are in `tests/known/test_sessions.py`, `test_clients.py` and `test_h
 
 **A proxy's copy of a refused `open` can still land.** To stop it, the refusal must be stored, since the copy may come after a takeover. The door refuses when the ledger or the cluster is full, so that is a write for each refusal at the worst moment. It was not built.
 
-**A gateway session at 192 MiB holds new requests until its calls have ended.** Its agent sheds its history by a restart, which ends its calls. Cancelling them and having their hosts send them again is possible, but it ends a stream that has begun in an error, and a call that is longer than one filling of the session would never finish. That is worse than the wait, which ends with the calls. A whole fix is a restart that keeps calls under way, which needs new rules for replay. It was not tried.
+**A gateway session at 192 MiB holds new requests until its calls have ended.** Its agent sheds its history by a restart, which ends its calls. Cancelling them and having their hosts send them again is possible, but it ends a stream that has begun in an error, and a call that is longer than one filling of the session would never finish. That is worse than the wait, which ends with the calls. Serving the held requests in side sessions was considered too, and not built: cancelling or deleting the session would not reach them, so their prompts would outlive a deletion. A whole fix is a restart that keeps calls under way, which needs new rules for replay. It was not tried.
 
 **A session that restarts keeps its events.** Dropping the oldest would turn a loud failure into a loss of confirmed events, which a slow reader has been promised. Leaving them out of the limit would let one session outgrow its host's memory, because a session is loaded whole. A whole fix stores old events under keys of their own and reads them by the page. That changes folding, deletion and the accounts of space, and was not tried. Until then, hand a very long conversation on to a new session.
 

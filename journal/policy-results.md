@@ -18,7 +18,7 @@ The command and the VMs are as in the next section, and the seeds were fresh. Al
 | release 0.2.0, on a slower VM: `head-of-line`; the gateway | 8834 | 1.27 / 2.62; 3.15 / 10.8 | 89; 978 | each other |
 
 - The two misses looked like regressions, so I ran 0.2.0 on that seed. It misses too: the seed is harder, and seed 101 alone had flattered both rows. One step through the gateway
-  had 164 s of overhead (227 s on 0.2.0), which was not traced.
+  had 164 s of overhead (227 s on 0.2.0), which [a later run](bug-a-wait-at-the-door-shown-as-a-stall.md) traced to a wait at the door.
 - The peer's cap was tuned on other seeds, and not again for this one.
 - The baseline's run on seed 8834 did not start, because its environment lacked `grpcio`. Its figure is still that of seed 101.
 - Restate's comparison and the controllers' cost were run on a VM about half as fast as before. There 0.2.0's local decisions took 137 to 318 µs at p99, against 169 to 317 now, in one run each.
