@@ -6,7 +6,7 @@
 
 **Cause.** The `openai` adapter knew a vLLM only by `owned_by`, and LiteLLM says `openai` there.
 
-**Fix.** Replies are read for vLLM's marks too. Its `system_fingerprint` names the release, from about 0.20. Failing that, a whole reply whose choice has both `stop_reason` and `token_ids` is a vLLM's of an unknown release. The reply that shows the mark is itself checked. Each whole reply is judged anew, so a wrong guess does not last. A stream has the fingerprint only at its end, when a gateway client has had the text. So until a server has given a whole reply, a stream that may hold tool calls is given up at the first sign of `token_ids`, before any text, and asked for unstreamed.
+**Fix.** Replies are read for vLLM's marks too. Its `system_fingerprint` names the release, from about 0.20. Failing that, a whole reply whose choice has both `stop_reason` and `token_ids` is a vLLM's of an unknown release. The reply that shows the mark is itself checked. Each whole reply is judged anew, so a wrong guess does not last. A stream has the fingerprint only at its end, when a gateway client has had the text. So while no release is known, a stream that may hold tool calls is given up at the first sign of `token_ids`, before any text, and asked for unstreamed.
 
 **Test.** `test_an_older_vllm_behind_a_proxy_is_known_by_its_reply` and the three after it, in `tests/engines/test_endings.py`. Their mock copies what a real LiteLLM 1.116 passed on from a mock that was written from vLLM 0.27's source. No older vLLM was run.
 

@@ -16,7 +16,7 @@ character, so a sound stream would look as if it had lost a piece.
 
 **An older vLLM's abort is committed if a proxy strips every mark of vLLM.** The reply is then, byte
 for byte, another server's whole reply with fewer calls. Only paying twice for every server's tool
-calls would show it. `bug-a-proxy-disguises-an-older-vllm.md` has the marks that are read.
+calls would show it. `bug-a-proxy-disguises-an-older-vllm.md` has the marks that are read. The same holds for streams from a vLLM before 0.20, if a proxy's fallback answers the one request that checks it and no whole reply has yet come from the vLLM.
 
 **A request with no `timeout` that hangs on every attempt takes three hours to fail.** An honest
 request that is silent for longer looks the same until it ends, so the limit only chooses which of

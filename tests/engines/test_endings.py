@@ -164,3 +164,25 @@ async def test_a_proxy_that_refuses_the_list_of_tokens_in_any_words_still_serves
         for _ in range(2):
             assert len(json.loads((await ask(engine, TOOLS)).value)["tool_calls"]) == 2
     assert sum("return_token_ids" in chat for chat in mock.chats) == 1
+
+
+@pytest.mark.parametrize("earlier", [0, 1])
+async def test_a_reply_of_a_proxys_fallback_does_not_vouch_for_its_vllm(earlier):
+    marked = {"choices": [said()["choices"][0] | {"stop_reason": None, "token_ids": None}]}
+    answers = [*[marked] * earlier, said(), disguised("", older(1, 2))]
+    async with engine_on(*answers) as (engine, _):
+        for _ in range(earlier + 1):
+            await ask(engine)
+        result = await ask(engine, TOOLS, on_text=len)
+    assert len(json.loads(result.value)["tool_calls"]) == 2
+
+
+async def test_a_server_that_looks_like_a_vllm_only_in_streams_is_doubted_once():
+    async def answer(request):
+        stream = (await request.json())["stream"]
+        return await (disguised("", older(2)) if stream else older(2))(request)
+
+    async with engine_on(answer) as (engine, mock):
+        for _ in range(2):
+            await ask(engine, TOOLS, on_text=len)
+    assert [chat["stream"] for chat in mock.chats] == [True, False, True]

@@ -40,7 +40,7 @@ class Endings:
         self._asks_from_s = -inf
         self._paged: str | None = None
         self._replied: str | None = None
-        self._has_replied = False
+        self._was_vllm = self._cleared = False
         self.true_streamed = self.true_unstreamed = True
         """Whether it says so only of a reply that the model ended."""
 
@@ -49,16 +49,19 @@ class Endings:
         self._paged = version
         self._judge()
 
-    def note_reply(self, version: str | None) -> None:
-        """The same, of its latest reply. A proxy may have pages of its own."""
-        if version != self._replied or not self._has_replied:
-            self._replied, self._has_replied = version, True
+    def note_reply(self, version: str | None, suspected: bool) -> None:
+        """The same, of its latest reply. A proxy may have pages of its own, and other servers to
+        fall back on. `suspected`: this request's stream had looked like a vLLM's."""
+        self._was_vllm |= version is not None
+        self._cleared = (self._cleared or suspected) and not self._was_vllm
+        if version != self._replied:
+            self._replied = version
             self._judge()
 
     @property
     def unknown(self) -> bool:
         """It may yet prove to be a vLLM."""
-        return self._paged is None and not self._has_replied
+        return self._paged is None and self._replied is None and not self._cleared
 
     @property
     def disguised(self) -> bool:
@@ -82,7 +85,8 @@ class Endings:
     def forget_tokens(self) -> None:
         """A server that has restarted may have another model."""
         self._tokens.clear()
-        self._has_replied = False
+        self._replied, self._cleared = None, False
+        self._judge()
         self._asks_from_s = -inf
 
     async def ends_reply(self, token: int) -> bool | None:

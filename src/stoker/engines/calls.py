@@ -85,13 +85,14 @@ class Call(asyncio.Future[Result]):
 
     __slots__ = (
         "_adapter", "_answer", "_bytes", "_check", "_completion", "_doubts", "_exchange", "_first",
-        "_irregular", "_quirks", "_repairs", "_reply", "_roots", "_salted", "_timer", "_waits",
+        "_irregular", "_quirks", "_repairs", "_reply", "_roots", "_salted", "_suspected", "_timer",
+        "_waits",
     )  # fmt: skip
 
     def start(self, adapter: Adapter, completion: Completion, now: float) -> None:
         self._adapter, self._completion, self._quirks = adapter, completion, adapter.quirks
         self._doubts, self._irregular, self._roots = 0, False, adapter.roots
-        self._waits = 0
+        self._waits, self._suspected = 0, False
         """How many are left to this request. The first needs none: nothing is lost with it."""
         self._repairs: Repairs | None = None
         self._answer: tuple[Result, str] | None = None
@@ -187,7 +188,7 @@ class Call(asyncio.Future[Result]):
         except Exception as error:
             return self._on_error(error.with_traceback(None), streaming)
         if reply.vllm or not streaming:
-            adapter.endings.note_reply(reply.vllm)
+            adapter.endings.note_reply(reply.vllm, self._suspected)
         if reply.unproven and not adapter.endings.true_unstreamed and not self.done():
             self._wait_for(self._check_ending(result, text, reply.last_token))
         else:
@@ -254,7 +255,8 @@ class Call(asyncio.Future[Result]):
         if isinstance(error, EngineError):
             vague = error.kind in _VAGUE or error.status == BAD_GATEWAY
             if streaming and error.kind == BAD_REPLY and error.retry is Retry.COUNTED:
-                self._irregular = not isinstance(error, UnvouchedStream)
+                self._suspected = isinstance(error, UnvouchedStream)
+                self._irregular = not self._suspected
                 self._ask_unstreamed()
             elif vague or (streaming and error.kind == BAD_REQUEST):
                 self._wait_for(self._check_server(error))
