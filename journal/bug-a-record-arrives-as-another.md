@@ -22,3 +22,9 @@ I weighed reading the value again as the named class. The validators of the reco
 **Tests.** `tests/workflow/test_clients_records.py`, the last of `tests/host/test_repeats.py` and of `tests/client/test_notes.py`.
 
 **Cost.** About 40 bytes for each record, or for each run of them in a list. A new client cannot send records to an old host.
+
+**What the first fix got wrong.** It gave each part a note, and refused a pair of bare names that shared any union. A tester got a `Reject`
+past it in `list[Approve] | list[Reject]`, as a subclass, under a shared name, and inside a generic or a root model. A union in another
+field caused false refusals, and the notes took 3.8 MB of rows over the limit of 16 MiB. The client now counts the parts of each class,
+with its bases, at each place, and the host counts again wherever the annotation has a choice. That takes one note for a whole list, in
+place of the 40 bytes a record above.

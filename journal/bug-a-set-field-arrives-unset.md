@@ -16,3 +16,6 @@ I first thought of only refusing. That would have broken every program whose SDK
 **Tests.** The two on set fields in `tests/workflow/test_validators.py`.
 
 **Cost.** Such models carry a few more bytes of notes.
+
+**What the first fix got wrong.** A tester showed that the refusal for an outer serializer failed ordinary tools after their effects. A value
+that fails its comparison is already tried once more, and that try now names every set field, so these arrive whole.

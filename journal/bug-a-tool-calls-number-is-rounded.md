@@ -14,3 +14,7 @@ text would keep trailing zeros too, but some libraries refuse a subclass of `flo
 **Test.** `tests/workflow/test_tool_arguments.py`.
 
 **Cost.** Such an argument is checked twice. Sessions of earlier rules get plain floats, as their journals did.
+
+**What that fix got wrong.** Making the subclass rare only made its failures rare: a tester showed `msgspec.convert`, YAML and
+`statistics.mean` failing on the odd reply. The subclass is gone. The number is a plain float, and `encoding/digits.py` keeps its text by
+its identity for as long as its agent runs. A model that the agent builds itself from `args` gets the float, as in any Python program.

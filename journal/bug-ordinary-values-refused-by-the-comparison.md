@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | A price of `Decimal("19.90")` failed its tool, and 19.99 did not. | Its model writes it as a float, and decimals are compared by their spelling. | A model's own serializer may write an equal value. An unequal one is still refused. |
-| A client could not send `Box(b"a")` for `Box[bytes]`. | An instance does not know its parameter, so it was checked as `Any`. | Such fields are treated as the items of a list are, and the host checks them. |
+| A client could not send `Box(b"a")` for `Box[bytes]`. | An instance does not know its parameter, so it was checked as `Any`. | Such fields need only keep their JSON. Not comparing them at all, my first fix, let a `__post_init__` reverse a list twice. |
 | A model whose serializer adds a key got a 400. | Unknown keys are refused. | A key is taken if the model writes just that key and value. |
 | A dataclass that kept its futures in a second attribute "held a chat". | Only fields were filled. | Attributes that hold no record are copied and filled too. |
 | A repeated `open` or `send` was a conflict if its dict had another order. | Keys were sorted for the digest, and notes were not. | The notes' digests are added up. |

@@ -4,7 +4,8 @@ from dataclasses import dataclass
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from enum import Enum
-from typing import Annotated, Generic, Literal, TypeVar
+from pathlib import Path
+from typing import Annotated, Any, Generic, Literal, TypeVar
 from zoneinfo import ZoneInfo
 
 import pydantic
@@ -13,6 +14,7 @@ from pydantic import BaseModel, PlainSerializer
 from typing_extensions import TypedDict
 
 import stoker
+from stoker.workflow.encoding.clients import write_message
 from tests.workflow.doors import CLIENTS, INSIDE, as_an_event, by_http, structure
 
 T = TypeVar("T")
@@ -39,6 +41,20 @@ class Box(Generic[T]):
     item: T
 
 
+class Fraud(Reject):
+    pass
+
+
+class Refund:
+    class Approve(BaseModel):
+        order: int
+
+
+class Letter(BaseModel, Generic[T]):
+    body: T
+
+
+Elsewhere = pydantic.create_model("Approve", __module__="refunds", order=(int, ...))
 Colour, Fruit = Enum("Colour", {"ORANGE": "orange"}), Enum("Fruit", {"ORANGE": "orange"})
 
 
@@ -51,6 +67,17 @@ Colour, Fruit = Enum("Colour", {"ORANGE": "orange"}), Enum("Fruit", {"ORANGE": "
         (dict[str, Approve | Reject], {"a": Reject(order=7)}),
         (Box[Approve | Reject], Box(Reject(order=7))),
         (Box[Approve | Reject], {"item": Reject(order=7)}),
+        (list[Approve] | list[Reject], [Reject(order=7)]),
+        (
+            dict[int, Approve | Reject],
+            {n: (Approve if n else Reject)(order=n) for n in range(1100)},
+        ),
+        (Approve | Reject, Fraud(order=7)),
+        (Approve | Refund.Approve, Refund.Approve(order=7)),
+        (Approve | Elsewhere, Elsewhere(order=7)),
+        (Letter[Approve | Reject], Letter(body=Reject(order=7))),
+        (pydantic.RootModel[list[Approve | Reject]], [Reject(order=7)]),
+        (Annotated[str | Path, pydantic.Field()], Path("/a")),
         (Colour | Fruit | Approve | Reject, Fruit.ORANGE),
         (str | date | Approve | Reject, date(2031, 1, 1)),
     ],
@@ -65,6 +92,37 @@ def test_a_union_takes_the_members_that_it_can_tell_apart_and_records_of_other_c
     for value in Approve(order=7), Escalate(order=7):
         assert structure(door(Approve | Escalate, value)) == structure(value)
     assert door(Approve | Escalate, Reject(order=7)) == Approve(order=7)
+
+
+@pytest.mark.parametrize("door", CLIENTS)
+def test_a_union_elsewhere_and_a_validator_that_drops_items_cause_no_refusal(door):
+    last = pydantic.AfterValidator(lambda items: [items[-1].model_copy(update={"order": 0})])
+    job = pydantic.create_model(
+        "Job",
+        due=(date | str, ""),
+        extra=(Any, ...),
+        steps=(Annotated[list[Approve | Escalate], last], ...),
+    )
+    sent = {"extra": date(2031, 1, 1), "steps": [Approve(order=1), Escalate(order=2)]}
+    assert door(job, sent).steps == [Escalate(order=0)]
+
+
+def test_the_notes_of_classes_do_not_grow_with_the_value():
+    rows = {str(n): (date(2031, 1, 1), Decimal(n)) for n in range(5000)}
+    assert write_message(rows).index(b'"value"') < 300
+
+
+@pytest.mark.parametrize("door", CLIENTS)
+def test_a_generic_record_that_would_change_again_is_refused(door):
+    @dataclass
+    class Newest(Generic[T]):
+        items: list[T]
+
+        def __post_init__(self):
+            self.items = self.items[::-1]
+
+    with pytest.raises(stoker.BadRequest, match="`items` of a Newest"):
+        door(Newest[int], Newest([1, 2]))
 
 
 @pytest.mark.parametrize("door", CLIENTS)

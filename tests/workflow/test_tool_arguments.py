@@ -10,7 +10,7 @@ import pytest
 import stoker
 from stoker.workflow.calls import Parked
 from stoker.workflow.messages import ToolCall
-from tests.workflow.doors import INSIDE, as_an_event, going, structure, tool_of
+from tests.workflow.doors import going, structure, tool_of
 from tests.workflow.driver import Driver, echo
 
 DIGITS = "1.234567890123456789"
@@ -27,7 +27,7 @@ class Parcel:
     weight: float
 
 
-@pytest.mark.parametrize("door", [*INSIDE, as_an_event])
+@pytest.mark.parametrize("late", [False, True])
 @pytest.mark.parametrize(
     ("kind", "expected"),
     [
@@ -36,9 +36,19 @@ class Parcel:
         (Any, {"price": float(DIGITS), "weight": float(DIGITS)}),
     ],
 )
-def test_a_models_number_reaches_a_decimal_with_all_its_digits(door, kind, expected):
+def test_a_models_number_reaches_a_decimal_with_all_its_digits(late, kind, expected):
     call = ToolCall("1", "ship", f'{{"price": {DIGITS}, "weight": {DIGITS}}}')
-    assert structure(door(kind, call.args)) == structure(expected)
+    tool = tool_of(tuple[kind, int])
+
+    async def main():
+        other = echo()
+        assert type(call.args["price"]) is float
+        await tool((call.args, other if late else await other))
+
+    d = going(Driver(main))
+    d.answer(0, 1)
+    arrived, _ = tool.signature.decode(going(d).out[1].args)["value"]
+    assert structure(arrived) == structure(expected)
 
 
 @dataclass

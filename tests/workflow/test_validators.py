@@ -290,10 +290,9 @@ def test_a_field_that_was_set_stays_set_though_its_model_does_not_write_it(door,
 
 
 @pytest.mark.parametrize("door", INSIDE + CLIENTS)
-def test_a_field_that_an_outer_serializer_would_unset_is_refused(door):
+def test_a_field_that_an_outer_serializer_leaves_out_stays_set_too(door):
     inner = pydantic.create_model("Patch", email=(str | None, None))
     brief = pydantic.PlainSerializer(lambda patch: patch.model_dump(exclude_none=True))
     outer = pydantic.create_model("Request", patch=(Annotated[inner, brief], ...))
     assert door(outer, outer(patch=inner())).patch.model_fields_set == set()
-    with pytest.raises(stoker.BadRequest, match="`email` of a Patch would come back unset"):
-        door(outer, outer(patch=inner(email=None)))
+    assert door(outer, outer(patch=inner(email=None))).patch.model_fields_set == {"email"}

@@ -11,8 +11,8 @@ from msgspec import Struct
 from stoker.errors import BadRequest
 from stoker.protocol.replies import text_of
 from stoker.workflow.encoding.codecs import is_checked, to_json
+from stoker.workflow.encoding.digits import read_number
 from stoker.workflow.encoding.holes import fill_each
-from stoker.workflow.encoding.writing import read_number
 from stoker.workflow.replay.futures import Future
 
 _ROLES = ("system", "developer", "user", "assistant", "tool", "function")

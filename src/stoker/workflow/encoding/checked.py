@@ -21,6 +21,7 @@ from stoker.workflow.encoding.comparing import (
     Unsteady,
     terms_of_rules,
 )
+from stoker.workflow.encoding.digits import with_long_numbers
 from stoker.workflow.encoding.holes import Gap, defer, encode_future, is_chat, once, outcome
 from stoker.workflow.encoding.matching import may_move_items
 from stoker.workflow.encoding.notes import (
@@ -38,11 +39,10 @@ from stoker.workflow.encoding.notes import (
 from stoker.workflow.encoding.reading import Manner, Reader
 from stoker.workflow.encoding.records import copied
 from stoker.workflow.encoding.splicing import split
-from stoker.workflow.encoding.unions import Rivals
+from stoker.workflow.encoding.unions import require_same_members
 from stoker.workflow.encoding.values import Owned, check_size
 from stoker.workflow.encoding.writing import (
     SIMPLE,
-    LongNumber,
     Writer,
     check_depth,
     is_same_data,
@@ -98,11 +98,11 @@ def _write_untyped(
 class CheckedCodec:
     """Errors are `BadRequest` or `TooLarge`, and begin with `what`."""
 
-    __slots__ = ("_has_sets", "_may_move", "_reader", "_rivals", "_terms", "kind")
+    __slots__ = ("_has_sets", "_may_move", "_reader", "_terms", "kind")
 
     def __init__(self, kind: Any) -> None:
         self.kind, self._reader = kind, Reader(kind)
-        self._has_sets, self._rivals = has_noted_sets(kind), Rivals(kind)
+        self._has_sets = has_noted_sets(kind)
         self._may_move = self._reader.may_rearrange and may_move_items(kind)
         self._terms = terms_of_rules(kind) if self._reader.has_rules else Terms.NONE
 
@@ -132,19 +132,18 @@ class CheckedCodec:
         data = writer.write(value, what)
         if type(value) in SIMPLE and self.kind in (type(value), Any):
             return data
+        marked = with_long_numbers(value)
         if holes is not None and owned:
             if self.kind is Any and any(map(is_chat, owned)):
                 raise BadRequest(f"{what} holds a chat, so annotate it with stoker.Chat")
             encode = partial(self._encode, what, use)
             splice = (
-                partial(self._splice, what)
-                if use is _Use.ARGUMENT and not writer.has_long_numbers
-                else None
+                partial(self._splice, what) if use is _Use.ARGUMENT and marked is None else None
             )
             return defer(value, data, owned, holes, what, encode, (self, use), splice)
         data = _with_notes(data, writer, value, what)
-        if writer.has_long_numbers:
-            value = self._respelt(value, data, what)
+        if marked is not None:
+            value = self._respelt(marked, data, what)
             return self._encode(what, use, value, loose and {id(value)})
         with _uncollected(data):
             data, back, converted = self._try_out(value, data, what, Terms.NONE, loose, outward)
@@ -152,9 +151,8 @@ class CheckedCodec:
             data = self._settled(data, back, what, outward)
         return as_output(data) if outward else data
 
-    def _respelt(self, value: Any, data: bytes, what: str) -> Any:
-        """Each `LongNumber` becomes text if a `Decimal` is made from it, and else a float."""
-        marked = copied(value, lambda p: Number(p.text) if type(p) is LongNumber else p)
+    def _respelt(self, marked: Any, data: bytes, what: str) -> Any:
+        """Each `Number` becomes text if a `Decimal` is made from it, and else a float."""
         self._compare(marked, data, what, Terms.LOOSE | Terms.FOREIGN, ())
         return copied(marked, lambda p: p.value() if type(p) is Number else p)
 
@@ -248,8 +246,8 @@ class CheckedCodec:
 
     def _read(self, data: bytes, notes: list[Note], what: str, sealed: bool) -> Any:
         try:
-            named = [note for note in notes if note.kind in self._rivals.names]
-            notes = [note for note in notes if not note.kind]
+            counts = [note for note in notes if note.kinds]
+            notes = [note for note in notes if not note.kinds]
             literal = _LITERAL in notes
             if notes and self._reader.may_rearrange:
                 value, notes = read_with_zones(
@@ -260,15 +258,15 @@ class CheckedCodec:
                 )
             else:
                 value = self._reader.read(data, Manner(sealed, literal))
-            if not notes and not named:
+            for note in counts:
+                require_same_members(self.kind, value, data, note)
+            if not notes:
                 return value
             if self._reader.may_rearrange:
                 read = partial(self._reader.read, manner=Manner(True, literal))
                 notes = without_overruled(notes, data, read)
             moved = self._has_sets or (self._may_move and not is_written_as(value, data))
-            plain = parse(data) if moved else None
-            apply_notes(value, named, plain, apply=self._rivals.check)
-            return apply_notes(value, notes, plain)
+            return apply_notes(value, notes, parse(data) if moved else None)
         except (Exception, SystemExit) as error:  # A type's own validators may raise anything.
             raise BadRequest(f"{what} does not fit its type: {error}") from None
 
@@ -378,7 +376,7 @@ def _with_notes(
 ) -> bytes:
     notes = [_LITERAL] if writer.literal else []
     if writer.noteworthy:
-        notes += take_notes(value, binary)
+        notes += take_notes(value, binary, literal=writer.literal)
     return check_size(wrap(data, [*notes, *more]), what)
 
 

@@ -11,8 +11,9 @@ from stoker.workflow.encoding import records
 from stoker.workflow.encoding.checked import CheckedCodec, write_noted
 from stoker.workflow.encoding.codecs import checked_codec
 from stoker.workflow.encoding.comparing import Terms
-from stoker.workflow.encoding.notes import Note, parts_of, read_notes
+from stoker.workflow.encoding.notes import read_notes
 from stoker.workflow.encoding.places import without_unset
+from stoker.workflow.encoding.unions import count_classes
 from stoker.workflow.encoding.values import check_size
 from stoker.workflow.encoding.writing import SIMPLE, is_written_as
 
@@ -20,14 +21,13 @@ from stoker.workflow.encoding.writing import SIMPLE, is_written_as
 def write_message(value: Any, what: str = "the message") -> bytes:
     """Refuses a value with a record in it that its own class would not read back the same."""
     data = write_noted(value, what, binary=True)
-    if not (parts := list(_typed_parts(value))):
+    trials = [trial for record in _outermost_records(value) if (trial := _trial(record))]
+    if not (classes := count_classes(value)) and not trials:
         return data
-    trials = [trial for _, part in parts if (trial := _trial(part))]
     # Each is tried, so `any` must not stop early.
     needs = [codec.needs_literal(record, what, terms) for codec, record, terms in trials]
     for codec, record, terms in trials if any(needs) else ():
         codec.require_literal(record, what, terms)
-    classes = [Note(at, kind=type(part).__name__) for at, part in parts]
     return write_noted(value, what, any(needs), binary=True, more=classes)
 
 
@@ -64,8 +64,6 @@ def read_output(kind: Any, data: Any, what: str, notes: Any = b"") -> Any:
 def _trial(part: Any) -> tuple[CheckedCodec, Any, Terms] | None:
     """How a record is checked against its own class."""
     kind = type(part)
-    if records.field_names(kind) is None:
-        return None
     try:
         codec = checked_codec(kind)
     except (TypeError, NameError):
@@ -74,21 +72,12 @@ def _trial(part: Any) -> tuple[CheckedCodec, Any, Terms] | None:
     return codec, part, Terms.LOOSE | Terms.GENERIC if is_generic else Terms.NONE
 
 
-def _typed_parts(value: Any, at: tuple[str, ...] = ()) -> Iterator[tuple[tuple[str, ...], Any]]:
-    """The parts that are not plain data, and whose type no record around them declares."""
+def _outermost_records(value: Any) -> Iterator[Any]:
+    """Those whose type no record around them declares."""
     if records.field_names(type(value)) is not None:
-        yield at, value
-        parts = {name: getattr(value, name, None) for name in records.open_fields(type(value))}
-    elif isinstance(value, (dict, *records.SEQUENCES, *records.SETS)):
-        parts = parts_of(value)
-    else:
-        if not _is_bare(value):
-            yield at, value
-        return
-    for step, part in parts.items():
-        if not _is_bare(part):
-            yield from _typed_parts(part, (*at, step))
-
-
-def _is_bare(value: Any) -> bool:
-    return type(value) in SIMPLE or isinstance(value, (float, msgspec.Raw, *records.BYTES))
+        yield value
+        value = [getattr(value, name, None) for name in records.open_fields(type(value))]
+    if isinstance(value, (dict, *records.SEQUENCES, *records.SETS)):
+        for item in value.values() if isinstance(value, dict) else value:
+            if type(item) not in SIMPLE and type(item) is not float:
+                yield from _outermost_records(item)

@@ -76,7 +76,7 @@ class Terms(IntFlag):
     REPLAYED = auto()
     """Each replay reads it again, so it must not be given a default that could change."""
     GENERIC = auto()
-    """Its class's parameters are not known, so the fields that depend on them are not compared."""
+    """Its class's parameters are not known, so their fields need only keep their JSON."""
     SERIALIZED = auto()
     """Its model's own serializer may write it as an equal value, such as 19.9 for 19.90."""
 
@@ -212,7 +212,7 @@ class Comparison:
             left_out = records.open_fields(type(sent)) if terms & _GENERIC else frozenset()
             terms = terms & ~_GENERIC | (_SERIALIZED if records.has_serializers(type(sent)) else 0)
             for name in had | has:
-                if name in left_out:
+                if name in left_out and as_json(had.get(name)) == as_json(has.get(name)):
                     continue
                 if name not in has or name not in had:
                     raise _another_value((place, back, name), sent)

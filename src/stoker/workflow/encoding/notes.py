@@ -44,8 +44,10 @@ class Note(Struct, omit_defaults=True, forbid_unknown_fields=True):
     unset: list[str] = []
     given: list[str] = []
     """Fields that were set, though the JSON may leave them out."""
-    kind: str = ""
-    """The name of its class, from a client, which cannot know that the agent reads a union."""
+    kinds: list[str] = []
+    """From a client: a class and its bases. `at` may then have `*` for every item."""
+    count: int = 0
+    """How many of the parts there have that class."""
     zone: str = ""
     """A key of the time zone database."""
     label: str = ""
@@ -183,10 +185,15 @@ def _ordered(items: Any) -> list[Any]:
 
 
 def take_notes(
-    value: Any, binary: bool = False, at: tuple[str, ...] = (), above: tuple[int, ...] = ()
+    value: Any,
+    binary: bool = False,
+    at: tuple[str, ...] = (),
+    above: tuple[int, ...] = (),
+    literal: bool = False,
 ) -> Iterator[Note]:
     """With `binary`, also of the bytes that are written as base64. `above` has the ids of what it
-    is in, since a serializer may write a link back to one of those as something else."""
+    is in, since a serializer may write a link back to one of those as something else. With
+    `literal`, every field that was set is named, since any serializer may have left it out."""
     if isinstance(value, datetime | time):
         note, zone = Note(at, fold=value.fold), value.tzinfo
         if isinstance(zone, ZoneInfo):
@@ -200,7 +207,8 @@ def take_notes(
             yield Note(at, binary=True)
     else:
         if is_model(value.__class__):
-            unset, given = records.unset_fields(value), records.given_but_optional(value)
+            unset = records.unset_fields(value)
+            given = sorted(value.model_fields_set) if literal else records.given_but_optional(value)
             if unset or given:
                 yield Note(at, unset, given)
         kind = type(value)
@@ -211,7 +219,7 @@ def take_notes(
                 yield from (structs.replace(n, key=True) for n in take_notes(key, at=(*at, step)))
         for step, part in parts.items():
             if type(part) not in SIMPLE and type(part) is not float and id(part) not in above:
-                yield from take_notes(part, binary, (*at, step), (*above, id(value)))
+                yield from take_notes(part, binary, (*at, step), (*above, id(value)), literal)
 
 
 def has_noted_sets(kind: Any) -> bool:

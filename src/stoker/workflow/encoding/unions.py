@@ -1,30 +1,118 @@
-"""A client's value must not arrive as another member of its union, which has the same JSON."""
+"""A client's value must not arrive as another member of its union, which has the same JSON.
+
+The client counts the parts of each class at each place, and the host counts them again once it has
+read the value. Counts hold although a validator sorts a list, and a long list needs just one.
+"""
 
 from __future__ import annotations
 
 import typing
-from itertools import permutations
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from typing import Any
 
 from stoker.workflow.encoding import records
-from stoker.workflow.encoding.notes import Note
+from stoker.workflow.encoding.notes import Note, parts_of
+from stoker.workflow.encoding.writing import SIMPLE, parse
+
+_Place = tuple[str, ...]
+_EACH = "*"
+_PLACES_MAX = 1000
+_LIBRARIES = frozenset({"builtins", "collections", "typing", "enum", "abc", "msgspec", "pydantic"})
 
 
-class Rivals:
-    """The names of the classes that share a union within an annotation."""
+def count_classes(value: Any) -> list[Note]:
+    counts = Counter(_classes_in(value, (), ()))
+    if len(counts) > _PLACES_MAX:
+        counts = Counter(((_EACH,) * len(at), kind) for at, kind in counts.elements())
+    return [Note(at, kinds=_lineage(kind), count=count) for (at, kind), count in counts.items()]
 
-    def __init__(self, kind: Any) -> None:
-        self._pairs: set[tuple[str, ...]] = set()
-        for each in records.all_types_within(kind):
-            members = (typing.get_origin(member) or member for member in records.members_of(each))
-            names = {m.__name__ for m in members if isinstance(m, type) and m is not type(None)}
-            self._pairs.update(permutations(names, 2))
-        self.names = {pair[0] for pair in self._pairs}
 
-    def check(self, value: Any, note: Note) -> Any:
-        if (note.kind, name := type(value).__name__) in self._pairs:
-            raise ValueError(
-                f"a {note.kind} would arrive as a {name}, since its JSON fits both: give each "
-                "member of the union a `Literal` tag"
-            )
-        return value
+def _classes_in(value: Any, at: _Place, above: tuple[int, ...]) -> Iterator[tuple[_Place, type]]:
+    if _lineage(type(value)):
+        yield at, type(value)
+    is_list, above = isinstance(value, records.SEQUENCES + records.SETS), (*above, id(value))
+    for step, part in parts_of(value).items():
+        if type(part) not in SIMPLE and id(part) not in above:
+            yield from _classes_in(part, (*at, _EACH if is_list else step), above)
+
+
+@records.remembered
+def _lineage(kind: type) -> list[str]:
+    """Its name, and those of its bases that an app could have put in a union."""
+    own = (each for each in kind.__mro__ if each.__module__.partition(".")[0] not in _LIBRARIES)
+    return [_name(each) for each in own]
+
+
+def _name(kind: type) -> str:
+    return f"{kind.__module__}:{kind.__qualname__}"
+
+
+def require_same_members(kind: Any, value: Any, data: bytes, note: Note) -> None:
+    """`value` is what `data` was read as."""
+    if (meant := _meant(_members_at(kind, note.at), note.kinds)) is None:
+        return
+    arrived = _parts_at(value, note.at)
+    others = [each for each in arrived if not isinstance(each, meant)]
+    has_fewer = len(arrived) - len(others) < note.count
+    if has_fewer and len(others) > max(len(_parts_at(parse(data), note.at)) - note.count, 0):
+        raise ValueError(
+            f"a {meant.__qualname__} would arrive as a {type(others[0]).__qualname__}, since its "
+            "JSON fits both: give each member of the union a `Literal` tag"
+        )
+
+
+def _meant(members: list[type], lineage: list[str]) -> type | None:
+    """A client may have the app's classes in a module of another name."""
+    for name in lineage:
+        alike = [each for each in members if each.__qualname__ == name.partition(":")[2]]
+        alike = [each for each in alike if _name(each) == name] or alike
+        if len(set(alike)) == 1:
+            return alike[0]
+    return None
+
+
+def _members_at(kind: Any, at: _Place) -> list[type]:
+    """The classes that the annotation allows there, if a union on the way gives it a choice."""
+    kinds, has_choice = [kind], False
+    for step in (None, *at):
+        if step is not None:
+            kinds = [inner for each in kinds for inner in _kinds_below(each, step)]
+        unions = [list(_members(each)) for each in {id(each): each for each in kinds}.values()]
+        has_choice |= any(len(union) > 1 for union in unions)
+        kinds = [member for union in unions for member in union]
+    classes = (typing.get_origin(each) or each for each in kinds if has_choice)
+    return [c for c in classes if isinstance(c, type) and not records.is_typed_dict(c)]
+
+
+def _members(kind: Any) -> Iterator[Any]:
+    return (each for each in records.members_of(kind) if each is not type(None))
+
+
+def _kinds_below(kind: Any, step: str) -> list[Any]:
+    origin, args = typing.get_origin(kind) or kind, typing.get_args(kind)
+    if not isinstance(origin, type):
+        return []
+    with suppress(NameError):  # Pydantic can resolve names that `typing` cannot.
+        if fields := records.field_types(kind):
+            if records.is_root_model(origin) and step != "root":
+                return [k for each in _members(fields["root"]) for k in _kinds_below(each, step)]
+            return _pick(fields, origin, step)
+    return list(args[1:] if issubclass(origin, Mapping) else args)
+
+
+def _parts_at(value: Any, at: _Place) -> list[Any]:
+    found = [value]
+    for step in at:
+        if step != "root":
+            found = [each.root if records.is_root_model(type(each)) else each for each in found]
+        found = [part for each in found for part in _pick(parts_of(each), type(each), step)]
+    return found
+
+
+def _pick(parts: dict[str, Any], holder: type, step: str) -> list[Any]:
+    if step == _EACH:
+        return list(parts.values())
+    name = step if step in parts else records.json_names(holder).get(step, step)
+    return [parts[name]] if name in parts else []

@@ -55,21 +55,6 @@ class _Base64(bytes):
     """Stands for bytes that Pydantic must not write as text."""
 
 
-class LongNumber(float):
-    """A number that was written with more digits than a float holds. A `Decimal` gets them all."""
-
-    text: str
-
-
-def read_number(text: str) -> float:
-    number = msgspec.json.decode(text, type=float)
-    if not number or Decimal(repr(number)) == Decimal(text):
-        return number
-    long = LongNumber(number)
-    long.text = text
-    return long
-
-
 def parse(data: bytes, number: Callable[[str], Any] | None = None) -> Any:
     """Plain JSON. `number` reads each number that is not an integer."""
     try:
@@ -140,7 +125,6 @@ class Writer:
         self._outward = outward or bare
         self.noteworthy = False
         """It has met something of which JSON may not say everything."""
-        self.has_long_numbers = False
 
     def write(self, value: Any, what: str) -> bytes:
         try:
@@ -186,9 +170,6 @@ class Writer:
         name = type(value).__name__
         if isinstance(value, Enum):
             return self.plain(value.value)
-        if isinstance(value, LongNumber):
-            self.has_long_numbers = True
-            return Raw(value.text)
         if isinstance(value, BYTES):
             self.noteworthy = True
             return {BINARY: base64.b64encode(value).decode()} if self.literal else value
@@ -263,7 +244,6 @@ class Writer:
         if kind is _Base64:
             return {BINARY: value.decode()}
         if isinstance(value, float) and (plain is None or isinstance(plain, float)):
-            self.has_long_numbers |= kind is LongNumber
             _finite(value)
         elif isinstance(value, datetime | time):
             self._check_offset(value)
