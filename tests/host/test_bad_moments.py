@@ -109,10 +109,7 @@ async def test_a_sleeper_that_is_read_while_its_shard_is_taken_over_wakes_on_tim
     assert all(slept_s < 601 for slept_s in [await sleeper.result() for sleeper in sleepers])
 
 
-@pytest.mark.parametrize("crash", [False, True])
-@pytest.mark.parametrize("as_child", [False, True])
-@simulated(hosts=1)
-async def test_one_cancel_is_enough_if_a_slow_replay_then_parks(c, monkeypatch, as_child, crash):
+async def cancel_during_a_replay_that_parks(c, monkeypatch, as_child, crash):
     @c.app.tool
     async def echo(mood: int) -> int:
         return mood
@@ -144,6 +141,14 @@ async def test_one_cancel_is_enough_if_a_slow_replay_then_parks(c, monkeypatch, 
             await crash_hosts(c)
     for order in () if crash else held:
         order()
+    return session
+
+
+@pytest.mark.parametrize("crash", [False, True])
+@pytest.mark.parametrize("as_child", [False, True])
+@simulated(hosts=1)
+async def test_one_cancel_is_enough_if_a_slow_replay_then_parks(c, monkeypatch, as_child, crash):
+    session = await cancel_during_a_replay_that_parks(c, monkeypatch, as_child, crash)
     if crash:  # The next host cannot tell that no clean-up had begun, so it must not drop one.
         await reach_state(session, "parked")
         await session.cancel()

@@ -11,7 +11,11 @@ import pytest
 
 import stoker
 from tests.host.rig import simulated, turn
-from tests.host.test_bad_moments import crash_hosts, pause_everyone
+from tests.host.test_bad_moments import (
+    cancel_during_a_replay_that_parks,
+    crash_hosts,
+    pause_everyone,
+)
 
 TRUSTING_HOST = """
 import asyncio, pytest
@@ -64,5 +68,13 @@ async def test_a_paused_session_with_a_large_event_can_be_cancelled(c, monkeypat
     pause_everyone(c, monkeypatch)
     await asyncio.sleep(5)
     await session.cancel()
+    await asyncio.sleep(60)
+    assert (await session.status()).state == "cancelled"
+
+
+@known("the next host cannot tell that no clean-up had begun")
+@simulated(hosts=1)
+async def test_one_cancel_is_enough_though_its_host_is_lost_during_the_replay(c, monkeypatch):
+    session = await cancel_during_a_replay_that_parks(c, monkeypatch, as_child=False, crash=True)
     await asyncio.sleep(60)
     assert (await session.status()).state == "cancelled"
