@@ -11,6 +11,8 @@ Words are ignored while under 80% of their recent guesses were right, so that no
 
 **Tests.** `tests/policy/test_words.py`.
 
+**What failed.** A tester's script showed that a session whose `pytest` is always quick lost the kept slots to the others' slow ones. It is now late once, and then judged by its own last such run.
+
 **Considered.** Comparing whole arguments would miss `pytest` on another file. Choosing the purest word would let `cd` outvote a rare `pytest`.
 
 **Cost.** A tool step's record took 21 µs of the host's CPU where it took 2.5, for a command of seven words on a busy machine. The table holds up to 65,536 hashes.

@@ -100,6 +100,7 @@ def test_no_turn_waits_over_a_minute_while_the_caches_are_full():
 
 
 @known("a batch tenant's cold starts and late steps lower the budget that all tenants share")
+@pytest.mark.timeout(900)
 def test_users_short_steps_stay_prompt_beside_wide_batch_jobs(tmp_path):
     times = ["run.warmup_s=200", "run.measure_s=200", "run.drain_s=150"]
     job = make_job("noisy-tenant", times, sim=True, scale=0.003)

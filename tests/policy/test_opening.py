@@ -60,3 +60,15 @@ async def test_the_door_opens_as_soon_as_a_wide_job_has_ended(office, sessions, 
         session = await office.open("user")
         assert session
         await office.work([session], "shell", 0.5)
+
+
+@in_office(slots=8)
+async def test_users_who_type_first_are_admitted_once_their_load_has_proved_light(office):
+    async def user(number):
+        await asyncio.sleep(2 + number / 8)
+        if session := await office.open("user"):
+            await asyncio.sleep(3)
+            await office.work([session], "shell", 0.05, steps=1)
+        return session
+
+    assert all((await asyncio.gather(*map(user, range(240))))[120:])

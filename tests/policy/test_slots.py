@@ -134,8 +134,34 @@ async def test_long_calls_that_need_every_slot_get_them_in_the_end(office):
     await asyncio.sleep(5)
     await office.work(batch[:1], "tests", 9000, agents=3)
     await asyncio.sleep(1)
-    await office.work(batch[1:], "tests", 5, steps=1)
-    for _ in range(6):
+    await office.work(batch[1:], "tests", 5, agents=3, steps=2)
+    for _ in range(7):
         await office.work(user, "shell", 0.1, steps=1)
-        await asyncio.sleep(55)
-    assert office.done("batch") == 1
+        await asyncio.sleep(10)
+    assert office.done("batch") == 6
+
+
+@pytest.mark.parametrize(
+    ("use", "seconds", "sessions"), [("model", 0.5, 2), ("script", 0.5, 2), ("tests", 3, 1)]
+)
+@in_office(slots=8, model_slots=8)
+async def test_the_last_slot_does_not_stand_idle_with_no_backlog(office, use, seconds, sessions):
+    early, batch = await office.admitted("early"), await office.admitted("batch")
+    users, pool = await office.admitted("user", sessions), "model" if use == "model" else "shell"
+    await office.work(early, pool, 0.5, steps=2)
+    await asyncio.sleep(120)
+    await office.work(batch, pool, 600, agents=7)
+    await asyncio.sleep(5)
+    await office.work(users, use, seconds, steps=3)
+    await asyncio.sleep(10)
+    assert office.done("user") == 3 * sessions and office.p99("user") <= 3
+
+
+@in_office(slots=8)
+async def test_a_fan_out_that_just_fits_gets_every_slot(office):
+    session = await office.admitted("user")
+    await office.work(session, "shell", 0.1, steps=1)
+    await asyncio.sleep(60)
+    await office.work(session, "tests", 20, agents=8, steps=1)
+    await asyncio.sleep(22)
+    assert office.done("user") == 9

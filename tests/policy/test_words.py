@@ -45,3 +45,12 @@ def test_words_that_are_noise_do_not_overrule_a_sessions_own_record():
         wrong += records.of(step) is not (Record.LONG if n % 2 else Record.BRIEF)
         records.ran(step, 30 if n % 2 else 0.1)
     assert wrong < 20
+
+
+def test_a_session_whose_own_runs_belie_a_word_is_judged_by_those():
+    records = Records()
+    for n in range(100):
+        records.ran(*((call("cat a.py"), 0.1) if n % 5 else (call("pytest a.py"), 30)))
+    for seconds, record in [(0.3, Record.BRIEF), (30, Record.LONG)]:
+        records.ran(call("pytest b.py", "small"), seconds)
+        assert records.of(call("pytest c.py", "small")) is record

@@ -22,6 +22,8 @@ class Records:
         self._by_name: OrderedDict[int, int] = OrderedDict()
         self._by_likeness: OrderedDict[int, int] = OrderedDict()
         self._words = Words()
+        self._belied: OrderedDict[int, bool] = OrderedDict()
+        """Whether the session's last call that looked long by its words was short."""
         self._short_turns: OrderedDict[str, bool] = OrderedDict()
 
     def turn_ended(self, session: str, steps: int) -> None:
@@ -33,9 +35,9 @@ class Records:
         return short_turn and self.of(step) >= Record.LIKELY_BRIEF
 
     def of(self, step: StepInfo) -> Record:
-        if not step.chat and (long := self._words.is_long(step)) is not None:
-            return Record.LONG if long else Record.BRIEF
         name, likeness = _keys(step)
+        if not step.chat and (long := self._words.is_long(step)) is not None:
+            return Record.LONG if long and not self._belied.get(name) else Record.BRIEF
         if (owed := self._by_likeness.get(likeness)) is not None:
             return Record.LONG if owed == RUNS else Record.MIXED if owed else Record.BRIEF
         if (owed := self._by_name.get(name)) is not None:
@@ -45,10 +47,11 @@ class Records:
     def ran(self, step: StepInfo, seconds: float) -> None:
         long = seconds > SHORT_S
         if not step.chat:
-            foreseen = long and self._words.is_long(step)
+            looked_long = self._words.is_long(step)
             self._words.ran(step, long)
-            if foreseen:  # so it says nothing of the session's other calls
-                return
+            if looked_long:
+                remember(self._belied, _keys(step)[0], not long, IDLE_SESSIONS_MAX)
+                return  # It says nothing of the session's other calls.
         for table, key in zip((self._by_name, self._by_likeness), _keys(step), strict=True):
             owed = RUNS if long else max(table.get(key, 0) - 1, 0)
             remember(table, key, owed, IDLE_SESSIONS_MAX)

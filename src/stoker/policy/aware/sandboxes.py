@@ -10,6 +10,7 @@ from math import exp, inf, log, sqrt
 
 from stoker.policy.aware import MOVES_MAX, SHORT_S
 from stoker.policy.aware.estimates import Mean
+from stoker.policy.aware.last_slots import LastSlots
 from stoker.policy.aware.reserve import SHARE_MAX, Reserve, Tool
 from stoker.policy.aware.slots import FairQueue, Holdings, Place
 from stoker.policy.aware.switches import Switches
@@ -132,6 +133,7 @@ class SandboxScheduler(BaseScheduler):
         self._speed = setting.speed
         self._switches = Switches.read(setting.options)
         self._reserve = Reserve(instance.slots)
+        self._last = LastSlots(instance.slots, setting.speed)
         self._wanting: dict[Tool, None] = {}
         """The tools that have short jobs queued."""
         self._long_share = max(instance.slots // SHARE_MAX, 1)
@@ -180,12 +182,13 @@ class SandboxScheduler(BaseScheduler):
         long = None
         if self._long and self._reserve.spares(free):
             self._borrowers.clear()
-            long = self._next_long(now)
+            if not self._gets_slot(long := self._next_long(now), free, now):
+                long = None
         elif self._long:
             long = self._next_borrower(now)
-        if not (long and self._has_yielded_enough(long, now)) and (job := self._next_short(free)):
+        longs_turn = long and self._has_yielded_enough(long, now)
+        if not longs_turn and (job := self._next_short(free, now)):
             self._dequeue(job)
-            self._reserve.started(free, now * self._speed)
             self._reserve.tool(job).running += 1
             self._reserve.holdings.started(job)
             if long:
@@ -195,13 +198,13 @@ class SandboxScheduler(BaseScheduler):
             if not self._reserve.spares(free):
                 self._borrowers.add(job)
             self.remove(job, now)
-            self._reserve.started(free, now * self._speed)
             self._long_running += 1
             self._long_holdings.started(job)
             self._standstills.count_running(job, 1, now * self._speed)
         else:
             return None
         self.running += 1
+        self._last.started(job, free, now * self._speed)
         self._pace.started(job, now * self._speed)
         return job
 
@@ -211,7 +214,7 @@ class SandboxScheduler(BaseScheduler):
             service_s = (result.timing.service_s - result.timing.recompute_s) * self._speed
         self.running -= 1
         self._pace.ended(job, service_s)
-        self._reserve.ended(job, service_s, now * self._speed)
+        self._last.ended(job, service_s, now * self._speed)
         if self._is_long(job):
             self._long_running -= 1
             self._borrowers.discard(job)
@@ -222,13 +225,13 @@ class SandboxScheduler(BaseScheduler):
         self._reserve.holdings.ended(job)
 
     def load(self, now: float) -> Load:
-        self._reserve.review(bool(self._long or self._wanting), now * self._speed)
+        self._reserve.review(now * self._speed)
         self._unplaced.clear()  # with no peers, nobody asks for offers
         for tool in self._wanting:
             for job in islice(tool.queue, OFFERS_MAX):
                 job.notes = None
                 self._look_elsewhere(job)
-        queued = sum(len(tool.queue) for tool in self._wanting) + len(self._long)
+        self._last.review(queued := self._queued(), now * self._speed)
         pace, doubt = self._pace.read(now * self._speed)
         bearable = BEARABLE_SLOTS * self.instance.slots + BEARABLE_QUEUE * self._long_running
         strain = (self.running + queued) / bearable
@@ -252,7 +255,7 @@ class SandboxScheduler(BaseScheduler):
 
     def accepts(self, job: Job, now: float) -> bool:
         tool, free = self._reserve.tool(job), self.instance.slots - self.running
-        return free > len(tool.queue) and self._reserve.admits(job, free)
+        return free > len(tool.queue) and self._reserve.admits(tool, free)
 
     def _dequeue(self, job: Job) -> bool:
         tool = self._reserve.tool(job)
@@ -261,12 +264,19 @@ class SandboxScheduler(BaseScheduler):
             self._wanting.pop(tool, None)
         return found
 
-    def _next_short(self, free: int) -> Job | None:
+    def _queued(self) -> int:
+        return sum(len(tool.queue) for tool in self._wanting) + len(self._long)
+
+    def _gets_slot(self, job: Job, free: int, now: float) -> bool:
+        return self._last.admits(job, free, self._queued(), now * self._speed)
+
+    def _next_short(self, free: int, now: float) -> Job | None:
         best: tuple[Place, Job] | None = None
         for tool in self._wanting:
             first = tool.queue.first()
-            assert first
-            if (best is None or first[0] < best[0]) and self._reserve.admits(first[1], free):
+            if not first or (best and first[0] >= best[0]):
+                continue
+            if self._reserve.admits(tool, free) and self._gets_slot(first[1], free, now):
                 best = first
         return best[1] if best else None
 

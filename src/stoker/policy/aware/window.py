@@ -12,7 +12,7 @@ from collections.abc import Collection
 from math import inf, sqrt
 
 from stoker.policy.aware.door import Door
-from stoker.policy.aware.estimates import Average
+from stoker.policy.aware.estimates import Average, Rate
 from stoker.policy.aware.passes import Passes
 from stoker.policy.aware.pauses import Pauses
 from stoker.policy.aware.places import CALM, HANDFUL, Places, Use
@@ -55,6 +55,8 @@ class Window:
         self._answered = Pauses(ANSWERED_S * speed, 0.0, _thinking())
         self._silent = Pauses(SILENT_S, 1.0)
         self._silent_max = inf
+        self._spoke, self._shown = Rate(SILENT_S), Average(SETTLING_S)
+        """Silent sessions that have lately gone on. As far as they leave room, more may follow."""
         self._size, self._working_max = 1.0, inf
         """A host that restarts may have shards, and a crowd at its door, before its first tick."""
         self._settled = Average(SETTLING_S)
@@ -84,7 +86,7 @@ class Window:
             self._working_max += 1
         elif not self._answered.ended(turn.session):
             self._opening.ended()
-            self._silent.ended(turn.session)
+            self._spoke.add(self._silent.ended(turn.session))
 
     def turn_ended(self, turn: TurnInfo, now: float) -> None:
         self._turns -= 1
@@ -157,6 +159,8 @@ class Window:
         self.small.update(directive, use, now)
         self._size = max(size, least)
         self._silent_max = max(SILENT_PER_SLOT * self.room.width * share, 2 * least)
+        shown = self._shown.update(self._spoke.update(now) * SILENT_S, now)
+        self._silent_max += 2 * shown * max(1 - directive.pressure, 0.0)
         self._working_max = max(min(working_max, self.small.working_max), 2 * least)
 
     def _is_modest(self, turn: TurnInfo) -> bool:
