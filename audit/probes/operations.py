@@ -13,6 +13,8 @@ PROMISED_S = {"host": 3, "sandbox": 7, "ledger": 2, "global": 0.05}
 """By the role of the node that has the fault. The docs give no figure for a model server."""
 CLIENT_S = 3
 """For a turn of 0.2 s, and four tries of 0.7 s at a host that does not answer."""
+TURN_S = 0.5
+"""For the turn alone, where every host answers."""
 
 
 class Crowd:
@@ -153,7 +155,8 @@ async def single_faults(lab):
                 await asyncio.sleep(20)
                 longest_s = crowd.longest_turn_s(since)
             kind = "ledger" if role in plan.names("ledger") else role
-            limit_s = PROMISED_S[kind] + CLIENT_S if kind in PROMISED_S else PAUSE_S_MAX
+            own_s = CLIENT_S if kind == "host" else TURN_S
+            limit_s = PROMISED_S[kind] + own_s if kind in PROMISED_S else PAUSE_S_MAX
             lab.expect(f"{node.name} {what}: {longest_s:.1f} s", longest_s < limit_s, True)
         await lab.wire.ready()
         await lab.members_running()
