@@ -28,3 +28,6 @@ past it in `list[Approve] | list[Reject]`, as a subclass, under a shared name, a
 field caused false refusals, and the notes took 3.8 MB of rows over the limit of 16 MiB. The client now counts the parts of each class,
 with its bases, at each place, and the host counts again wherever the annotation has a choice. That takes one note for a whole list, in
 place of the 40 bytes a record above.
+
+The next tester sent a `Push` for `ForcePush | Push`, and got the subclass, since I had counted with `isinstance`. A part now counts for
+the nearest of its classes that is a member.

@@ -14,6 +14,6 @@
 
 **Rejected.** Taking any excess of pieces for a fault fails every stream of a proxy that splits tokens. Taking any new `id` for one fails servers that make ids from the clock.
 
-**What the first fix got wrong.** A second tester showed sound streams that it refused: one whose closing chunk alone had a new `id` and a `role`, and ids from the clock beside split tokens. A second opening now counts only if a piece follows it. A new `id` explains an excess only if it changed once, and its own pieces are from half the count to all of it.
+**What the first fix got wrong.** A second tester showed sound streams that it refused: one whose closing chunk alone had a new `id` and a `role`, and ids from the clock beside split tokens. I let a second opening count only if a piece followed it, and a new `id` explain an excess only if it changed once and its own pieces were from half the count to all of it. A third tester then got streams committed that had begun anew twice, or with several tokens to a piece, or with nothing. So that was undone. No real server is known to send the sound streams, an agent's call is merely asked again, and a gateway client gets an error in place of a wrong answer.
 
 **What is left** is in `open-model-servers.md`: a repeat that the count does not show.

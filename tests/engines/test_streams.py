@@ -310,10 +310,9 @@ def named(id, *pieces, opens=False):
         (named("a", opens=True) * 2 + named("b", *"abcbd", opens=True), 5, True),
         (named("1700", *"abc", opens=True) + named("1701", *"bd"), 5, True),
         ([named(str(n), piece)[0] for n, piece in enumerate("abcbd")], 2, True),
-        (named("1700", *"ab") + named("1701", *"cbd"), 2, True),
-        (named("1700", *"ab") + named("1701", *"cb") + named("1702", "d"), 4, True),
-        (named("1700", *"abc") + named("1701", *"bd"), 4, True),
-        (named("a", *"abcbd", opens=True) + named("b", opens=True), 5, True),
+        (named("a", *"xyz") + named("b", *"uv") + named("c", *"abcbd"), 5, False),
+        (named("a", *"wxyz") + named("b", "abc", "bd"), 5, False),
+        (named("a", *"xyz", opens=True) + named("b", opens=True), 1, False),
     ],
 )
 async def test_a_stream_that_a_proxy_begins_again_is_not_committed(chunks, tokens, whole):

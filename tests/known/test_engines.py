@@ -10,6 +10,7 @@ from stoker.protocol.outcomes import Status
 from tests.control.test_stalls import on_fleet
 from tests.engines import test_endings as endings
 from tests.engines.mock import DONE, ask, delta, either, engine_on, said, streamed
+from tests.engines.test_streams import named
 
 
 @pytest.mark.xfail(strict=True, reason="uncounted, a repeated piece looks like a repeated word")
@@ -37,3 +38,12 @@ async def test_an_abort_of_an_older_vllm_that_a_proxy_disguises_is_not_committed
     async with engine_on(endings.older(1, 2)) as (engine, _):
         result = await ask(engine, endings.TOOLS)
     assert len(json.loads(result.value)["tool_calls"]) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks as if it had begun anew")
+async def test_a_stream_with_split_tokens_and_ids_by_the_clock_is_taken():
+    chunks = named("1700", *"ab") + named("1701", *"cd")
+    end = delta("stop") | {"usage": {"completion_tokens": 2}}
+    async with engine_on(either(streamed(*chunks, end, DONE), said("abcd"))) as (engine, mock):
+        await ask(engine, on_text=len)
+    assert len(mock.chats) == 1

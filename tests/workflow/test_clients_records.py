@@ -72,6 +72,7 @@ Colour, Fruit = Enum("Colour", {"ORANGE": "orange"}), Enum("Fruit", {"ORANGE": "
             dict[int, Approve | Reject],
             {n: (Approve if n else Reject)(order=n) for n in range(1100)},
         ),
+        (Fraud | Reject, Reject(order=7)),
         (Approve | Reject, Fraud(order=7)),
         (Approve | Refund.Approve, Refund.Approve(order=7)),
         (Approve | Elsewhere, Elsewhere(order=7)),

@@ -23,22 +23,20 @@ class Tally(Struct, gc=False):
     _id: str = ""
     _steady: bool = False
     """The last two events had one id. Some servers give each its own."""
-    _renamings: list[int] = field(default_factory=list)
-    """Where a steady id has changed. That alone is no fault, since some are made from the clock."""
+    _renamed: bool = False
+    """A steady id has changed. That alone is no fault, since some are made from the clock."""
     _had_role: bool = False
-    _reopened: bool = False
 
     def note_id(self, id: str, has_role: bool) -> None:
         same = id == self._id
         if self._steady and self._pieces and not same:
-            self._reopened |= has_role and not self._had_role
-            self._renamings.append(len(self._pieces))
+            if has_role and not self._had_role:
+                raise IrregularStream("another reply began in it")
+            self._renamed = True
         self._id, self._steady, self._had_role = id, same, has_role
 
     def add(self, said: str, event: bytes, count: int) -> None:
         """Of a piece that says something. `count` is its count of the tokens so far, or 0."""
-        if self._reopened:
-            raise IrregularStream("another reply began in it")
         if count and (event == self._latest or count < self._count):
             raise IrregularStream("a piece came twice, or out of order")
         self._pieces.append(hash(said))
@@ -50,9 +48,7 @@ class Tally(Struct, gc=False):
         if tokens <= 0:
             return
         excess = len(self._pieces) - tokens
-        renamed = len(self._pieces) - self._renamings[0] if len(self._renamings) == 1 else 0
-        begun_anew = tokens / 2 < renamed <= tokens
-        repeated = excess > 0 and (begun_anew or excess <= _echoes(self._pieces))
+        repeated = excess > 0 and (self._renamed or excess <= _echoes(self._pieces))
         if repeated or self.listed not in (0, tokens):
             raise IrregularStream("its pieces do not add up to its count of tokens")
 

@@ -51,10 +51,12 @@ def _name(kind: type) -> str:
 
 def require_same_members(kind: Any, value: Any, data: bytes, note: Note) -> None:
     """`value` is what `data` was read as."""
-    if (meant := _meant(_members_at(kind, note.at), note.kinds)) is None:
+    members = _members_at(kind, note.at)
+    if (meant := _meant(members, note.kinds)) is None:
         return
     arrived = _parts_at(value, note.at)
-    others = [each for each in arrived if not isinstance(each, meant)]
+    wrong = {got for got in set(map(type, arrived)) if _meant(members, _lineage(got)) is not meant}
+    others = [each for each in arrived if type(each) in wrong]
     has_fewer = len(arrived) - len(others) < note.count
     if has_fewer and len(others) > max(len(_parts_at(parse(data), note.at)) - note.count, 0):
         raise ValueError(
