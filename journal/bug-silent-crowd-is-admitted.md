@@ -10,6 +10,7 @@
 
 **Test.** `tests/policy/test_opening.py::test_a_crowd_that_a_small_fleet_cannot_serve_is_refused`.
 `test_sessions_that_open_and_wait_soon_take_no_place` required over 100 silent sessions on 9 slots within 1.5 s, which is the bug. It now requires 13 in the first 5 s, and over 100 in the 1.5 s after.
+A tester judged that less strict, so the first form is kept as an expected failure in `tests/known/test_fairness.py`.
 
 **What failed.** Two sessions a slot gave 3.0x on real processes, since the window held four of the sixteen turns. Counting the largest pool's slots let in 24 beside a 16-slot model server, and gave 28x.
 At first every session that had taken no step counted, so agents that begin with a sleep were refused, and a test of the ledger's space failed.

@@ -23,4 +23,4 @@ its children then passed until the host was 20% over that. A hundred cold prompt
 Earlier tries, which gave 3.5x at best, changed only what the governor counts as late, or how fast the budget rises.
 A floor on the budget was not built: the fall of the target was an effect of the bursts.
 
-**Cost.** Wide turns yield to all others, also to their own tenant's. While a wide turn's agents run on, the total can exceed the budget by as many.
+**Cost.** Wide turns yield to all others, also to their own tenant's: beside turns of 20 agents, a tester's turn of 40 took 26 to 44 s where it had taken 11. While a wide turn's agents run on, the total can exceed the budget by as many.

@@ -4,6 +4,9 @@ Each has a test in `tests/known/test_fairness.py` or `tests/known/test_pauses.py
 
 ## Users beside wide batch jobs
 
+[Holding wide turns](bug-users-late-beside-wide-turns.md) cured this at scale 0.02. At scale 0.003, which has one model server, the users' short steps still take 6.6x between 200 and 400 s.
+The tries below are from before that fix.
+
 In `noisy-tenant` at scale 0.01, shortened to 600, 900 and 600 s, the users' short steps take 4.3x before slots were shared among tenants and 5.9x after, on one seed. No stall is over 35 s.
 The batch's agents start cold, a hundred at a time, and make some steps late. The governor lowers its target to 0.4 within 800 s. The budget is then about what the users alone need, so the largest of them are held at the gate.
 
@@ -14,17 +17,27 @@ The batch's agents start cold, a hundred at a time, and make some steps late. Th
 | The same, with cold prompts warmed in the order of tenants' slots | No visible change. Stopped early |
 | Let the budget rise by only 1% a tick while more agents are held than run | 4.8x |
 
-The next thing to try is a floor for the budget: what the tenants that do not fan out have lately used.
-
 ## A burst on an idle fleet
 
 At the door, 200 sessions that will stay idle look the same as a crowd that will speak in 3 s. One of the two must be treated wrongly, and a refusal is the one that can be undone ([the choice](bug-silent-crowd-is-admitted.md)).
 Only a session that declares its load when it opens could cure both.
+Holding the request for 5 s would turn the refusal into a wait, but the door answers within a second, and many HTTP clients give up at five.
 
 ## Long calls that look like short ones
 
 Nothing is pre-empted, so a call that looks like its session's short ones can take a kept slot and hold it. Only a declared duration, or running more calls than there are slots, could cure that.
+[Words](bug-long-command-opens-like-a-short-one.md) tell them apart once two have ended, unless only a number differs.
+
+## An occasional step beside new long calls
+
+Users are still late in 30 of the 90 [drawn mixes](bug-no-slot-for-an-occasional-step.md). In some the users had never taken a step, so nothing was kept for them. In some, twelve users shared the one or two slots that were kept.
+In others, many sessions' first long calls took the last slots. Denying those slots to such calls was tried, and stalled short first calls beside an idle slot.
+
+## A long wait at the gate
+
+[The faster line](bug-line-of-turns-moves-too-slowly.md) is off while caches are over half full or short steps queue. Starting more turns there would make every session's steps late.
+On overloaded `gpu-prefixes` the longest wait was 98 to 163 s on three seeds.
 
 ## Not tried
 
-The gate's trickle of one turn in 10 s, contexts that overflow the caches, lost caches, and the pauses for processes, replays and the ledger.
+Turns that outgrow the caches after they have begun (19x their warm time, though 2.4x their service time), lost caches, and the pauses for processes, replays and the ledger.

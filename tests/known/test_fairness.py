@@ -8,6 +8,7 @@ from stoker.bench.harness import run_job
 from stoker.bench.runs import make_job
 from tests.policy.office import in_office
 from tests.policy.test_admission import full_host
+from tests.policy.test_crowds import knock, pass_time, small_fleet
 from tests.policy.test_passes import fill_caches, held_for_a_minute
 
 LONG_CONTEXTS = """
@@ -90,6 +91,28 @@ async def test_short_steps_stay_prompt_beside_long_ones_that_look_the_same(offic
 async def test_the_door_does_not_refuse_a_burst_that_an_idle_fleet_could_serve(office):
     await asyncio.sleep(2)
     assert None not in await asyncio.gather(*(office.open("user") for _ in range(200)))
+
+
+@known("any session that has just opened may prove to be one of a silent crowd")
+def test_a_small_idle_fleet_admits_a_hundred_sessions_within_two_seconds():
+    host, admitted = small_fleet(), 0
+    for _ in range(3):
+        admitted += knock(host, 1000)
+        pass_time(host, 0.5)
+    assert admitted > 100
+
+
+@known("a session's first call may be short, so it gets the last slot")
+@in_office(slots=8)
+async def test_an_occasional_step_finds_a_slot_beside_many_sessions_first_long_calls(office):
+    user, batch = await office.admitted("user"), await office.admitted("batch", 12)
+    await office.work(user, "shell", 0.5, steps=2)
+    await asyncio.sleep(120)
+    await office.work(batch, "tests", 600)
+    await asyncio.sleep(10)
+    await office.work(user, "shell", 0.5, steps=1)
+    await asyncio.sleep(10)
+    assert office.p99("user") <= 3
 
 
 @known("with full caches and no room at the gate, only one turn goes every 10 s")
