@@ -10,6 +10,7 @@ import stoker
 from stoker.workflow.replay.mailbox import UNREAD
 from tests.host.rig import crash_hosts, simulated
 from tests.workflow.driver import Driver, other
+from tests.workflow.test_clean_up import cancelled
 
 
 @pytest.mark.xfail(
@@ -49,3 +50,19 @@ def test_a_receive_that_only_a_branch_not_taken_would_read_gives_its_message_bac
     d = Driver(main, msgspec.json.encode({UNREAD: [1, 2]}))
     d.fail(*d.out)
     assert d.result == [1, False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lock does not show who frees it")
+def test_a_clean_up_that_waits_for_its_own_lock_lets_no_earlier_work_go_on():
+    done, _ = cancelled("""
+        async def main():
+            async def limited():
+                async with limit: await echo('tidy')
+            task, limit = asyncio.create_task(pipeline()), asyncio.Semaphore()
+            try:
+                await stoker.receive()
+            finally:
+                await asyncio.gather(limited(), limited(), limited())
+                task.cancel()
+    """)
+    assert "deploy" not in done

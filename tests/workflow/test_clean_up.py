@@ -506,7 +506,6 @@ def test_a_copy_of_a_chat_in_a_clean_up_keeps_what_the_chat_s_edits_wait_for():
         "await echo('tidy'); it.done = it.done + 1",
         "await grouped('tidy'); await asyncio.sleep(1)",
         "await asyncio.gather(echo('tidy'), dots())",
-        "await asyncio.gather(limited(), limited())",
         "while await echo('tidy') == 'made' and left.pop(): await asyncio.sleep(1)",
     ],
 )
@@ -515,9 +514,7 @@ def test_a_clean_up_that_cannot_be_waiting_for_earlier_work_lets_none_go_on(body
         async def main():
             async def dots():
                 for _ in range(3): await asyncio.sleep(1)
-            async def limited():
-                async with limit: await echo('tidy')
-            task, it, limit = asyncio.create_task(pipeline()), Holder(), asyncio.Semaphore()
+            task, it = asyncio.create_task(pipeline()), Holder()
             it.done, left = 0, [0, 1, 1] * 3
             try:
                 await stoker.receive()
@@ -580,3 +577,31 @@ def test_a_call_of_the_clean_up_s_own_task_runs_to_its_end_after_a_return():
                 return draft.id
     """)
     assert done[-1] == ["notify", "made"] and status is Status.OK
+
+
+@pytest.mark.parametrize(
+    ("first", "clean_up"),
+    [
+        ("pass", "async with lock: pass"),
+        ("pass", "while not all(t.done() for t in [task]) and left.pop(): await echo('report')"),
+        ("pass", "await asyncio.sleep(3)"),
+        ("await stop.wait()", "stop.set(); await steps('tidy'); await steps('tidy')"),
+        ("await queue.get()", "await queue.put(1); await steps('tidy'); await steps('tidy')"),
+    ],
+)
+def test_work_that_a_clean_up_wakes_or_gives_time_goes_on(first, clean_up):
+    done, status = cancelled(f"""
+        async def main():
+            async def work():
+                {first}
+                await pipeline()
+            stop, queue, lock = asyncio.Event(), asyncio.Queue(), asyncio.Semaphore(0)
+            task, left = asyncio.gather(work()), [*range(9)]
+            task.add_done_callback(lambda _: lock.release())
+            try:
+                await stoker.receive()
+            finally:
+                {clean_up}
+                task.cancel()
+    """)
+    assert "deploy" in done and status is Status.CANCELLED

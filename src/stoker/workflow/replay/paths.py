@@ -93,7 +93,7 @@ def loop_around(code: CodeType, offset: int) -> Loop | None:
     listed = [each for each in instructions.values() if each.opname not in _PREFIXES]
     return Loop(
         frozenset(name for at in body for name in steps[at].reads),
-        any(_is_method(instructions[at], "done") for at in body),
+        any(_asks_done(instructions[at]) for at in body),
         any(
             _is_a_test(previous, each) and not body.issuperset(steps[each.offset].following)
             for previous, each in pairwise(listed)
@@ -104,7 +104,11 @@ def loop_around(code: CodeType, offset: int) -> Loop | None:
 
 
 def calls_done(code: CodeType) -> bool:
-    return any(_is_method(each, "done") for each in dis.get_instructions(code))
+    return any(map(_asks_done, dis.get_instructions(code)))
+
+
+def _asks_done(each: dis.Instruction) -> bool:
+    return calls_done(each.argval) if type(each.argval) is CodeType else _is_method(each, "done")
 
 
 def _is_a_test(previous: dis.Instruction, each: dis.Instruction) -> bool:

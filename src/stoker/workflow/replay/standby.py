@@ -35,7 +35,9 @@ from stoker.workflow.replay.waiters import callbacks_of, is_done, waiter_behind
 _SIGNALS = asyncio.Queue, asyncio.Event, asyncio.Condition, asyncio.Barrier
 """Whoever shares one with the clean-up may be what it is going to wait for."""
 _NO_WAY_THROUGH = Work, asyncio.TaskGroup, asyncio.Lock, asyncio.Semaphore
-_ACQUIRING = asyncio.Lock.acquire.__code__, asyncio.Semaphore.acquire.__code__
+_LISTENING = {
+    each.__code__ for each in (asyncio.Queue.get, asyncio.Event.wait, asyncio.Condition.wait)
+}
 _CHANGING = (
     CellType,
     list,
@@ -86,10 +88,7 @@ class _Cohort:
             coroutines = list(coroutines_of(task))
             code = frame_of(coroutines[-1]).f_code if coroutines else None
             sleeps = code is asyncio.sleep.__code__
-            if code in _ACQUIRING:
-                if self._shares([variables_of(coroutines[-1])["self"]]):
-                    return True
-            elif not (sleeps or needs.of(waiter) or isinstance(waiter, Task | Future)):
+            if not (sleeps or needs.of(waiter) or isinstance(waiter, Task | Future)):
                 return True
             own = [each for each in coroutines if is_the_agent_s(frame_of(each))]
             if self._polls(task, waiter, own, sleeps):
@@ -97,13 +96,15 @@ class _Cohort:
         return False
 
     def _polls(self, task: Task, waiter: Any, coroutines: list[Any], sleeps: bool) -> bool:
+        handling = (n for n, c in enumerate(coroutines) if isinstance(handled_by(c), CANCELLATIONS))
+        coroutines = coroutines[max(handling, default=0) :]  # Those above are not the clean-up's.
         place = [(each.f_code, each.f_lasti) for each in map(frame_of, coroutines)]
         last, rounds = self._rounds.get(key := (task, *place), (None, 0))
         if last is waiter:
             return False
         self._rounds[key] = waiter, rounds + 1
-        if not rounds:
-            return False
+        if not rounds:  # A sleep that paces no loop is there to give other work time.
+            return sleeps and task in self.tasks and not any(loop_around(*each) for each in place)
         asks = False
         for coroutine, (code, offset) in zip(coroutines[::-1], place[::-1], strict=True):
             if (loop := loop_around(code, offset)) is None:
@@ -114,8 +115,6 @@ class _Cohort:
                 watched = values_of(coroutine, loop.variables) if sleeps else []
                 if asks or loop.calls_done or self._shares(watched):
                     return True
-            if isinstance(handled_by(coroutine), CANCELLATIONS):
-                break  # The loops above it are not the clean-up's.
         return False
 
     def _shares(self, values: list[Any]) -> bool:
@@ -196,16 +195,24 @@ class Standby(Boundary):
     def release(self, needs: Needs) -> bool:
         """Spare what stands by for a clean-up that may be waiting for any of it. False if none."""
         due = [each for each in self._cohorts if each.calls_for_it(needs)]
-        if due:
-            needs.spare(also=lambda future: any(id(future) in each.kept for each in due))
+        wanted = {id(task) for task in needs.tasks if id(task) in self._kept and _was_told(task)}
+        wanted.update(*(each.kept for each in due))
+        if wanted:
+            needs.spare(also=lambda future: id(future) in wanted)
             self._set_cohorts([each for each in self._cohorts if each not in due])
-        return bool(due)
+        return bool(wanted)
 
 
 def may_need_tasks(generators: list[Any]) -> bool:
     """Then they must begin to clean up before those tasks are cancelled."""
     found = reached([each for each in generators if each.ag_await is None], _is_an_end, {})
     return any(issubclass(type(each), (asyncio.Future, *_SIGNALS)) for each in found)
+
+
+def _was_told(task: Task) -> bool:
+    """A queue or an event has woken it, which only what is spared can have done."""
+    frames = map(frame_of, coroutines_of(task))
+    return task.held is not None and any(each.f_code in _LISTENING for each in frames)
 
 
 def _keep(item: Any, kept: dict[int, Any]) -> bool:
