@@ -17,3 +17,5 @@
 **What the first fix got wrong.** A second tester showed sound streams that it refused: one whose closing chunk alone had a new `id` and a `role`, and ids from the clock beside split tokens. I let a second opening count only if a piece followed it, and a new `id` explain an excess only if it changed once and its own pieces were from half the count to all of it. A third tester then got streams committed that had begun anew twice, or with several tokens to a piece, or with nothing. So that was undone. No real server is known to send the sound streams, an agent's call is merely asked again, and a gateway client gets an error in place of a wrong answer.
 
 **What is left** is in `open-model-servers.md`: a repeat that the count does not show.
+
+That tester also showed half a sentence committed when only the closing chunk had the new `id`, since a chunk with an empty `delta` was passed over. Its `id` now counts too.

@@ -313,6 +313,7 @@ def named(id, *pieces, opens=False):
         (named("a", *"xyz") + named("b", *"uv") + named("c", *"abcbd"), 5, False),
         (named("a", *"wxyz") + named("b", "abc", "bd"), 5, False),
         (named("a", *"xyz", opens=True) + named("b", opens=True), 1, False),
+        ([*named("a", *"xyz"), delta() | {"id": "b"}], 1, False),
     ],
 )
 async def test_a_stream_that_a_proxy_begins_again_is_not_committed(chunks, tokens, whole):

@@ -5,11 +5,14 @@ from functools import partial
 
 import pytest
 
+from stoker.cluster.members import force_start
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.retry import patiently
 from tests.ledger import conftest as ledger_fixtures
+from tests.ledger import test_evidence
 
 make_members, trio = ledger_fixtures.make_members, ledger_fixtures.trio
+useless = test_evidence.useless
 
 
 @pytest.mark.xfail(
@@ -37,7 +40,7 @@ async def test_a_stopped_member_resumes_beside_either_of_the_others(trio, until)
     await assert_commits_after_starting(trio, until, stopped)
 
 
-async def assert_commits_after_starting(trio, until, name):
+async def assert_commits_after_starting(trio, until, name, patience_s=3):
     trio.start(name)
 
     async def decided():
@@ -47,5 +50,19 @@ async def assert_commits_after_starting(trio, until, name):
     await until(decided)
     done = None
     with suppress(LedgerUnavailable):
-        done = await patiently(partial(trio.client.txn, [], []), 3)
+        done = await patiently(partial(trio.client.txn, [], []), patience_s)
     assert done
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a stalled majority cannot safely be told from one that this member cannot reach",
+)
+async def test_an_operators_word_counts_beside_a_member_that_cannot_commit(trio, useless, until):
+    _, crashed, stalled = trio.members
+    await useless(stalled)
+    await trio.write(5)
+    trio.crash(crashed)
+    force_start(trio.config, crashed, alone=False)
+    await assert_commits_after_starting(trio, until, crashed, patience_s=25)

@@ -17,7 +17,6 @@ from stoker.ledger.supervisor.admission import (
     Wait,
     after_barrier,
     by_override,
-    majority_serves,
     without_majority,
 )
 from stoker.ledger.supervisor.upkeep import Padding, compaction_due
@@ -113,14 +112,6 @@ def test_an_operators_word_counts_only_where_the_ledger_cannot_do_without():
     assert isinstance(by_override(Start.ALONE, {"a": stopped, "b": running, "c": None}), Wait)
     for others in (stopped, running):
         assert by_override(Start.ALONE, {"a": stopped, "b": others, "c": others}) is None
-
-
-def test_an_operators_word_outlasts_an_election_and_a_majority_that_is_loading():
-    serving, loading = Report(log(5), running=True), Report(log(5), running=True, unchecked=True)
-    reports = {"a": Report(log(5)), "b": serving, "c": serving}
-    assert majority_serves(reports) and not majority_serves(reports | {"c": loading})
-    assert by_override(Start.RESUME, reports, 3) is by_override(Start.ALONE, reports, 60) is None
-    assert by_override(Start.RESUME, reports, 60) is Start.RESUME
 
 
 @given(st.data(), st.sampled_from([3, 5]))

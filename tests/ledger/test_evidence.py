@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from stoker.cluster.machine.local import Launch
-from stoker.cluster.members import find_member, force_start
+from stoker.cluster.members import find_member
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import LedgerUnavailable, Put
 from stoker.ledger.retry import patiently
@@ -212,15 +212,6 @@ async def test_a_proof_counts_beside_a_member_that_runs_but_cannot_commit(
         await until(partial(trio.waits, B, "a majority is running"))
         assert (trio.data / f"logs/{B}.log").read_text().count("starting etcd") == 2
         return
-    assert await trio.copy_of(B) == trio.confirmed
-
-
-async def test_an_operators_word_counts_beside_a_member_that_cannot_commit(trio, useless):
-    await useless(C)
-    await trio.write(5)
-    trio.crash(B)
-    force_start(trio.config, B, alone=False)
-    trio.start(B)
     assert await trio.copy_of(B) == trio.confirmed
 
 

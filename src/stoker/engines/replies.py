@@ -271,7 +271,7 @@ class Reply(Struct, eq=False):
         for choice in choices:
             if choice.token_ids is not _ABSENT:
                 self._suspect_vllm(choice)
-            if choice.delta and body.id and type(body.id) is str:
+            if choice.delta is not None and body.id and type(body.id) is str:
                 self._tally.note_id(body.id, bool(choice.delta.get("role")))
             said += self._read_choice(choice)
         if self._streamed and (said or (self._latest is not latest and _is_made(self._latest))):

@@ -25,8 +25,6 @@ from msgspec import Struct
 
 RESCUE = "+"
 """In a `founding`, it comes before the mark of each start alone."""
-_STALLED_S = 10.0
-"""A majority that commits nothing for this long is not just holding an election."""
 
 
 class Log(Struct, frozen=True):
@@ -164,16 +162,9 @@ def without_majority(name: str, reports: Mapping[str, Report | None]) -> Start |
     return Start.RESUME if me and me.log else Start.FOUND
 
 
-def by_override(
-    word: Start, reports: Mapping[str, Report | None], stalled_s: float = 0.0
-) -> Start | Wait | None:
-    """What comes of an operator's word. None if the ledger can do without it.
-
-    `stalled_s` is how long the barrier has failed beside a majority that serves.
-    """
+def by_override(word: Start, reports: Mapping[str, Report | None]) -> Start | Wait | None:
+    """What comes of an operator's word. None if the ledger can do without it."""
     running = _voting(reports)
-    if word is Start.RESUME and stalled_s > _STALLED_S:
-        return word
     if majority_runs(reports) or not isinstance(starters(reports), Wait):
         return None
     if word is Start.ALONE and running:
@@ -197,13 +188,6 @@ def rescuers(log: Log | None, reports: Mapping[str, Report | None]) -> list[str]
 
 def majority_runs(reports: Mapping[str, Report | None]) -> bool:
     return len(_voting(reports)) > len(reports) // 2
-
-
-def majority_serves(reports: Mapping[str, Report | None]) -> bool:
-    """As opposed to one that is still loading its data."""
-    return majority_runs(
-        {n: each if each and not each.unchecked else None for n, each in reports.items()}
-    )
 
 
 def starters(reports: Mapping[str, Report | None]) -> list[str] | Wait:

@@ -7,7 +7,6 @@ import secrets
 import shutil
 from collections.abc import Callable, Mapping
 from functools import partial
-from math import inf
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -26,7 +25,6 @@ from stoker.ledger.supervisor.admission import (
     after_barrier,
     by_override,
     majority_runs,
-    majority_serves,
     rescuers,
     without_majority,
 )
@@ -85,7 +83,6 @@ class Supervisor:
         """Its data must be copied anew. Its log is good, and may help to form a majority first."""
         self._distrusted_until = self._giving_way_until = 0.0
         self._patience_s = _PATIENCE_S
-        self._stalled_since = inf
 
     async def run(self) -> None:
         """Keep the member in the cluster until cancelled."""
@@ -198,7 +195,7 @@ class Supervisor:
     async def _admitted(self, membership: Membership) -> tuple[Version, list[str]]:
         """Wait until it is safe to start, and return etcd's version and command."""
         clock = asyncio.get_running_loop().time
-        complained_at, self._stalled_since = clock(), inf
+        complained_at = clock()
         while True:
             await self._read_disk()
             try:
@@ -221,7 +218,6 @@ class Supervisor:
         barrier: Barrier | None = None
         with contextlib.suppress(LedgerUnavailable):
             barrier = await membership.barrier()
-            self._stalled_since = inf
             self._folder.drop_override()
         if hindrance := self._hindrance:
             return Wait(hindrance)
@@ -268,12 +264,10 @@ class Supervisor:
                 f"its disk is from before a start alone, and it copies {rescued} once that runs. "
                 "To give up all that was written since, move those data folders away"
             )
-        now = asyncio.get_running_loop().time()
-        self._stalled_since = min(self._stalled_since, now) if majority_serves(gathered) else inf
         word = self._folder.override() if self._log and self._log.readable else None
         # `force-start --alone` has made sure that the members which a moved disk names are down.
         applies = word is Start.ALONE or not self._moved
-        if word and applies and (forced := by_override(word, gathered, now - self._stalled_since)):
+        if word and applies and (forced := by_override(word, gathered)):
             if isinstance(forced, Start):
                 log.warning("starting on an operator's word: confirmed writes may be lost")
                 with contextlib.suppress(LedgerUnavailable):
