@@ -605,3 +605,17 @@ def test_work_that_a_clean_up_wakes_or_gives_time_goes_on(first, clean_up):
                 task.cancel()
     """)
     assert "deploy" in done and status is Status.CANCELLED
+
+
+def test_a_task_s_restart_does_not_cut_a_cancelled_agent_s_clean_up_short():
+    done, _ = cancelled("""
+        async def main():
+            async def rotate():
+                await echo('summarize'); stoker.restart()
+            task = asyncio.create_task(rotate())
+            try:
+                await stoker.receive()
+            finally:
+                await asyncio.sleep(0.1); await steps('tidy'); task.cancel()
+    """)
+    assert "tidy 2" in done

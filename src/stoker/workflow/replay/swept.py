@@ -184,7 +184,8 @@ class SweptRun(Run):
             caller = cast(Task | None, asyncio.current_task())
             if caller is not None:
                 caller.unwind(spared=True)
-            if caller is not self._main:
+            is_cleaning_up = self._asked_to_stop and is_unwinding(self._main)
+            if caller is not self._main and not is_cleaning_up:
                 self._main.cancel()
                 self._main.renew(spared=True)
             if self._mailbox is not None:
