@@ -14,3 +14,4 @@ The rest wait only for each other. A turn stops counting 10 s after its last sho
 **Considered.** At first a light turn beyond the limit joined the jobs' line, where one turn too many could cost it minutes. None passes while caches are over half full, since its context could evict a working one.
 
 **Cost.** A crowd of light turns can put three quarters of a step more on each slot than the window would.
+Its first step can still [wait for a slot](bug-no-slot-for-an-occasional-step.md): 4.7x in the first test, which therefore checks only that the turn ends within 5 s.

@@ -6,13 +6,14 @@
 
 **Cause.** The kept slots followed the mean use of the last 30 s, which rounds to none for a user who thinks between turns. Earlier tests all had a steady stream of short steps.
 
-**Fix.** For an hour after a short step, an instance of 4 to 8 slots keeps one, and a larger one two. They are kept only from a backlog.
-With [light turns](bug-light-turn-waits-behind-jobs.md) and [a faster line](bug-line-of-turns-moves-too-slowly.md), 30 mixes are still late. [The open list](open-scheduling.md) has them.
+**Not fixed.** Two versions kept an instance's last one or two slots for an hour after a short step. Testers broke both on real processes, and the mechanism was removed.
+The counts include [light turns](bug-light-turn-waits-behind-jobs.md) and [a faster line](bug-line-of-turns-moves-too-slowly.md), which stay.
 
-**Tests.** In `tests/policy/test_slots.py`: `test_a_user_who_comes_now_and_then_finds_a_slot_beside_long_calls`, and the three tests after it for its limits.
+| Kept from | Mixes still late | What it broke, with 7 of 8 slots busy |
+|---|---|---|
+| Any call with no sign of being short, for up to 300 s | 23 | A session's first call stalled beside the idle slot, with nothing else queued |
+| Only a backlog, for 30 or 300 s | 30 | A gather of three calls counted as a backlog in every round. Under a 20 s deadline it never ran |
 
-**What failed.** At first only sessions with a brief record could use these slots. That shut a new session out of a tool that is known to be brief, and three older tests failed.
-The next version denied them to any call with no sign of being short, for up to 300 s. It left only 23 mixes late, but a tester found that with 7 of 8 slots busy and no queue, a session's first call stalled beside the idle slot.
-That was worse than the bug. A call now gets the slot if it may be short or if all that wait would fit.
+A slot that is given up soon enough for such callers is taken by a long call before the occasional step comes. Only pre-emption, or running more calls than there are slots, could serve both.
 
-**Cost.** A backlog of long calls loses up to a quarter of a small instance, an eighth of 16 slots and 3% of 64. If no other slot comes free, it waits 30 s for the last, or 300 s in a session that holds some already.
+**Tests.** `tests/known/test_fairness.py::test_a_user_who_comes_now_and_then_finds_a_slot_beside_long_calls` shows the bug. `tests/policy/test_slots.py::test_the_last_slot_does_not_stand_idle_with_no_backlog` guards against the first version.

@@ -28,10 +28,13 @@ Holding the request for 5 s would turn the refusal into a wait, but the door ans
 Nothing is pre-empted, so a call that looks like its session's short ones can take a kept slot and hold it. Only a declared duration, or running more calls than there are slots, could cure that.
 [Words](bug-long-command-opens-like-a-short-one.md) tell them apart once two have ended, unless only a number differs.
 
-## An occasional step beside new long calls
+## An occasional step beside long calls
 
-Users are still late in 30 of the 90 [drawn mixes](bug-no-slot-for-an-occasional-step.md). In some the users had never taken a step, so nothing was kept for them. In some, twelve users shared the one or two slots that were kept.
-In others, many sessions' first long calls took the last slots. Denying those slots to such calls was tried, and stalled short first calls beside an idle slot.
+Two ways of keeping a last slot were built and [undone](bug-no-slot-for-an-occasional-step.md).
+
+## A first call beside an idle kept slot
+
+[Half of the kept slots are lent](bug-first-call-starves-beside-kept-slots.md) to a short queue. With one kept slot left, or a longer queue, the call waits for a long one to end. Lending all would let a long call stop every short step.
 
 ## A long wait at the gate
 

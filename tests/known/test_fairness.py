@@ -10,6 +10,7 @@ from tests.policy.office import in_office
 from tests.policy.test_admission import full_host
 from tests.policy.test_crowds import knock, pass_time, small_fleet
 from tests.policy.test_passes import fill_caches, held_for_a_minute
+from tests.policy.test_slots import ask_beside_a_chatty_session
 
 LONG_CONTEXTS = """
 name = "long-contexts"
@@ -102,17 +103,24 @@ def test_a_small_idle_fleet_admits_a_hundred_sessions_within_two_seconds():
     assert admitted > 100
 
 
-@known("a session's first call may be short, so it gets the last slot")
-@in_office(slots=8)
-async def test_an_occasional_step_finds_a_slot_beside_many_sessions_first_long_calls(office):
-    user, batch = await office.admitted("user"), await office.admitted("batch", 12)
-    await office.work(user, "shell", 0.5, steps=2)
+@known("no slot is kept for steps whose mean use is next to nothing")
+@pytest.mark.parametrize(("use", "other"), [("shell", "tests"), ("shell",) * 2, ("model",) * 2])
+@in_office(slots=8, model_slots=8)
+async def test_a_user_who_comes_now_and_then_finds_a_slot_beside_long_calls(office, use, other):
+    user, batch = await office.admitted("user"), await office.admitted("batch")
+    await office.work(user, use, 0.5, steps=1)
     await asyncio.sleep(120)
-    await office.work(batch, "tests", 600)
-    await asyncio.sleep(10)
-    await office.work(user, "shell", 0.5, steps=1)
-    await asyncio.sleep(10)
-    assert office.p99("user") <= 3
+    await office.work(batch, other, 600, agents=12)
+    await asyncio.sleep(30)
+    await office.work(user, use, 0.5, steps=2)
+    await asyncio.sleep(3)
+    assert office.done("user") == 3
+
+
+@known("half of the kept slots are never lent, and a session earns its record only by running")
+@in_office(slots=8, model_slots=8)
+async def test_a_first_call_gets_the_only_slot_that_long_calls_leave(office):
+    assert await ask_beside_a_chatty_session(office, 7) == 3
 
 
 @known("with full caches and no room at the gate, only one turn goes every 10 s")

@@ -114,19 +114,6 @@ async def test_long_calls_that_borrow_kept_slots_leave_half_of_them_to_short_one
     assert office.done("batch") >= done + 15
 
 
-@pytest.mark.parametrize(("use", "other"), [("shell", "tests"), ("shell",) * 2, ("model",) * 2])
-@in_office(slots=8, model_slots=8)
-async def test_a_user_who_comes_now_and_then_finds_a_slot_beside_long_calls(office, use, other):
-    user, batch = await office.admitted("user"), await office.admitted("batch")
-    await office.work(user, use, 0.5, steps=1)
-    await asyncio.sleep(120)
-    await office.work(batch, other, 600, agents=12)
-    await asyncio.sleep(30)
-    await office.work(user, use, 0.5, steps=2)
-    await asyncio.sleep(3)
-    assert office.done("user") == 3
-
-
 @in_office(slots=4)
 async def test_long_calls_that_need_every_slot_get_them_in_the_end(office):
     user, batch = await office.admitted("user"), await office.admitted("batch", 2)
@@ -165,3 +152,19 @@ async def test_a_fan_out_that_just_fits_gets_every_slot(office):
     await office.work(session, "tests", 20, agents=8, steps=1)
     await asyncio.sleep(22)
     assert office.done("user") == 9
+
+
+async def ask_beside_a_chatty_session(office, long_calls):
+    """How many of a new session's three short calls end within 5 s."""
+    chatty, batch, user = [await office.admitted(name) for name in ("chatty", "batch", "user")]
+    await office.work(batch, "model", 600, agents=long_calls)
+    await office.work(chatty, "model", 0.5)
+    await asyncio.sleep(20)
+    await office.work(user, "model", 0.2, steps=3)
+    await asyncio.sleep(5)
+    return office.done("user")
+
+
+@in_office(slots=8, model_slots=8)
+async def test_a_lone_first_call_gets_a_kept_slot(office):
+    assert await ask_beside_a_chatty_session(office, 6) == 3

@@ -3,9 +3,9 @@
 On a host, `dispatcher` follows each turn's `progress` and `waits`, and consults `admission` (the
 `door`, its `window` and the `gate`) and `routing`. The window counts sessions' `pauses`, a small
 fleet's `places` and each pool's `room`, and gives some turns `passes`. In a local controller,
-`sandboxes` or `models` holds the queue, shares the `slots` among tenants and keeps a `reserve` and
-its `last_slots` by sessions' `records` and calls' `words`. `models` also keeps a `mirror` of the
-cache, a `keeper` of it, and a picture of the prefill `lane`. The `governor` is the global part.
+`sandboxes` or `models` holds the queue, shares the `slots` among tenants and keeps a `reserve` by
+sessions' `records` and calls' `words`. `models` also keeps a `mirror` of the cache, a `keeper` of
+it, and a picture of the prefill `lane`. The `governor` is the global part.
 
 Inside this package times are in the workload's seconds: real ones times `Setting.speed`.
 """

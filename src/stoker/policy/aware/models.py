@@ -14,7 +14,6 @@ from stoker.policy.aware.estimates import Mean
 from stoker.policy.aware.gauges import Gauges
 from stoker.policy.aware.keeper import UNADVISED, Keeper
 from stoker.policy.aware.lane import Lane
-from stoker.policy.aware.last_slots import LastSlots
 from stoker.policy.aware.mirror import Context
 from stoker.policy.aware.reserve import Reserve
 from stoker.policy.aware.slots import FairQueue, Place
@@ -89,7 +88,6 @@ class ModelScheduler(BaseScheduler):
         self._gauges = Gauges(instance, self._lane, self._keeper)
         self._reserve = Reserve(instance.slots)
         """For the sessions whose replies have been brief."""
-        self._last = LastSlots(instance.slots, setting.speed)
         self._ready = FairQueue(self._reserve.holdings, favours_brief=True)
         self._cold: KeyedHeap[Job] = KeyedHeap()
         """Jobs that are being warmed in slices, or are to be."""
@@ -157,17 +155,16 @@ class ModelScheduler(BaseScheduler):
             elif self._may_put_off(job, time):
                 job.notes.put_off_s = PUT_OFF_S
                 self._cold.put(job, self._count_waiting(job, self._cold_tokens(job)))
-            elif free == 1 and (first := self._first_ready(free, time)) and first[0][2] < key:
+            elif free == 1 and (first := self._first_ready(free)) and first[0][2] < key:
                 break
             else:
                 self._slice(job.notes.context, time)
                 self._cold.put(job, self._count_waiting(job, self._cold_tokens(job)))
                 free -= 1
-        if free <= 0 or not (first := self._first_ready(free, time)):
+        if free <= 0 or not (first := self._first_ready(free)):
             return None
         self._ready.discard(job := first[1])
         self._reserve.holdings.started(job)
-        self._last.started(job, free, time)
         if job.hint.record is Record.BRIEF:
             self._reserve.tool(job).running += 1
         self._queued -= 1
@@ -181,10 +178,8 @@ class ModelScheduler(BaseScheduler):
         context, lane, time = request.context, self._lane, now * self._speed
         del self._sent[request]
         self._reserve.holdings.ended(job)
-        ran_s = result.timing.service_s * self._speed if result else None
-        self._last.ended(job, ran_s, time)
         if job.hint.record is Record.BRIEF:
-            self._reserve.tool(job).ended(ran_s)
+            self._reserve.tool(job).ended(result.timing.service_s * self._speed if result else None)
         if self._ended(request, result, time) and result:
             timing = result.timing
             cached = timing.cached_tokens if timing.cached_tokens >= 0 else request.cached
@@ -244,8 +239,7 @@ class ModelScheduler(BaseScheduler):
             self.offers({}, now)
         self._keeper.advance(time)
         self._lane.review(time)
-        self._reserve.review(time)
-        self._last.review(self._queued, time)
+        self._reserve.review(self._queued, time)
         if self._waiting_s > SHED_S and self._switches.migration:
             self._shed(now)
         in_use = self._mirror.in_use(request.context for request in self._sent)
@@ -272,11 +266,8 @@ class ModelScheduler(BaseScheduler):
         assert self._queued == len(self._ready) + len(self._cold)
         assert self.running == len(running) + len(warms) <= self.instance.slots
 
-    def _first_ready(self, free: int, time: float) -> tuple[Place, Job] | None:
-        first = self._ready.first(favoured_only=not self._reserve.spares(free))
-        if first and not self._last.admits(first[1], free, self._queued, time):
-            return self._ready.first(favoured_only=True)
-        return first
+    def _first_ready(self, free: int) -> tuple[Place, Job] | None:
+        return self._ready.first(favoured_only=not self._reserve.spares(free))
 
     def _rebook(self, lost_s: float, common: int, time: float) -> None:
         """Steps that went as warm ones since the cache was lost have only `common` tokens of it.

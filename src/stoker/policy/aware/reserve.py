@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from dataclasses import dataclass, field
-from math import exp, sqrt
+from math import exp, inf, sqrt
 
 from stoker.policy.aware import SHORT_S
 from stoker.policy.aware.estimates import Rate
@@ -16,6 +16,9 @@ DEVIATIONS = 1.5
 SHARE_MAX = 4
 """At most one slot in so many is kept."""
 SPAN_S, SPAN_MIN_S = 30.0, 4.0
+FEW_S, LENT_S = 1.0, 5.0
+"""When jobs have waited so long, and are no more than the kept slots, half of those are open to all
+for the second time. A session earns a brief record only by running."""
 
 
 @dataclass(slots=True, eq=False)
@@ -52,6 +55,7 @@ class Reserve:
         self._tools: dict[tuple[str, Record], Tool] = {}
         self._slots = slots
         self.size = 0
+        self._few_since_s, self._lent_until_s = inf, -inf
 
     def tool(self, job: Job) -> Tool:
         key = job.name, job.hint.record
@@ -59,11 +63,16 @@ class Reserve:
             self._tools[key] = Tool(FairQueue(self.holdings), job.hint.record)
         return self._tools[key]
 
-    def review(self, now: float) -> None:
+    def review(self, queued: int, now: float) -> None:
         uses = {tool: tool.slots_used(now) for tool in self._tools.values()}
         mean, spread = sum(uses.values()), sum(map(sqrt, uses.values()))
         margin = DEVIATIONS * sqrt(mean)
         self.size = min(round(mean + margin), self._slots // SHARE_MAX)
+        self._few_since_s = min(self._few_since_s, now) if 0 < queued <= self.size else inf
+        if now >= self._few_since_s + FEW_S:
+            self._lent_until_s = now + LENT_S
+        if now < self._lent_until_s and queued <= self.size:
+            self.size -= self.size // 2
         for tool, use in uses.items():
             part = (use + margin * sqrt(use) / spread) / (mean + margin) if self.size else 0.0
             tool.kept = part * self.size

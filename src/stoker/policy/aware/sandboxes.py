@@ -10,7 +10,6 @@ from math import exp, inf, log, sqrt
 
 from stoker.policy.aware import MOVES_MAX, SHORT_S
 from stoker.policy.aware.estimates import Mean
-from stoker.policy.aware.last_slots import LastSlots
 from stoker.policy.aware.reserve import SHARE_MAX, Reserve, Tool
 from stoker.policy.aware.slots import FairQueue, Holdings, Place
 from stoker.policy.aware.switches import Switches
@@ -133,7 +132,6 @@ class SandboxScheduler(BaseScheduler):
         self._speed = setting.speed
         self._switches = Switches.read(setting.options)
         self._reserve = Reserve(instance.slots)
-        self._last = LastSlots(instance.slots, setting.speed)
         self._wanting: dict[Tool, None] = {}
         """The tools that have short jobs queued."""
         self._long_share = max(instance.slots // SHARE_MAX, 1)
@@ -182,12 +180,10 @@ class SandboxScheduler(BaseScheduler):
         long = None
         if self._long and self._reserve.spares(free):
             self._borrowers.clear()
-            if not self._gets_slot(long := self._next_long(now), free, now):
-                long = None
+            long = self._next_long(now)
         elif self._long:
             long = self._next_borrower(now)
-        longs_turn = long and self._has_yielded_enough(long, now)
-        if not longs_turn and (job := self._next_short(free, now)):
+        if not (long and self._has_yielded_enough(long, now)) and (job := self._next_short(free)):
             self._dequeue(job)
             self._reserve.tool(job).running += 1
             self._reserve.holdings.started(job)
@@ -204,7 +200,6 @@ class SandboxScheduler(BaseScheduler):
         else:
             return None
         self.running += 1
-        self._last.started(job, free, now * self._speed)
         self._pace.started(job, now * self._speed)
         return job
 
@@ -214,7 +209,6 @@ class SandboxScheduler(BaseScheduler):
             service_s = (result.timing.service_s - result.timing.recompute_s) * self._speed
         self.running -= 1
         self._pace.ended(job, service_s)
-        self._last.ended(job, service_s, now * self._speed)
         if self._is_long(job):
             self._long_running -= 1
             self._borrowers.discard(job)
@@ -225,13 +219,13 @@ class SandboxScheduler(BaseScheduler):
         self._reserve.holdings.ended(job)
 
     def load(self, now: float) -> Load:
-        self._reserve.review(now * self._speed)
+        queued = sum(len(tool.queue) for tool in self._wanting) + len(self._long)
+        self._reserve.review(queued, now * self._speed)
         self._unplaced.clear()  # with no peers, nobody asks for offers
         for tool in self._wanting:
             for job in islice(tool.queue, OFFERS_MAX):
                 job.notes = None
                 self._look_elsewhere(job)
-        self._last.review(queued := self._queued(), now * self._speed)
         pace, doubt = self._pace.read(now * self._speed)
         bearable = BEARABLE_SLOTS * self.instance.slots + BEARABLE_QUEUE * self._long_running
         strain = (self.running + queued) / bearable
@@ -264,19 +258,11 @@ class SandboxScheduler(BaseScheduler):
             self._wanting.pop(tool, None)
         return found
 
-    def _queued(self) -> int:
-        return sum(len(tool.queue) for tool in self._wanting) + len(self._long)
-
-    def _gets_slot(self, job: Job, free: int, now: float) -> bool:
-        return self._last.admits(job, free, self._queued(), now * self._speed)
-
-    def _next_short(self, free: int, now: float) -> Job | None:
+    def _next_short(self, free: int) -> Job | None:
         best: tuple[Place, Job] | None = None
         for tool in self._wanting:
             first = tool.queue.first()
-            if not first or (best and first[0] >= best[0]):
-                continue
-            if self._reserve.admits(tool, free) and self._gets_slot(first[1], free, now):
+            if first and (best is None or first[0] < best[0]) and self._reserve.admits(tool, free):
                 best = first
         return best[1] if best else None
 
