@@ -15,3 +15,5 @@ The tests are in `tests/known/test_ledger.py`. In both, A stays up, B restarts a
 The witness is A or C, and is chosen at the stop. Suppose that B could resume beside either. A and C are cut off from each other, so each sees what it would if the other had died. B resumes beside C, and they confirm a write. B's disk goes back to its image from the stop, B now reaches only A, and resumes beside it. The write is lost. So at any moment only one may be the witness, and that one can die.
 
 A witness that stops *cleanly* could pass the token on. That was not built: with five, two witnesses' tokens could end up with one member, and such a witness can itself resume, which restores the majority.
+
+**A restart within a second of another's finds no witness.** A tester of the ledger froze a minority, restarted one member, and restarted the next as soon as a write was confirmed. In three of five runs the ledger then waited for the frozen one. A member votes before its data is checked, but is no witness until then, since its own disk may be an old one. Letting a run that began on a proof be a witness at once may be safe. It was not tried, since the last widening of these rules lost a ledger. Wait for `stoker ledger members` to say `running`.

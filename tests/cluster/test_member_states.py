@@ -2,20 +2,40 @@
 
 from types import SimpleNamespace
 
+import pytest
+
 from stoker.cluster.members import _state
 from stoker.config import LedgerConfig, LedgerMember
+from stoker.ledger.supervisor.folder import Folder
 from stoker.ledger.supervisor.links import Links
 from stoker.ledger.supervisor.shell import Supervisor
 
 
-def test_a_member_is_running_only_once_its_etcd_has_answered_and_its_data_is_checked(tmp_path):
+def supervisor_in(folder):
     member = LedgerMember(
         name="a", client="127.0.0.1:1", peer="127.0.0.1:2", supervisor="127.0.0.1:3"
     )
-    supervisor = Supervisor(LedgerConfig(members=[member]), member, tmp_path, None, 64)
+    return Supervisor(LedgerConfig(members=[member]), member, folder, None, 64)
+
+
+def test_a_member_is_running_only_once_its_etcd_has_answered_and_its_data_is_checked(tmp_path):
+    supervisor = supervisor_in(tmp_path)
     supervisor._run = run = SimpleNamespace(log=None, served=False, checked=False, links=Links(1))
     assert _state(supervisor._report()) == "no log; starting"
     run.served = True
     assert _state(supervisor._report()) == "no log; starting"
     run.checked = True
     assert _state(supervisor._report()) == "no log; running"
+
+
+@pytest.mark.parametrize(
+    ("wrong", "stopped", "kept"), [(False, True, True), (True, False, True), (True, True, False)]
+)
+async def test_a_member_that_is_stopped_for_its_data_has_no_proof_to_resume_on(
+    tmp_path, monkeypatch, wrong, stopped, kept
+):
+    supervisor, log = supervisor_in(tmp_path), SimpleNamespace(member_id=1, index=9)
+    monkeypatch.setattr(Folder, "read_log", lambda _: log)
+    ending = {"checked": False, "proven": True, "wrong": wrong, "stopped": stopped}
+    await supervisor._keep_proof(SimpleNamespace(log=log, digest="whole", **ending))
+    assert bool(supervisor._proof) == kept

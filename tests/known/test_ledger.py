@@ -2,12 +2,14 @@
 
 from contextlib import suppress
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
 from stoker.cluster.members import force_start
 from stoker.ledger.interface import LedgerUnavailable
 from stoker.ledger.retry import patiently
+from tests.cluster.test_member_states import supervisor_in
 from tests.ledger import conftest as ledger_fixtures
 from tests.ledger import test_evidence
 
@@ -66,3 +68,10 @@ async def test_an_operators_word_counts_beside_a_member_that_cannot_commit(trio,
     trio.crash(crashed)
     force_start(trio.config, crashed, alone=False)
     await assert_commits_after_starting(trio, until, crashed, patience_s=25)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its data has yet to be checked")
+def test_a_member_that_has_just_resumed_on_a_proof_is_a_witness(tmp_path):
+    supervisor = supervisor_in(tmp_path)
+    supervisor._run = SimpleNamespace(tokens={}, checked=False, proven=True)
+    assert supervisor._tokens() is not None

@@ -378,6 +378,8 @@ class Supervisor:
 
     async def _keep_proof(self, run: Run) -> None:
         """A log forgets nothing if it has caught up since the start, or was `proven` at it."""
+        if run.wrong and run.stopped:  # The majority can spare it, so it must copy the ledger.
+            return
         if (run.checked or run.proven) and run.digest and run.log:
             with contextlib.suppress(OSError):
                 left = await asyncio.to_thread(self._folder.read_log)
