@@ -8,6 +8,8 @@ I did not find which fix costs what. The p99 is too large for a constant cost a 
 
 The same command, three times alternately, on `0ea8d84` against `7cc15f0`: a median of 1,487 steps a CPU-second (1,223 to 1,566) against 1,437 (1,281 to 1,480). That is within the noise. One of the later commit's runs was invalid, since its load generator fell behind. `no-op` has no stateful objects, no second ledger and no streamed replies, so the fixes to those were not measured.
 
+The same again, on `5eb2bac` against `6528341`, which has the fixes to scheduling, the mailbox and clients' values: a median of 1,294 (1,265 to 1,591) against 1,181 (1,156 to 1,183). Five of the six runs were invalid, since the load generator fell behind, so the 9% is rough. No answer was wrong.
+
 ## Where it goes
 
 I was wrong to suspect a bug in scheduling. In `no-op` each host's agent worker now runs at 100% of a core, and the load is a closed loop, so the p99 is the queue in front of that worker. In one 5 s sample of a worker (py-spy, on a busy machine), 36 of every 71 samples were in the comparison that checks a value against what it decodes to. The workload hands each agent a large nested plan, which is walked when the session opens, when a child is called and when the child starts. That is the price of the check, and I left it.
