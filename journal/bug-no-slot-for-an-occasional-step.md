@@ -7,7 +7,7 @@
 **Cause.** The kept slots followed the mean use of the last 30 s, which rounds to none for a user who thinks between turns. Earlier tests all had a steady stream of short steps.
 
 **Not fixed.** Two versions kept an instance's last one or two slots for an hour after a short step. Testers broke both on real processes, and the mechanism was removed.
-The counts include [light turns](bug-light-turn-waits-behind-jobs.md) and [a faster line](bug-line-of-turns-moves-too-slowly.md), which stay.
+The counts include [light turns](bug-light-turn-waits-behind-jobs.md) and [a faster line](bug-line-of-turns-moves-too-slowly.md), which stay. Without the last slots, 41 mixes are late.
 
 | Kept from | Mixes still late | What it broke, with 7 of 8 slots busy |
 |---|---|---|
