@@ -19,7 +19,25 @@ def with_and_without_a_restore(folder, code, between=lambda: None):
     return (None, None) if refused else (steady, moved)
 
 
+def login(top, entries):
+    """Only the first call comes to the block."""
+    block = f"if not UP: {entries}['token'] = open('main.py').read(); UP = True"
+    top += f"\nUP = False\ndef log_in():\n    global UP\n    {block}"
+    return source(top, "", f"if x == 'a': log_in()\nreturn 'token' in {entries}")
+
+
 LOST = {
+    "a secret in a dict, whose block a later call skips": login("H = {}", "H"),
+    "a header, whose block a later call skips": login(
+        "import requests\nS = requests.Session()", "S.headers"
+    ),
+    "a header beside a secret that a block reads through a variable": source(
+        "import requests\nS, UP = requests.Session(), False",
+        "",
+        "global UP\nif x == 'a': S.headers['user'] = x\nif not UP:\n"
+        "    text = open('main.py').read()\n    S.headers['token'] = text; UP = True\n"
+        "return S.headers.get('user')",
+    ),
     "a library's function": source(
         "import mimetypes",
         "",
