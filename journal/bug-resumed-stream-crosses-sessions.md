@@ -6,10 +6,8 @@
 
 **Cause.** The cursor did not say which session it belonged to.
 
-**Fix.** On an id that has a tombstone, a stream with no `generation` gives ids of the form `SEQ~GENERATION`. A bare number can then come only from an earlier session, and gets 404.
+**The fix that was undone.** On an id that had a tombstone, a stream with no `generation` gave ids of the form `SEQ~GENERATION`, and a bare number got 404. A reader that makes its `Last-Event-ID` from `seq`, as both releases allow, was then told that a live session was not found whenever its id had been used before. A run under random faults hit that three times in four minutes. It needs only a reused id and a broken connection, while the bug also needs a deletion and an opening within the break.
 
-**Weighed.** A generation in every id would close the gap below too, but would break every reader that parses the id as a number.
+**Weighed.** A generation in every id would protect an `EventSource`, but would break every reader that parses the id as a number.
 
-**Test.** `test_a_resumed_stream_does_not_go_on_in_the_next_session` in `tests/api/test_stream_generations.py`.
-
-**Cost.** On a reused id, a reader that makes its own `Last-Event-ID` from `seq` must name the generation. Once the tombstone is forgotten, a bare number is accepted again.
+**It is open.** A reader avoids it by naming the generation in its URL. The test is in `tests/known/`.

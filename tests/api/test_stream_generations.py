@@ -61,22 +61,3 @@ async def test_a_change_that_is_repeated_for_lack_of_room_keeps_its_session(
 
 def _oversize(request, reply):
     return msgspec.msgpack.decode(_told(rq.Ask(1, request), reply).reply, type=rq.Oversize)
-
-
-async def test_a_resumed_stream_does_not_go_on_in_the_next_session(http):
-    async def resume(last_seen, query=""):
-        response = await http.get(f"{PATH}/stream{query}", headers={"Last-Event-ID": last_seen})
-        ids = re.findall(r"^id: (.*)", await response.text(), re.MULTILINE)
-        return ids if response.ok else response.status
-
-    earlier = []
-    for _ in range(3):
-        opened = await http.put(PATH, json={"agent": "count", "args": {"to": 3}})
-        query = "?generation=" + (await opened.json())["generation"]
-        assert [await resume(each) for each in earlier] == [404] * len(earlier)
-        first, *rest = await resume("0")
-        assert await resume(first) == rest and len(rest) == 2
-        assert await resume("1", query) == ["2", "3"]
-        assert [await resume(each, query) for each in earlier[1:]] == [404] * len(earlier[1:])
-        earlier.append(first)
-        await http.delete(PATH)

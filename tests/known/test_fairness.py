@@ -9,7 +9,7 @@ from stoker.bench.runs import make_job
 from tests.policy.office import in_office
 from tests.policy.test_admission import full_host
 from tests.policy.test_crowds import knock, pass_time, small_fleet
-from tests.policy.test_passes import fill_caches, held_for_a_minute
+from tests.policy.test_passes import fill_caches, held_for_a_minute, light_turns_beside_jobs
 from tests.policy.test_slots import ask_beside_a_chatty_session
 
 LONG_CONTEXTS = """
@@ -153,3 +153,23 @@ def test_working_contexts_do_not_push_each_other_out_of_the_cache(tmp_path):
 @known("steps wait while the lost contexts are made again")
 def test_short_steps_stay_prompt_when_a_fifth_of_the_servers_lose_their_caches(tmp_path):
     assert short_steps(tmp_path, A_FIFTH_LOST)["p99"] <= 3
+
+
+@known("a kept slot that is lent to a long call comes back only when that ends")
+@in_office(slots=8, model_slots=8)
+async def test_a_lent_slot_is_there_when_short_steps_need_it(office):
+    users, batch = await office.admitted("user", 4), await office.admitted("batch")
+    await office.work(users, "model", 0.5, steps=20)
+    await asyncio.sleep(12)
+    await office.work(batch, "model", 600, agents=7)
+    await asyncio.sleep(5)
+    await office.work(users, "model", 0.5)
+    await asyncio.sleep(20)
+    assert office.p99("user") <= 3
+
+
+@known("no slot is kept for them yet, so one of the jobs' calls must end")
+@in_office(slots=16)
+async def test_a_light_turn_s_model_calls_are_prompt_beside_its_tenant_s_jobs(office):
+    await light_turns_beside_jobs(office, "model", "user")
+    assert office.ratios("user", 0.5) == pytest.approx([1] * 8, abs=1.5)

@@ -50,9 +50,7 @@ async def test_every_session_of_a_crowd_with_endless_turns_of_long_steps_goes_on
     assert all(office.done(tenant) for _, tenant in crowd)
 
 
-@pytest.mark.parametrize(("use", "tenant"), [("shell", "batch {}"), ("model", "user")])
-@in_office(slots=16)
-async def test_a_light_turn_passes_the_jobs_of_its_own_tenant_or_of_many(office, use, tenant):
+async def light_turns_beside_jobs(office, use, tenant):
     users = await office.admitted("user", 2)
     batch = [(await office.admitted(tenant.format(n)))[0] for n in range(30)]
     await office.work(users, use, 0.5, steps=2)
@@ -60,7 +58,16 @@ async def test_a_light_turn_passes_the_jobs_of_its_own_tenant_or_of_many(office,
     await office.work(batch, use, 4, agents=4)
     await asyncio.sleep(25)
     await office.work(users, use, 0.5, steps=2)
-    await asyncio.sleep(5)  # No slot is kept for them yet, so one of the jobs' calls must end.
+    await asyncio.sleep(3)
+
+
+@pytest.mark.parametrize(("use", "tenant"), [("shell", "batch {}"), ("model", "user")])
+@in_office(slots=16)
+async def test_a_light_turn_passes_the_jobs_of_its_own_tenant_or_of_many(office, use, tenant):
+    await light_turns_beside_jobs(office, use, tenant)
+    if use == "shell":  # For a model this is a known issue.
+        assert office.ratios("user", 0.5) == pytest.approx([1] * 8, abs=1.5)
+    await asyncio.sleep(2)
     assert sum(s == 0.5 and end is not None for _, s, end in office.steps["user"]) == 8
 
 

@@ -619,3 +619,21 @@ def test_a_task_s_restart_does_not_cut_a_cancelled_agent_s_clean_up_short():
                 await asyncio.sleep(0.1); await steps('tidy'); task.cancel()
     """)
     assert "tidy 2" in done
+
+
+@pytest.mark.parametrize(
+    ("then", "ending"),
+    [("raise ValueError", "FAILED"), ("await task", "CANCELLED"), ("pass", "CANCELLED")],
+)
+def test_a_task_s_restart_does_not_decide_how_a_cancelled_agent_ends(then, ending):
+    _, status = cancelled(f"""
+        async def main():
+            async def rotate():
+                await echo('summarize'); stoker.restart()
+            task = asyncio.create_task(rotate())
+            try:
+                await stoker.receive()
+            finally:
+                await asyncio.wait([task]); {then}
+    """)
+    assert status.name == ending

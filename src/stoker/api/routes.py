@@ -227,32 +227,21 @@ async def stream_events(request: web.Request, query: queries.Following) -> web.S
     """Follow a session as server-sent events: `message`, `tokens`, and last `end`.
     If the stream closes before `end`, ask any host again with `Last-Event-ID`, and with the
     `generation` that the header `Stoker-Generation` gave. After `deleted`, do not."""
-    url_names_it = bool(query.generation)
-    last_seen, _, in_ids = request.headers.get("Last-Event-ID", "").partition("~")
-    if last_seen == DELETED_ID or (in_ids and query.generation not in ("", in_ids)):
-        raise NotFound("the session that this stream followed has been deleted")
-    if last_seen or in_ids:
-        named = query.generation or in_ids
-        query = queries.read_query(request, queries.Following, after=last_seen, generation=named)
+    if last_seen := request.headers.get("Last-Event-ID"):
+        if last_seen == DELETED_ID:
+            raise NotFound("the session that this stream followed has been deleted")
+        query = queries.read_query(request, queries.Following, after=last_seen)
     tokens_after = 0 if query.tokens else None
     response = web.StreamResponse(headers=STREAM_HEADERS)
 
     async def relay(question: requests.ReadEvents) -> requests.ReadEvents | None:
-        nonlocal in_ids
         answer, values = await _ask(request, question, stream=True)
         batch, following = advance(question, answer)
         if not response.prepared:
             assert isinstance(answer, requests.Events)
-            if answer.reused and last_seen and query.after and not query.generation:
-                raise NotFound(
-                    "this id has been used again, so the stream may have followed a deleted "
-                    "session. Resume with the `id` that it gave last, or name a `generation`"
-                )
-            in_ids = answer.status.generation if answer.reused else in_ids
             response.headers[GENERATION_HEADER] = answer.status.generation
             await response.prepare(request)
-        frames = encode_frames(batch, "" if url_names_it else in_ids)
-        await write(request, response, *bodies.attach_values(frames, values))
+        await write(request, response, *bodies.attach_values(encode_frames(batch), values))
         request[ROOM].hold(0)
         if len(batch) > 1 or values:
             await asyncio.sleep(0)  # Catching up on an ended session need not wait for anything.

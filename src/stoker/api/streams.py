@@ -58,13 +58,11 @@ async def follow(sessions: Sessions, first: ReadEvents) -> AsyncGenerator[list[S
         yield batch
 
 
-def encode_frames(items: Iterable[StreamItem], generation: str = "") -> bytes:
-    """With a generation, each id is `SEQ~GENERATION`."""
-    suffix = b"~" + generation.encode() if generation else b""
+def encode_frames(items: Iterable[StreamItem]) -> bytes:
     frames: list[bytes] = []
     for item in items:
         data = on_one_line(msgspec.json.encode(item))  # A line break would end the field.
-        cursor = b"id: %d%b\n" % (item.seq, suffix) if isinstance(item, Emitted) else b""
+        cursor = b"id: %d\n" % item.seq if isinstance(item, Emitted) else b""
         frames += b"event: %b\n%bdata: " % (_NAMES[type(item)], cursor), data, b"\n\n"
     return b"".join(frames) or HEARTBEAT
 

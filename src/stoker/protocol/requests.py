@@ -172,8 +172,6 @@ class Events(Struct, tag=True, tag_field="type"):
     status: SessionStatus
     provisional: list[Provisional] = []
     tokens_cursor: int = 0
-    reused: bool = False
-    """An earlier session is known to have had the id. A request that may wait is not told."""
 
 
 class Span(Struct, array_like=True, gc=False):

@@ -1,14 +1,12 @@
 """Which of a shard's sessions a request means, from its id, its tenant and its generation."""
 
-from msgspec.structs import replace
-
 from stoker.errors import Conflict, Gone
 from stoker.host.core.state import Session
 from stoker.host.shards.shard import Shard
 from stoker.host.shards.tombstones import generation_of, uid_of
 from stoker.host.storage.records import Row
 from stoker.protocol import requests as rq
-from stoker.protocol.sharding import id_in, own_key
+from stoker.protocol.sharding import own_key
 
 
 def generation_in(found: Session | Row) -> str:
@@ -53,12 +51,6 @@ def opened_differently(request: rq.Open) -> Conflict:
 def tombstone_names(request: rq.SessionRequest) -> tuple[str, str]:
     """What a tombstone calls the session, and what one of format 2 does."""
     return own_key(request.session, request.tenant or ""), request.session
-
-
-def is_reused(shard: Shard, request: rq.SessionRequest, found: Session | Row) -> bool:
-    """An earlier session of its tenant is known to have had the id."""
-    names = tombstone_names(replace(request, session=id_in(request.session), tenant=found.tenant))
-    return any(map(shard.tombstones.was_deleted, names))
 
 
 def require_unused(shard: Shard, request: rq.Open) -> None:

@@ -349,7 +349,6 @@ class Service:
             if isinstance(found, Session) and found.waking and deadline_s < now() + STATUS_WAIT_S:
                 await self._await_replay(shard, found)
             page = rq.Events([], status_of(self._rt, id, found), [], request.tokens_after or 0)
-            page.reused = not request.wait_s and naming.is_reused(shard, request, found)
             if isinstance(found, Session):
                 _fill(page, found, request)
                 self._add_tokens(page, found, request)
