@@ -13,3 +13,6 @@ up, as later ones did.
 **Test.** `test_a_task_s_restart_does_not_cut_a_cancelled_agent_s_clean_up_short`.
 
 **Cost.** None.
+
+**What the first fix got wrong.** The restart still settled the outcome as cancelled, so the next tester saw the clean-up's own exception
+vanish. It now ends only the task that calls it.

@@ -7,9 +7,7 @@ import pytest
 
 from stoker.client import AsyncClient
 from stoker.errors import Refused, StokerError
-from stoker.host.shards import tombstones
 from stoker.protocol import requests as rq
-from stoker.protocol.sharding import shard_of
 from tests.api.rig import Meddling, running
 
 
@@ -40,15 +38,11 @@ async def test_a_refused_open_stays_refused_when_a_proxy_has_kept_a_copy():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a shard forgets in the end that an id was used"
+    strict=True, raises=AssertionError, reason="a cursor does not say which session it is of"
 )
-async def test_a_stream_that_is_resumed_very_late_stays_with_its_session(monkeypatch):
-    monkeypatch.setattr(tombstones, "KEPT_S", 0)
-    monkeypatch.setattr(tombstones, "TOMBSTONES_MAX", 1)
-    neighbour = next(id for id in map(str, range(99)) if shard_of(id, 4) == shard_of("s", 4))
+async def test_a_resumed_stream_stays_with_its_session(monkeypatch):
     async with running() as rig, AsyncClient(rig.host) as client, aiohttp.ClientSession() as http:
-        for id in "s", neighbour:
-            await (await client.open("same", id=id)).delete()
+        await (await client.open("same", id="s")).delete()
         await client.open("count", {"to": 3}, id="s")
         url = f"{await rig.front(rig.host)}/v1/sessions/s/stream"
         async with http.get(url, headers={"Last-Event-ID": "1"}) as response:

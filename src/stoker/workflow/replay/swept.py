@@ -175,17 +175,20 @@ class SweptRun(Run):
     def restart(self, args: bytes, holes: list[Future[Any]]) -> None:
         """Its tasks go on until its function has ended, but a message would be lost on them."""
         assert self._main is not None
-        if self._outcome is None:
+        caller = cast(Task | None, asyncio.current_task())
+        is_cleaning_up = self._asked_to_stop and is_unwinding(self._main)
+        if self._outcome is None and is_cleaning_up and caller is not self._main:
+            if caller is not None:  # It ends only itself.
+                caller.unwind(spared=True)
+        elif self._outcome is None:
             if self._mailbox is not None and not self._asked_to_stop:
                 self._mailbox.serve_calls()
             for hole in holes:
                 hole.done()  # A message that is here is handed on as an argument.
             self._outcome = _CANCELLED if self._asked_to_stop else (Status.RESTARTED, args, holes)
-            caller = cast(Task | None, asyncio.current_task())
             if caller is not None:
                 caller.unwind(spared=True)
-            is_cleaning_up = self._asked_to_stop and is_unwinding(self._main)
-            if caller is not self._main and not is_cleaning_up:
+            if caller is not self._main:
                 self._main.cancel()
                 self._main.renew(spared=True)
             if self._mailbox is not None:
