@@ -24,12 +24,12 @@ Plain words are saved (`bug-text-read-on-first-use-differs.md`). Text with a cod
 
 A container is saved whole, and a file's secret has no name by which a restore could fetch it, as one of the environment has. Leaving the container out would lose the other data, and refusing every key that is named like a secret would refuse tokens that are the object's own. So only a first-use block, and a line that reads the file straight into a key, are recognised (`bug-a-header-from-a-file-reaches-the-ledger.md`).
 
-## A first-use block that a later call skips
-
-A header, or a file's secret, that a block sets is left out with the block's flag. If only a `login` comes to the block, a method that just reads the entry finds none after a restore. Plain words in a dict are now saved (`bug-a-first-use-block-loses-state.md`). Saving the rest would put logins in the ledger. Refusing a reader that can skip the block was built for resources and undone, as told above, and was not tried again here.
-
-Headers that have both the object's entries and a block's secret are refused if a line reads the file straight into the key. If the secret came by another way, they are still left out whole: saving them would store it, and it cannot be told from a token that is the object's own.
-
 ## A passing change to a large global, with `shared=True`
 
 A step does not compare a large variable unless async code changes it by name. It also compares what the waiting functions hold (`bug-a-neighbour-sees-a-changed-row.md`). A helper that changes a row through a local variable and returns, a wait, and another call of that helper are still not seen. Comparing everything at each step made awaits time out (`bug-shared-awaits-compare-every-global.md`). Python 3.12's watchers of dicts could tell at no cost, but lists have none.
+
+## First-use blocks that read a file or set headers
+
+A tester of the fixes found three losses at a restore. A block that reads a file and a list of callers runs again and takes the next caller, which format 2 got right. A header that a method set before a block set another is gone. An entry that only a `login` loads is missing for a method that just reads it. The same tester found logins that are now refused: behind a test for their key, or in two httpx clients.
+
+We built a fix and undid it (2b59862). It counted a changed global as state, compared headers around each block, and took a test for a key as a first use. The next tester showed that it was worse. A login in `__init__` behind such a test vanished, one user's key became another's when the file's name came from a global, and a secret whose path came from a setting reached the ledger. All of those had been refused or kept out. Guessing from bytecode whether a block will run again has now failed in both directions several times. The plain rule that is left is to leave out only what a `functools.cache` function holds, and to save or refuse all else, at the price of refusing many released programs.

@@ -38,6 +38,13 @@ LOST = {
         "    text = open('main.py').read()\n    S.headers['token'] = text; UP = True\n"
         "return S.headers.get('user')",
     ),
+    "what a block that reads a file took from a call": source(
+        "H, USERS, UP = {}, [], False",
+        "",
+        "global UP\nUSERS.append(x)\nif not UP:\n"
+        "    H['text'] = open('main.py').read(); H['user'] = USERS[-1]; UP = True\n"
+        "return H['user']",
+    ),
     "a library's function": source(
         "import mimetypes",
         "",
@@ -93,3 +100,10 @@ def test_a_secret_that_a_method_reads_into_a_dict_of_the_import_s_is_not_saved(t
     write(tmp_path, main=source("HEADERS = {'accept': 'text'}", "", use))
     with nodes(1) as [node]:
         assert b"sk-0123456789" not in (node.run(tmp_path, ["a"])[1] or b"")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a test for a key is no first use")
+def test_a_login_behind_a_test_for_its_header_is_not_refused(tmp_path):
+    use = "if 'token' not in S.headers: S.headers['token'] = open('main.py').read()\nreturn 1"
+    code = source("import requests\nS = requests.Session()", "", use)
+    assert with_and_without_a_restore(tmp_path, code) == (1, 1)

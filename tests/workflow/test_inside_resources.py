@@ -369,7 +369,7 @@ REFUSED = {
     "HEADERS": source(
         "HEADERS = {'accept': 'text'}",
         "",
-        "if x == 'a': HEADERS['key'] = open('main.py').read()",
+        "if 'key' not in HEADERS: HEADERS['key'] = open('main.py').read()",
     ),
     "DB.transaction": database("DB.execute('insert into t values (1)')"),
     "DB.transaction (of a file)": database("DB.execute('insert into t values (1)')", path="file"),
@@ -420,86 +420,6 @@ def test_a_header_that_a_block_reads_from_a_file_is_read_again(node, tmp_path, m
         (tmp_path / "key").write_text(key)
         answers, state = node.run(tmp_path, [*"ab"], state)
         assert answers == [key, key] and key.encode() not in state
-
-
-KEY = "sk-0123456789"
-LOGIN = "['Authorization'] = open('key').read()"
-
-
-def once(top, before, block, answer):
-    use = f"global UP\n{before}\nif not UP:\n    {block}; UP = True\nreturn {answer}"
-    return source(f"import httpx, requests\n{top}\nUP = False", "", use)
-
-
-def if_missing(made, test, more="pass"):
-    top = f"import httpx, requests\nAPI = {made}"
-    use = f"{more}\nif {test}:\n    IT{LOGIN}\nreturn IT['Authorization']"
-    return source(top, "", use.replace("IT", "API" if made[0] == "{" else "API.headers"))
-
-
-NAMED = "if x == 'a': API.headers['user'] = x"
-BESIDE_A_FILE = {
-    "a block that reads a list of the calls": once(
-        "H, U = {}, []", "U.append(x)", "H['a'] = open('words').read(); H['b'] = U[-1]", "H"
-    ),
-    "a block that reads the last call": once(
-        "H, U = {}, None", "global U; U = x", "H['a'] = open('words').read(); H['b'] = U", "H"
-    ),
-    "a header from before a block": once(
-        "API = requests.Session()", NAMED, "API.headers['a'] = 'b'", "API.headers.get('user')"
-    ),
-    "two clients' logins": once(
-        "A, B, ON = httpx.Client(), httpx.Client(), False\n"
-        f"def other():\n    global ON\n    if not ON:\n        B.headers{LOGIN}; ON = True",
-        "other()",
-        f"A.headers{LOGIN}",
-        "A.headers['Authorization'] + B.headers['Authorization']",
-    ),
-    "a missing header": if_missing("requests.Session()", "'Authorization' not in IT"),
-    "a missing header of httpx": if_missing("httpx.Client()", "'Authorization' not in IT"),
-    "a missing key": if_missing("{'accept': 'text'}", "'Authorization' not in IT"),
-    "an unset key": if_missing("{'Authorization': None}", "IT['Authorization'] is None"),
-    "keywords": source("H = {}", "", "H['keywords'] = open('words').read()\nreturn H"),
-    "words that one call loads": source(
-        "H = {}\ndef load():\n    if not H: H['topics'] = open('words').read()",
-        "",
-        "if x == 'a': load()\nreturn H",
-    ),
-}
-
-
-def write_with_files(folder, code):
-    (folder / "key").write_text(KEY)
-    (folder / "words").write_text("refund, invoice, billing")
-    write(folder, main=code)
-
-
-@pytest.mark.parametrize("name", BESIDE_A_FILE)
-def test_it_is_carried_without_the_file_s_secret(node, tmp_path, name):
-    write_with_files(tmp_path, BESIDE_A_FILE[name])
-    steady, state = node.run(tmp_path, [*"abc"])[0], None
-    assert "BadRequest" not in str(steady)
-    for call, expected in zip("abc", steady, strict=True):
-        [answer], state = node.run(tmp_path, [call], state)
-        assert answer == expected and KEY.encode() not in state
-
-
-MIXED = {
-    "before a block": once("API = requests.Session()", NAMED, f"API.headers{LOGIN}", "1"),
-    "in a block": once("H, U = {1: 2}, []", "U.append(x)", f"H{LOGIN}; H['b'] = U[-1]", "1"),
-    "that another method counts on": if_missing("requests.Session()", "'Authorization' not in IT")
-    + "    def ask(self): API.get('http://a.test')",
-    "that only one call looks for": source(
-        "H = {1: 2}", "", f"if x == 'a':\n    if 'Authorization' not in H: H{LOGIN}"
-    ),
-    "beside a missing header": if_missing("requests.Session()", "'Authorization' not in IT", NAMED),
-}
-
-
-@pytest.mark.parametrize("name", MIXED)
-def test_a_file_s_secret_that_cannot_be_left_out_is_refused(node, tmp_path, name):
-    write_with_files(tmp_path, MIXED[name])
-    assert "looks like a secret" in str(node.run(tmp_path, ["a"])[0])
 
 
 def test_so_is_a_later_change_to_a_resource_in_a_dict(node, tmp_path):

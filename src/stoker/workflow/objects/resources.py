@@ -70,12 +70,6 @@ class Resources:
         self._by_blocks: dict[tuple[Place, Any], int] = {}
         self._opened: dict[tuple[Place, Any], int] = {}
         """The ids of the values that blocks have made, and of the resources that are checked."""
-        self._logins: dict[tuple[Place, Any], Setup] = {}
-        """The blocks that have read a secret into a mapping since the last snapshot."""
-        self._filled: dict[Place, Callable[[], bool]] = {}
-        """For each mapping that a block has changed: whether other code has changed it too."""
-        self._first_entries: dict[Place, dict[Any, Any]] = {}
-        self._begun: set[Setup] = set()
         self._acted: set[str] = set()
         """The flags of blocks that have acted outside the process."""
         self.tables: dict[str, int] = {}
@@ -92,19 +86,6 @@ class Resources:
         vars(self).pop("_setups", None)
         vars(self).pop("_loose", None)
         vars(self).pop("_read_keys", None)
-        self._tested_keys = setups.keys_filled_if_missing(self._image.functions)
-        for place in self._mappings_named({name for name, _ in self._tested_keys}):
-            if not place.differs_inside():
-                self._first_entries[place] = dict(place.value.items())
-
-    def _mappings_named(self, names: Collection[str]) -> list[Place]:
-        """Dicts, and libraries' mappings such as a client's headers."""
-        return [
-            place
-            for place in (self._image.watched if names else ())
-            if (cls := type(place.value)) is dict or (place.library and issubclass(cls, Mapping))
-            if _as_code_names_it(Change(place, INSIDE, None)) in names
-        ]
 
     @cached_property
     def _setups(self) -> list[Setup]:
@@ -144,22 +125,7 @@ class Resources:
         variables = self._variables(setup, setup.guard)
         return not all(_is_unset(place.read().get(key)) for place, key in variables)
 
-    def _mappings(self, setup: Setup) -> list[Change]:
-        """Those that have changed, such as a client's headers, of the names that a block fills."""
-        if current_rules() < 3:
-            return []
-        named = self._mappings_named(setup.stores.difference(self._unset))
-        return [change for change in changes_in(self._image, named) if change.key is INSIDE]
-
-    def _is_mixed(self, change: Change) -> bool:
-        return change.key is INSIDE and self._filled.get(change.place, lambda: False)()
-
     def _began(self, setup: Setup) -> None:
-        if setup not in self._begun:
-            self._begun.add(setup)
-            for change in self._mappings(setup):
-                if change.place not in self._filled or self._is_mixed(change):
-                    self._filled[change.place] = _always
         if setup.acts_outside and setup not in self._effects:
             guards = self._variables(setup, setup.guard)
             if any(place.variables[key] is False for place, key in guards):
@@ -183,19 +149,13 @@ class Resources:
         if setup in self._effects and self._effects[setup] != effects.counted()[0]:
             self._acted.add(setup.guard)
         image = self._image
-        for change in self._mappings(setup):
-            may_be_left = change.place.library or _new_secrets(change)
-            if may_be_left and self._filled.get(change.place) is not _always:
-                self._filled[change.place] = stamps.of_a_setting(image.package, change.value)
         if names := {setup.guard, *setup.stores}.intersection(self._unset):
             for change in changes_in(image):
                 if change.name in names:
                     if setup not in self._loose:
                         self._by_blocks[change[:2]] = id(change.value)
                     self.insides.watch(change, afresh=setup in self._loose)
-                elif _is_a_login_from_a_file(change, setup) and not self._is_mixed(change):
-                    if change[:2] not in self._left:
-                        self._logins[change[:2]] = setup
+                elif _is_a_login_from_a_file(change, setup):
                     differs = stamps.of_a_setting(image.package, change.value)
                     self._left[change[:2]] = change.value, differs
         for name in setup.makes:
@@ -281,7 +241,8 @@ class Resources:
         self, changes: list[Change], attributes: Collection[str] = (), held: Collection[int] = ()
     ) -> list[Change]:
         """`held` has the ids of the values that the snapshot holds. Raises `Unsavable`."""
-        state = {*attributes, *(each.name for each in changes if self._is_state(each))}
+        others = (each.name for each in changes if not each.place.library)
+        state = {*attributes, *(name for name in others if name not in self._unset)}
         data, left = [], set[str]()
         for change in changes:
             is_held = type(change.value) not in SCALARS and id(change.value) in held
@@ -294,52 +255,16 @@ class Resources:
                 data.append(change)
         blocks = self._repeated(left, data, changes) if self._setups else []
         data = [change for change in data if not self._is_made_again(change, blocks, state)]
-        data = [change for change in data if not self._is_read_if_missing(change, state)]
         for change in data if current_rules() >= 3 else ():
             self._check_entries(change)
         return data
 
-    def _is_state(self, change: Change) -> bool:
-        """Whether a block that reads it may do something else in a new process."""
-        name = change.name
-        if change.place.library or name not in self._unset:
-            return not change.place.library
-        blocks = [each for each in self._setups if name in each.names]
-        if not blocks or any(
-            name == each.guard or name in each.makes & each.stores for each in blocks
-        ):
-            return False
-        return not gains_only_resources(self._image, change)
-
     def _check_entries(self, change: Change) -> None:
-        if keys := self._secrets_from_files(change):
-            raise Unsavable(change.title, None, f"its {keys[0]!r} looks like a secret. {_CACHE}")
-
-    def _secrets_from_files(self, change: Change) -> list[str]:
-        """Their keys."""
-        if not (keys := self._read_keys.get(_as_code_names_it(change))):
-            return []
-        found = _new_secrets(change).items()
-        return [k for k, text in found if k.lower() in keys and not self._secrets.is_known(text)]
-
-    def _is_read_if_missing(self, change: Change, state: set[str]) -> bool:
-        """Whether all that differs in it is secrets that a new process will read again."""
-        if current_rules() < 3 or change.is_saved or not (keys := self._secrets_from_files(change)):
-            return False
-        blocks = (self._tested_keys.get((_as_code_names_it(change), k.lower())) for k in keys)
-        holder = change.place.parent if change.place.library else change.place
-        if not (holder and holder.parent):
-            return False
-        users = self._users(Change(holder.parent, holder.step, None))[0]
-        for block in blocks:
-            if block is None or not block.names.isdisjoint(state):
-                return False
-            filler, _ = block
-            if not all(each is filler or _calls(each, [filler]) for each in users):
-                return False
-        blank = dict.fromkeys(keys)
-        first = self._first_entries.get(change.place)
-        return first is not None and _are_alike(first | blank, dict(change.value.items()) | blank)
+        for key, text in _new_secrets(change).items() if self._read_keys else ():
+            if key.lower() in self._read_keys.get(
+                _as_code_names_it(change), ()
+            ) and not self._secrets.is_known(text):
+                raise Unsavable(change.title, None, f"its {key!r} looks like a secret. {_CACHE}")
 
     @cached_property
     def _read_keys(self) -> dict[str, set[str]]:
@@ -360,8 +285,6 @@ class Resources:
             if change.key != databases.CONTENTS and change.key in databases.WHY:
                 raise Unsavable(change.title, None, databases.WHY[change.key])
             return False
-        if (login := self._logins.pop(change[:2], None)) and not self._repeats(login, state):
-            self._left.pop(change[:2], None)
         if known := self._left.get(change[:2]):
             if value is known[0]:
                 if not (is_held and can_be_saved(image, value)) and not known[1]():
@@ -536,10 +459,6 @@ class Resources:
         blocks = [each for each in blocks if change.name in (each.guard, *each.stores)]
         if not blocks or change.is_saved:
             return False
-        if change.place.library and self._is_mixed(change):
-            # A secret that `_check_entries` would not refuse must still stay out of the snapshot.
-            unknown = (not self._secrets.is_known(each) for each in _new_secrets(change).values())
-            return any(unknown) and not self._secrets_from_files(change)
         if change.value is True or _is_only_a_setting(change):
             return True
         if (load := self._load_of(change, state)) and not load.setup.has_chance:
@@ -562,12 +481,10 @@ _ONCE = (
 
 
 def _is_prose_from_a_file(change: Change, setup: Setup) -> bool:
-    if change.place.library or not setup.reads_only_files:
+    if change.place.library or not setup.reads_only_files or type(change.value) is not str:
         return False
-    entries = change.value if type(change.value) is dict else {change.name: change.value}
-    labels = [each for each in (change.name, *entries, *setup.code.co_consts) if type(each) is str]
-    is_plain = all(type(text) is str and is_prose(text) for text in entries.values())
-    return is_plain and not any(map(is_a_secrets_name, labels))
+    labels = [change.name, *(each for each in setup.code.co_consts if type(each) is str)]
+    return is_prose(change.value) and not any(map(is_a_secrets_name, labels))
 
 
 def _new_secrets(change: Change) -> dict[str, str]:
@@ -578,33 +495,13 @@ def _new_secrets(change: Change) -> dict[str, str]:
     first = {each for each in change.place.items if type(each) is str}
     entries = value.items() if isinstance(value, Mapping) else ()
     texts = ((k, v) for k, v in entries if type(k) is str and type(v) is str and v not in first)
-    return {k: v for k, v in texts if _is_a_secret_entry(k.lower(), v)}
-
-
-def _is_a_secret_entry(key: str, text: str) -> bool:
-    """Plain words can be a passphrase, but not a key or a token."""
-    if not is_a_secret(key.replace("authorization", "auth"), text):
-        return False
-    return "pass" in key or "secret" in key or not is_prose(text)
-
-
-def _are_alike(first: dict[Any, Any], now: dict[Any, Any]) -> bool:
-    pairs = ((first[key], now[key]) for key in first)
-    return first.keys() == now.keys() and all(
-        a is b or (type(a) is type(b) is str and a == b) for a, b in pairs
-    )
-
-
-def _always() -> bool:
-    return True
+    return {k: v for k, v in texts if is_a_secret(k.lower().replace("authorization", "auth"), v)}
 
 
 def _is_a_login_from_a_file(change: Change, setup: Setup) -> bool:
-    if current_rules() < 3 or not setup.makes:
+    if change.is_saved or setup.reads_self or setup.has_chance or current_rules() < 3:
         return False
-    if change.is_saved or setup.reads_self or setup.has_chance:
-        return False
-    is_its_own = _as_code_names_it(change) in setup.stores - {setup.guard}
+    is_its_own = _as_code_names_it(change) in setup.stores & setup.makes - {setup.guard}
     return is_its_own and bool(setup.names & setups.READS_A_FILE and _new_secrets(change))
 
 

@@ -186,47 +186,17 @@ def keys_read_from_files(functions: list[FunctionType]) -> dict[str, set[str]]:
     for function in (each for each in functions if READS_A_FILE & {*each.__code__.co_names}):
         lines = defaultdict[object, list[dis.Instruction]](list)
         for step in dis.get_instructions(function):
-            lines[_line(step)].append(step)
+            lines[step.positions and step.positions.lineno].append(step)
         for line in lines.values():
             if _names(line) & {"read", "readline", "read_text"}:
+                keys = {
+                    a.argval
+                    for a, b in pairwise(line)
+                    if b.opname == "STORE_SUBSCR" and a.opname == "LOAD_CONST"
+                }
                 for name in _changed(line):
-                    found[name].update(str(key).lower() for key in _keys_set(line))
+                    found[name].update(str(key).lower() for key in keys)
     return found
-
-
-class Filler(NamedTuple):
-    function: FunctionType
-    names: set[str]
-    """The others that its block has."""
-
-
-def keys_filled_if_missing(functions: list[FunctionType]) -> dict[tuple[str, str], Filler]:
-    """Each block such as `if "key" not in a: a["key"] = file.read()` that reads no argument and
-    is under no other condition, by `a` and the key in lower case."""
-    found = {}
-    for function in (each for each in functions if READS_A_FILE & {*each.__code__.co_names}):
-        steps = list(dis.get_instructions(code := function.__code__))
-        jumps = [step for step in steps if "JUMP" in step.opname]
-        for jump in (step for step in jumps if "_IF_" in step.opname):
-            if any(other.offset < jump.offset < other.argval for other in jumps):
-                continue
-            test = [s for s in steps if s.offset < jump.offset and _line(s) == _line(jump)]
-            body = [s for s in steps if jump.offset < s.offset < jump.argval]
-            if _takes_input(code, test + body) or any(map(loads_self, test + body)):
-                continue
-            for key in _keys_set(body) & {s.argval for s in test if s.opname == "LOAD_CONST"}:
-                for name in _changed(body) & _names(test):
-                    found[name, str(key).lower()] = Filler(function, _names(test + body) - {name})
-    return found
-
-
-def _keys_set(steps: list[dis.Instruction]) -> set[object]:
-    keys = (a for a, b in pairwise(steps) if b.opname == "STORE_SUBSCR")
-    return {key.argval for key in keys if key.opname == "LOAD_CONST"}
-
-
-def _line(step: dis.Instruction) -> object:
-    return step.positions and step.positions.lineno
 
 
 def loads_later(frame: FrameType, functions: list[FunctionType]) -> bool:
