@@ -1,6 +1,7 @@
 """With no majority running, a member starts only on evidence that is fresh, whole and its own."""
 
 import asyncio
+import json
 import os
 import signal
 from contextlib import AsyncExitStack
@@ -404,3 +405,14 @@ async def test_a_log_is_whole_only_with_every_record_before_the_writers_position
         damaged = bytearray(data)
         damaged[ends[5] + bit // 8] ^= 1 << bit % 8
         assert not wal.ends_at(bytes(damaged), ends[-1])
+
+
+async def test_a_proof_does_not_count_while_its_witness_is_silent(trio, until):
+    for name in (A, B, C):
+        await trio.copy_of(name)
+    await trio.stop(B)
+    assert json.loads((trio.data / B / "etcd/stop").read_bytes())["witnesses"]
+    trio.crash(A, C)
+    trio.start(B)
+    await until(partial(has_decided, trio, B))
+    assert await trio.stays_out(B, until)
