@@ -35,6 +35,38 @@ Two ways of keeping a last slot were built and [undone](bug-no-slot-for-an-occas
 ## A first call beside an idle kept slot
 
 [Half of the kept slots are lent](bug-first-call-starves-beside-kept-slots.md) to a short queue. With one kept slot left, or a longer queue, the call waits for a long one to end. Lending all would let a long call stop every short step.
+This is a regression from 7b4c84e, whose model servers kept no slots. Undoing that would bring back short steps of 40x beside any backlog of long calls.
+
+Three rules were tried as patches on the simulated cluster, on a model server, one run each. Long calls take 600 s, and a stream is one session's 0.5 s calls. The first four rows are the longest
+that a new session's 0.2 s call took, where "stuck" means the whole 120 s. The others are the p99 of short steps beside a backlog of sessions with one long call each.
+
+| 8 slots unless marked | Today | A bound of 10 s, for one session at a time that has nothing running | The same, if it leaves a slot free | Keep no more than were in use at once in the last 30 s |
+|---|---|---|---|---|
+| 6 long, a stream, 3 new sessions | stuck | 11 s | 12 s | 1 s |
+| 6 long, a stream, 8 new | stuck | 14 s | 17 s | 66 s |
+| 6 long, 2 streams, 3 new | stuck | 13 s | stuck | stuck |
+| 7 long, a stream, 1 new | stuck | 10 s | stuck | stuck |
+| A stream on 4 slots | 1.0x | **379x** | 1.0x | 1.0x |
+| 8 users who think for 3.5 s | 2.1x | **14x** | **14x** | 2.1x |
+| One stream, and later three more | 2.0x | **4.0x** | **4.0x** | **4.0x** |
+
+None was kept. The bound ends every such wait, but a first call may be long, and then it stalls sessions that are known to be short in place of one that may be.
+The last rule is the nearest. It cures half of the cases, and gives the margin for growth to every backlog. With 10 s in place of 30, its 66 s became 24.
+
+## Light users beside a partly busy pool
+
+Eight users a second open a session, and make one 0.25 s model call 3 s later, on 16 idle slots. With the sandbox idle, 28 of 320 are refused, none in the second half. With 4 of its 8 slots busy, 213 are, and 291 on 7b4c84e.
+A small fleet's places are sized by its busiest pool, and users who are typing hold them. The pass for spare pools adds only about two sessions a second.
+
+| Tried, one run each, before [the pass was mended](bug-spare-room-given-out-twice.md) | Light users refused | p99 of a heavy crowd on 8 model slots |
+|---|---|---|
+| No change | 209 | 2.3x |
+| Free a tenant of spare pools from the small fleet's places | 20 | **15x** |
+| Count a session that passes for 1 s, not 5 | 20 | **27x** |
+
+Neither was kept, since a refusal can be retried and an admission cannot be taken back.
+The same places err the other way too. Beside 30 busy sandbox slots of 32, they let 15 users who type for 4.5 s onto 8 model slots, at 6.3x. 7b4c84e let in 8, at 1.0x. Beside 20 busy slots, users who do not type at all take 4.8x, and 2.0x on 7b4c84e.
+Why the older door admitted fewer was not traced. Places for each pool might cure both, and would be a redesign.
 
 ## A long wait at the gate
 

@@ -9,6 +9,7 @@ from stoker.bench.runs import make_job
 from tests.policy.office import in_office
 from tests.policy.test_admission import full_host
 from tests.policy.test_crowds import knock, pass_time, small_fleet
+from tests.policy.test_opening import crowd_comes_to_the_spare_pool, light_users_come
 from tests.policy.test_passes import fill_caches, held_for_a_minute, light_turns_beside_jobs
 from tests.policy.test_slots import ask_beside_a_chatty_session
 
@@ -103,6 +104,20 @@ def test_a_small_idle_fleet_admits_a_hundred_sessions_within_two_seconds():
     assert admitted > 100
 
 
+@known("a small fleet's places follow its busiest pool, whichever pool a session will use")
+@in_office(slots=8)
+async def test_light_users_are_admitted_while_another_pool_is_half_busy(office):
+    await office.work(await office.admitted("batch", 4), "tests", 20)
+    await asyncio.sleep(8)
+    assert all((await light_users_come(office, "model", 0.25))[120:])
+
+
+@known("the line's places follow the busy pool until the crowd's load has shown")
+@in_office(slots=32, model_slots=8)
+async def test_a_slow_crowd_for_a_small_pool_is_refused_while_a_larger_one_is_busy(office):
+    assert await crowd_comes_to_the_spare_pool(office, 30, 4.5) <= 3
+
+
 @known("no slot is kept for steps whose mean use is next to nothing")
 @pytest.mark.parametrize(("use", "other"), [("shell", "tests"), ("shell",) * 2, ("model",) * 2])
 @in_office(slots=8, model_slots=8)
@@ -121,6 +136,12 @@ async def test_a_user_who_comes_now_and_then_finds_a_slot_beside_long_calls(offi
 @in_office(slots=8, model_slots=8)
 async def test_a_first_call_gets_the_only_slot_that_long_calls_leave(office):
     assert await ask_beside_a_chatty_session(office, 7) == 3
+
+
+@known("more first calls than there are kept slots look like a backlog of long ones")
+@in_office(slots=8, model_slots=8)
+async def test_three_first_calls_at_once_get_a_kept_slot_that_is_idle(office):
+    assert await ask_beside_a_chatty_session(office, 6, agents=3) > 0
 
 
 @known("with full caches and no room at the gate, only one turn goes every 10 s")

@@ -7,20 +7,27 @@ import pytest
 from tests.policy.office import in_office
 
 
-@pytest.mark.parametrize(("typing_s", "tenants"), [(1, 1), (3, 1), (4.5, 1), (3, 80)])
-@in_office(slots=8)
-async def test_a_crowd_that_a_small_fleet_cannot_serve_is_refused(office, typing_s, tenants):
+async def crowd_comes(office, use, typing_s, tenants=1):
+    """80 users open sessions, and then take 1 s steps. Returns each admitted one's tenant."""
+
     async def user(number):
         await asyncio.sleep(2 + number / 80)
         for _ in range(20):
             if session := await office.open(f"tenant {number % tenants}"):
                 await asyncio.sleep(typing_s)
-                await office.work([session], "shell", 1)
+                await office.work([session], use, 1)
                 return session[1]
             await asyncio.sleep(0.5)
 
     admitted = [tenant for tenant in await asyncio.gather(*map(user, range(80))) if tenant]
     await asyncio.sleep(20)
+    return admitted
+
+
+@pytest.mark.parametrize(("typing_s", "tenants"), [(1, 1), (3, 1), (4.5, 1), (3, 80)])
+@in_office(slots=8)
+async def test_a_crowd_that_a_small_fleet_cannot_serve_is_refused(office, typing_s, tenants):
+    admitted = await crowd_comes(office, "shell", typing_s, tenants)
     assert len(admitted) >= 8
     assert all(office.p99(tenant) <= 3 for tenant in admitted)
 
@@ -49,6 +56,22 @@ async def test_beside_a_full_pool_the_door_admits_only_what_the_spare_one_can_se
     assert 8 <= sum(session is not None for session in opened) <= 16
 
 
+async def crowd_comes_to_the_spare_pool(office, jobs, typing_s):
+    """The p99 of its model calls, while so many jobs keep the sandbox busy."""
+    await office.work(await office.admitted("tenant 0"), "model", 0.5, steps=2)
+    await office.work(await office.admitted("batch", jobs), "tests", 5)
+    await asyncio.sleep(28)
+    await crowd_comes(office, "model", typing_s)
+    return office.p99("tenant 0")
+
+
+@pytest.mark.parametrize(("jobs", "typing_s"), [(20, 3), (30, 1)])
+@in_office(slots=32, model_slots=8)
+async def test_a_spare_pool_s_room_is_not_given_out_twice_while_users_type(office, jobs, typing_s):
+    assert await crowd_comes_to_the_spare_pool(office, jobs, typing_s) <= 3
+    assert office.done("tenant 0") > 150
+
+
 @pytest.mark.parametrize(("sessions", "use", "agents"), [(1, "shell", 200), (3, "model", 50)])
 @in_office(slots=16)
 async def test_the_door_opens_as_soon_as_a_wide_job_has_ended(office, sessions, use, agents):
@@ -62,13 +85,19 @@ async def test_the_door_opens_as_soon_as_a_wide_job_has_ended(office, sessions, 
         await office.work([session], "shell", 0.5)
 
 
-@in_office(slots=8)
-async def test_users_who_type_first_are_admitted_once_their_load_has_proved_light(office):
+async def light_users_come(office, use, seconds):
+    """Eight a second open a session and take one step 3 s later. None stands for a refusal."""
+
     async def user(number):
         await asyncio.sleep(2 + number / 8)
         if session := await office.open("user"):
             await asyncio.sleep(3)
-            await office.work([session], "shell", 0.05, steps=1)
+            await office.work([session], use, seconds, steps=1)
         return session
 
-    assert all((await asyncio.gather(*map(user, range(240))))[120:])
+    return await asyncio.gather(*map(user, range(240)))
+
+
+@in_office(slots=8)
+async def test_users_who_type_first_are_admitted_once_their_load_has_proved_light(office):
+    assert all((await light_users_come(office, "shell", 0.05))[120:])

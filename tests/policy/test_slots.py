@@ -154,13 +154,13 @@ async def test_a_fan_out_that_just_fits_gets_every_slot(office):
     assert office.done("user") == 9
 
 
-async def ask_beside_a_chatty_session(office, long_calls):
-    """How many of a new session's three short calls end within 5 s."""
+async def ask_beside_a_chatty_session(office, long_calls, agents=1):
+    """How many short calls end within 5 s, of three by each of a new session's agents."""
     chatty, batch, user = [await office.admitted(name) for name in ("chatty", "batch", "user")]
     await office.work(batch, "model", 600, agents=long_calls)
     await office.work(chatty, "model", 0.5)
     await asyncio.sleep(20)
-    await office.work(user, "model", 0.2, steps=3)
+    await office.work(user, "model", 0.2, agents, steps=3)
     await asyncio.sleep(5)
     return office.done("user")
 

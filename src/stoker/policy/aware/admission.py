@@ -82,7 +82,7 @@ class Admission:
             return 0.0
         places, speed = min(self.window.places(now), self._population.places), self._setting.speed
         shut = places < self.door.waiting + 1 or self.door.rate is not None
-        if shut and self.window.room.takes_session(pools, now):
+        if shut and self.window.room.takes_session(pools, self.window.unheard(now), now):
             self.window.admitted(now)
             return 0.0
         if places < 1 and not self.door.waiting:

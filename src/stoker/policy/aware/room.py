@@ -51,13 +51,14 @@ class Room:
         self._steps_max: dict[Kind, float] = {}
         self._let_in = Rate(SHOWING_S)
 
-    def takes_session(self, pools: set[str], now: float) -> bool:
-        """Whether all these pools are spare, with room for one more session, which is counted."""
+    def takes_session(self, pools: set[str], unheard: int, now: float) -> bool:
+        """Whether all these pools are spare, with room for one more session, which is counted.
+        `unheard` sessions are in already, by this way or by the line, and may yet need the room."""
         if not pools or not pools <= self.spare:
             return False
         kinds = [(pool, False) for pool in pools]
         free = min(self._steps_max.get(kind, 0.0) - self.steps[kind] for kind in kinds)
-        if self._let_in.update(now) * SHOWING_S >= free:
+        if max(self._let_in.update(now) * SHOWING_S, unheard) >= free:
             return False
         self._let_in.add(1)
         return True

@@ -70,6 +70,11 @@ class Window:
         unheard = 0 if hopeful else self._opening.count(now)
         return min(places, self._silent_max - self._silent.soon(now, unheard))
 
+    def unheard(self, now: float) -> int:
+        """The sessions that have lately opened, and taken no step yet. It errs high, since one
+        that falls silent counts twice for its first `OPENING_S`."""
+        return self._opening.count(now) + self._silent.count(now)
+
     def admitted(self, now: float) -> None:
         self._opening.began(object(), now)
 
