@@ -51,6 +51,30 @@ def test_a_models_number_reaches_a_decimal_with_all_its_digits(late, kind, expec
     assert structure(arrived) == structure(expected)
 
 
+class Book(pydantic.BaseModel):
+    bids: dict[Decimal, int]
+
+
+@pytest.mark.parametrize(
+    ("kind", "make", "expected"),
+    [
+        (dict[Decimal, float], lambda n: {n: n}, {Decimal(DIGITS): float(DIGITS)}),
+        (dict[float, Decimal], lambda n: {n: n}, {float(DIGITS): Decimal(DIGITS)}),
+        (dict[Decimal, int], lambda n: {n: 1, 2.5: 2}, {Decimal(DIGITS): 1, Decimal("2.5"): 2}),
+        (Book, lambda n: {"bids": {n: 1}}, Book(bids={DIGITS: 1})),
+        (set[Decimal], lambda n: {n}, {Decimal(DIGITS)}),
+    ],
+)
+def test_a_models_number_keeps_its_digits_as_a_key(kind, make, expected):
+    tool = tool_of(kind)
+
+    async def main():
+        await tool(make(ToolCall("1", "bid", f'{{"price": {DIGITS}}}').args["price"]))
+
+    arrived = tool.signature.decode(going(Driver(main)).out[0].args)["value"]
+    assert structure(arrived) == structure(expected)
+
+
 @dataclass
 class Pair:
     x: int

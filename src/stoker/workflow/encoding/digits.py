@@ -39,5 +39,5 @@ def with_long_numbers(value: Any) -> Any:
         found.append(Number(known[id(part)][1]))
         return found[-1]
 
-    marked = copied(value, mark)
+    marked = copied(value, mark, keys=True)
     return marked if found else None

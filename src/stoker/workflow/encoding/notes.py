@@ -283,10 +283,8 @@ def apply_notes(
 def _with_noted_keys(
     value: dict[Any, Any], notes: dict[str, Note], apply: Callable[[Any, Note], Any]
 ) -> dict[Any, Any]:
-    twin = copy.copy(value)
-    twin.clear()
-    for step, (key, item) in zip(parts_of(value), value.items(), strict=True):
-        twin[apply(key, notes[step]) if step in notes else key] = item
+    pairs = zip(parts_of(value), value, strict=True)
+    twin = records.with_keys(value, (apply(k, notes[at]) if at in notes else k for at, k in pairs))
     if len(twin) < len(value):
         raise ValueError("two keys of a dict would be the same time in their zone")
     return twin

@@ -368,14 +368,26 @@ def with_items(container: Any, items: Iterable[Any]) -> Any:
     return next(kind for kind in (list, tuple, *SETS) if isinstance(container, kind))(items)
 
 
-def copied(value: Any, leaf: Callable[[Any], Any]) -> Any:
-    """A copy that shares no container or record with it. `leaf` gives each other part."""
+def with_keys(mapping: dict[Any, Any], keys: Iterable[Any]) -> dict[Any, Any]:
+    """A dict like it."""
+    twin = copy.copy(mapping)
+    twin.clear()
+    for key, item in zip(keys, mapping.values(), strict=True):
+        twin[key] = item
+    return twin
+
+
+def copied(value: Any, leaf: Callable[[Any], Any], keys: bool = False) -> Any:
+    """A copy that shares no container or record with it. `leaf` gives each other part, and with
+    `keys` each key of a dict."""
+    if keys and isinstance(value, dict):
+        value = with_keys(value, map(leaf, value))
     if isinstance(value, (dict, *SEQUENCES, *SETS)):
         items = value.values() if isinstance(value, dict) else value
-        return with_items(value, [copied(item, leaf) for item in items])
+        return with_items(value, [copied(item, leaf, keys) for item in items])
     if field_names(type(value)) is not None:
         parts = written_fields(value) | _plain_attributes(value)
-        return with_fields(value, {k: copied(v, leaf) for k, v in parts.items()})
+        return with_fields(value, {k: copied(v, leaf, keys) for k, v in parts.items()})
     return leaf(bytearray(value) if isinstance(value, bytearray) else value)
 
 
