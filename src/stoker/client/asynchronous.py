@@ -33,7 +33,13 @@ from stoker.limits import RETRY_AFTER_MAX_S
 from stoker.observe.overview import Overview
 from stoker.protocol import requests
 from stoker.protocol.requests import ClusterStats, Provisional, Sessions, State
-from stoker.workflow.encoding.clients import read_output, write_arguments, write_message
+from stoker.workflow.encoding.clients import (
+    arguments_as_written_before,
+    as_written_before,
+    read_output,
+    write_arguments,
+    write_message,
+)
 
 if TYPE_CHECKING:
     import typing_extensions
@@ -121,6 +127,7 @@ class AsyncClient:
         `stream` has the first turn's model calls send their tokens to `AsyncSession.stream`.
         """
         session = self.session(self._new_id() if id is None else id, tenant=tenant)
+        args = dict(args or {})
         request = requests.Open(
             session.id, session.tenant, agent, write_arguments(args), ticket, stream
         )
@@ -132,6 +139,11 @@ class AsyncClient:
                     return session
                 except Stale:
                     request = replace(request, generation=await session._read_rivals_generation())
+                except Conflict:
+                    earlier = arguments_as_written_before(request.args, args)
+                    if earlier == request.args:
+                        raise
+                    request = replace(request, args=earlier)
 
     async def _enter(
         self, session: AsyncSession, request: requests.Open, doubt: Doubt, wait: bool
@@ -245,7 +257,13 @@ class AsyncSession:
         message_id = self._client._new_id() if id is None else check_name("message id", id)
         encoded = write_message(value)
         request = requests.Send(self.id, self.tenant, message_id, encoded, stream)
-        return await self._change(request, f"Message {message_id!r} may have landed")
+        warning = f"Message {message_id!r} may have landed"
+        try:
+            return await self._change(request, warning)
+        except Conflict:
+            if (earlier := as_written_before(encoded, value)) == encoded:
+                raise
+        return await self._change(replace(request, value=earlier), warning)
 
     async def next_event(self, returns: type[T] = ANY) -> Event[T]:
         """Wait for the event after `cursor`. Raises `SessionEnded` if there will be none."""

@@ -6,16 +6,16 @@ from typing import Any
 
 import msgspec
 
-from stoker.errors import BadRequest
+from stoker.errors import BadRequest, StokerError
 from stoker.workflow.encoding import records
 from stoker.workflow.encoding.checked import CheckedCodec, write_noted
 from stoker.workflow.encoding.codecs import checked_codec
 from stoker.workflow.encoding.comparing import Terms
-from stoker.workflow.encoding.notes import read_notes
+from stoker.workflow.encoding.notes import close_envelope, open_envelope, read_notes
 from stoker.workflow.encoding.places import without_unset
 from stoker.workflow.encoding.unions import count_classes
-from stoker.workflow.encoding.values import check_size
-from stoker.workflow.encoding.writing import SIMPLE, is_written_as
+from stoker.workflow.encoding.values import check_size, to_json
+from stoker.workflow.encoding.writing import SIMPLE, is_written_as, parse
 
 
 def write_message(value: Any, what: str = "the message") -> bytes:
@@ -43,6 +43,24 @@ def write_arguments(args: Mapping[str, Any] | None) -> bytes:
         return check_size(msgspec.json.encode(fields), "the arguments")
     except UnicodeError as error:
         raise BadRequest(f"the arguments cannot be encoded: {error}") from None
+
+
+def as_written_before(message: bytes, value: Any) -> bytes:
+    """What `write_message` made of `value`, but with its sets unsorted, as clients of formats 1 and
+    2 sent them. A host cannot tell a set from a list, so only this repeats what they sent."""
+    json, notes = open_envelope(message)
+    with suppress(StokerError):
+        if parse(earlier := to_json(value, "it")) != parse(json):
+            return close_envelope(earlier, notes) or message
+    return message
+
+
+def arguments_as_written_before(data: bytes, args: Mapping[str, Any]) -> bytes:
+    """As `as_written_before`, for what `write_arguments` made."""
+    fields = msgspec.json.decode(data, type=dict[str, msgspec.Raw]).items()
+    return msgspec.json.encode(
+        {name: msgspec.Raw(as_written_before(bytes(each), args[name])) for name, each in fields}
+    )
 
 
 def read_output(kind: Any, data: Any, what: str, notes: Any = b"") -> Any:
