@@ -108,3 +108,41 @@ async def test_the_default_adapter_drops_a_salt_that_an_old_vllm_refuses():
         for _ in range(2):
             assert (await ask(engine, **DEFAULT)).status is Status.OK
     assert ["cache_salt" in chat for chat in mock.chats] == [True, False, False]
+
+
+SIGNED = said() | {"system_fingerprint": "vllm-0.36.0-tp2-d4572b80"}
+
+
+async def test_the_default_adapter_parts_tenants_once_a_reply_has_shown_a_vllm():
+    async with engine_on(SIGNED, said(), pages=owned_by("openai")) as (engine, mock):
+        for _ in range(3):  # The second reply is that of the proxy's fallback.
+            assert (await ask(engine, **DEFAULT)).cache_shared
+        await ask(engine)
+    assert [chat.get("cache_salt") for chat in mock.chats] == [None, "a", "a", None]
+
+
+@pytest.mark.parametrize("status", [400, 422])
+async def test_a_proxy_before_a_vllm_may_refuse_a_salt_in_any_words(status):
+    async def answer(request):
+        if "cache_salt" in await request.json():
+            return web.Response(status=status, text="invalid request")
+        return web.json_response(SIGNED)
+
+    async with engine_on(answer) as (engine, mock):
+        for _ in range(3):
+            assert (await ask(engine, **DEFAULT)).status is Status.OK
+    assert ["cache_salt" in chat for chat in mock.chats] == [False, True, False, False]
+
+
+async def test_a_tenants_bad_request_does_not_turn_salts_off_behind_a_proxy():
+    async def answer(request):
+        if "temperature" in await request.json():
+            return web.Response(status=400, text="invalid request")
+        return web.json_response(SIGNED)
+
+    async with engine_on(answer) as (engine, mock):
+        await ask(engine, **DEFAULT)
+        refused = await ask(engine, b'{"temperature":9}', **DEFAULT)
+        assert failure(refused) == ("BadRequest", Retry.NEVER)
+        await ask(engine, **DEFAULT)
+    assert mock.chats[-1]["cache_salt"] == "a"
