@@ -24,6 +24,7 @@ import msgspec
 from msgspec import NODEFAULT, UNSET, Struct, structs
 
 from stoker.workflow.encoding import records
+from stoker.workflow.encoding.iterators import is_read_lazily, listed, may_split_text
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.records import UNIONS, types_within
 from stoker.workflow.encoding.values import Owned, assign, from_plain, is_open_dict, self_contained
@@ -55,6 +56,10 @@ class Reader:
         self.has_owned = any(isinstance(each, type) and issubclass(each, Owned) for each in within)
         self.has_rules = records.has_changing_rules(kind)
         self.may_rearrange = self.has_rules or any(map(records.may_rearrange, within))
+        self._is_lazy = self.has_pydantic and any(map(is_read_lazily, within))
+        self._is_literal = self._is_lazy and any(
+            map(may_split_text, records.all_types_within(kind))
+        )
         if not self.has_pydantic:
             msgspec.json.Decoder(kind)
         self._shadow = _shadow(kind)
@@ -62,9 +67,10 @@ class Reader:
         self._zoned = _Built(kind, _same, zoned=True)
 
     def read(self, data: bytes, manner: Manner) -> Any:
-        token = _MANNER.set(manner)
+        token = _MANNER.set(manner._replace(literal=True) if self._is_literal else manner)
         try:
-            return self._zoned.read(parse(data)) if manner.zones else self._read(data)
+            value = self._zoned.read(parse(data)) if manner.zones else self._read(data)
+            return listed(value) if self._is_lazy else value
         finally:
             _MANNER.reset(token)
 

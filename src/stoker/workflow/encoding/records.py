@@ -45,6 +45,14 @@ def field_names(kind: Any) -> tuple[str, ...] | None:
     return tuple(pydantic_fields(kind)) if is_model(kind) else None
 
 
+@remembered
+def is_untagged(kind: Any) -> bool:
+    """Whether it is a record whose JSON need not name its class."""
+    if issubclass(kind, Struct):
+        return kind.__struct_config__.tag is None
+    return field_names(kind) is not None
+
+
 def is_pydantic(kind: Any) -> bool:
     """A Pydantic model or a Pydantic dataclass."""
     return isinstance(kind, type) and _is_pydantic_class(kind)

@@ -24,6 +24,7 @@ from msgspec import UNSET, Raw, Struct
 
 from stoker.errors import BadRequest, StokerError, TooLarge
 from stoker.workflow.encoding import records
+from stoker.workflow.encoding.iterators import listed, may_hold_iterators
 from stoker.workflow.encoding.nesting import nests_deeper
 from stoker.workflow.encoding.records import SEQUENCES, SETS
 from stoker.workflow.encoding.values import HOLE, Owned, check_size
@@ -125,6 +126,7 @@ class Writer:
         self._outward = outward or bare
         self.noteworthy = False
         """It has met something of which JSON may not say everything."""
+        self.has_untagged = False
 
     def write(self, value: Any, what: str) -> bytes:
         try:
@@ -154,9 +156,10 @@ class Writer:
             return sorted(self._each(value), key=_encode)
         if records.field_names(kind) is None or isinstance(value, Enum):
             return self._leaf(value)
+        self.has_untagged = self.has_untagged or records.is_untagged(kind)
         if records.is_pydantic(kind) and not records.needs_base64(kind):
             self.noteworthy = True
-            return self._dump(value)
+            return self._dump(listed(value, sending=True) if may_hold_iterators(kind) else value)
         fields = {}
         for name in _written_fields(kind):
             if (part := getattr(value, name, UNSET)) is not UNSET:

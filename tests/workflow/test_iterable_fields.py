@@ -1,0 +1,82 @@
+"""Pydantic keeps an `Iterable` field as an iterator, which gives its items only once."""
+
+from collections.abc import Iterable
+from datetime import datetime
+from typing import Annotated
+
+import pydantic
+import pytest
+from typing_extensions import TypedDict
+
+import stoker
+from tests.workflow.doors import CLIENTS, INSIDE, as_an_event, as_argument, by_http, structure
+from tests.workflow.test_clients_records import PARIS, Box, Letter
+
+DOORS = [*INSIDE, *CLIENTS, as_an_event]
+
+
+class Order(pydantic.BaseModel, frozen=True):
+    amounts: Iterable[int]
+
+
+class Part(TypedDict):
+    marks: Iterable[int]
+
+
+class Said(TypedDict):
+    content: str | Iterable[Part]
+
+
+class Job(pydantic.BaseModel):
+    messages: list[Said]
+    pair: tuple[Iterable[datetime], int] = ([], 0)
+
+
+@pydantic.dataclasses.dataclass
+class Bill:
+    amounts: Iterable[int]
+
+
+@pytest.mark.parametrize("door", DOORS)
+@pytest.mark.parametrize("kind", [Order, Bill])
+def test_its_items_arrive_however_often_it_is_sent(door, kind):
+    sent = kind(amounts=[1, 2, 3])
+    arrived = door(kind, sent)
+    for each in door(kind, sent), door(kind, arrived), arrived, sent:
+        assert list(each.amounts) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("door", DOORS)
+@pytest.mark.parametrize("make", [Job, dict])
+def test_so_do_those_at_any_depth(door, make):
+    messages = [{"content": "hi"}, {"content": [{"marks": [1, 2]}]}]
+    arrived = door(Job, make(messages=messages, pair=([PARIS], 1)))
+    assert arrived.messages == messages
+    assert structure(arrived.pair) == structure(([PARIS], 1))
+
+
+@pytest.mark.parametrize("door", DOORS)
+def test_so_do_those_in_a_generic_record(door):
+    assert door(Box[Order], Box(Order(amounts=[1]))).item.amounts == [1]
+    assert door(Letter[Order], Letter(body=Order(amounts=[1]))).body.amounts == [1]
+
+
+@pytest.mark.parametrize("kind", [Order, Annotated[dict[str, Iterable[int]], pydantic.Field()]])
+def test_a_bad_item_is_refused_where_it_is_sent(kind):
+    with pytest.raises(stoker.BadRequest, match="valid integer"):
+        by_http(kind, b'{"amounts":[1,"x"]}')
+
+
+def test_a_copy_that_shared_the_iterator_is_not_sent_empty():
+    order = Order(amounts=[1])
+    assert as_argument(Order, order.model_copy()).amounts == [1]
+    with pytest.raises(stoker.BadRequest, match="annotate `list`"):
+        as_argument(Order, order)
+    assert as_argument(Order, Order(amounts=[])).amounts == []
+
+
+@pytest.mark.parametrize("door", DOORS)
+@pytest.mark.parametrize("stop", ["end", "", ["a", "b"]])
+def test_text_is_not_taken_for_its_characters(door, stop):
+    options = pydantic.create_model("Options", stop=(str | Iterable[str], ...))
+    assert door(options, {"stop": stop}).stop == stop
