@@ -5,6 +5,7 @@ import pytest
 
 import stoker
 from stoker.protocol.outcomes import Timing
+from stoker.protocol.outputs import split_output
 from tests.workflow.driver import Driver, echo
 
 RELEASED = (
@@ -24,4 +25,4 @@ def test_a_timing_is_emitted_as_its_sessions_release_wrote_it(rules):
     d.answer(0, timing=Timing("a", 1.5, warmed_s=1.0))
     newest = [[*RELEASED_JSON, 1.0], RELEASED[:-1] + ", warmed_s=1.0)"]
     expected = newest if rules == 3 else [RELEASED_JSON, RELEASED]
-    assert msgspec.json.decode(d.out[1].args) == expected
+    assert msgspec.json.decode(split_output(d.out[1].args)[0]) == expected

@@ -39,7 +39,7 @@ from stoker.workflow.encoding.notes import (
 from stoker.workflow.encoding.reading import Manner, Reader
 from stoker.workflow.encoding.records import copied
 from stoker.workflow.encoding.splicing import split
-from stoker.workflow.encoding.unions import require_same_members
+from stoker.workflow.encoding.unions import count_records, require_same_members
 from stoker.workflow.encoding.values import Owned, check_size
 from stoker.workflow.encoding.writing import (
     SIMPLE,
@@ -81,7 +81,10 @@ def _write_untyped(
     writer = Writer(None if holes is None else owned, bare=bare, outward=True)
     data = writer.write(value, what)
     if holes is None or not owned:
-        return data if bare else as_output(_with_notes(data, writer, value, what))
+        if bare:
+            return data
+        classes = count_records(value) if writer.has_untagged else []
+        return as_output(_with_notes(data, writer, value, what), classes)
     if any(map(is_chat, owned)):
         raise BadRequest(f"{what} holds a chat, which only an agent can take: use its `history()`")
     encode = partial(_write_untyped, what, bare)
@@ -149,7 +152,9 @@ class CheckedCodec:
             data, back, converted = self._try_out(value, data, what, Terms.NONE, loose, outward)
         if converted and use is not _Use.ARGUMENT:
             data = self._settled(data, back, what, outward)
-        return as_output(data) if outward else data
+        if not outward:
+            return data
+        return as_output(data, count_records(back) if converted or writer.has_untagged else [])
 
     def _respelt(self, marked: Any, data: bytes, what: str) -> Any:
         """Each `Number` becomes text if a `Decimal` is made from it, and else a float."""

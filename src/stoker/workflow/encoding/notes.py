@@ -45,7 +45,7 @@ class Note(Struct, omit_defaults=True, forbid_unknown_fields=True):
     given: list[str] = []
     """Fields that were set, though the JSON may leave them out."""
     kinds: list[str] = []
-    """From a client: a class and its bases. `at` may then have `*` for every item."""
+    """A class and its bases. `at` may then have `*` for every item."""
     count: int = 0
     """How many of the parts there have that class."""
     zone: str = ""
@@ -108,12 +108,12 @@ def _spread_all(notes: list[Note], data: bytes | Raw) -> list[Note]:
     return [each for note in notes for each in _spread(note)]
 
 
-def as_output(data: bytes) -> bytes:
-    """Moves the notes of what `wrap` made to behind its JSON."""
-    if not data.startswith(ENVELOPE_OPENING):
+def as_output(data: bytes, more: list[Note]) -> bytes:
+    """Moves the notes of what `wrap` made to behind its JSON, and adds `more`."""
+    if not (more or data.startswith(ENVELOPE_OPENING)):
         return data
     json, runs = open_envelope(data)
-    return b"".join((json, NOTES_MARK, msgspec.json.encode(runs)))
+    return b"".join((json, NOTES_MARK, msgspec.json.encode(runs + more)))
 
 
 def from_output(output: bytes) -> bytes:

@@ -1,7 +1,7 @@
-"""A client's value must not arrive as another member of its union, which has the same JSON.
+"""A value from or for a client must not arrive as another member of a union with the same JSON.
 
-The client counts the parts of each class at each place, and the host counts them again once it has
-read the value. Counts hold although a validator sorts a list, and a long list needs just one.
+Its writer counts the parts of each class at each place, and its reader counts them again once it
+has the value. Counts hold although a validator sorts a list, and a long list needs just one.
 """
 
 from __future__ import annotations
@@ -23,7 +23,16 @@ _LIBRARIES = frozenset({"builtins", "collections", "typing", "enum", "abc", "msg
 
 
 def count_classes(value: Any) -> list[Note]:
-    counts = Counter(_classes_in(value, (), ()))
+    return _as_notes(Counter(_classes_in(value, (), ())))
+
+
+def count_records(value: Any) -> list[Note]:
+    """For an event or a result, whose dates, enums and the like a client may read as plain text."""
+    found = _classes_in(value, (), ())
+    return _as_notes(Counter((at, kind) for at, kind in found if records.is_untagged(kind)))
+
+
+def _as_notes(counts: Counter[tuple[_Place, type]]) -> list[Note]:
     if len(counts) > _PLACES_MAX:
         counts = Counter(((_EACH,) * len(at), kind) for at, kind in counts.elements())
     return [Note(at, kinds=_lineage(kind), count=count) for (at, kind), count in counts.items()]

@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 
 from stoker.protocol.outcomes import Entry, Status
+from stoker.protocol.outputs import split_output
 from stoker.workflow.calls import Call, Kind
 from stoker.workflow.encoding.codecs import Codec, fill
 from stoker.workflow.replay.book import Book
@@ -85,7 +86,8 @@ class Emit(Work):
         call = self.call
         if values:
             call.args = fill(call.args, values, "the event")
-        call.fingerprint = fingerprint(Kind.EMIT, call.name, call.args)
+        # Its notes name classes, which a deploy may rename.
+        call.fingerprint = fingerprint(Kind.EMIT, call.name, split_output(call.args)[0])
 
     def accept(self, entry: Entry) -> tuple[None, bytes]:
         return None, b"null"

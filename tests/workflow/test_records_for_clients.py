@@ -1,0 +1,96 @@
+"""An agent does not know the type that a client will read its events and its result as."""
+
+from enum import StrEnum
+from typing import Any
+
+import pydantic
+import pytest
+
+import stoker
+from tests.workflow.doors import answer, as_an_event, going, read_by_a_client, tool_of
+from tests.workflow.driver import Driver
+from tests.workflow.test_clients_records import Approve, Box, Escalate, Fraud, Reject
+
+REJECT = Reject(order=7)
+
+
+def event(kind, value):
+    async def main():
+        await stoker.emit(value)
+
+    return going(Driver(main)).out[0].args
+
+
+def event_of_a_future(kind, value):
+    tool = tool_of(gives=kind)
+
+    async def main():
+        await stoker.emit(tool())
+
+    answer(d := Driver(main), 0, tool.signature.result.encode(value, "the result"))
+    return going(d).out[1].args
+
+
+def result(kind, value):
+    async def main():
+        return value
+
+    main.__annotations__ = {"return": kind}
+    return going(Driver(main)).run.ended.value
+
+
+OUTPUTS = [event, event_of_a_future, result]
+
+
+@pytest.mark.parametrize("output", OUTPUTS)
+@pytest.mark.parametrize(
+    ("written", "value", "read"),
+    [
+        (Reject, REJECT, Approve | Reject),
+        (Reject | Approve, REJECT, Approve | Reject),
+        (Fraud, Fraud(order=7), Approve | Reject),
+        (list[Reject], [REJECT] * 3, list[Approve | Reject]),
+        (dict[str, Reject], {"a": REJECT}, dict[str, Approve | Reject]),
+        (Box[Reject], Box(REJECT), Box[Approve | Reject]),
+    ],
+)
+def test_a_record_is_never_read_as_another_member_of_a_union(output, written, value, read):
+    stored = output(written, value)
+    with pytest.raises(stoker.BadRequest, match="since its JSON fits both"):
+        read_by_a_client(read, stored)
+    assert read_by_a_client(written, stored) == value
+
+
+def test_a_dict_that_an_agent_returns_counts_as_its_annotated_class():
+    with pytest.raises(stoker.BadRequest, match="since its JSON fits both"):
+        read_by_a_client(Approve | Reject, result(Reject, {"order": 7}))
+
+
+@pytest.mark.parametrize("output", OUTPUTS)
+def test_a_client_may_read_a_record_as_any_type_that_does_not_mistake_it(output):
+    stored = output(Reject, REJECT)
+    assert read_by_a_client(Any, stored) == {"order": 7}
+    assert read_by_a_client(Reject | str, stored) == REJECT
+    assert read_by_a_client(Approve | Escalate, stored) == Approve(order=7)
+    tagged = Escalate(order=7)
+    assert read_by_a_client(Approve | Escalate, output(Escalate, tagged)) == tagged
+
+
+def test_an_events_enum_may_be_read_as_text():
+    stage = StrEnum("Stage", ["done"])
+    progress = pydantic.create_model("Progress", stage=(str | stage, ...))
+    assert as_an_event(progress, progress(stage=stage.done)).stage == "done"
+
+
+def test_an_event_replays_after_its_class_is_renamed():
+    kinds = [Approve]
+
+    async def main():
+        await stoker.emit(kinds[-1](order=7))
+
+    live = Driver(main)
+    live.answer(0, None)
+    kinds.append(pydantic.create_model("Accept", __module__="renamed", order=(int, ...)))
+    again = Driver(main, replaying=True)
+    again.feed(live.journal[0], replaying=True)
+    assert again.run.ended.value == b"null"
