@@ -18,6 +18,11 @@ character, so a sound stream would look as if it had lost a piece.
 for byte, another server's whole reply with fewer calls. Only paying twice for every server's tool
 calls would show it. `bug-a-proxy-disguises-an-older-vllm.md` has the marks that are read. The same holds for streams from a vLLM before 0.20, if a proxy's fallback answers the one request that checks it and no whole reply has yet come from the vLLM.
 
+**A sound stream whose closing chunk has another `id` and opens a `role` again is refused.** Another
+`id` alone is taken. With the `role`, the stream is byte for byte one that broke off and that a proxy
+finished with a new, empty reply. `bug-a-replayed-stream-is-committed-doubled.md` has the looser check
+that was undone.
+
 **A request with no `timeout` that hangs on every attempt takes three hours to fail.** An honest
 request that is silent for longer looks the same until it ends, so the limit only chooses which of
 the two to serve badly. A limit of 25 minutes was tried. It failed a simulated reply of 40 minutes

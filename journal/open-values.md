@@ -24,6 +24,15 @@ spells it in `tool(**call.args)`.
 Such an argument is checked whole for each call, and all the calls are filled in one step. A validator may look at the future's value and
 the rest together, so its work cannot be shared. The check would have to be spread over several steps, which changes when calls start.
 
+## One large value for many calls
+
+An agent that awaits 300,000 times with a `ZoneInfo` and passes the list to eight calls in one step is parked, since their checks take over
+40 s. The release of format 2 did that in 2.3 s, and lost the zones. On the same busy machine, such a list took 18 to 24 s as an opening's
+argument, a message, one call's argument or a result, and arrived. Plain dates took 2 to 4 s, and 9 s for the eight calls.
+
+The calls cannot share a check, since the agent may change the list between them, and finding that out is another walk of it. Excusing the
+checks for ever would let an endless loop hold a worker. Faster notes would only move the limit. None of these was built.
+
 ## A default that reads a variable
 
 A factory such as `lambda: today[0]` gives another value in a replay if the variable has changed. Factories that read the clock, chance or

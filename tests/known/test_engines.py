@@ -47,3 +47,12 @@ async def test_a_stream_with_split_tokens_and_ids_by_the_clock_is_taken():
     async with engine_on(either(streamed(*chunks, end, DONE), said("abcd"))) as (engine, mock):
         await ask(engine, on_text=len)
     assert len(mock.chats) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a new, empty reply")
+async def test_a_stream_whose_closing_chunk_has_another_id_and_a_role_is_taken():
+    end = delta("stop", role="assistant") | {"id": "b"}
+    stream = streamed(*named("a", *"abcd", opens=True), end, DONE)
+    async with engine_on(either(stream, said("abcd"))) as (engine, mock):
+        await ask(engine, on_text=len)
+    assert len(mock.chats) == 1

@@ -1,15 +1,19 @@
 """Values that still change on their way."""
 
 import asyncio
-from datetime import date
+import time
+from datetime import date, datetime
 from typing import Any
 
 import pydantic
 import pytest
 
 import stoker
+from stoker.workflow.calls import Blocking
+from stoker.workflow.replay import watchdog
 from tests.workflow.doors import answer, as_argument, by_send, received, tool_of
 from tests.workflow.driver import Driver
+from tests.workflow.test_clients_records import PARIS
 from tests.workflow.test_ordinary_values import counted
 
 
@@ -55,3 +59,16 @@ def test_a_default_that_reads_a_changing_variable_is_the_same_in_a_replay():
     live = received(Note, b"{}")
     today[0] = date(2031, 1, 2)
     assert received(Note, b"{}") == live
+
+
+@pytest.mark.xfail(strict=True, raises=Blocking, reason="it is checked for each call, in one step")
+def test_a_value_that_one_call_may_take_can_go_to_many(monkeypatch):
+    tool, times = tool_of(list[datetime]), [PARIS] * 3_000
+
+    async def main():
+        await asyncio.gather(*[tool(times) for _ in range(200)])
+
+    began_s = time.thread_time()
+    as_argument(list[datetime], times)
+    monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", min(time.thread_time() - began_s, 0.1))
+    assert len(Driver(main).out) == 200
