@@ -37,7 +37,7 @@ if TYPE_CHECKING:
     from stoker.workflow.tooling import Step, step
     from stoker.workflow.verbs import Info, emit, info, now, random, receive, restart, uuid
 
-__version__ = "0.3.0"
+__version__ = "0.4.0"
 
 __all__ = [
     "Agent", "App", "AsyncClient", "AsyncSession", "BadRequest", "CallFailed", "Chat", "Client",
