@@ -20,16 +20,20 @@ A refusal was built and undone. It followed each public method's bytecode, and r
 
 Plain words are saved (`bug-text-read-on-first-use-differs.md`). Text with a code, a setting or a secret's name in it is read again, and may differ. A token must stay out of the ledger, and its rotation must not fail a restore, which rules out a digest. Such text belongs on `self` if it must stay the same.
 
-## A secret from a file, beside other data
+## A secret in a global that a method assigns
 
-A container is saved whole, and a file's secret has no name by which a restore could fetch it, as one of the environment has. Leaving the container out would lose the other data, and refusing every key that is named like a secret would refuse tokens that are the object's own. So only a first-use block, and a line that reads the file straight into a key, are recognised (`bug-a-header-from-a-file-reaches-the-ledger.md`).
+A file's secret has no name by which a restore could fetch it, as one of the environment has, and a service's token may be the object's own. Format 2 documents that both are saved. So only the entries of dicts and headers are compared with the files that calls have read (`bug-logins-in-headers-reach-the-ledger.md`). Refusing every variable that is named like a secret would refuse the object's own tokens.
+
+Storing the file's path in place of its text was weighed and not built. It would carry every login from a file that holds nothing else, even behind a test for its key. But an app may write each user's token to one path, and a restore would then silently give one user another's.
 
 ## A passing change to a large global, with `shared=True`
 
 A step does not compare a large variable unless async code changes it by name. It also compares what the waiting functions hold (`bug-a-neighbour-sees-a-changed-row.md`). A helper that changes a row through a local variable and returns, a wait, and another call of that helper are still not seen. Comparing everything at each step made awaits time out (`bug-shared-awaits-compare-every-global.md`). Python 3.12's watchers of dicts could tell at no cost, but lists have none.
 
-## First-use blocks that read a file or set headers
+## First-use blocks that make a client or log in
 
-A tester of the fixes found three losses at a restore. A block that reads a file and a list of callers runs again and takes the next caller, which format 2 got right. A header that a method set before a block set another is gone. An entry that only a `login` loads is missing for a method that just reads it. The same tester found logins that are now refused: behind a test for their key, or in two httpx clients.
+A client cannot be saved, so the only alternative to making it again is a refusal. That is now given where only `__init__` reaches the block. Refusing more was built and undone, as told above. A block that reads `self` is too ordinary to refuse, and nothing shows whether what it read will change. A new token in place of a block's is taken for a renewal, since a login as another user looks the same. Format 2 has all of these losses too.
 
-We built a fix and undid it (2b59862). It counted a changed global as state, compared headers around each block, and took a test for a key as a first use. The next tester showed that it was worse. A login in `__init__` behind such a test vanished, one user's key became another's when the file's name came from a global, and a secret whose path came from a setting reached the ledger. All of those had been refused or kept out. Guessing from bytecode whether a block will run again has now failed in both directions several times. The plain rule that is left is to leave out only what a `functools.cache` function holds, and to save or refuse all else, at the price of refusing many released programs.
+A login from a file behind a test for its key worked in format 2, which did not watch headers, and is now refused. We built a fix and undid it (2b59862). It took a test for a key as a first use. A login in `__init__` behind such a test then vanished, one user's key became another's when the file's name came from a global, and a secret whose path came from a setting reached the ledger. The later fix only narrows what is left out (`bug-a-first-use-block-loses-state.md`), and we did not try this again.
+
+A change to a constant header of a block is refused only in the process whose block first set it. After a restore the header is there already, so the block is not seen to set it.

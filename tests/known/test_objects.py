@@ -3,6 +3,7 @@
 import pytest
 
 from tests.workflow.processes import nodes, write
+from tests.workflow.test_first_use import flagged, lazy
 from tests.workflow.test_inside_resources import API, DENY, database
 from tests.workflow.test_objects import source
 from tests.workflow.test_shared_objects import price_beside
@@ -19,31 +20,18 @@ def with_and_without_a_restore(folder, code, between=lambda: None):
     return (None, None) if refused else (steady, moved)
 
 
-def login(top, entries):
-    """Only the first call comes to the block."""
-    block = f"if not UP: {entries}['token'] = open('main.py').read(); UP = True"
-    top += f"\nUP = False\ndef log_in():\n    global UP\n    {block}"
-    return source(top, "", f"if x == 'a': log_in()\nreturn 'token' in {entries}")
-
-
 LOST = {
-    "a secret in a dict, whose block a later call skips": login("H = {}", "H"),
-    "a header, whose block a later call skips": login(
-        "import requests\nS = requests.Session()", "S.headers"
+    "a client whose block a later call skips": lazy(
+        "open('main.py')", "if x == 'a': load()\nreturn IT is None"
     ),
-    "a header beside a secret that a block reads through a variable": source(
-        "import requests\nS, UP = requests.Session(), False",
-        "",
-        "global UP\nif x == 'a': S.headers['user'] = x\nif not UP:\n"
-        "    text = open('main.py').read()\n    S.headers['token'] = text; UP = True\n"
-        "return S.headers.get('user')",
+    "what a client's block took from a call": lazy(
+        "threading.Thread(name=ALL[-1])", "ALL.append(x); return load().name", "ALL = []"
     ),
-    "what a block that reads a file took from a call": source(
-        "H, USERS, UP = {}, [], False",
-        "",
-        "global UP\nUSERS.append(x)\nif not UP:\n"
-        "    H['text'] = open('main.py').read(); H['user'] = USERS[-1]; UP = True\n"
-        "return H['user']",
+    "a login as another user, in place of a block's": flagged(
+        "import requests\nS = requests.Session()\n"
+        "def log_in(user): S.headers['token'] = user + '-0123456789'",
+        "log_in('guest')",
+        "ready()\nif x == 'a': log_in(x)\nreturn S.headers['token']",
     ),
     "a library's function": source(
         "import mimetypes",
@@ -93,11 +81,11 @@ async def test_a_shared_object_does_not_see_a_passing_change_to_a_large_table(tm
     assert (await price_beside("set_price(1)", tmp_path)).value != b"1"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dict is saved whole")
-def test_a_secret_that_a_method_reads_into_a_dict_of_the_import_s_is_not_saved(tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only entries are searched")
+def test_a_secret_that_a_method_reads_into_a_global_is_not_saved(tmp_path):
     (tmp_path / "key").write_text("sk-0123456789")
-    use = "text = open('key').read()\nif x == 'a': HEADERS['key'] = text"
-    write(tmp_path, main=source("HEADERS = {'accept': 'text'}", "", use))
+    use = "global TOKEN; TOKEN = open('key').read()"
+    write(tmp_path, main=source("TOKEN = None", "", use))
     with nodes(1) as [node]:
         assert b"sk-0123456789" not in (node.run(tmp_path, ["a"])[1] or b"")
 

@@ -205,3 +205,23 @@ async def price_beside(change, folder):
 )
 async def test_a_passing_change_to_a_row_of_a_large_table_ends_the_worker(change, tmp_path):
     assert (await price_beside(change, tmp_path)).retry is Retry.FREE
+
+
+HEADER = """
+import os, requests, stoker
+app, API, UP = stoker.App("shared"), requests.Session(), False
+
+@app.stateful(shared=True)
+class Account:
+    async def where(self) -> int:
+        global UP
+        if not UP: API.headers["Accept"] = "text"; UP = True
+        return os.getpid()
+"""
+
+
+async def test_objects_share_a_header_that_a_first_use_block_sets(tmp_path):
+    (path := tmp_path / "shared_app.py").write_text(HEADER)
+    async with sandboxes(app=str(path)) as rig:
+        rig.bind()
+        assert len({value(await settled(rig, "where", name)) for name in "ab"}) == 1

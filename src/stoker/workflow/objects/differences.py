@@ -10,7 +10,7 @@ from stoker.workflow.objects.graph.layouts import ABSENT, SCALARS
 from stoker.workflow.objects.graph.writer import can_be_saved
 from stoker.workflow.objects.image import Image
 from stoker.workflow.objects.kinds import is_a_model, is_a_resource, is_standard
-from stoker.workflow.objects.places import Foreign, Place, Sealed, plain_name
+from stoker.workflow.objects.places import Foreign, Headers, Place, Sealed, plain_name
 from stoker.workflow.objects.setups import kept_by_methods
 
 INSIDE: Any = object()
@@ -24,6 +24,8 @@ class Change(NamedTuple):
 
     @property
     def name(self) -> str:
+        if type(self.place) is Headers:  # A client may keep them behind a property.
+            return plain_name(self.place.step).removeprefix("_")
         return plain_name(self.place.step if self.key is INSIDE else self.key)
 
     @property

@@ -39,7 +39,16 @@ from stoker.workflow.objects.kinds import (
     is_transparent,
     kind_of,
 )
-from stoker.workflow.objects.places import Class, Data, Foreign, Function, Module, Place, Sealed
+from stoker.workflow.objects.places import (
+    Class,
+    Data,
+    Foreign,
+    Function,
+    Headers,
+    Module,
+    Place,
+    Sealed,
+)
 
 MODULE_LINK = "<module>"
 _HELD_MAX = 400
@@ -273,6 +282,9 @@ class Image:
         if kind is Kind.DATA:
             owner = type(parent and parent.value)
             is_a_setting = not own and is_a_value(cls) and extends_a_handle(owner, self.package)
+            name = cls.__module__.partition(".")[0], cls.__name__
+            if is_a_setting and self.everywhere and name in Headers.CLASSES:
+                return Headers(value)
             stamp = stamps.of_a_setting if is_a_setting else stamps.of_data
             place = Sealed(value, partial(stamp, self.package), own)
         elif is_a_model(value, self.package) and not (parent and parent.library):

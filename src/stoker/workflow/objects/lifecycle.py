@@ -30,7 +30,7 @@ from stoker.workflow.objects.kinds import is_a_resource
 from stoker.workflow.objects.outside import Outside
 from stoker.workflow.objects.secrets import is_a_secret
 from stoker.workflow.objects.sharing import Sharing
-from stoker.workflow.objects.source import source_of
+from stoker.workflow.objects.source import public_methods, source_of
 from stoker.workflow.rules import current_rules
 
 OffLoop = Callable[..., Awaitable[Any]]
@@ -65,7 +65,7 @@ class Lifecycle:
         self._records: dict[int, Construction] = {}
         """By each object's id, which later objects use again. Most have equal ones."""
         self._caches = [] if self._saves_itself else _caches_of(cls)
-        kinds = set(map(inspect.iscoroutinefunction, _public_methods(cls)))
+        kinds = set(map(inspect.iscoroutinefunction, public_methods(cls).values()))
         self._has_plain_methods, self._has_async_methods = False in kinds, True in kinds
         # Before rules 3 the loop ran meanwhile, and a live object's `restore` may count on it.
         self._off_loop = _off_loop if alone and current_rules() >= 3 else None
@@ -286,11 +286,6 @@ class Lifecycle:
 
 def _from_the_environment(pieces: list[Any]) -> Any:
     raise BadRequest(f"the object holds the secret {pieces[1]}, so it cannot have `shared=True`")
-
-
-def _public_methods(cls: type) -> list[Any]:
-    names = (name for name in dir(cls) if name[:1] != "_" and name not in ("snapshot", "restore"))
-    return [*filter(inspect.isfunction, (inspect.getattr_static(cls, name) for name in names))]
 
 
 def _caches_of(cls: type) -> list[Any]:

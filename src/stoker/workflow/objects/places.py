@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import inspect
+import os
 import threading
 from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
@@ -293,6 +294,45 @@ class Sealed(Data):
 
     def differs_inside(self) -> bool:
         return self._differs()
+
+
+class Headers(Data):
+    """Those of a client of httpx or requests. Each is a variable, so that a snapshot has only the
+    ones that the object has changed, and no login of the import's."""
+
+    __slots__ = ()
+    CLASSES = ("httpx", "Headers"), ("requests", "CaseInsensitiveDict")
+
+    def __init__(self, value: Any) -> None:
+        super().__init__(value, None)
+        self.library = True
+
+    def read(self) -> dict[Any, Any]:
+        now, first = self._entries().items(), self.variables
+        return {k: first[k] if _is_same(first.get(k, ABSENT), v) else v for k, v in now}
+
+    def _entries(self) -> dict[Any, Any]:
+        """Asking httpx for text would fix its encoding, and lose the case of the keys."""
+        if not hasattr(self.value, "raw"):
+            return dict(self.value)
+        found: dict[bytes, list[bytes]] = {}
+        for key, value in self.value.raw:
+            found.setdefault(key.lower(), [key]).append(value)
+        return {os.fsdecode(key): os.fsdecode(b", ".join(rest)) for key, *rest in found.values()}
+
+    def write(self, key: Any, value: Any) -> None:
+        if value is ABSENT:
+            if key in self._entries():  # It may have been set again in another case.
+                del self.value[key]
+        elif hasattr(headers := self.value, "raw"):  # Latin-1 takes any bytes there as they are.
+            encoding, headers.encoding = vars(headers).get("_encoding"), "latin-1"
+            headers[key] = os.fsencode(value).decode("latin-1")
+            headers.encoding = encoding
+        else:
+            self.value[key] = value
+
+    def title(self, key: Any = None) -> str:
+        return super().title()
 
 
 class Foreign(Place):

@@ -7,15 +7,16 @@ saved or refused. See journal/one-graph.md.
 from __future__ import annotations
 
 import re
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection
 from contextvars import ContextVar
-from functools import cached_property
+from functools import cached_property, partial
 from math import inf
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from stoker.limits import MIB
 from stoker.workflow.objects import databases, effects, scopes, setups, stamps
+from stoker.workflow.objects.bypass import Bypass
 from stoker.workflow.objects.changes import Fingerprint
 from stoker.workflow.objects.databases import Database
 from stoker.workflow.objects.differences import (
@@ -33,7 +34,8 @@ from stoker.workflow.objects.image import Image
 from stoker.workflow.objects.insides import Insides
 from stoker.workflow.objects.kinds import QUEUES, is_a_connection_or_file, is_a_model, is_a_resource
 from stoker.workflow.objects.loads import Loads
-from stoker.workflow.objects.places import Module, Place, plain_name
+from stoker.workflow.objects.logins import Logins
+from stoker.workflow.objects.places import Headers, Module, Place, plain_name
 from stoker.workflow.objects.secrets import (
     Secrets,
     is_a_secret,
@@ -42,6 +44,7 @@ from stoker.workflow.objects.secrets import (
     texts_in,
 )
 from stoker.workflow.objects.setups import Setup
+from stoker.workflow.objects.source import definitions
 from stoker.workflow.rules import current_rules
 
 TABLE_BYTES_LEAST = 64 << 10
@@ -66,6 +69,15 @@ class Resources:
         self._left: dict[tuple[Place, Any], tuple[Any, Callable[[], bool]]] = {}
         """Each is left out while it has this value, and that has not changed inside."""
         self.insides = Insides(image, self._expect_more)
+        self._logins = Logins(image, secrets)
+        self._changes: list[Change] = []
+        """Those that are being judged."""
+        self._before: dict[Setup, dict[tuple[Place, Any], Any]] = {}
+        """What had changed already when each running block began."""
+        self._given: dict[tuple[Place, Any], tuple[Setup, Any]] = {}
+        """The headers and other plain settings that blocks have given to libraries."""
+        self._followed: set[Setup] = set()
+        """The blocks that were seen to end."""
         self._effects: dict[Setup, int] = {}
         self._by_blocks: dict[tuple[Place, Any], int] = {}
         self._opened: dict[tuple[Place, Any], int] = {}
@@ -85,7 +97,9 @@ class Resources:
                     self._unset.setdefault(name, []).append((place, key))
         vars(self).pop("_setups", None)
         vars(self).pop("_loose", None)
-        vars(self).pop("_read_keys", None)
+        vars(self).pop("_constants", None)
+        self._bypasses: dict[tuple[Place, Any], str | None] = {}
+        self._logins.look_again()
 
     @cached_property
     def _setups(self) -> list[Setup]:
@@ -110,9 +124,11 @@ class Resources:
     def begin_call(self) -> None:
         self._loads.start(self._setups + self._loose if current_rules() >= 3 else self._setups)
         self.insides.begin_call()
+        self._logins.listen()
 
     def end_call(self) -> None:
         self._loads.stop()
+        self._before.clear()
         self.insides.end_call()
 
     def _variables(self, setup: Setup, name: str) -> list[tuple[Place, Any]]:
@@ -126,6 +142,9 @@ class Resources:
         return not all(_is_unset(place.read().get(key)) for place, key in variables)
 
     def _began(self, setup: Setup) -> None:
+        if setup not in self._before and setup.stores - {setup.guard}:
+            places = [p for p in self._image.watched if p.library or p.step in setup.stores]
+            self._before[setup] = {each[:2]: each.value for each in changes_in(self._image, places)}
         if setup.acts_outside and setup not in self._effects:
             guards = self._variables(setup, setup.guard)
             if any(place.variables[key] is False for place, key in guards):
@@ -148,16 +167,16 @@ class Resources:
     def _ended(self, setup: Setup) -> None:
         if setup in self._effects and self._effects[setup] != effects.counted()[0]:
             self._acted.add(setup.guard)
-        image = self._image
+        image, before = self._image, self._before.pop(setup, {})
+        self._followed.add(setup)
         if names := {setup.guard, *setup.stores}.intersection(self._unset):
             for change in changes_in(image):
                 if change.name in names:
                     if setup not in self._loose:
                         self._by_blocks[change[:2]] = id(change.value)
                     self.insides.watch(change, afresh=setup in self._loose)
-                elif _is_a_login_from_a_file(change, setup):
-                    differs = stamps.of_a_setting(image.package, change.value)
-                    self._left[change[:2]] = change.value, differs
+                elif change.name in setup.stores and current_rules() >= 3:
+                    self._note_given(change, setup, before)
         for name in setup.makes:
             for place, key in self._variables(setup, name):
                 value = place.read().get(key)
@@ -167,6 +186,22 @@ class Resources:
                 parts = {id(each) for each in paths.changeable_parts(value)} - image.places.keys()
                 load = _Load(value, Fingerprint(value, image.package, MIB), setup, parts)
                 self._loaded[(same, INSIDE) if same else (place, key)] = load
+
+    def _note_given(self, change: Change, setup: Setup, before: dict[Any, Any]) -> None:
+        """The block may have set a library's variable, or put a login in a dict of the import's."""
+        value, where = change.value, change[:2]
+        if change.place.library and type(change.place) is not Database and type(value) in SCALARS:
+            if type(was := before.get(where, ABSENT)) is not type(value) or was != value:
+                self._given[where] = setup, value
+        elif where not in before and change.name in setup.makes and self._is_a_login(change, setup):
+            differs = stamps.of_a_setting(self._image.package, value)
+            self._left[where] = value, partial(self._is_lost, change, setup, differs)
+
+    def _is_a_login(self, change: Change, setup: Setup) -> bool:
+        """Whether the block has read a secret from a file into it, as it would in any process."""
+        if change.is_saved or setup.reads_self or setup.has_chance or not setup.makes:
+            return False
+        return bool(setup.names & setups.READS_A_FILE and self._logins.gained(change))
 
     def _users(self, change: Change) -> tuple[list[FunctionType], list[FunctionType]]:
         """The functions that name a variable, and those that set it without looking at it."""
@@ -231,11 +266,21 @@ class Resources:
         for change in changes_in(image):
             if change.key is INSIDE or change.place.library:
                 continue
+            if self._is_stranded(change):
+                return change
             if gains_only_resources(image, change):
                 users = [f for f in others if change.name in setups.all_names(f.__code__)]
                 if users and not any(setups.stores(f, change.name) for f in users):
                     return change
         return None
+
+    def _is_stranded(self, change: Change) -> bool:
+        """Whether it cannot be saved, and methods use it although none leads to its block."""
+        if change[:2] not in self._by_blocks or can_be_saved(self._image, change.value):
+            return False
+        guards = {each.guard for each in self._setups if change.name in (each.guard, *each.stores)}
+        ways = [Bypass(self._image, self._setups, guard, change.value) for guard in guards]
+        return bool(ways) and all(each.method() and not each.has_a_way_in() for each in ways)
 
     def to_save(
         self, changes: list[Change], attributes: Collection[str] = (), held: Collection[int] = ()
@@ -243,7 +288,7 @@ class Resources:
         """`held` has the ids of the values that the snapshot holds. Raises `Unsavable`."""
         others = (each.name for each in changes if not each.place.library)
         state = {*attributes, *(name for name in others if name not in self._unset)}
-        data, left = [], set[str]()
+        data, left, self._changes = [], set[str](), changes
         for change in changes:
             is_held = type(change.value) not in SCALARS and id(change.value) in held
             is_held = is_held or self._has_a_held_part(change, held)
@@ -254,21 +299,12 @@ class Resources:
             else:
                 data.append(change)
         blocks = self._repeated(left, data, changes) if self._setups else []
+        self._check_given(blocks)
         data = [change for change in data if not self._is_made_again(change, blocks, state)]
         for change in data if current_rules() >= 3 else ():
-            self._check_entries(change)
+            if key := self._logins.from_a_file(change):
+                raise Unsavable(change.title, None, f"its {key!r} looks like a secret. {_LOG_IN}")
         return data
-
-    def _check_entries(self, change: Change) -> None:
-        for key, text in _new_secrets(change).items() if self._read_keys else ():
-            if key.lower() in self._read_keys.get(
-                _as_code_names_it(change), ()
-            ) and not self._secrets.is_known(text):
-                raise Unsavable(change.title, None, f"its {key!r} looks like a secret. {_CACHE}")
-
-    @cached_property
-    def _read_keys(self) -> dict[str, set[str]]:
-        return setups.keys_read_from_files(self._image.functions)
 
     def _has_a_held_part(self, change: Change, held: Collection[int]) -> bool:
         """A table is saved once a snapshot holds one of its rows, or the two would part."""
@@ -340,6 +376,8 @@ class Resources:
 
     def _is_the_librarys(self, change: Change, state: set[str]) -> bool:
         place, value = change.place, change.value
+        if type(place) is Headers:
+            return False
         parts = paths.present_parts(value) if change.key is INSIDE else None
         if value is not ABSENT and not can_be_saved(self._image, parts or value):
             self._check_set_again(change, state)
@@ -347,9 +385,8 @@ class Resources:
         if change.key is INSIDE:
             return False
         blocks = [s for s in self._setups if change.name in s.makes and self._has_run(s)]
-        return change.key not in place.changed and any(
-            self._repeats(setup, state) and self._is_a_secret(change, setup) for setup in blocks
-        )
+        blocks = [s for s in blocks if self._repeats(s, state) and self._is_a_secret(change, s)]
+        return not change.is_saved and any(self._comes_back(change, each) for each in blocks)
 
     def _check_set_again(self, change: Change, state: set[str]) -> None:
         """Refuse a setting that cannot be saved, unless a block gives it in each process."""
@@ -362,7 +399,8 @@ class Resources:
 
     def _repeats(self, setup: Setup, state: set[str]) -> bool:
         """Whether the block uses nothing that the object has changed."""
-        others = setup.names.difference(setup.makes).intersection(self._unset)
+        loaded = self.loaded_names if current_rules() >= 3 else setup.makes
+        others = setup.names.difference(loaded).intersection(self._unset)
         data = (each for name in others for each in self._variables(setup, name))
         is_data = any(key in place.changed for place, key in data)
         return not is_data and setup.names.difference(setup.stores).isdisjoint(state)
@@ -377,7 +415,13 @@ class Resources:
     def is_loaded(self, change: Change) -> bool:
         """Whether it would be the same whichever object had run its block."""
         load = self._load_of(change, set())
-        return load is not None and not (load.setup.has_chance or load.setup.reads_self)
+        setup = load.setup if load else self._giver_of(change)
+        return bool(setup and setup.makes and not (setup.has_chance or setup.reads_self))
+
+    def _giver_of(self, change: Change) -> Setup | None:
+        """The block that gave a setting the value that it still has."""
+        setup, value = self._given.get(change[:2], (None, None))
+        return setup if type(value) is type(change.value) and value == change.value else None
 
     def may_be_one_callers(self, change: Change) -> bool:
         """Whether a variable may have been made from what one object or one call had."""
@@ -401,15 +445,70 @@ class Resources:
     def _take_loaded(self, change: Change, state: set[str]) -> bool:
         if (load := self._load_of(change, state)) is None:
             return False
+        differs = partial(load.fingerprint.differs, load.value)
         if can_be_saved(self._image, load.value):
             if load.setup.has_chance:
                 return False
-            if load.fingerprint.exceeds(TABLE_BYTES_LEAST):
-                self._check(change)
-            elif not self._is_a_secret(change, load.setup):
-                return False
-        self._left[change[:2]] = load.value, lambda: load.fingerprint.differs(load.value)
+            if not load.fingerprint.exceeds(TABLE_BYTES_LEAST):
+                is_read = self._is_a_secret(change, load.setup)
+                return is_read and self._leave_to_be_read(change, load.setup, differs)
+            self._check(change)
+        self._left[change[:2]] = load.value, differs
         return True
+
+    def _leave_to_be_read(self, change: Change, setup: Setup, differs: Callable[[], bool]) -> bool:
+        """It stays left out for as long as it is unchanged and would come back."""
+        if is_left := self._comes_back(change, setup):
+            self._left[change[:2]] = change.value, partial(self._is_lost, change, setup, differs)
+        return is_left
+
+    def _is_lost(self, change: Change, setup: Setup, differs: Callable[[], bool]) -> bool:
+        return differs() or not self._comes_back(change, setup)
+
+    def _comes_back(self, change: Change, setup: Setup) -> bool:
+        """Whether what a block has read is read again, alike, before a method uses it. If not it
+        must be saved, so a secret in it is refused."""
+        if current_rules() < 3:
+            return True
+        method, inputs = self._bypass(change, setup), self._changed_inputs(change, setup)
+        if (method or inputs) and not self._logins.are_in(change):
+            return False
+        doubts = [f"`{method}` can use it without coming to the block that loads it"] * bool(method)
+        doubts += (f"its block reads {e.title}, which changes" for e in inputs if self._moves(e))
+        if doubts:
+            why = f"it seems to hold a secret, and {doubts[0]}. {_LOG_IN}"
+            raise Unsavable(change.title, None, why)
+        return True
+
+    def _changed_inputs(self, change: Change, setup: Setup) -> list[Change]:
+        """The object's changes to variables that the block names."""
+        read = setup.names - setup.stores
+        others = (e for e in self._changes if not e.place.library and e[:2] != change[:2])
+        return [e for e in others if _variable_of(e) in read and not self._is_the_processes(e)]
+
+    def _moves(self, change: Change) -> bool:
+        """Whether any code visibly changes it, other than `__init__` and first-use blocks."""
+        name, makers = _variable_of(change), definitions(self._image.cls, "__init__")
+        if any(name in each.makes & each.stores for each in self._setups):
+            return False
+        return any(setups.may_change(f, name) for f in self._image.functions if f not in makers)
+
+    def _is_the_processes(self, change: Change) -> bool:
+        load = self._loaded.get(change[:2])
+        if load and load.value is change.value and not load.fingerprint.differs(load.value):
+            return True
+        return type(change.place) is Database or gains_only_resources(self._image, change)
+
+    def _bypass(self, change: Change, setup: Setup) -> str | None:
+        """A setting is used with the client or the library that has it."""
+        place, key, made = change
+        if (place, key) not in self._bypasses:
+            if place.library:
+                made = (place.parent if type(place) is Headers and place.parent else place).value
+            self._bypasses[place, key] = Bypass(
+                self._image, self._setups, setup.guard, made
+            ).method()
+        return self._bypasses[place, key]
 
     def _is_a_secret(self, change: Change, setup: Setup) -> bool:
         """Text from the environment or a file may be one, so a new process reads it again."""
@@ -445,6 +544,10 @@ class Resources:
             own = [setup for setup in ran if setup.guard == name]
             found += own or [setup for setup in ran if name in setup.stores]
         changed = {each.name for each in changes if not _is_only_a_setting(each)}
+        for change in data:
+            setup = self._giver_of(change)
+            if setup and setup in ran and self._is_a_login(change, setup):
+                found += [setup] * self._comes_back(change, setup)
         for flag in data:
             blocks = [setup for setup in ran if setup.guard == flag.name and setup not in found]
             if flag.value is not True or flag.is_saved or not blocks:
@@ -459,6 +562,10 @@ class Resources:
         blocks = [each for each in blocks if change.name in (each.guard, *each.stores)]
         if not blocks or change.is_saved:
             return False
+        if given := self._given.get(change[:2]):
+            return given[0] in blocks and self._is_given_again(change, given[0])
+        if type(change.place) is Headers:  # Other code has set it, unless a debugger hid the block.
+            return not self._followed.issuperset(blocks) and bool(self._logins.gained(change))
         if change.value is True or _is_only_a_setting(change):
             return True
         if (load := self._load_of(change, state)) and not load.setup.has_chance:
@@ -469,10 +576,38 @@ class Resources:
             raise Unsavable(change.title, None, why)
         return False
 
+    def _is_given_again(self, change: Change, setup: Setup) -> bool:
+        """A header that is plainly no secret is saved, although its block will run again."""
+        if type(change.place) is Headers and type(text := change.value) is str:
+            if text in self._constants or self._secrets.is_known(text):
+                return False
+            if self._logins.from_a_file(change) and not self._is_a_login(change, setup):
+                return False
+        return not self._bypass(change, setup) or self._comes_back(change, setup)
+
+    @cached_property
+    def _constants(self) -> set[str]:
+        codes = (code for each in self._image.functions for code in setups.codes(each.__code__))
+        return {each for code in codes for each in code.co_consts if type(each) is str}
+
+    def _check_given(self, blocks: list[Setup]) -> None:
+        """A block that runs again would undo what other code has since made of its settings."""
+        for (place, key), (setup, _) in self._given.items():
+            now = Change(place, key, place.read().get(key, ABSENT))
+            if setup in blocks and not (self._giver_of(now) or self._logins.is_renewed(now)):
+                why = (
+                    f"a first-use block sets its {key!r}, and would undo the change after a restore"
+                )
+                raise Unsavable(place.title(), None, f"{why}. {_EACH_TIME}")
+
 
 _CACHE = "Get it from a module's function that has `functools.cache`"
 _OPEN = "Open the resource in a module's function that has `functools.cache`"
 _EACH_TIME = "Pass it with each use of the resource, or set it when the app is imported"
+_LOG_IN = (
+    "Load it when the app is imported, or get the whole value or client from a module's function "
+    "that has `functools.cache`"
+)
 _ONCE = (
     "it guards a block that acts outside the process. To run that once for the object, keep the "
     "flag on `self`. To run it once in each process, move it to a module's function that has "
@@ -487,22 +622,13 @@ def _is_prose_from_a_file(change: Change, setup: Setup) -> bool:
     return is_prose(change.value) and not any(map(is_a_secrets_name, labels))
 
 
-def _new_secrets(change: Change) -> dict[str, str]:
-    """The entries that a dict or a client's headers may have gained, and that look like secrets."""
-    value = change.value
-    if change.key is not INSIDE or not (type(value) is dict or change.place.library):
-        return {}
-    first = {each for each in change.place.items if type(each) is str}
-    entries = value.items() if isinstance(value, Mapping) else ()
-    texts = ((k, v) for k, v in entries if type(k) is str and type(v) is str and v not in first)
-    return {k: v for k, v in texts if is_a_secret(k.lower().replace("authorization", "auth"), v)}
-
-
-def _is_a_login_from_a_file(change: Change, setup: Setup) -> bool:
-    if change.is_saved or setup.reads_self or setup.has_chance or current_rules() < 3:
-        return False
-    is_its_own = _as_code_names_it(change) in setup.stores & setup.makes - {setup.guard}
-    return is_its_own and bool(setup.names & setups.READS_A_FILE and _new_secrets(change))
+def _variable_of(change: Change) -> str:
+    """The last name on the way to it, as `a` is in `a["b"][0]`."""
+    place, step = change.place, change.place.step if change.key is INSIDE else change.key
+    while type(step) is not str and place.parent:
+        place = place.parent
+        step = place.step
+    return plain_name(step)
 
 
 def _as_code_names_it(change: Change) -> str:

@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 from stoker.workflow.objects import scopes
 from stoker.workflow.objects.graph.layouts import per_class
 
+NAMING = dis.hasname + dis.hasfree
 _LOADS = ("LOAD_GLOBAL", "LOAD_DEREF", "LOAD_ATTR")
 _SKIPS_IF_SET = ("IF_TRUE", "IF_NOT_NONE", "IF_TRUE_OR_POP")
 _SKIPS_IF_UNSET = ("IF_FALSE", "IF_NONE")
@@ -164,9 +165,8 @@ def _tested_then_filled(steps: list[dis.Instruction], name: str) -> range | None
 
 def _mentions(steps: list[dis.Instruction], name: str) -> tuple[list[int], list[int]]:
     """The offsets at which it is named, and those of them at which it is changed."""
-    starts = {_start(step) for step in steps if _is_a_change(step)}
-    named = [s for s in steps if s.opcode in dis.hasname + dis.hasfree and s.argval == name]
-    return [s.offset for s in named], [s.offset for s in named if _start(s) in starts]
+    named = [s.offset for s in steps if s.opcode in NAMING and s.argval == name]
+    return named, sorted(changed_at(steps).intersection(named))
 
 
 def fills_without_looking(function: FunctionType, name: str) -> bool:
@@ -186,7 +186,7 @@ def keys_read_from_files(functions: list[FunctionType]) -> dict[str, set[str]]:
     for function in (each for each in functions if READS_A_FILE & {*each.__code__.co_names}):
         lines = defaultdict[object, list[dis.Instruction]](list)
         for step in dis.get_instructions(function):
-            lines[step.positions and step.positions.lineno].append(step)
+            lines[line_of(step)].append(step)
         for line in lines.values():
             if _names(line) & {"read", "readline", "read_text"}:
                 keys = {
@@ -254,20 +254,42 @@ def uses_past_its_change(function: FunctionType, name: str) -> bool:
     """Whether it can skip every change that it makes to a variable, and then read that."""
     steps = list(dis.get_instructions(function))
     mentions, changes = _mentions(steps, name)
+    return can_reach(steps, set(mentions).difference(changes), changes, past_loops=False)
+
+
+def can_reach(
+    steps: list[dis.Instruction],
+    goals: Collection[int],
+    stops: Collection[int],
+    past_loops: bool = True,
+) -> bool:
+    """Whether a path comes to a goal's offset before a stop's. A loop is taken to run."""
     at = {step.offset: number for number, step in enumerate(steps)}
-    reached = [0]
+    reached = [0] if goals else []
     for number in reached:
         step = steps[number]
-        if step.offset in mentions:
-            if step.offset not in changes:
-                return True
+        if step.offset in goals:
+            return True
+        if step.offset in stops:
             continue
-        jumps = step.opcode in dis.hasjrel and step.opname != "FOR_ITER"  # A loop is taken to run.
+        jumps = step.opcode in dis.hasjrel
+        if step.opname == "FOR_ITER":
+            jumps = past_loops and not any(step.offset < each < step.argval for each in stops)
         onward = [at[step.argval]] if jumps else []
         if not step.opname.startswith(_ENDS_A_PATH):
             onward.append(number + 1)
         reached += (each for each in onward if each not in reached and each < len(steps))
     return False
+
+
+def changed_at(steps: list[dis.Instruction]) -> set[int]:
+    """The offsets of the instructions that begin an expression such as `a.b[c] = 1`."""
+    starts = {_start(step) for step in steps if _is_a_change(step)}
+    return {step.offset for step in steps if _start(step) in starts}
+
+
+def line_of(step: dis.Instruction) -> object:
+    return step.positions and step.positions.lineno
 
 
 class Changes(NamedTuple):
@@ -336,7 +358,7 @@ def sets_without_looking(function: FunctionType, name: str) -> bool:
     """Whether the first thing that it does with a variable is to give it something it has made."""
     steps = (step for code in codes(function.__code__) for step in dis.get_instructions(code))
     for before, step in pairwise(steps):
-        if step.opcode in dis.hasname + dis.hasfree and step.argval == name:
+        if step.opcode in NAMING and step.argval == name:
             if loads_self(before) and step.opname.endswith("_ATTR"):
                 continue  # Any class may have an attribute of that name.
             return step.opname.startswith("STORE_") and before.opname != "LOAD_CONST"
@@ -382,13 +404,13 @@ def _changes_self(steps: list[dis.Instruction], guard: str) -> bool:
 
 
 def _names(steps: Iterable[dis.Instruction]) -> set[str]:
-    return {step.argval for step in steps if step.opcode in dis.hasname + dis.hasfree}
+    return {step.argval for step in steps if step.opcode in NAMING}
 
 
 def _changed(steps: list[dis.Instruction]) -> set[str]:
     """The names at the start of expressions such as `a = 1`, `a.b[c] = 1` and `a.b.append(1)`."""
-    starts = {_start(step) for step in steps if _is_a_change(step)}
-    return _names(step for step in steps if _start(step) in starts)
+    offsets = changed_at(steps)
+    return _names(step for step in steps if step.offset in offsets)
 
 
 def _start(step: dis.Instruction) -> object:

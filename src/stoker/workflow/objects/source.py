@@ -27,6 +27,12 @@ _CONTAINERS = (list, dict, set, frozenset, tuple, bytearray, int, float, str, Co
 _EMPTY = (*_CONTAINERS, collections.deque, collections.defaultdict, collections.OrderedDict)
 
 
+def public_methods(cls: type) -> dict[str, Any]:
+    names = (name for name in dir(cls) if name[:1] != "_" and name not in ("snapshot", "restore"))
+    found = {name: inspect.getattr_static(cls, name) for name in names}
+    return {name: each for name, each in found.items() if inspect.isfunction(each)}
+
+
 def definitions(cls: type, name: str) -> list[FunctionType]:
     found = (vars(base)[name] for base in cls.__mro__ if name in vars(base))
     return [inspect.unwrap(each) for each in found if inspect.isfunction(each)]

@@ -1,0 +1,225 @@
+"""What a first-use block reads or sets is left out only if it would come back the same."""
+
+import json
+
+import pytest
+
+from tests.workflow.processes import nodes, write
+from tests.workflow.test_objects import source
+
+KEY = "sk-0123456789"
+FILES = {
+    "key": KEY + "\n",
+    "login.json": json.dumps({"user": "ann", "token": KEY}),
+    "model.json": json.dumps({"tokenizer": "cl100k_base", "sort_key": "created_at"}),
+    "words": "refund, invoice, billing",
+}
+READ, FROM_JSON = "open('key').read().strip()", "json.load(open('login.json'))['token']"
+CONFIG, FROM_A_SERVICE = "json.load(open('model.json'))", f"''.join(reversed({KEY[::-1]!r}))"
+CLIENTS = ["httpx.Client(verify=False)", "requests.Session()"]
+LOGIN = "API.headers['Authorization']"
+
+
+@pytest.fixture(scope="module")
+def node():
+    with nodes(1) as [started]:
+        yield started
+
+
+@pytest.fixture
+def run(node, tmp_path):
+    for name, text in FILES.items():
+        (tmp_path / name).write_text(text)
+
+    def calls(code, *args, **options):
+        write(tmp_path, main="import httpx, json, requests\n" + code)
+        return node.run(tmp_path, *args, env={"A_TOKEN": KEY[3:] + "-env"}, **options)
+
+    return calls
+
+
+def flagged(top, block, use, body=""):
+    ready = f"def ready():\n    global UP\n    if not UP:\n        {block}\n        UP = True"
+    return source(f"{top}\nUP = False\n{ready}", body, use)
+
+
+def lazy(made, use, top="", body=""):
+    load = f"def load():\n    global IT\n    if IT is None:\n        IT = {made}\n    return IT"
+    return source(f"{top}\nIT = None\n{load}", body, use)
+
+
+def check_carried(run, code):
+    steady, state = run(code, [*"abc"])
+    assert len(steady) == 3 and "Error" not in str(steady) and "BadRequest" not in str(steady)
+    assert KEY[3:].encode() not in state
+    state = None
+    for call, expected in zip("abc", steady, strict=True):
+        [answer], state = run(code, [call], state)
+        assert answer == expected and KEY[3:].encode() not in state
+
+
+def check_refused(run, code, words):
+    answers, state = run(code, [*"ab"])
+    assert answers[-1].startswith("BadRequest") and words in answers[-1]
+    assert KEY.encode() not in (state or b"")
+    assert "BadRequest" not in str(run(code, [*"ab"], rules=2)[0])
+
+
+AT_FIRST = "def __init__(self): load()"
+CARRIED = {
+    "a block that reads a list of the calls": lazy(
+        f"{CONFIG}, USERS[-1]", "USERS.append(x); return load()", "USERS = []"
+    ),
+    "one that reads the last call": lazy(
+        f"{CONFIG}, USER", "global USER; USER = x; return load()", "USER = None"
+    ),
+    "one that reads a row": lazy(
+        f"{CONFIG}, BY['a'][-1]", "BY['a'].append(x); return load()", "BY = {'a': []}"
+    ),
+    "a configuration that only `__init__` loads": lazy(CONFIG, "return IT", body=AT_FIRST),
+    "one that only the first call loads": lazy(CONFIG, "if x == 'a':\n    load()\nreturn IT"),
+    "one that has defaults": flagged(
+        "IT = {'n': 1}", f"IT.update({CONFIG})", "return IT", "def __init__(self): ready()"
+    ),
+    "one with a secret of the environment": lazy(
+        "{'token': os.environ['A_TOKEN']}", "return IT", body=AT_FIRST
+    ),
+    "a model that is made from lazy settings": lazy(
+        "{'size': 3}",
+        "global MODEL\nload()\nif MODEL is None: MODEL = numpy.ones(IT['size'])\nreturn len(MODEL)",
+        "import numpy\nMODEL = None",
+    ),
+    "a secret whose path is in lazy settings": lazy(
+        "{'at': 'key'}",
+        "global T\nload()\nif T is None: T = open(IT['at']).read()\nreturn T",
+        "T = None",
+    ),
+    "a secret whose path `__init__` sets": lazy(
+        "open(AT[0]).read()", "return load()", "AT = []", "def __init__(self): AT.append('key')"
+    ),
+    "a secret that another method only tests for": lazy(
+        READ, "return load()", body="def health(self): return IT is not None, bool(IT)"
+    ),
+    "a secret that is loaded in the other branch": lazy(
+        READ, "if IT is not None:\n    found = IT\nelse:\n    found = load()\nreturn found"
+    ),
+    "a secret that a decorator loads": lazy(
+        READ,
+        "return self.ask()",
+        "def ready(f):\n    def inner(self):\n        load()\n        return f(self)\n"
+        "    return inner",
+        "@ready\ndef ask(self): return IT",
+    ),
+    "a setting that only `__init__` gives": flagged(
+        "API = requests.Session()",
+        "API.max_redirects = 5",
+        "return API.max_redirects",
+        "def __init__(self): ready()",
+    ),
+    "keywords": source("H = {}", "", "H['keywords'] = open('words').read()\nreturn H"),
+    "a configuration that each call reads": source("H = {}", "", f"H.update({CONFIG})\nreturn H"),
+    "a token that the object keeps in a file too": source(
+        "H = {}",
+        "",
+        "open('own', 'w').write(x + '-12345678'); text = open('own').read()\n"
+        "H['token'] = text\nreturn H",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", CARRIED)
+def test_it_is_carried_and_no_secret_is_saved(run, name):
+    check_carried(run, CARRIED[name])
+
+
+BYPASSED = "`use` can use it without coming to the block"
+REFUSED = {
+    "a secret that only `__init__` loads": (lazy(READ, "return IT", body=AT_FIRST), BYPASSED),
+    "a dict's secret that only one call loads": (
+        flagged("H = {1: 2}", f"H['token'] = {READ}", "if x == 'a': ready()\nreturn len(H)"),
+        BYPASSED,
+    ),
+    "a secret of the last caller's": (
+        lazy(f"{READ}, USERS[-1]", "USERS.append(x); return load()", "USERS = []"),
+        "its block reads USERS",
+    ),
+    "a secret by way of a variable": (
+        source("H = {1: 2}", "", f"text = {READ}\nH['key'] = text"),
+        "H cannot be saved: its 'key'",
+    ),
+    "a client that only `__init__` makes": (
+        lazy(CLIENTS[1], "return IT.max_redirects", body=AT_FIRST),
+        "IT cannot be saved: it holds a resource that only `__init__` opens",
+    ),
+    "a setting that its block would undo": (
+        flagged(f"API = {CLIENTS[1]}", "API.max_redirects = 5", "ready(); API.max_redirects = 9"),
+        "a first-use block sets its 'max_redirects'",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_what_can_be_neither_left_out_nor_saved_is_refused_in_new_sessions(run, name):
+    check_refused(run, *REFUSED[name])
+
+
+def logged_in(use, text=READ, body=""):
+    return flagged("API = CLIENT", f"{LOGIN} = {text}", use, body)
+
+
+NAMED, ALL = "if x == 'a': API.headers['User'] = x\n", "return sorted(API.headers.items())"
+HEADERS = {
+    "one from before a login": logged_in(f"{NAMED}ready()\n{ALL}"),
+    "one from after a login": logged_in(f"ready()\n{NAMED}{ALL}", FROM_JSON),
+    "one beside a service's login": logged_in(f"ready()\n{NAMED}{ALL}", FROM_A_SERVICE),
+    "one beside the import's login": source(f"API = CLIENT\n{LOGIN} = {READ}", "", NAMED + ALL),
+    "a login from the environment, in one call": logged_in(
+        f"if x == 'a': ready()\n{ALL}", "os.environ['A_TOKEN']"
+    ),
+    "a login that is renewed": logged_in(
+        f"ready()\nif x == 'b': {LOGIN} = {FROM_A_SERVICE} + '2'\nreturn {LOGIN}[:9]"
+    ),
+    "a login and a logout": logged_in(
+        f"ready(); was = {LOGIN}\nif x == 'b': self.leave()\nreturn was",
+        body="def leave(self):\n    global UP\n    UP = False; API.headers.pop('Authorization')\n"
+        "def close(self): API.close()",
+    ),
+    "two clients' logins": flagged(
+        "API, B, ON = CLIENT, CLIENT, False\ndef other():\n    global ON\n"
+        f"    if not ON: B.headers['token'] = {READ}; ON = True",
+        f"{LOGIN} = {READ}",
+        f"ready(); other(); return {LOGIN}, B.headers['token']",
+    ),
+    "other cases, accents and deletions": source(
+        "API = CLIENT",
+        "",
+        f"if x == 'a': API.headers['ACCEPT'] = 'é'; del API.headers['connection']\n{ALL}",
+    ),
+}
+
+
+@pytest.mark.parametrize("client", CLIENTS)
+@pytest.mark.parametrize("name", HEADERS)
+def test_a_client_keeps_its_headers_and_its_login_is_not_saved(run, name, client):
+    check_carried(run, HEADERS[name].replace("CLIENT", client))
+
+
+LOGINS = {
+    "in one call": (logged_in(f"if x == 'a': ready()\n{ALL}"), BYPASSED),
+    "to a service, in one call": (
+        logged_in(f"if x == 'a': ready()\n{ALL}", FROM_A_SERVICE),
+        BYPASSED,
+    ),
+    "that a caller replaces": (logged_in(f"ready()\nif x == 'b': {LOGIN} = x"), "would undo"),
+    "from a part of a file": (
+        source("API = CLIENT", "", f"{LOGIN} = 'Bearer ' + {FROM_JSON}"),
+        "its 'Authorization' looks like a secret",
+    ),
+}
+
+
+@pytest.mark.parametrize("client", CLIENTS)
+@pytest.mark.parametrize("name", LOGINS)
+def test_a_login_that_a_restore_would_not_repeat_is_refused(run, name, client):
+    code, words = LOGINS[name]
+    check_refused(run, code.replace("CLIENT", client), words)
