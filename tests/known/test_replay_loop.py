@@ -52,114 +52,34 @@ def test_a_receive_that_only_a_branch_not_taken_would_read_gives_its_message_bac
     assert d.result == [1, False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lock does not show who frees it")
-def test_a_clean_up_that_waits_for_its_own_lock_lets_no_earlier_work_go_on():
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the clean-up may be giving that task time"
+)
+def test_a_task_that_a_clean_up_cancels_late_starts_nothing_meanwhile():
     done, _ = cancelled("""
         async def main():
-            async def limited():
-                async with limit: await echo('tidy')
-            task, limit = asyncio.create_task(pipeline()), asyncio.Semaphore()
-            try:
-                await stoker.receive()
-            finally:
-                await asyncio.gather(limited(), limited(), limited())
-                task.cancel()
-    """)
-    assert "deploy" not in done
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="by its first wait, the clean-up no longer refers to the queue",
-)
-def test_a_task_that_a_clean_up_wakes_before_its_first_wait_goes_on():
-    done, _ = cancelled("""
-        async def main():
-            queue = asyncio.Queue()
-            task = asyncio.create_task(serve('write', queue))
-            try:
-                await stoker.receive()
-            finally:
-                await queue.put('audit'); await steps('tidy')
-    """)
-    assert "write audit 1" in done
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only a task that itself waits on the queue is woken"
-)
-@pytest.mark.parametrize(
-    "wait", ["await asyncio.wait_for(queue.get(), 1e6)", "await echo('busy'); await queue.get()"]
-)
-def test_a_writer_gets_what_the_clean_up_puts_in_its_queue(wait):
-    done, _ = cancelled(f"""
-        async def main():
-            async def writer():
-                {wait}
-                await echo('audit')
-            queue, task = asyncio.Queue(), asyncio.create_task(writer())
-            try:
-                await stoker.receive()
-            finally:
-                await queue.put(1); await steps('tidy'); await steps('tidy'); task.cancel()
-    """)
-    assert "audit" in done
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only a sleep of the clean-up's own task counts"
-)
-def test_a_sleep_in_a_shielded_clean_up_gives_work_time():
-    done, _ = cancelled("""
-        async def main():
-            async def grace():
-                if not task.done(): await asyncio.sleep(5)
-                task.cancel()
             task = asyncio.create_task(pipeline())
             try:
                 await stoker.receive()
             finally:
-                await asyncio.shield(grace())
-    """)
-    assert "deploy" in done
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="tasks that clean up together release their work together",
-)
-def test_another_task_s_sleep_lets_nothing_go_on_that_is_cancelled_first():
-    done, _ = cancelled("""
-        async def main():
-            async def developer():
-                try: await stoker.receive()
-                finally: await asyncio.sleep(0.1); await steps('tidy')
-            task = asyncio.create_task(pipeline())
-            try:
-                await asyncio.gather(developer())
-            finally:
-                task.cancel()
+                await steps('tidy'); task.cancel()
     """)
     assert "deploy" not in done
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it is cancelled only once no task is cleaning up"
+    strict=True, raises=AssertionError, reason="plain data ties only a clean-up that sleeps"
 )
-def test_work_that_went_on_stops_when_its_clean_up_is_over():
+def test_a_task_sees_a_flag_that_a_clean_up_sets_before_its_calls():
     done, _ = cancelled("""
         async def main():
-            async def later():
-                await asyncio.sleep(3); await echo('deploy')
-            async def watcher():
-                try: await asyncio.Event().wait()
-                finally: await asyncio.sleep(5)
-            task, other = asyncio.create_task(later()), asyncio.create_task(watcher())
+            async def work():
+                while not stop: await echo('work')
+                await echo('flush')
+            stop, task = False, asyncio.create_task(work())
             try:
                 await stoker.receive()
             finally:
-                await asyncio.sleep(0.1); await echo(task.done())
+                stop = True; await steps('tidy')
     """)
-    assert "deploy" not in done
+    assert "flush" in done

@@ -1,4 +1,4 @@
-"""After a cancel, clean-up gets the earlier work that it turns to, and no other work goes on."""
+"""After a cancel, clean-up keeps the earlier work that is tied to it, and no other goes on."""
 
 import asyncio
 import contextlib
@@ -101,7 +101,6 @@ class Program:
 
     def __init__(self, seed):
         chance, before, after = Random(seed), ["it = Holder()"], ["await it.save()"]
-        self.is_traced = True
         for number in range(chance.randint(1, 5)):
             fate = chance.choice(["wanted", "dropped", "unnamed"])
             begin, wait = chance.choice(BEGINNINGS), chance.choice(WAITS)
@@ -110,7 +109,6 @@ class Program:
             names = {"n": f"{fate}{number}", "x": chance.choice(["", "it."]) + f"job{number}"}
             before.append(begin.format(**names))
             if fate == "wanted":
-                self.is_traced &= wait in WAITS[:6]
                 after += wait.format(**names), f"await echo('tidy after {number}')"
             elif fate == "dropped":
                 after += f"{names['x']}.cancel()", f"await echo('tidy after {number}')"
@@ -130,6 +128,8 @@ class Program:
             names = {n: str(d.args(n)["value"]).strip("['") for n in waiting(d, Kind.TOOL)}
             begun |= {name for index, name in names.items() if index not in earlier}
             assert not any(name.startswith("unnamed") for name in names.values()) or rules == 2
+            over = tuple(f"dropped{name[-1]}" for name in begun if name.startswith("tidy after"))
+            assert not any(name.startswith(over) and name[-1] == "2" for name in names.values())
             naps = [n for n in waiting(d, Kind.SLEEP) if d.out[n].at < d.now + 2]
             index = chance.choice([*names, *naps])
             d.now = max(d.now, d.out[index].at)
@@ -151,7 +151,7 @@ def test_random_clean_ups_finish_as_under_rules_2_and_nothing_else_begins(first)
         try:
             begun, finished = program.run(LOOP_RULES, Random(seed))
             assert finished == program.run(2, Random(seed))[1]
-            allowed = ("tidy", "wanted", *["dropped"] * (not program.is_traced))
+            allowed = "tidy", "wanted", "dropped"
             assert [name for name in begun if not name.startswith(allowed)] == []
         except Exception as error:
             error.add_note(f"seed {seed}:\n{program.source}")
@@ -211,12 +211,12 @@ def test_a_later_call_on_an_object_keeps_those_before_it():
     while d.confirm_cancels() or d.out:
         done.append(d.args(index := min(d.out))["value"])
         d.answer(index)
-    assert done == ["debit", "log", "credit", "commit"]
+    assert done == ["debit", "credit", "log", "commit"]
 
 
 @pytest.mark.parametrize("wait", ["timeout", "wait_for"])
 @pytest.mark.parametrize("wanted", [False, True])
-def test_a_task_s_timeout_waits_while_the_task_does(wait, wanted):
+def test_a_task_s_timeout_rings_while_it_is_kept(wait, wanted):
     async def timed_out():
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(1 if wait == "timeout" else None):
@@ -235,12 +235,12 @@ def test_a_task_s_timeout_waits_while_the_task_does(wait, wanted):
     d = Driver(main)
     d.stop()
     ring(d)
-    assert sorted(out(d)) == ["save", "slow"]
+    assert sorted(out(d)) == ["fall back", "save"]
     d.answer(out(d)["save"])
     assert finish(d) == ["fall back"] * wanted and d.run.ended.status is Status.CANCELLED
 
 
-def test_a_waiting_listener_takes_no_message_from_the_clean_up():
+def test_a_listener_that_is_kept_keeps_its_place():
     heard = []
 
     async def listen():
@@ -257,7 +257,7 @@ def test_a_waiting_listener_takes_no_message_from_the_clean_up():
     d = Driver(main)
     d.stop()
     send(d, "a", "b")
-    assert heard == [("clean-up", "a"), ("listener", "b")]
+    assert heard == [("listener", "a"), ("clean-up", "b")]
 
 
 @pytest.mark.parametrize("ending", ["cancel", "raise"])
@@ -280,9 +280,10 @@ def test_a_leftover_task_s_clean_up_may_await_its_calls_in_turn(ending):
     d.stop() if ending == "cancel" else send(d, "go")
     assert sorted(out(d)) == ["before", "first"]
     d.answer(out(d)["before"])
-    assert waiting(d, Kind.TOOL) == [out(d)["first"]]
-    d.answer(out(d)["first"])
-    d.answer(*waiting(d, Kind.TOOL))
+    first, second = waiting(d, Kind.TOOL)
+    d.answer(first)
+    assert waiting(d, Kind.TOOL) == [second]
+    d.answer(second)
     assert finish(d) == ["release"] and d.run.ended
 
 
@@ -322,7 +323,7 @@ def cancelled(source):
         "while left: await echo(left.pop()); await asyncio.sleep(1)",
     ],
 )
-def test_a_loop_of_calls_in_a_clean_up_lets_no_earlier_work_go_on(loop):
+def test_a_loop_of_calls_in_a_clean_up_lets_no_unrelated_work_go_on(loop):
     done, status = cancelled(f"""
         async def main():
             task, left = asyncio.create_task(pipeline()), ['tidy'] * 5
@@ -330,10 +331,8 @@ def test_a_loop_of_calls_in_a_clean_up_lets_no_earlier_work_go_on(loop):
                 await stoker.receive()
             finally:
                 {loop}
-                if not task.done():
-                    task.cancel()
     """)
-    assert set(done) == {"build", "tidy"} and status is Status.CANCELLED
+    assert set(done) == {"tidy"} and status is Status.CANCELLED
 
 
 @pytest.mark.parametrize("pause", ["asyncio.sleep(1)", "echo('report')"])
@@ -370,7 +369,7 @@ def test_clean_up_after_a_cancellation_that_was_caught_keeps_its_work(handler, o
                     {handler}
             {closing}
     """)
-    assert done[-2:] == ["tidy first", "deploy"] and status is Status.OK
+    assert sorted(done[-2:]) == ["deploy", "tidy first"] and status is Status.OK
 
 
 def test_an_agent_that_carries_on_in_a_loop_s_condition_is_not_cleaning_up():
@@ -452,17 +451,20 @@ def test_leftover_workers_that_share_a_queue_clean_up_together():
     assert sorted(out(d)) == ["a", "b", "c"]
 
 
-def test_a_call_that_stood_by_is_cancelled_although_the_agent_then_returns():
-    done, status = cancelled("""
-        async def main():
-            deploy = echo(echo('build'))
-            try:
-                await stoker.receive()
-            except asyncio.CancelledError:
-                await echo('log')
-                return deploy.id
-    """)
-    assert done == ["build", "log"] and status is Status.OK
+def test_a_call_that_was_kept_is_cancelled_although_the_agent_then_returns():
+    async def main():
+        deploy = echo(echo("build"))
+        try:
+            await stoker.receive()
+        except asyncio.CancelledError:
+            await echo("log")
+            return deploy.id
+
+    d = Driver(main)
+    d.stop()
+    assert sorted(out(d)) == ["build", "log"]
+    d.answer(out(d)["log"])
+    assert finish(d) == [] and d.run.ended.status is Status.OK
 
 
 def test_after_a_return_a_call_that_a_leftover_task_s_clean_up_names_runs_to_its_end():
@@ -507,13 +509,16 @@ def test_a_copy_of_a_chat_in_a_clean_up_keeps_what_the_chat_s_edits_wait_for():
         "await grouped('tidy'); await asyncio.sleep(1)",
         "await asyncio.gather(echo('tidy'), dots())",
         "while await echo('tidy') == 'made' and left.pop(): await asyncio.sleep(1)",
+        "await asyncio.gather(limited(), limited())",
     ],
 )
-def test_a_clean_up_that_cannot_be_waiting_for_earlier_work_lets_none_go_on(body):
+def test_a_clean_up_that_shares_nothing_with_earlier_work_lets_none_go_on(body):
     done, _ = cancelled(f"""
         async def main():
             async def dots():
                 for _ in range(3): await asyncio.sleep(1)
+            async def limited(limit=asyncio.Semaphore()):
+                async with limit: await echo('tidy')
             task, it = asyncio.create_task(pipeline()), Holder()
             it.done, left = 0, [0, 1, 1] * 3
             try:
@@ -521,9 +526,8 @@ def test_a_clean_up_that_cannot_be_waiting_for_earlier_work_lets_none_go_on(body
             finally:
                 for _ in range(3):
                     {body}
-                task.cancel()
     """)
-    assert len(done) > 3 and "deploy" not in done
+    assert len(done) >= 3 and all(name.startswith("tidy") for name in done)
 
 
 @pytest.mark.parametrize("is_over", ["finished()", "not tasks", "flag", "it.over"])
@@ -637,3 +641,120 @@ def test_a_task_s_restart_does_not_decide_how_a_cancelled_agent_ends(then, endin
                 await asyncio.wait([task]); {then}
     """)
     assert status.name == ending
+
+
+def test_a_task_that_a_clean_up_wakes_before_its_first_wait_goes_on():
+    done, _ = cancelled("""
+        async def main():
+            queue = asyncio.Queue()
+            task = asyncio.create_task(serve('write', queue))
+            try:
+                await stoker.receive()
+            finally:
+                await queue.put('audit'); await steps('tidy')
+    """)
+    assert "write audit 1" in done
+
+
+@pytest.mark.parametrize(
+    "wait", ["await asyncio.wait_for(queue.get(), 1e6)", "await echo('busy'); await queue.get()"]
+)
+def test_a_writer_gets_what_the_clean_up_puts_in_its_queue(wait):
+    done, _ = cancelled(f"""
+        async def main():
+            async def writer():
+                {wait}
+                await echo('audit')
+            queue, task = asyncio.Queue(), asyncio.create_task(writer())
+            try:
+                await stoker.receive()
+            finally:
+                await queue.put(1); await steps('tidy'); await steps('tidy'); task.cancel()
+    """)
+    assert "audit" in done
+
+
+def test_a_sleep_in_a_shielded_clean_up_gives_work_time():
+    done, _ = cancelled("""
+        async def main():
+            async def grace():
+                if not task.done(): await asyncio.sleep(5)
+                task.cancel()
+            task = asyncio.create_task(pipeline())
+            try:
+                await stoker.receive()
+            finally:
+                await asyncio.shield(grace())
+    """)
+    assert "deploy" in done
+
+
+def test_work_that_went_on_stops_when_its_clean_up_is_over():
+    done, _ = cancelled("""
+        async def main():
+            async def later():
+                await asyncio.sleep(3); await echo('deploy')
+            async def watcher():
+                try: await asyncio.Event().wait()
+                finally: await asyncio.sleep(5)
+            task, other = asyncio.create_task(later()), asyncio.create_task(watcher())
+            try:
+                await stoker.receive()
+            finally:
+                await asyncio.sleep(0.1); await echo(task.done())
+    """)
+    assert "deploy" not in done
+
+
+def test_a_task_that_shares_only_a_variable_with_a_clean_up_that_sleeps_goes_on():
+    done, _ = cancelled("""
+        async def main():
+            async def work():
+                while not stop: await asyncio.sleep(1)
+                await echo('flush')
+            stop, task = False, asyncio.create_task(work())
+            try:
+                await stoker.receive()
+            finally:
+                stop = True; await asyncio.sleep(3)
+    """)
+    assert done == ["flush"]
+
+
+def test_kept_work_stops_when_an_agent_leaves_its_clean_up_and_carries_on():
+    done, status = cancelled("""
+        async def main():
+            async def later():
+                await asyncio.sleep(3); await echo('deploy')
+            async def work():
+                await asyncio.sleep(0.5); asyncio.create_task(later()); await later()
+            task = asyncio.create_task(work())
+            try:
+                await stoker.receive()
+            except asyncio.CancelledError:
+                await asyncio.wait([task], timeout=1)
+            await asyncio.sleep(10); await echo('next')
+    """)
+    assert done == ["next"] and status is Status.OK
+
+
+def test_a_listener_that_is_kept_takes_no_message_from_the_next_run():
+    async def listen(queue):
+        while True:
+            queue.put_nowait(await stoker.receive(str))
+
+    async def worker():
+        listener = asyncio.create_task(listen(queue := asyncio.Queue()))
+        try:
+            await queue.get()
+        finally:
+            await echo("log")
+            listener.cancel()
+
+    async def main():
+        await asyncio.wait([asyncio.create_task(worker()), echo()], return_when="FIRST_COMPLETED")
+        stoker.restart()
+
+    d = Driver(main)
+    d.answer(*waiting(d, Kind.TOOL))
+    assert list(out(d)) == ["log"] and not waiting(d, Kind.RECEIVE)

@@ -11,6 +11,7 @@ import math
 import re
 import selectors
 from collections import Counter
+from functools import partial
 from random import Random
 
 import msgspec
@@ -24,6 +25,8 @@ from stoker.workflow.replay.stints import Dismissal
 from tests.workflow.driver import Box, Driver, echo
 
 START, LAST = 100.0, 400.0
+stagger = partial(asyncio.sleep)
+"""A clean-up that named `sleep` would be tied to every task by the test's own records."""
 
 
 class Script:
@@ -81,7 +84,7 @@ class Program:
 
     async def play(self, name, plan):
         kind, *plans = plan
-        await asyncio.sleep(self.script.length(name) / 100)
+        await stagger(self.script.length(name) / 100)
         self.step(name)
         try:
             await getattr(self, kind)(name, *plans)

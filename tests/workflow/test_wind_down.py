@@ -276,6 +276,12 @@ def test_a_task_that_clean_up_leaves_behind_is_cancelled_in_its_turn():
     assert finish(d) == ["tidy 1", "tidy 2"] and d.run.ended.status is Status.CANCELLED
 
 
+async def after_a_turn(name, pass_a_turn=asyncio.sleep):
+    """A clean-up that named `sleep` would be tied to every task by the test's own records."""
+    await pass_a_turn(0)
+    await echo(name)
+
+
 class Tree:
     """Random nested tasks, each of which cleans up in two calls."""
 
@@ -301,7 +307,7 @@ class Tree:
                 await echo(f"work {path} {chance.random()}")
         finally:
             await echo(f"tidy {path}")
-            await asyncio.create_task(in_a_task(f"tidy {path} more"))
+            await asyncio.create_task(after_a_turn(f"tidy {path} more"))
             self.cleaned.append(path)
 
     async def run(self, way, children):

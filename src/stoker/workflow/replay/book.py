@@ -6,7 +6,6 @@ Everything here follows from the agent's code and its journal, so replay repeats
 from __future__ import annotations
 
 from asyncio import current_task
-from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -18,7 +17,7 @@ from stoker.workflow.calls import Call, Kind
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.loop import AgentLoop
-from stoker.workflow.replay.stints import current_stint, is_spared
+from stoker.workflow.replay.stints import current_stint
 from stoker.workflow.replay.timings import shown_timing
 from stoker.workflow.replay.unhandled import FailedEmits, Unhandled
 from stoker.workflow.replay.waiters import is_done
@@ -31,8 +30,8 @@ _MADE_TOO_LATE = -(1 << 62)
 
 class Book:
     __slots__ = (
-        "_advancing", "_fresh", "_held", "_loop", "_queue", "cancels", "cause", "errors", "fed",
-        "frozen", "holds_back", "next_index", "open", "unhandled",
+        "_advancing", "_fresh", "_loop", "_queue", "cancels", "cause", "errors", "fed", "frozen",
+        "next_index", "open", "unhandled",
     )  # fmt: skip
 
     def __init__(self, loop: AgentLoop, first_index: int, loop_rules: int) -> None:
@@ -49,9 +48,6 @@ class Book:
         self.errors: list[BaseException] = []
         """Each may reach itself through its traceback, so the run clears those at its end."""
         self.unhandled = Unhandled(thorough=loop_rules >= 3) if loop_rules >= 2 else FailedEmits()
-        self.holds_back: Callable[[Work], bool] | None = None
-        """Whether a call that has become ready must wait all the same, until `release`."""
-        self._held: list[Work] = []
         self._fresh: list[Work] = []
         self._queue: list[Work] = []
         self._advancing = False
@@ -135,21 +131,10 @@ class Book:
                 if work.waiting < 0:
                     self._inherit_failure(work)
                 elif work.waiting == 0 and (work.lane is None or work.lane[0] is work):
-                    if self.holds_back is not None and self.holds_back(work):
-                        self._held.append(work)
-                    else:
-                        self._start(work)
+                    self._start(work)
         finally:
             self._queue.clear()
             self._advancing = False
-
-    def release(self, is_doomed: Callable[[Work], bool]) -> bool:
-        """Start the calls that were held back and have been spared since. False if none."""
-        due = dict.fromkeys(w for w in self._held if is_spared(w.stint) or not is_doomed(w))
-        self._held = [work for work in self._held if not (work.settled or work in due)]
-        self._queue += due
-        self._advance()
-        return bool(due)
 
     def _start(self, work: Work) -> None:
         call = work.call
@@ -298,6 +283,5 @@ class Book:
         self.errors.clear()
         self._queue.clear()
         self._fresh.clear()
-        self._held.clear()
         self.unhandled.clear()
         del self._loop

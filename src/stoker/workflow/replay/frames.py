@@ -70,14 +70,6 @@ def variables_of(coroutine: Any) -> dict[str, Any]:
     return variables
 
 
-def values_of(coroutine: Any, names: frozenset[str]) -> list[Any]:
-    """With the cells through which other functions can assign these variables."""
-    values = {id(value): value for name, value in variables_of(coroutine).items() if name in names}
-    cells = (each for each in gc.get_referents(coroutine) if type(each) is CellType)
-    holding = [each for each in cells if values.keys() & map(id, gc.get_referents(each))]
-    return [*values.values(), *holding]
-
-
 def still_usable(coroutine: Any, names: frozenset[str]) -> list[Any]:
     """The values of these variables, and those that it holds under no name."""
     frame, variables = frame_of(coroutine), variables_of(coroutine)

@@ -146,7 +146,7 @@ class Future(Numbered, Owned, asyncio.Future[T]):
 
     def cancel(self, msg: Any = None) -> bool:
         work = self._work
-        if work is not None and is_spared(work.stint) and _relays_a_dismissal(sys._getframe(1)):
+        if work is not None and is_spared(work.stint) and relays_a_dismissal(sys._getframe(1)):
             return False
         if isinstance(msg, Dismissal):
             if work is not None and is_spared(work.stint):
@@ -166,7 +166,7 @@ class Future(Numbered, Owned, asyncio.Future[T]):
         raise TypeError("a future has no text yet: await it, or pass it as an argument of its own")
 
 
-def _relays_a_dismissal(caller: FrameType) -> bool:
+def relays_a_dismissal(caller: FrameType) -> bool:
     """The `wait_for` of Python 3.11 passes a cancellation on without its message."""
     outer = caller.f_back
     if outer is None or outer.f_code is not asyncio.wait_for.__code__:

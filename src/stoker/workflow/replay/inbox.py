@@ -29,7 +29,7 @@ from stoker.workflow.replay.loop import AgentLoop
 from stoker.workflow.replay.mailbox import MESSAGE, receive_call
 from stoker.workflow.replay.paths import looks_at_result
 from stoker.workflow.replay.reach import Boundary, out_of_reach
-from stoker.workflow.replay.stints import Dismissal, is_spared
+from stoker.workflow.replay.stints import Dismissal, is_kept, is_spared
 from stoker.workflow.replay.waiters import Interest, interest_in, is_done
 
 _INDEX = attrgetter("call.index")
@@ -182,7 +182,7 @@ class Fetch(Work):
 class Inbox(Boundary):
     __slots__ = (
         "_aboard", "_arrived", "_book", "_fetch", "_lane", "_lent", "_line", "_loop", "_next",
-        "_noted", "_queue", "_reviewed", "reserved",
+        "_noted", "_queue", "_reviewed", "reserved", "serves_kept",
     )  # fmt: skip
 
     def __init__(self, loop: AgentLoop, book: Book) -> None:
@@ -204,6 +204,8 @@ class Inbox(Boundary):
         """The receives with a lower index were there when all were last reviewed."""
         self.reserved = False
         """The agent is restarting, so a message would be lost on anything but its clean-up."""
+        self.serves_kept = True
+        """Work that is only kept for a clean-up gets messages all the same."""
 
     @property
     def claims(self) -> list[Claim]:
@@ -382,6 +384,8 @@ class Inbox(Boundary):
         return claim.was_read(self._book.fed + 1)
 
     def _lacks_one(self, claim: Claim) -> bool:
+        if not self.serves_kept and is_kept(claim.stint):
+            return False
         return not self.reserved or is_spared(claim.stint)
 
     def _first(self, polled: Claim | None = None) -> Claim | None:

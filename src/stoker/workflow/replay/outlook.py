@@ -4,7 +4,9 @@
 again, and the attributes of the app's objects that neither it nor the functions it names mention.
 """
 
+import asyncio
 import gc
+import inspect
 import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
@@ -89,6 +91,33 @@ class Outlook:
             self._due += self._named.pop(name, ())
             if issubclass(type(value := scope.get(name)), _CODE):
                 self._due.append(value)
+
+
+class Sleeps(Outlook):
+    """Finds whether the code names `asyncio.sleep`. It enters only async functions and lambdas,
+    since through a logger it would come to whatever this process happens to have imported."""
+
+    __slots__ = ("_found",)
+
+    def __init__(self, dead_end: Callable[[Any], bool]) -> None:
+        super().__init__(dead_end)
+        self._found = False
+
+    def found(self) -> bool:
+        return self._found or any(self._found for _ in self.search()) or self._found
+
+    def _open(self, item: Any) -> None:
+        if type(item) is not FunctionType or _can_wait(item):
+            super()._open(item)
+
+    def _mention(self, names: set[str], scope: dict[str, Any]) -> None:
+        super()._mention(names, scope)
+        self._found |= "sleep" in names or any(scope.get(name) is asyncio.sleep for name in names)
+
+
+def _can_wait(function: FunctionType) -> bool:
+    is_async = inspect.iscoroutinefunction(function) or inspect.isasyncgenfunction(function)
+    return is_async or function.__name__ == "<lambda>"
 
 
 def _has_attributes(item: Any) -> bool:

@@ -6,10 +6,7 @@ It follows from the agent's code alone, so replay repeats it exactly.
 import dis
 import re
 import sys
-from collections import defaultdict
-from collections.abc import Callable, Iterable
 from functools import lru_cache
-from itertools import pairwise
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
@@ -21,7 +18,6 @@ _NOT_LOCAL = ":"
 _CANCELLED = "!"
 """Marks a variable that is read only to cancel it."""
 _CALLING = "PRECALL", "CALL"
-_PREFIXES = "EXTENDED_ARG", "TO_BOOL"
 _TESTS = "POP_JUMP", "JUMP_IF", "TO_BOOL", "UNARY_NOT", "STORE_"
 _HANDLES = {"PUSH_EXC_INFO": 1, "POP_EXCEPT": -1}
 _JUMPS = {*dis.hasjrel, *dis.hasjabs}
@@ -65,57 +61,6 @@ def looks_at_result(caller: FrameType) -> bool:
     return after.opname.startswith(_TESTS)
 
 
-class Loop(NamedTuple):
-    variables: frozenset[str]
-    calls_done: bool
-    has_a_test: bool
-    """A condition can end it, and not only its iterator or an exception."""
-    is_open_ended: bool
-    """It is, or is within, a `while`."""
-
-
-@lru_cache(maxsize=1024)
-def loop_around(code: CodeType, offset: int) -> Loop | None:
-    steps = _analyse(code)[0]
-    here = max(at for at in steps if at <= offset)
-    after = {at: {*step.following, step.handler} - {-1} for at, step in steps.items()}
-    before = defaultdict(list)
-    instructions = {each.offset: each for each in dis.get_instructions(code)}
-    sends = [at for at, each in instructions.items() if at <= here and each.opname == "SEND"]
-    start = max((at for at in steps if at < sends[-1]), default=here) if sends else here
-    for at, targets in after.items():  # An `await` is a loop itself, so `start` is before it.
-        for target in targets:
-            before[target].append(at)
-    if start not in (ahead := _beyond(start, after.__getitem__)):
-        return None
-    body = ahead & _beyond(start, before.__getitem__)
-    is_for = {at for at in body if instructions[at].opname in ("FOR_ITER", "GET_ANEXT")}
-    listed = [each for each in instructions.values() if each.opname not in _PREFIXES]
-    return Loop(
-        frozenset(name for at in body for name in steps[at].reads),
-        any(_asks_done(instructions[at]) for at in body),
-        any(
-            _is_a_test(previous, each) and not body.issuperset(steps[each.offset].following)
-            for previous, each in pairwise(listed)
-            if each.offset in body
-        ),
-        start in _beyond(start, lambda at: () if at in is_for else after[at]),
-    )
-
-
-def calls_done(code: CodeType) -> bool:
-    return any(map(_asks_done, dis.get_instructions(code)))
-
-
-def _asks_done(each: dis.Instruction) -> bool:
-    return calls_done(each.argval) if type(each.argval) is CodeType else _is_method(each, "done")
-
-
-def _is_a_test(previous: dis.Instruction, each: dis.Instruction) -> bool:
-    on_an_exception = previous.opname in ("CHECK_EXC_MATCH", "WITH_EXCEPT_START")
-    return each.opname.startswith("POP_JUMP") and not on_an_exception
-
-
 def _is_method(each: dis.Instruction, name: str) -> bool:
     """It looks this one up in order to call it."""
     if sys.version_info < (3, 12):
@@ -126,15 +71,6 @@ def _is_method(each: dis.Instruction, name: str) -> bool:
 def _only_cancels(following: list[dis.Instruction]) -> bool:
     rest = (each.opname for each in following[1:] if each.opname not in _CALLING)
     return bool(following) and _is_method(following[0], "cancel") and next(rest, "") == "POP_TOP"
-
-
-def _beyond(start: int, following: Callable[[int], Iterable[int]]) -> set[int]:
-    seen: set[int] = set()
-    due = [start]
-    while due:
-        due += (fresh := {*following(due.pop())} - seen)
-        seen |= fresh
-    return seen
 
 
 @lru_cache(maxsize=1024)

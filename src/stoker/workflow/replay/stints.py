@@ -7,13 +7,15 @@ from typing import Any
 class Stint:
     """A task's work between two cancellations. Calls, tasks and callbacks begun in it share it."""
 
-    __slots__ = ("lineage", "spared")
+    __slots__ = ("kept_for", "lineage", "spared")
 
-    def __init__(self, spared: bool = False) -> None:
+    def __init__(self, spared: bool = False, kept_for: int = 0) -> None:
         self.lineage: tuple[int, Any] | None = None
         """The hash of its task, and the lineage of the stint that made that task."""
         self.spared = spared
         """It is clean-up, or clean-up needs it, so it goes on although the agent is stopped."""
+        self.kept_for = kept_for
+        """If not 0, it is ordinary work, and is spared until the clean-up of this number ends."""
 
 
 class Dismissal(str):
@@ -42,3 +44,7 @@ def stint_of(context: Context) -> Stint | None:
 
 def is_spared(stint: Stint | None) -> bool:
     return stint is not None and stint.spared
+
+
+def is_kept(stint: Stint | None) -> bool:
+    return stint is not None and stint.spared and stint.kept_for > 0

@@ -1,8 +1,7 @@
 """Stops an agent's ordinary work at once, and lets its clean-up finish.
 
 From the instant that the sweep begins, only what is spared runs: clean-up, what it starts and what
-it waits for. All else is cancelled once: the tasks, and then the calls. What is on standby
-is cancelled later.
+it is tied to. All else is cancelled once: the tasks, and then the calls.
 Any change needs a new `LOOP_RULES`. See journal/bug-stopped-agent-goes-on.md.
 """
 
@@ -17,9 +16,17 @@ from itertools import pairwise
 from typing import Any, cast
 
 from stoker.workflow.replay.frames import coroutines_of, frame_of, handled_by, variables_of
-from stoker.workflow.replay.futures import Future, Work
+from stoker.workflow.replay.futures import Future, Work, relays_a_dismissal
 from stoker.workflow.replay.loop import CANCELLATIONS, AgentLoop, Callback, NumberedTask
-from stoker.workflow.replay.stints import Dismissal, Stint, begin_stint, current_stint, is_spared
+from stoker.workflow.replay.stints import (
+    Dismissal,
+    Stint,
+    begin_stint,
+    current_stint,
+    is_kept,
+    is_spared,
+)
+from stoker.workflow.replay.ties import Ties
 from stoker.workflow.replay.waiters import callbacks_of, is_done, is_shielded, waiter_behind
 
 ENDING = "the agent is ending"
@@ -29,7 +36,7 @@ _ONE_AT_A_TIME = 64
 class Task(NumberedTask):
     __slots__ = (
         "_context_used", "_floor", "_sweep", "dismissal", "excused", "held", "maker", "origin",
-        "overdue", "stint", "told", "unwound",
+        "put_off", "stint", "told", "unwound",
     )  # fmt: skip
 
     _must_cancel: bool
@@ -44,6 +51,7 @@ class Task(NumberedTask):
         self.maker = None if maker is None else hash(maker)
         self.origin = current_stint()
         self.stint = begin_stint(self._context_used, is_spared(self.origin))
+        self.stint.kept_for = self.origin.kept_for if self.origin else 0
         self.told = False
         """It has had the one cancellation that the agent's end gives it."""
         self.excused = False
@@ -54,8 +62,8 @@ class Task(NumberedTask):
         """What set it cleaning up, if that was not its owner, who may yet cancel it too."""
         self.held: Callback | None = None
         """Its next step, which it may not take yet."""
-        self.overdue: tuple[Callback, ...] = ()
-        """Its timeouts that have fallen due meanwhile."""
+        self.put_off = False
+        """A task that waits for it was dismissed while it was kept for a clean-up."""
         self._floor = 0
         super().__init__(coroutine, loop, name=name, context=self._context_used)
         self.stint.lineage = hash(self), self.origin and self.origin.lineage
@@ -67,16 +75,15 @@ class Task(NumberedTask):
 
     def spare(self) -> None:
         self.stint.spared = True
-        due = self.held, *(() if self.told else self.overdue)
-        self.held, self.overdue = None, ()
-        cast(AgentLoop, self.get_loop())._ready += (each for each in due if each is not None)
+        if self.held is not None:
+            cast(AgentLoop, self.get_loop())._ready.append(self.held)
+            self.held = None
 
     def renew(self, spared: bool) -> None:
         """What it has begun so far is ordinary work, and what it begins now is clean-up."""
-        if not self.stint.spared:
-            lineage = self.stint.lineage
-            self.stint = begin_stint(self._context_used, spared=False)
-            self.stint.lineage = lineage
+        if not (old := self.stint).spared or old.kept_for:
+            self.stint = begin_stint(self._context_used, old.spared)
+            self.stint.lineage, self.stint.kept_for = old.lineage, old.kept_for
         if spared:
             self.spare()
 
@@ -98,6 +105,10 @@ class Task(NumberedTask):
 
     def cancel(self, msg: Any = None) -> bool:
         running, dismissal = asyncio.current_task(self.get_loop()), self.dismissal
+        kept = is_kept(self.stint)
+        if kept and (isinstance(msg, Dismissal) or relays_a_dismissal(sys._getframe(1))):
+            self.put_off = True
+            return False
         if isinstance(msg, Dismissal):
             if self.stint.spared:
                 return False  # Whatever awaits it is cancelled when it ends.
@@ -108,7 +119,9 @@ class Task(NumberedTask):
                 return True
         if is_done(self):
             return False
-        if self._sweep.begun:
+        if self._sweep.begun and running is not self and (kept or not self.stint.spared):
+            self._sweep.ties.foresee(coroutines_of(self))
+        if self._sweep.begun and not kept:
             if msg is None and not self.stint.spared:  # As a `TaskGroup` passes a dismissal on.
                 msg = Dismissal(ENDING)
                 msg.unasked = False
@@ -165,30 +178,38 @@ def _arose_in_clean_up(error: Any) -> bool:
 
 
 class Sweep:
-    __slots__ = ("begun",)
+    __slots__ = ("begun", "ties")
 
     def __init__(self) -> None:
         self.begun = False
+        self.ties = Ties()
+        """Those of each clean-up, as of its cancellation."""
 
     def begin(self, loop: AgentLoop, calls: list[Work], stopped: Task | None) -> None:
         """`stopped` is cancelled whatever it is doing, as by Ctrl-C under `asyncio.run`."""
         self.begun = True
+        self.ties.look_afresh()
         tasks = _tasks_of(loop)
+        _let_go([stint for stint in _stints(tasks, calls) if stint.kept_for])
         _start_over([task for task in tasks if task is not stopped])
         if stopped is not None:
             stopped.cancel(message := Dismissal(ENDING))
             message.unasked = False
-        shielded = list(filter(is_shielded, Needs(loop, calls).futures))
-        for each in shielded:
-            shielded += getattr(each, "_children", ())
-        kept = set(map(id, shielded))
-        makers = {hash(each) for each in shielded if isinstance(each, Task)}
-        for task in tasks:
-            if id(task) in kept or descends(task.origin, makers):
-                task.spare()
-        for work in calls:
-            if id(work.future) in kept or descends(work.stint, makers):
-                work.stint = Stint(spared=True)
+        _spare_shielded(loop, calls)
+
+    def resume(self, loop: AgentLoop, calls: list[Work], ended: set[int]) -> bool:
+        """Begin on the work that was kept for these clean-ups. False if none is left."""
+        tasks = _tasks_of(loop)
+        kept = [task for task in tasks if task.stint.kept_for in ended]
+        if not (stints := [stint for stint in _stints(tasks, calls) if stint.kept_for in ended]):
+            return False
+        _let_go(stints)
+        _start_over(kept)
+        _spare_shielded(loop, calls)
+        for task in kept:
+            if task.put_off:
+                task.cancel(Dismissal(ENDING))
+        return True
 
     def has_work(self, loop: AgentLoop, calls: list[Work]) -> bool:
         """Bring up to date who is cleaning up. True if any task or call is not spared."""
@@ -206,12 +227,12 @@ class Sweep:
             return True
         return not all(is_spared(work.stint) or is_done(work.future) for work in calls)
 
-    def cancel_tasks(self, loop: AgentLoop, main: Task, kept: Callable[[Any], bool]) -> bool:
+    def cancel_tasks(self, loop: AgentLoop, main: Task) -> bool:
         """Cancel the next ordinary tasks. False if there are none.
 
         A task goes before those that its clean-up may want: the ones that it made, and older ones.
         """
-        ordinary = [task for task in _tasks_of(loop) if not (task.stint.spared or kept(task))]
+        ordinary = [task for task in _tasks_of(loop) if not task.stint.spared]
         makers = set(map(hash, ordinary))
         due = [main] if main in ordinary else [t for t in ordinary if t.maker not in makers]
         # Each round costs a search of all tasks, so many of them go in few rounds.
@@ -252,14 +273,10 @@ class Needs:
         work = future._work if isinstance(future, Future) else None
         return awaited if work is None else [*work.holes, *awaited]
 
-    def awaited_by(self, tasks: list[Task], others: Callable[[Any], list[Any]]) -> Iterator[Any]:
-        """They, and all that they wait for, however indirectly. `others` gives further waits."""
-        return _closure([*tasks], lambda each: self._awaited.get(id(each), []) + others(each))
-
-    def spare(self, also: Callable[[Any], bool] = lambda _: False) -> None:
+    def spare(self) -> None:
         """Whatever is spared keeps what it has started, and what it waits for."""
-        due: list[Any] = [t for t in self.tasks if t.stint.spared or is_spared(t.origin) or also(t)]
-        due += (work.future for work in self._calls if is_spared(work.stint) or also(work.future))
+        due: list[Any] = [t for t in self.tasks if t.stint.spared or is_spared(t.origin)]
+        due += (work.future for work in self._calls if is_spared(work.stint))
         for each in _closure(due, self.of):
             if isinstance(each, Task):
                 each.spare()
@@ -303,8 +320,33 @@ def _tasks_of(loop: AgentLoop) -> list[Task]:
     return cast(list[Task], list(loop.tasks))
 
 
+def _stints(tasks: list[Task], calls: list[Work]) -> Iterator[Stint]:
+    of_tasks = (stint for task in tasks for stint in (task.stint, task.origin))
+    return filter(None, (*of_tasks, *(work.stint for work in calls)))
+
+
+def _let_go(stints: list[Stint]) -> None:
+    for stint in stints:
+        stint.spared, stint.kept_for = False, 0
+
+
+def _spare_shielded(loop: AgentLoop, calls: list[Work]) -> None:
+    shielded = list(filter(is_shielded, Needs(loop, calls).futures))
+    for each in shielded:
+        shielded += getattr(each, "_children", ())
+    kept = set(map(id, shielded))
+    makers = {hash(each) for each in shielded if isinstance(each, Task)}
+    for task in _tasks_of(loop):
+        if id(task) in kept or descends(task.origin, makers):
+            task.spare()
+    for work in calls:
+        if id(work.future) in kept or descends(work.stint, makers):
+            work.stint = Stint(spared=True)
+
+
 def _start_over(tasks: list[Task]) -> None:
     for task in tasks:
+        task.stint.kept_for = 0
         if _handles_cancellation(task):
             task.excuse()
         else:

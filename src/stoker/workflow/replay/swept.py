@@ -13,10 +13,11 @@ from stoker.workflow.calls import Kind
 from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.inbox import Fetch, Inbox, Receipt
 from stoker.workflow.replay.loans import Carrier
+from stoker.workflow.replay.reprieve import Reprieve, cleans_up
 from stoker.workflow.replay.run import Run
-from stoker.workflow.replay.standby import Standby, may_need_tasks
-from stoker.workflow.replay.stints import Dismissal, is_spared, stint_of
+from stoker.workflow.replay.stints import Dismissal, is_kept, is_spared, stint_of
 from stoker.workflow.replay.sweep import Needs, Sweep, Task, is_unwinding
+from stoker.workflow.replay.ties import may_need_tasks
 from stoker.workflow.replay.waiters import is_done, task_woken_by
 
 _SEARCHED_AN_ENTRY = 8
@@ -34,7 +35,7 @@ _CUT_CLEAN_UP = (
 
 class SweptRun(Run):
     __slots__ = (
-        "_doomed_below", "_forced", "_search_at", "_standby", "_stirred", "_sweep", "_sweep_due",
+        "_doomed_below", "_forced", "_reprieve", "_search_at", "_stirred", "_sweep", "_sweep_due",
         "_swept_at",
     )  # fmt: skip
 
@@ -44,7 +45,7 @@ class SweptRun(Run):
     def __init__(self, *args: Any) -> None:
         super().__init__(*args)
         self._sweep = Sweep()
-        self._standby = Standby()
+        self._reprieve = Reprieve(self._sweep.ties)
         self._sweep_due = False
         """It has failed, and its work has yet to be swept for that."""
         self._stirred = False
@@ -52,7 +53,7 @@ class SweptRun(Run):
         self._search_at = 0
         self._swept_at = 0
         self._doomed_below = -1
-        """Calls with a lower index may have stood by after a cancel, so no return saves them."""
+        """Calls with a lower index may have been kept after a cancel, so no return saves them."""
         self._forced = False
         """Its clean-up waited for something that could never happen, and was cancelled."""
 
@@ -91,16 +92,14 @@ class SweptRun(Run):
             module = getattr(timer.function, "__module__", None) or ""
             if not module.startswith("asyncio."):
                 timer.cancel()
-            elif isinstance(owner := getattr(timer.function, "__self__", None), asyncio.Timeout):
-                task: Task = owner._task  # type: ignore[attr-defined]
-                if not task.stint.spared:
-                    task.overdue += (self._ready.pop(),)
         return True
 
     def close_generators(self) -> bool:
         return self._close_outermost(self._open_generators())
 
     def _close_generator(self, generator: AsyncGenerator[Any, Any]) -> asyncio.Task[Any]:
+        if self._sweep.begun:
+            self._sweep.ties.foresee([generator])
         task = cast(Task, super()._close_generator(generator))
         task.unwind(spared=self._sweep.begun)
         return task
@@ -129,6 +128,8 @@ class SweptRun(Run):
         inbox = self._mailbox
         if inbox is not None and self._sweep.begun:
             inbox.reserved = True
+            is_at_risk = self._reprieve.granted and self._has_returned() and inbox.claims
+            inbox.serves_kept = not (is_at_risk and self._clean_up_is_busy())
         elif inbox is not None and self._outcome is not None and inbox.claims:
             inbox.reserved = self._clean_up_is_busy()
         if (inbox is not None and inbox.match()) or (self._timers and self._release_timer()):
@@ -176,8 +177,9 @@ class SweptRun(Run):
         """Its tasks go on until its function has ended, but a message would be lost on them."""
         assert self._main is not None
         caller = cast(Task | None, asyncio.current_task())
-        is_cleaning_up = self._asked_to_stop and is_unwinding(self._main)
-        if self._outcome is None and is_cleaning_up and caller is not self._main:
+        is_cleaning_up = is_unwinding(self._main) or cleans_up(self._main)
+        is_too_late = self._outcome is None and self._asked_to_stop and is_cleaning_up
+        if is_too_late and caller is not self._main:
             if caller is not None:  # It ends only itself.
                 caller.unwind(spared=True)
         elif self._outcome is None:
@@ -193,7 +195,7 @@ class SweptRun(Run):
                 self._main.renew(spared=True)
             if self._mailbox is not None:
                 self._mailbox.reserved = True
-        elif asyncio.current_task() is not self._main and not is_unwinding(self._main):
+        elif caller is not self._main and not is_cleaning_up:
             self._main.cancel()
 
     def _heeds_failures(self) -> bool:
@@ -209,8 +211,7 @@ class SweptRun(Run):
         self._sweep_due, self._stopping = False, max(self._stopping, 1)
         self._stirred, self._swept_at = True, self.book.next_index
         self._spare_others_calls()
-        self._standby.clear()
-        self.book.holds_back = self._holds_back
+        self._reprieve.clear()
         self._sweep.begin(self, self._own_calls(), stopped)
 
     def _is_doomed(self, work: Work) -> bool:
@@ -223,33 +224,36 @@ class SweptRun(Run):
             return [*self._mailbox.claims] if self._mailbox else []
         return list(filter(self._is_doomed, self._own_calls()))
 
-    def _holds_back(self, work: Work) -> bool:
-        return self._standby.holds_back(work) and self._is_doomed(work)
-
     def _own_calls(self) -> list[Work]:
         return [work for work in self._unsettled() if not isinstance(work, Fetch)]
 
     def _sweep_on(self) -> bool:
         assert self._main is not None
-        sweep, doomed = self._sweep, self._doomed()
+        sweep, reprieve, doomed = self._sweep, self._reprieve, self._doomed()
+        ended = reprieve.take_ended()
+        resumed = bool(ended) and sweep.resume(self, self._own_calls(), ended)
         if not sweep.has_work(self, doomed):
-            return self.book.release(self._is_doomed)
-        calls, standby = self._own_calls(), self._standby
-        (needs := Needs(self, calls)).spare()
-        if self.book.release(self._is_doomed) or self._ready:
+            return False
+        needs = Needs(self, calls := self._own_calls())
+        reprieve.choose_tasks(self._main, needs, again=resumed)
+        self._doom_kept_calls()
+        needs.spare()
+        if self._ready:
             return True
-        standby.choose_tasks(self._main, needs)
         if (
             (may_need_tasks(self._open_generators()) and self.close_abandoned_generators(calls))
-            or sweep.cancel_tasks(self, self._main, standby.has)
+            or sweep.cancel_tasks(self, self._main)
             or self.close_abandoned_generators(calls)
         ):
-            standby.note_cancelled_tasks()
+            reprieve.note_cancelled_tasks()
             return True
-        standby.choose_calls(doomed, needs)
-        if standby and not self._has_returned():
+        reprieve.choose_calls(doomed, needs)
+        self._doom_kept_calls()
+        return sweep.cancel_calls(doomed, reprieve.has_call)
+
+    def _doom_kept_calls(self) -> None:
+        if self._reprieve.granted and not self._has_returned():
             self._doomed_below, self._spared = self._swept_at, ()
-        return sweep.cancel_calls(doomed, standby.has) or standby.release(needs)
 
     def _clean_up_is_busy(self) -> bool:
         """If a restart's clean-up neither calls nor sleeps, it must be waiting for other tasks."""
@@ -257,7 +261,7 @@ class SweptRun(Run):
         Needs(self, calls).spare()
         stints = [work.stint for work in calls if not is_done(work.future)]
         stints += (stint_of(t.context) for *_, t in self._timers if t.function is _END_A_SLEEP)
-        return any(map(is_spared, stints))
+        return any(is_spared(each) and not is_kept(each) for each in stints)
 
     def _cancel_receives(self) -> None:
         for claim in reversed(self._mailbox.claims if self._mailbox else []):
@@ -270,10 +274,6 @@ class SweptRun(Run):
                 self._fail(error)
             return True
         if self.tasks:
-            if self._standby and self.next_timer() is None and not self._has_a_call_out():
-                self._standby.give_up()
-                self._stirred = True
-                return True
             if stuck := not self.book.open and self.next_timer() is None:
                 self._break_deadlock()
             return stuck
@@ -285,13 +285,10 @@ class SweptRun(Run):
             self._cancel_calls()
         return True
 
-    def _has_a_call_out(self) -> bool:
-        return any(work.started >= 0 for work in self.book.open.values())
-
     def close(self) -> None:
         super().close()
-        self.book.holds_back = None
-        self._standby.clear()
+        self._reprieve.clear()
+        self._sweep.ties.clear()
 
     def _break_deadlock(self) -> None:
         if self._outcome is None and self._asked_to_stop:
