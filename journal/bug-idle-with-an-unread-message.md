@@ -10,4 +10,4 @@
 
 **Test.** `test_a_session_whose_agent_holds_an_unread_message_is_not_idle` in `tests/host/test_lifetimes.py`.
 
-**Cost.** One byte in each row. A form that is left half filled stays until it is closed. So does a session whose agent reads the message later while the same receive still waits.
+**Cost.** One byte in each row. A form that is left half filled stays until it is closed.

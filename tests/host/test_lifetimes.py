@@ -111,3 +111,19 @@ async def test_a_session_whose_agent_holds_an_unread_message_is_not_idle(c):
     assert await turn(session, "b") == ["a", "b"]
     await asyncio.sleep(1000)
     assert (await session.status()).state == "closed"
+
+
+@simulated(hosts=1, idle_expiry_s=400)
+async def test_a_session_is_idle_once_its_agent_has_read_the_message_that_it_held(c):
+    @c.app.agent
+    async def form() -> None:
+        name, city = stoker.receive(str), stoker.receive(str)
+        await asyncio.sleep(5)
+        stoker.emit(await name)
+        stoker.emit(await city)
+
+    await crash_hosts(c)
+    session = await c.user.open("form", {})
+    assert await turn(session, "Ann") == "Ann"
+    await asyncio.sleep(1000)
+    assert (await session.status()).state == "closed"

@@ -172,3 +172,20 @@ def test_a_background_task_does_not_cancel_what_clean_up_needs(rules, watcher):
     assert make not in d.cancels
     d.answer(make, "destroy")
     assert finish(d) == ["destroy"]
+
+
+@pytest.mark.parametrize("answer", ["retry", "give up"])
+def test_a_question_after_a_failure_is_not_answered_by_a_held_message(rules, answer):
+    async def main():
+        name = stoker.receive(str)
+        with contextlib.suppress(stoker.CallFailed):
+            await asyncio.gather(name, echo("lookup"))
+        choice = await stoker.receive(str)
+        return await name if choice == "retry" else choice
+
+    d = Driver(main, rules=rules)
+    send(d, "Ann")
+    d.fail(out(d)["lookup"])
+    assert not d.run.ended
+    send(d, answer)
+    assert d.result == ("Ann" if answer == "retry" else answer)

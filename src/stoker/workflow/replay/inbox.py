@@ -356,13 +356,14 @@ class Inbox(Boundary):
         if self._next is None and lacking and not lacking[0].awaited:
             self._next = lacking[0]
         if self._fetch is not None and not self._fetch.future.done():
-            if not lacking:
+            claims_to_hold = self._fetch.call.args == HOLDING and not self._is_busy()
+            if not lacking or (claims_to_hold and not self._holds_unread()):
                 self._fetch.future.cancel()
         elif lacking:
             claim = self._next or lacking[0]
             index = self._book.take_index() if claim.fetched else claim.call.index
             self._fetch = Fetch(self, self._lane, index)
-            if self._aboard or self._queue or not all(map(self._is_read, self._lent)):
+            if self._holds_unread():
                 self._fetch.call.args = HOLDING
             claim.fetched = True
             self._book.submit(self._fetch)
@@ -378,6 +379,10 @@ class Inbox(Boundary):
             self._close(claim)
         self._aboard.clear()
         self._next = self._fetch = None
+
+    def _holds_unread(self) -> bool:
+        """The host learns of this only from a new fetch."""
+        return bool(self._aboard or self._queue) or not all(map(self._is_read, self._lent))
 
     def _is_read(self, claim: Claim) -> bool:
         """A call that has started in this step counts."""

@@ -1,0 +1,18 @@
+# Open bugs with messages and held failures
+
+Their tests are in `tests/known/test_replay_loop.py`.
+
+**A receive that was given up on keeps its message while the code could still read it.** The message is not lost. It returns to the queue
+when nothing can read it, and goes to the next run after a restart. But later receives skip it until then.
+
+The plain rule is that such a receive gives its message to the next one that is made. That was built, and it closes this case. It breaks
+an agent that holds `name` across a failed `gather` and then asks whether to retry, since the name is taken as the answer. That agent works
+in plain asyncio and under loop rules 2. Whether it reads `name` depends on the very message that is being assigned, so no rule that decides
+at that moment can serve both. A wrong answer is worse than a late one, and the change was undone.
+`test_a_question_after_a_failure_is_not_answered_by_a_held_message` pins that agent. [Two earlier attempts](bug-messages-skipped-or-out-of-order.md)
+failed alike.
+
+**An agent that never ends, and keeps a failed future, is never failed.** An agent may handle a failure however late. One that gathers its
+list on a later message is in the same state as one that never will, so failing the second fails the first.
+[The options](unhandled-failures.md) are unchanged. The session's status could name a held failure, which needs a new field, and was not
+built. The step's timeline shows it.
