@@ -296,6 +296,11 @@ def test_any_run_that_comes_again_at_once_shows_in_the_total():
             tally.check(len(pieces))
 
 
+def with_roles(ids, pieces):
+    pairs = zip(ids, pieces, strict=True)
+    return [delta(role="assistant", content=piece) | {"id": id} for id, piece in pairs]
+
+
 def named(id, *pieces, opens=False):
     chunks = [delta(role="assistant")] * opens + [delta(content=each) for each in pieces]
     return [chunk | {"id": id, "obfuscation": str(n)} for n, chunk in enumerate(chunks)]
@@ -314,6 +319,12 @@ def named(id, *pieces, opens=False):
         (named("a", *"wxyz") + named("b", "abc", "bd"), 5, False),
         (named("a", *"xyz", opens=True) + named("b", opens=True), 1, False),
         ([*named("a", *"xyz"), delta() | {"id": "b"}], 1, False),
+        (with_roles("aa", "xy") + with_roles("bbbbb", "abcbd"), 12, False),
+        (with_roles("a", "x") + named("b", *"abcbd", opens=True), 0, False),
+        (named("a", "x") + named("b", *"abcbd"), 5, False),
+        (with_roles("aaaaa", "abcbd"), 5, True),
+        (with_roles("12345", "abcbd"), 2, True),
+        (with_roles("a", "a") + named("b", *"bcbd"), 5, True),
     ],
 )
 async def test_a_stream_that_a_proxy_begins_again_is_not_committed(chunks, tokens, whole):

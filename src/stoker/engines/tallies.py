@@ -24,13 +24,16 @@ class Tally(Struct, gc=False):
     _steady: bool = False
     """The last two events had one id. Some servers give each its own."""
     _renamed: bool = False
-    """A steady id has changed. That alone is no fault, since some are made from the clock."""
+    """The id has changed from or to a steady one. That is no fault if it is made from the clock."""
     _had_role: bool = False
+    _is_late: bool = False
+    """The present id began after some pieces."""
 
     def note_id(self, id: str, has_role: bool) -> None:
         same = id == self._id
-        if self._steady and self._pieces and not same:
-            if has_role and not self._had_role:
+        self._is_late = self._is_late if same else bool(self._pieces)
+        if self._is_late and same != self._steady:
+            if self._had_role if same else has_role and not self._had_role:
                 raise IrregularStream("another reply began in it")
             self._renamed = True
         self._id, self._steady, self._had_role = id, same, has_role
