@@ -19,3 +19,7 @@ its history as dicts would then have got a wrong prompt with no error.
 of rules 3 knew the class. The earlier reader now does too, which changes nothing that it could read before. `Reply.message` was still
 annotated as a dict, so a reply that crossed a call lost its `Message`. Tests: `test_a_session_of_any_rules_reads_messages` and
 `test_a_reply_keeps_its_message`, in `tests/workflow/test_ordinary_values.py`.
+
+**What the documents got wrong.** A tester of clients was refused a user's dict that had an `id`, which the changelog seemed to allow, and
+the manual still said that any dict with a `role` is a message. The refusal is meant: such a dict may be a record whose other keys the model
+should see, and a server would drop them without a word. The changelog's step and the manual now say what the code does.

@@ -33,6 +33,12 @@ argument, a message, one call's argument or a result, and arrived. Plain dates t
 The calls cannot share a check, since the agent may change the list between them, and finding that out is another walk of it. Excusing the
 checks for ever would let an endless loop hold a worker. Faster notes would only move the limit. None of these was built.
 
+## A shared call's timeout includes the check of its result
+
+The check holds the worker's loop, so its neighbours time out too, and the worker is taken for blocked. Ending only the one call's timer
+would not help those, and would cost every shared call one more write to its node. A whole fix checks the result off the loop, where the
+app's validators would run in a thread. It was not tried.
+
 ## A default that reads a variable
 
 A factory such as `lambda: today[0]` gives another value in a replay if the variable has changed. Factories that read the clock, chance or

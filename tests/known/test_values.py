@@ -11,6 +11,8 @@ import pytest
 import stoker
 from stoker.workflow.calls import Blocking
 from stoker.workflow.replay import watchdog
+from tests.sandbox.rig import failure, pids_in, sandboxes
+from tests.sandbox.test_checking_results import app_in
 from tests.workflow.doors import answer, as_argument, by_send, received, tool_of
 from tests.workflow.driver import Driver
 from tests.workflow.test_clients_records import PARIS
@@ -72,3 +74,17 @@ def test_a_value_that_one_call_may_take_can_go_to_many(monkeypatch):
     as_argument(list[datetime], times)
     monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", min(time.thread_time() - began_s, 0.1))
     assert len(Driver(main).out) == 200
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its worker does not say when it ended"
+)
+async def test_a_shared_tools_timeout_ends_when_it_returns(tmp_path):
+    async with sandboxes(app=app_in(tmp_path)) as rig:
+        answer = rig.call("load_shared", {"gate": f"{tmp_path}/gate"}, timeout_s=50)
+        await pids_in(tmp_path / "gate.checking")
+        await asyncio.sleep(0.5)
+        rig.time_out()
+        (tmp_path / "gate").touch()
+        said = failure(await answer).message
+    assert "checking the result" in said

@@ -34,12 +34,12 @@ async def execute(
     run: Run,
     prepare: Prepare,
     prepared: Callable[[str], None],
-    saving: Callable[[str], None] | None = None,
+    saving: Callable[[], None] | None = None,
 ) -> Result:
     """Needs a task of its own. Whatever the tool raises becomes the result, even `sys.exit`.
 
     `prepared` is given the id of an object that has just been constructed or restored, and
-    `saving` that of one whose method has returned in time.
+    `saving` is called when a body has returned within its timeout.
     """
     invoke = run.work
     assert isinstance(invoke, Invoke)
@@ -50,8 +50,9 @@ async def execute(
     try:
         routine = find_routine(app, invoke.name, invoke.version)
         run_as(_step_of(run, invoke))
+        returned = None if run.timeout_s is None else saving
         if target is None:
-            return Result(Status.OK, await routine.call(invoke.args), Timing())
+            return Result(Status.OK, await routine.call(invoke.args, None, returned), Timing())
         timing = Timing()
         if prepare is not Prepare.REUSE:
             clock = asyncio.get_running_loop().time
@@ -61,9 +62,7 @@ async def execute(
             timing.recompute_s = 0.0 if state is None else clock() - began_at
             prepared(target.object)
         instance = objects[target.object]
-        value = await routine.call(invoke.args, instance)
-        if saving and run.timeout_s is not None:
-            saving(target.object)
+        value = await routine.call(invoke.args, instance, returned)
         return Result(Status.OK, value, timing, state=await routine.snapshot(instance))
     except BaseException as error:
         return result_of(error)

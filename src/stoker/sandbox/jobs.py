@@ -37,7 +37,7 @@ class Job(Struct, eq=False, gc=False):
     restore_limit_s: float | None = None
     """Set while its object is being constructed or restored."""
     saving: bool = False
-    """Its method has returned, and `restore_limit_s` now bounds the saving of its object."""
+    """Its body has returned, and `restore_limit_s` now bounds saving its result and its object."""
     verdict: Result | Refusal | None = None
     """What the controller will hear. Once set, it stands, whatever the tool goes on to return."""
 
@@ -66,7 +66,7 @@ class RunnerEvents(Protocol):
         """The tool's code is about to run, or to run again, so its timeout starts."""
 
     def saving(self, job: Job, restore_timeout_s: float | None) -> None:
-        """Its method has returned, so its timeout ends."""
+        """Its body has returned, so its timeout ends."""
 
     def ended(self, job: Job, result: Result) -> None: ...
     def gone(self, object_id: str) -> None: ...

@@ -292,6 +292,8 @@ class SandboxNode:
 def _too_long(job: Job) -> str:
     if job.restore_limit_s is None:
         return f"{job.invoke.name} ran for more than {job.run.timeout_s:g} s"
+    if job.invoke.target is None:
+        return f"checking the result of {job.invoke.name} took more than {job.restore_limit_s:g} s"
     doing = "restoring" if job.prepare is Prepare.RESTORE else "constructing"
     doing = "saving" if job.saving else doing
     limit = f"its restore_timeout of {job.restore_limit_s:g} s"

@@ -89,7 +89,7 @@ class Stopped(Wire, tag=8):
 
 
 class Saving(Wire, tag=9):
-    """A method that has a timeout has returned, in a worker that is not shared."""
+    """A call that has a timeout has returned, in a worker that is not shared."""
 
     number: int
 

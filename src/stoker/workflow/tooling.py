@@ -26,6 +26,7 @@ from msgspec import Struct
 from stoker.errors import BadRequest, NotFound, StokerError, TooLarge
 from stoker.protocol.outcomes import Result, Retry, failed
 from stoker.workflow.encoding.signatures import Signature
+from stoker.workflow.encoding.writing import SIMPLE
 from stoker.workflow.failures import describe
 from stoker.workflow.objects.lifecycle import lifecycle_of
 from stoker.workflow.objects.source import source_of
@@ -92,8 +93,11 @@ class Routine:
             self.constructor.prepare()
             source_of(self.cls)
 
-    async def call(self, args: bytes, instance: object = None) -> bytes:
-        """Decode the arguments, run the body, and encode its result."""
+    async def call(
+        self, args: bytes, instance: object = None, returned: Callable[[], None] | None = None
+    ) -> bytes:
+        """Decode the arguments, run the body, and encode its result. `returned` is called after
+        the body, if there is a result to check or an object to save."""
         given = self.signature.decode(args)
         if self.cls is not None:
             value = await lifecycle_of(self.cls).run(self.function, instance, **given)
@@ -101,6 +105,8 @@ class Routine:
             value = self.function(**given)
             if type(value) is CoroutineType or inspect.isawaitable(value):
                 value = await value
+        if returned and (self.cls is not None or type(value) not in SIMPLE):
+            returned()
         return self.signature.result.encode(value, self.signature.result_what)
 
     async def open(self, init_args: bytes, state: bytes | None) -> object:

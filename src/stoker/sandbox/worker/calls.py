@@ -10,6 +10,7 @@ import socket
 from collections.abc import Coroutine
 from contextlib import suppress
 from contextvars import copy_context
+from functools import partial
 from typing import Any, NamedTuple, NoReturn
 
 from stoker.errors import ConfigError
@@ -122,7 +123,7 @@ class _Worker:
                     begin.run,
                     begin.prepare,
                     self._prepared,
-                    self._saving if self._only else None,
+                    partial(self._saving, begin.number) if self._only else None,
                 )
             except BaseException as error:
                 # A `GeneratorExit` from an awaited task closes `execute`, and is raised here.
@@ -168,9 +169,9 @@ class _Worker:
         self.pipe.send(Prepared(self._of_objects[object_id].number))
         self.pipe.flush()  # The method may block the loop, and its timeout starts with this.
 
-    def _saving(self, object_id: str) -> None:
-        if os.getpid() == self._pid:  # Not in a copy that the method has forked.
-            self.pipe.send(Saving(self._of_objects[object_id].number))
+    def _saving(self, number: int) -> None:
+        if os.getpid() == self._pid:  # Not in a copy that the call has forked.
+            self.pipe.send(Saving(number))
             self.pipe.flush()
 
     async def _leftovers(self, scope: Scope) -> str:
