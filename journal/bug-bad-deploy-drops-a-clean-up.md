@@ -15,4 +15,4 @@ marking the record of a cancellation that comes during a replay, but that replay
 waited in a receive, whose own cancellation is a later record. The test of one cancel demanded the unsafe end after a crash, and now
 expects a park there.
 
-**Cost.** A session that is cancelled, loses its host and then fails to replay needs a second cancel.
+**Cost.** A session that is cancelled, loses its host and then fails to replay needed a second cancel, until `bug-one-cancel-is-lost-with-its-host.md`.

@@ -11,6 +11,7 @@ from stoker.host.execution.interface import FeedAgent, StartAgent, StopAgent
 from stoker.host.serving.service import Service
 from stoker.host.shards.space import SpaceMonitor
 from stoker.host.shards.steward import Steward
+from stoker.host.storage.committer import Committer
 from stoker.protocol import requests as rq
 from tests.host.rig import crash_hosts, reach, reach_state, simulated, stored, turn
 
@@ -22,6 +23,12 @@ def pause_everyone(c, monkeypatch):
     monkeypatch.setattr(SpaceMonitor, "_review", review)
     for host in c.hosts.values():
         review(host._space)
+
+
+async def unanswered(*_):
+    """In place of a commit."""
+    await asyncio.sleep(0.05)
+    return False
 
 
 @simulated()
@@ -149,10 +156,90 @@ async def cancel_during_a_replay_that_parks(c, monkeypatch, as_child, crash):
 @simulated(hosts=1)
 async def test_one_cancel_is_enough_if_a_slow_replay_then_parks(c, monkeypatch, as_child, crash):
     session = await cancel_during_a_replay_that_parks(c, monkeypatch, as_child, crash)
-    if crash:  # The next host cannot tell that no clean-up had begun, so it must not drop one.
-        await reach_state(session, "parked")
-        await session.cancel()
     await reach_state(session, "cancelled")
+
+
+@pytest.mark.parametrize("first", ["call", "sleep"])
+@simulated(hosts=1)
+async def test_a_clean_up_that_follows_a_slow_replay_outlasts_a_bad_deploy(c, monkeypatch, first):
+    @c.app.tool
+    async def sweep(mood: int, seconds: float) -> None:
+        c.runs[f"sweep {seconds:.0f}"] += 1
+        await asyncio.sleep(seconds)
+
+    @c.app.agent
+    async def neat() -> None:
+        try:
+            await sweep(c.runs["mood"], 0)
+            await asyncio.sleep(1e5)
+        finally:
+            await (sweep(0, 100) if first == "call" else asyncio.sleep(100))
+            await sweep(0, 1)
+
+    await crash_hosts(c)
+    session = await c.user.open("neat", {})
+    await asyncio.sleep(200)
+    held, runtime = [], c.hosts["host-0"]._rt
+
+    def slowly(perform, order):
+        held.append(partial(perform, order))
+
+    with monkeypatch.context() as patch:
+        for kind in (StartAgent, FeedAgent):
+            patch.setitem(runtime._performers, kind, partial(slowly, runtime._performers[kind]))
+        assert (await session.cancel()).state == "working" and held
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Committer, "_commit", unanswered)
+        for order in held:
+            order()
+        await asyncio.sleep(0.5)
+        assert not c.runs["sweep 100"], "the next host would take it that no clean-up had begun"
+    await asyncio.sleep(1)
+    assert c.runs["sweep 100"] == (first == "call")
+    c.runs["mood"] = 1
+    await crash_hosts(c)
+    await reach_state(session, "parked")
+    c.runs["mood"] = 0
+    await session.resume()
+    await asyncio.sleep(200)
+    assert (await session.status()).state == "cancelled" and c.runs["sweep 1"] == 1
+
+
+@simulated(hosts=1)
+async def test_a_paused_session_with_large_results_in_hand_can_be_cancelled(c, monkeypatch):
+    @c.app.tool
+    async def make(size: int, seconds: float) -> str:
+        await asyncio.sleep(seconds)
+        return "x" * size
+
+    @c.app.stateful
+    class Score:
+        count: int = 0
+
+        async def add(self, size: int) -> str:
+            await asyncio.sleep(11)
+            self.count += 1
+            return str(self.count) * size
+
+    @c.app.agent
+    async def greedy() -> None:
+        score = Score()
+        try:
+            await asyncio.gather(make(1_100_000, 10), make(300_000, 11), score.add(300_000))
+        finally:
+            stoker.emit(await score.add(1))
+
+    await crash_hosts(c)
+    session = await c.user.open("greedy", {})
+    await asyncio.sleep(5)
+    with monkeypatch.context() as patch:
+        patch.setattr(Committer, "_commit", unanswered)
+        await reach(lambda: c.counters()["records_withheld"] == 2)
+        pause_everyone(c, monkeypatch)
+    await session.cancel()
+    await reach_state(session, "cancelled")
+    assert (await session.next_event()).value == "1"
 
 
 @pytest.mark.parametrize("settled", [0, 1])

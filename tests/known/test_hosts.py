@@ -10,12 +10,10 @@ from pathlib import Path
 import pytest
 
 import stoker
+from stoker.host.storage.quotas import LedgerUsage, Quotas
+from stoker.host.storage.usage import Usage
 from tests.host.rig import simulated, turn
-from tests.host.test_bad_moments import (
-    cancel_during_a_replay_that_parks,
-    crash_hosts,
-    pause_everyone,
-)
+from tests.host.test_bad_moments import crash_hosts, pause_everyone
 
 TRUSTING_HOST = """
 import asyncio, pytest
@@ -72,9 +70,26 @@ async def test_a_paused_session_with_a_large_event_can_be_cancelled(c, monkeypat
     assert (await session.status()).state == "cancelled"
 
 
-@known("the next host cannot tell that no clean-up had begun")
-@simulated(hosts=1)
-async def test_one_cancel_is_enough_though_its_host_is_lost_during_the_replay(c, monkeypatch):
-    session = await cancel_during_a_replay_that_parks(c, monkeypatch, as_child=False, crash=True)
-    await asyncio.sleep(60)
-    assert (await session.status()).state == "cancelled"
+@known("a receive tells the host of an unread message only once, as it is made")
+@simulated(hosts=1, idle_expiry_s=400)
+async def test_a_session_is_idle_once_it_has_read_the_message_that_it_held(c):
+    @c.app.agent
+    async def slow_reader() -> None:
+        first, second = stoker.receive(str), stoker.receive(str)
+        await asyncio.sleep(10)
+        stoker.emit(await first)
+        await second
+
+    await crash_hosts(c)
+    session = await c.user.open("slow_reader", {})
+    await turn(session, "a")
+    await asyncio.sleep(1000)
+    assert (await session.status()).state == "closed"
+
+
+@known("format 1 has no sizes, so its chunks are taken to fill all that is in use, the log too")
+def test_an_upgraded_ledger_s_log_counts_only_twice():
+    """Of 100 bytes, 81 are chunks and 4 are log."""
+    quotas = Quotas([])
+    quotas.review([LedgerUsage(100, 85, [Usage(chunks={"default": 160}, log={"default": 4})])])
+    assert not quotas.paused

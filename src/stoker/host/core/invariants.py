@@ -66,7 +66,8 @@ def _check_tree(state: HostState, session: Session, tree: Tree) -> None:
     assert tree.unfed == sum(agent.unfed for agent in agents)
     assert tree.starting == sum(a.launched and a.replayed_spans is not None for a in agents)
     assert tree.heard is None or tree.waking
-    assert all(tree.held.values()) and (not tree.paused or session.tenant in state.paused)
+    assert all(tree.held.values())
+    assert not tree.paused or tree.heeding or session.tenant in state.paused
     assert not (tree.receivers and session.unclaimed_messages)
     if session.finishing:
         return

@@ -45,9 +45,13 @@ class Proposals:
 
     def release_withheld(self, session: Session, tree: Tree) -> None:
         while tree.withheld and session.unsettled_bytes < UNSETTLED_BYTES_MAX:
-            if not self._state.may_store(session, weight(tree.withheld[0])):
-                return
-            record = tree.withheld.popleft()
+            record = tree.withheld[0]
+            if not self._state.may_store(session, weight(record)):
+                future = tree.live[record.agent].futures[record.index]
+                if not future.unwanted:
+                    return
+                record = _entry(future, Status.CANCELLED, b"", 0)  # as if its result had come later
+            tree.withheld.popleft()
             record.at = self.wall(session)
             self.propose(session, record)
 

@@ -26,6 +26,7 @@ from stoker.host.storage.records import (
     Record,
     Restarted,
     Row,
+    Unheeded,
 )
 from stoker.protocol.outcomes import Entry, Failure
 from stoker.protocol.requests import Provisional
@@ -154,6 +155,7 @@ class Sessions:
             self.park(session, Parked(reason))
             return
         tree = session.tree = Tree(heard=heard, first=first)
+        tree.cancelled_unseen = tree.unheeded = history.unheeded
         if in_turn:
             self._turns.begin(session, since=history.turn_at)
             tree.spans_from = history.turn_at
@@ -190,6 +192,7 @@ class Sessions:
                 self._outbox.append(Defer(session))
         elif tree.waking and not (tree.starting or tree.unlaunched):
             tree.waking, tree.heard = False, None
+            self._heed(session, tree)
             notify(self._outbox, session)
             self._review(session, tree, finished=False)
         elif not tree.steps:
@@ -200,8 +203,9 @@ class Sessions:
             return
         if future.unwanted:
             self._calls.unhold(tree, future)
-        elif self._state.paused and self._must_pause(session, tree, future):
+        elif (self._state.paused or tree.unheeded) and self._must_pause(session, tree, future):
             tree.paused[future] = None
+            self._heed(session, tree)
             return
         elif future.call.kind in STEP_KINDS:
             self._calls.offer(tree, future)
@@ -214,7 +218,13 @@ class Sessions:
     def _must_pause(self, session: Session, tree: Tree, future: Future) -> bool:
         """A step that an earlier owner sent is adopted, or it would be dropped and run again."""
         sent = tree.heard is not None and future.owner.key(".", future.call.index) in tree.heard
-        return not sent and self._calls.must_pause(session, tree, future.call)
+        too_soon = tree.unheeded and future.call.kind in STEP_KINDS
+        return not sent and (too_soon or self._calls.must_pause(session, tree, future.call))
+
+    def _heed(self, session: Session, tree: Tree) -> None:
+        if tree.unheeded and not tree.heeding:
+            tree.heeding = True
+            self._proposals.propose(session, Unheeded(False))
 
     def _review(self, session: Session, tree: Tree, finished: bool) -> None:
         """End the turn if all that the agents wait for is a person, or a distant time."""
@@ -268,9 +278,12 @@ class Sessions:
 
     def cancel(self, session: Session) -> None:
         self.wake(session)
-        if session.tree is not None and not session.finishing:
-            session.tree.cancelled_unseen = True
-            self._agents.cancel(session.tree.live[ROOT])
+        if (tree := session.tree) is not None and not session.finishing:
+            tree.cancelled_unseen = True
+            self._agents.cancel(tree.live[ROOT])
+            if tree.waking and not tree.unheeded:
+                tree.unheeded = True
+                self._proposals.propose(session, Unheeded(True))
             self._allow_clean_up(session)
         else:
             self.close(session, "cancelled")
@@ -347,6 +360,9 @@ class Sessions:
                 notify(self._outbox, session)
             case Restarted() if session.tree is not None and not session.finishing:
                 self._agents.restart(session.tree, record)
+            case Unheeded(False) if session.tree is not None:
+                session.tree.unheeded = session.tree.heeding = False
+                self.unpause(session)
             case Finished(ending):
                 self._state.counters[f"sessions_{ending}"] += 1
                 tree = session.tree

@@ -84,7 +84,7 @@ class Tree:
     held: dict[str, OrderedDict[Future, None]] = field(default_factory=dict)
     """Calls that wait for room in their pool, by its name. No queue here is empty."""
     paused: dict[Future, None] = field(default_factory=dict)
-    """Calls that wait for their tenant's pause to end."""
+    """Calls that wait for their tenant's pause to end, or for `unheeded` to be lifted."""
     withheld: deque[Entry | Emitted] = field(default_factory=deque)
     """Results and events that wait for the session's earlier records to commit."""
     in_flight: defaultdict[str, int] = field(default_factory=lambda: defaultdict(int))
@@ -101,7 +101,11 @@ class Tree:
     unrun: dict[str, int] = field(default_factory=dict)
     """For agents that have yet to catch up: the first step that no host has run, if it is known."""
     cancelled_unseen: bool = False
-    """While it wakes: it was cancelled here, and its agents have yet to act on that."""
+    """While it wakes: it was cancelled, and its agents have yet to act on that."""
+    unheeded: bool = False
+    """The ledger may say that no clean-up has begun, so no step may start."""
+    heeding: bool = False
+    """The record that lifts that is on its way."""
     spans_from: float = inf
     """A replayed call belongs to the timeline if it ended at this wall time or later."""
     heard: Heard | None = None

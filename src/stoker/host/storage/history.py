@@ -22,6 +22,7 @@ from stoker.host.storage.records import (
     Restarted,
     Suspected,
     Ticked,
+    Unheeded,
 )
 from stoker.protocol.bindings import Binding
 from stoker.protocol.outcomes import CANCEL_INDEX, Entry, Status
@@ -116,6 +117,8 @@ class History(Struct):
     """The start times of agents whose first step was held up by a halt."""
     suspects: dict[str, dict[int, Suspected]] = {}
     """By agent and index, for the calls that have no outcome yet."""
+    unheeded: bool = False
+    """As in `Unheeded`."""
 
     @classmethod
     def begin(cls, opened: Opened) -> "History":
@@ -172,6 +175,8 @@ class History(Struct):
                 self.suspects.setdefault(agent, {})[index] = record
             case Ticked(at):
                 self.updated_at = max(self.updated_at, at)
+            case Unheeded(stands):
+                self.unheeded = stands
         return None
 
     def drop_state(self, entry: Entry) -> None:

@@ -120,9 +120,16 @@ class Ticked(_Record, tag=11):
     at: float
 
 
+class Unheeded(_Record, tag=12):
+    """A cancellation has come during a replay, and no step starts while this stands. So whichever
+    host then fails to replay the session knows that ending it cuts no clean-up short."""
+
+    stands: bool
+
+
 Record = (
     Entry | Opened | Posted | Delivered | Emitted | Restarted | Finished | Rebound | Halted | Purged
-    | Suspected | Ticked
+    | Suspected | Ticked | Unheeded
 )  # fmt: skip
 Item = tuple[str, Record]
 """A session's id and one of its records."""
