@@ -17,3 +17,15 @@ The witness is A or C, and is chosen at the stop. Suppose that B could resume be
 A witness that stops *cleanly* could pass the token on. That was not built: with five, two witnesses' tokens could end up with one member, and such a witness can itself resume, which restores the majority.
 
 **A restart within a second of another's finds no witness.** A tester of the ledger froze a minority, restarted one member, and restarted the next as soon as a write was confirmed. In three of five runs the ledger then waited for the frozen one. A member votes before its data is checked, but is no witness until then, since its own disk may be an old one. Letting a run that began on a proof be a witness at once may be safe. It was not tried, since the last widening of these rules lost a ledger. Wait for `stoker ledger members` to say `running`.
+
+## The disks of A and B both fill
+
+Each etcd exits, and each supervisor finds no running witness. When there is room again, both wait for C. Nothing is lost.
+
+A supervisor could keep its proof, and answer no report, until its disk has room. To the others that is a long pause, so it is safe. It was not built, because it makes commoner cases worse. `stoker ledger members` could no longer say that the disk is full, and with five members two silent ones would keep three healthy ones from forming a majority. Keeping the proof only when there is no witness does not help: the member that fills first has left its token with the second, and a witness's tokens end with its etcd. Keeping the proof after reporting is the attempt that lost writes in `bug-ledger-dead-etcds-waited-for-each-other.md`.
+
+## A lead that did not repeat: a silent connection stalls a host for 30 s
+
+On real processes, with and without TLS, packets were dropped between a host and the leader: on one connection in either direction or both, on every connection, on the supervisor's too, and only when large. The slowest message took 0.37 s. It took up to 1.1 s with the leader killed as well, and 4.4 s with the host restarted. With any of a host's connections, up to all three, dropped for good every 5 s under load, the slowest turn took 3.2 s. With those between members it took 0.5 s.
+
+The first version of that last run did show stalls of 50 s. Its rules dropped by port alone, and the load's own client had been given the same port again, so it waited out its timeout. Stoker's client has one of 30 s. The tester's script was not at hand, so whether it had the same flaw is not known.

@@ -12,6 +12,7 @@ from stoker.ledger.retry import patiently
 from tests.cluster.test_member_states import supervisor_in
 from tests.ledger import conftest as ledger_fixtures
 from tests.ledger import test_evidence
+from tests.ledger.test_supervisor import fill_disk, give_small_disk
 
 make_members, trio = ledger_fixtures.make_members, ledger_fixtures.trio
 useless = test_evidence.useless
@@ -50,6 +51,10 @@ async def assert_commits_after_starting(trio, until, name, patience_s=3):
         return report and (report.running or report.waiting)
 
     await until(decided)
+    await assert_commits(trio, patience_s)
+
+
+async def assert_commits(trio, patience_s):
     done = None
     with suppress(LedgerUnavailable):
         done = await patiently(partial(trio.client.txn, [], []), patience_s)
@@ -75,3 +80,23 @@ def test_a_member_that_has_just_resumed_on_a_proof_is_a_witness(tmp_path):
     supervisor = supervisor_in(tmp_path)
     supervisor._run = SimpleNamespace(tokens={}, checked=False, proven=True)
     assert supervisor._tokens() is not None
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a witness must run, and neither member can"
+)
+async def test_two_of_three_resume_once_both_their_disks_have_room(make_members, until):
+    trio = make_members()
+    *left, away = trio.members
+    for name in left:
+        await give_small_disk(trio, name)
+    await trio.bring_up()
+    trio.crash(away)
+    await trio.write(5)
+    fillers = [await fill_disk(trio, until, name) for name in left]
+    await test_evidence.lose_etcds(trio, until, *left)
+    for name in left:
+        await until(partial(trio.waits, name, "MiB free"))
+    for filler in fillers:
+        filler.unlink()
+    await assert_commits(trio, patience_s=10)

@@ -12,6 +12,7 @@ from stoker.ledger.checksums import is_bare, seal
 from stoker.ledger.interface import LedgerUnavailable, Put, Range
 from stoker.ledger.retry import patiently
 from stoker.ledger.sealing import seal_old_values
+from stoker.ledger.snapshot import HOLDS
 from stoker.ledger.sqlite import SqliteLedger
 from stoker.ledger.wire import etcd_pb2 as pb
 from stoker.protocol import stored
@@ -60,6 +61,34 @@ async def test_two_hosts_seal_every_value_with_a_member_away_and_undo_no_write(t
     expected[b"data/100"] = b"\1new"
     del expected[b"data/200"]
     assert await as_stored(trio) == {key: seal(key, value) for key, value in expected.items()}
+
+
+async def test_the_pass_waits_for_compaction_in_a_ledger_that_is_nearly_full(
+    make_members, monkeypatch
+):
+    single = make_members(1, quota_bytes=(quota := 32 << 20))
+    await single.bring_up()
+    old = {b"data/%03d" % n: b"\2" + bytes(100_000) for n in range(250)}
+    for item in old.items():
+        await single.put_bare(*item)
+    await single.client.txn([], [hold := Put(HOLDS, b"")])  # as a backup does
+
+    async def used():
+        return (await single.client.health()).members[0].used_bytes / quota
+
+    await asyncio.sleep(1)
+    before = await used()
+    monkeypatch.setattr(sealing, "_PASS_S", 1)
+    passes = asyncio.gather(*(seal_old_values(single.client) for _ in range(8)))
+    try:
+        await asyncio.sleep(6)
+        assert await used() < before + 0.03
+        await single.client.txn([], [Range.key(hold.key)])
+        monkeypatch.setattr(sealing, "_UNCOMPACTED_SHARE", 0.1)
+        await passes
+    finally:
+        passes.cancel()
+    assert await as_stored(single) == {key: seal(key, value) for key, value in old.items()}
 
 
 def page(*items, more=False):

@@ -352,15 +352,23 @@ async def test_a_web_page_has_no_way_in(make_members):
 
 async def start_and_fill_a_disk(trio, until):
     """Returns the file that fills B's."""
-    disk = trio.data / B
+    await give_small_disk(trio, B)
+    await trio.bring_up()
+    return await fill_disk(trio, until, B)
+
+
+async def give_small_disk(trio, name):
+    disk = trio.data / name
     disk.mkdir(parents=True)
     script = 'mount -t tmpfs -o size=400m none "$0" && exec "$@"'
     on_small_disk = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, str(disk)]
     if not shutil.which("unshare") or await (await spawn(*on_small_disk, "true")).wait():
         cannot_run("this user cannot have a mount of its own")
-    trio.launches[B] = Launch(on_small_disk)
-    await trio.bring_up()
-    filler = Path(f"/proc/{trio.children[B].pid}/root{disk}/filler")
+    trio.launches[name] = Launch(on_small_disk)
+
+
+async def fill_disk(trio, until, name):
+    filler = Path(f"/proc/{trio.children[name].pid}/root{trio.data / name}/filler")
 
     def fill():
         """It fails if etcd, which sets its next segment aside in the background, gets in first."""

@@ -38,6 +38,7 @@ class EtcdError(LedgerUnavailable):
         super().__init__(f"the ledger member at {address} failed: {cause}")
         self.timed_out = timed_out
         self.full = "database space exceeded" in cause
+        self.compacted = "revision has been compacted" in cause
 
 
 class _Connection(asyncio.Protocol):

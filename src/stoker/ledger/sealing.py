@@ -9,10 +9,12 @@ import sqlite3
 from collections import Counter
 from collections.abc import Sequence
 
+from stoker.ledger.channel import EtcdError
 from stoker.ledger.checksums import is_bare, seal
 from stoker.ledger.etcd import EtcdLedger
 from stoker.ledger.interface import TXN_BYTES_MAX, TXN_OPS_MAX, Ledger, LedgerUnavailable, Range
 from stoker.ledger.sqlite import SqliteLedger
+from stoker.ledger.supervisor.upkeep import is_tight
 from stoker.ledger.wire import etcd_pb2 as pb
 
 log = logging.getLogger(__name__)
@@ -22,6 +24,8 @@ CURSOR_KEY = b"ledger/sealed"
 _FIRST, _END = b"\0", b"\xff"
 _PASS_S = 600
 """For a ledger at its quota. The old copies take room until they are compacted."""
+_UNCOMPACTED_SHARE = 1 / 128
+"""Of the quota: how much of a tight ledger they may take, since tenants are paused for it."""
 _PAUSE_S = 0.01
 _RETRY_S = 2.0
 _TIMEOUT_S = 10.0
@@ -48,24 +52,45 @@ async def seal_old_values(ledger: Ledger) -> None:
 
 
 async def _seal_replicas(ledger: EtcdLedger) -> None:
-    expected, limit, quota_bytes = None, 1, 0
+    expected, limit, quota_bytes, room = None, 1, 0, 0.0
     while True:
         (found,) = await ledger.read([Range.key(CURSOR_KEY)])
         if (cursor := dict(found).get(CURSOR_KEY)) == _END:
             return
         if cursor != expected:  # Another host may be at it, and is left to it while it gets on.
-            expected = cursor
+            expected, room = cursor, 0
             await asyncio.sleep(_RETRY_S)
             continue
-        quota_bytes = quota_bytes or (await ledger.health()).quota_bytes
+        if room <= 0:
+            quota_bytes = await _await_room(ledger)
+            room = _UNCOMPACTED_SHARE * quota_bytes
+            continue
         pages = await _pages(ledger, cursor or _FIRST, limit)
         copies, reached = _agreed(pages, len(ledger.channels) // 2 + 1)
         request = _rewrite(copies, cursor, reached)
         reply = await ledger.channel.call("KV/Txn", request, pb.TxnResponse, _TIMEOUT_S)
         expected = reached if reply.succeeded else cursor
+        room -= request.ByteSize()
         size = max(page.ByteSize() for page in pages)
         limit = max(1, min(TXN_BYTES_MAX * limit // size, 2 * limit, TXN_OPS_MAX))
         await asyncio.sleep(_PAUSE_S + _PASS_S * request.ByteSize() / quota_bytes)
+
+
+async def _await_room(ledger: EtcdLedger) -> int:
+    """Until the ledger is not tight, or the old copies so far have gone. Returns its quota."""
+    past = pb.RangeRequest(key=CURSOR_KEY, revision=ledger.revision - 1, serializable=True)
+    while True:
+        health = await ledger.health()
+        used_bytes = sum(each.used_bytes for each in health.members if each.leader)
+        if not is_tight(used_bytes, health.quota_bytes):
+            return health.quota_bytes
+        try:
+            await ledger.channel.call("KV/Range", past, pb.RangeResponse, _TIMEOUT_S)
+        except EtcdError as error:
+            if error.compacted:
+                return health.quota_bytes
+            raise
+        await asyncio.sleep(_RETRY_S)
 
 
 async def _pages(ledger: EtcdLedger, start: bytes, limit: int) -> list[pb.RangeResponse]:

@@ -54,6 +54,11 @@ def compaction_due(gap_s: float, used_bytes: int, compacted_bytes: int) -> bool:
     return gap_s >= (30 if used_bytes > compacted_bytes * 9 / 8 else 300)
 
 
+def is_tight(used_bytes: int, quota_bytes: int) -> bool:
+    """Such a ledger is compacted without a break."""
+    return used_bytes > quota_bytes * 2 // 3
+
+
 class Upkeep:
     """Each member shrinks its own file. The leader's supervisor does what is done only once."""
 
@@ -78,7 +83,7 @@ class Upkeep:
         self._used_bytes = status.db_size_in_use
         # While the file is being copied to a member, what a pass frees still counts as in use.
         self._compacted_bytes = min(self._compacted_bytes, self._used_bytes)
-        self._tight = full or status.db_size_in_use > self._quota_bytes * 2 // 3
+        self._tight = full or is_tight(status.db_size_in_use, self._quota_bytes)
         # The alarm comes and goes once some members have more room than others.
         stuck = (full or self._stuck_steps) and status.db_size_in_use >= self._roomy_bytes
         self._stuck_steps = self._stuck_steps + 1 if stuck else 0
