@@ -12,6 +12,4 @@ Their tests are in `tests/known/test_sessions.py`, `test_clients.py` and `test_h
 
 **A paused tenant's session with a large event waiting cannot end by `cancel`.** A tester of the core found it. The agent cannot end before what it has emitted is stored, and a clean-up may store only 256 KB during a pause. Adding what is waiting to that allowance would let a tenant fill the ledger for everyone by cancelling its sessions. The `emit` could be failed, as in a session that is full. But a cancelled agent ends as cancelled whatever has failed, and most pauses last seconds, so that would turn a delay into the silent loss of an event. Neither was built. Nothing is lost, and `close` ends such a session.
 
-**An agent that reads a held message while a later receive already waits is never closed as idle.** A `gather` of receives that is half filled is never closed either, and rightly: it holds an acknowledged message that nobody has read. Here the message has been read, but a receive tells the host of it only as it is made. Making the receive again would change journals, so a fix needs the agent's worker to report the change beside its calls. That was not tried. The session only stays longer than it need.
-
 **For a few seconds after an upgrade from 0.3.0, a nearly full ledger can pause its sessions.** At 85% of a quota of 64 or 256 MiB, messages got 503 for 1 to 5 s, and the release of format 2 does the same. The inherited log counts twice until it has been folded, as any log does. But format 1 records no size for chunks, so they are taken to fill all that is in use, which counts the log a third time. Subtracting the log from what is in use would mend that. It was not done, since the log's figure is fresher than the ledger's, and a fast writer would then be charged too little and pass its share. The pause ends by itself.

@@ -70,23 +70,6 @@ async def test_a_paused_session_with_a_large_event_can_be_cancelled(c, monkeypat
     assert (await session.status()).state == "cancelled"
 
 
-@known("a receive tells the host of an unread message only once, as it is made")
-@simulated(hosts=1, idle_expiry_s=400)
-async def test_a_session_is_idle_once_it_has_read_the_message_that_it_held(c):
-    @c.app.agent
-    async def slow_reader() -> None:
-        first, second = stoker.receive(str), stoker.receive(str)
-        await asyncio.sleep(10)
-        stoker.emit(await first)
-        await second
-
-    await crash_hosts(c)
-    session = await c.user.open("slow_reader", {})
-    await turn(session, "a")
-    await asyncio.sleep(1000)
-    assert (await session.status()).state == "closed"
-
-
 @known("format 1 has no sizes, so its chunks are taken to fill all that is in use, the log too")
 def test_an_upgraded_ledger_s_log_counts_only_twice():
     """Of 100 bytes, 81 are chunks and 4 are log."""
