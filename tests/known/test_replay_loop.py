@@ -11,6 +11,8 @@ from stoker.workflow.replay.mailbox import UNREAD
 from tests.host.rig import crash_hosts, simulated
 from tests.workflow.driver import Driver, other
 from tests.workflow.test_clean_up import cancelled
+from tests.workflow.test_like_asyncio import check_programs
+from tests.workflow.test_wind_down import check_trees
 
 
 @pytest.mark.xfail(
@@ -83,3 +85,20 @@ def test_a_task_sees_a_flag_that_a_clean_up_sets_before_its_calls():
                 stop = True; await steps('tidy')
     """)
     assert "flush" in done
+
+
+TIED_BY_SELF = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a clean-up that sleeps keeps all that shares `self`"
+)
+
+
+@TIED_BY_SELF
+@pytest.mark.parametrize("how", ["cancel", "fail"])
+def test_random_trees_of_tasks_stop_working_and_all_clean_up(how):
+    check_trees(how)
+
+
+@TIED_BY_SELF
+@pytest.mark.parametrize("first", range(0, 1500, 500))
+def test_random_programs_do_as_under_asyncio_and_then_keep_their_promises(first):
+    check_programs(first)

@@ -25,8 +25,7 @@ from stoker.workflow.replay.stints import Dismissal
 from tests.workflow.driver import Box, Driver, echo
 
 START, LAST = 100.0, 400.0
-stagger = partial(asyncio.sleep)
-"""A clean-up that named `sleep` would be tied to every task by the test's own records."""
+stagger = asyncio.sleep
 
 
 class Script:
@@ -463,7 +462,13 @@ def check(seed):
 
 
 @pytest.mark.parametrize("first", range(0, 1500, 500))
-def test_random_programs_do_as_under_asyncio_and_then_keep_their_promises(first):
+def test_random_programs_that_name_no_sleep_keep_their_promises(first, monkeypatch):
+    """As they are written, these programs show a bug: see tests/known/test_replay_loop.py."""
+    monkeypatch.setitem(globals(), "stagger", partial(asyncio.sleep))
+    check_programs(first)
+
+
+def check_programs(first):
     compared = 0
     for seed in range(first, first + 500):
         try:

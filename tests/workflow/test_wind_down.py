@@ -276,12 +276,6 @@ def test_a_task_that_clean_up_leaves_behind_is_cancelled_in_its_turn():
     assert finish(d) == ["tidy 1", "tidy 2"] and d.run.ended.status is Status.CANCELLED
 
 
-async def after_a_turn(name, pass_a_turn=asyncio.sleep):
-    """A clean-up that named `sleep` would be tied to every task by the test's own records."""
-    await pass_a_turn(0)
-    await echo(name)
-
-
 class Tree:
     """Random nested tasks, each of which cleans up in two calls."""
 
@@ -307,7 +301,7 @@ class Tree:
                 await echo(f"work {path} {chance.random()}")
         finally:
             await echo(f"tidy {path}")
-            await asyncio.create_task(after_a_turn(f"tidy {path} more"))
+            await asyncio.create_task(in_a_task(f"tidy {path} more"))
             self.cleaned.append(path)
 
     async def run(self, way, children):
@@ -328,7 +322,18 @@ class Tree:
 
 
 @pytest.mark.parametrize("how", ["cancel", "fail"])
-def test_random_trees_of_tasks_stop_working_and_all_clean_up(how):
+def test_random_trees_of_tasks_that_name_no_sleep_stop_working_and_all_clean_up(how, monkeypatch):
+    """As they are written, these trees show a bug: see tests/known/test_replay_loop.py."""
+
+    async def after_a_turn(name, pass_a_turn=asyncio.sleep):
+        await pass_a_turn(0)
+        await echo(name)
+
+    monkeypatch.setitem(globals(), "in_a_task", after_a_turn)
+    check_trees(how)
+
+
+def check_trees(how):
     for seed in range(150):
         chance, tree = Random(seed), Tree(seed)
 
