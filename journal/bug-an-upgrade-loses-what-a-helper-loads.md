@@ -11,3 +11,5 @@
 **Cost.** A namesake of such a helper lets effects be repeated, as format 2 did at every restore.
 
 **Test:** `test_an_upgrade_keeps_what_init_loaded_on_both_sides_of_an_effect` in `tests/workflow/test_deploying_objects.py`.
+
+This fix has since been replaced: see `bug-live-objects-change-at-an-upgrade.md`.

@@ -13,3 +13,5 @@ What `__init__` sets up after its first effect is in `bug-upgrade-drops-what-ini
 **Cost.** None.
 
 **Test:** `test_an_upgrade_keeps_the_signal_handler_that_init_set` in `tests/workflow/test_deploying_objects.py`.
+
+This fix has since been replaced: see `bug-live-objects-change-at-an-upgrade.md`.

@@ -11,3 +11,5 @@
 **Cost.** Such an `__init__` repeats its early network calls and processes at a restore, and leaves an empty temporary folder, as it did in format 2. What it loads after a later one is still lost: see `open-objects.md`.
 
 **Test:** `test_an_upgrade_keeps_what_init_set_up_after_an_effect` in `tests/workflow/test_deploying_objects.py`.
+
+This fix has since been replaced: see `bug-live-objects-change-at-an-upgrade.md`.

@@ -11,3 +11,5 @@
 **Cost.** The process or request between the two runs again at such an object's restores, as it did in format 2.
 
 **Test:** `test_an_upgrade_keeps_what_init_loaded_on_both_sides_of_an_effect` in `tests/workflow/test_deploying_objects.py`.
+
+This fix has since been replaced: see `bug-live-objects-change-at-an-upgrade.md`.

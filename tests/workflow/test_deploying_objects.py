@@ -363,7 +363,7 @@ class It:
         {}
         dotenv.load_dotenv("settings")
         signal.signal(signal.SIGALRM, self.late)
-        os.system("echo again >> notes")
+        os.system("touch notes; echo again >> runs")
         self.added = 1  # new
     def late(self, *_): ...
     def use(self, x): return [os.getenv("A_KEY"), signal.getsignal(signal.SIGALRM) == self.late]
@@ -384,13 +384,69 @@ class It:
 )
 def test_an_upgrade_keeps_what_init_set_up_after_an_effect(node, tmp_path, effect):
     (tmp_path / "settings").write_text("A_KEY=sk-0123456789")
-    (notes := tmp_path / "notes").write_text("of the object")
+    (tmp_path / "notes").touch()
     state, main = stored.encode({":init-1": True, "~unset-1": ""}), LOADS_LATE.format(effect)
     for code in (main.replace("self.added = 1", ""),) * 2 + (main,) * 2:
         write(tmp_path, main=code)
         answers, state = node.run(tmp_path, [1], state, rules=2)
         assert answers == [["sk-0123456789", True]]
-        assert b"sk-0123456789" not in state and notes.read_text() == "of the object"
+        assert b"sk-0123456789" not in state
+    assert (tmp_path / "runs").read_text() == "again\n" * 4, "once a restore, as in format 2"
+
+
+def test_an_upgrade_keeps_the_client_and_the_library_that_such_an_init_set_up(node, tmp_path):
+    main = """
+import csv, dotenv, sqlite3
+DB, PENDING = None, []
+class It:
+    def __init__(self):
+        global DB
+        dotenv.load_dotenv("settings")
+        DB = sqlite3.connect("db")
+        csv.register_dialect("excel", delimiter=";")
+        PENDING.append("pay")
+    def __del__(self): os.remove("settings")
+    def use(self, x): return [*DB.execute("select 1"), csv.get_dialect("excel").delimiter, PENDING]
+"""
+    write(tmp_path, main=main)
+    (settings := tmp_path / "settings").write_text("A_KEY=sk-0123456789")
+    state = stored.encode({":init-1": True})
+    for _ in range(3):
+        answers, state = node.run(tmp_path, [1], state, rules=2)
+        assert answers == [[[1], ";", []]] and settings.exists()
+
+
+@pytest.mark.parametrize(("rules", "kind"), [(1, "str"), (2, "str"), (3, "Status")])
+def test_an_enum_in_a_text_field_becomes_text_only_in_old_sessions(node, tmp_path, rules, kind):
+    main = """
+import enum, pydantic
+class Status(str, enum.Enum): DONE = "done"
+@dataclasses.dataclass(frozen=True)
+class Task:
+    text: str
+    status: Status
+class Note(pydantic.BaseModel):
+    text: str = ""
+ALL: list[str] = []
+class It:
+    tasks: dict[str, Task]
+    pair: tuple[str, set[str]]
+    note: Note
+    def use(self, x):
+        if x == 1:
+            done = Status.DONE
+            self.tasks, self.pair, self.note = {done: Task(done, done)}, (done, {done}), Note()
+            self.same, self.note.text = self.tasks, done
+            return ALL.append(done)
+        [(key, task)] = self.tasks.items()
+        assert self.same is self.tasks and task.status is Status.DONE
+        texts = key, task.text, self.pair[0], *self.pair[1], self.note.text, *ALL
+        return [type(each).__name__ for each in texts]
+"""
+    write(tmp_path, main=main)
+    state = node.run(tmp_path, [1], rules=rules)[1]
+    assert node.run(tmp_path, [2], state, rules=rules)[0] == [[kind] * 6]
+    assert node.run(tmp_path, [1, 2], rules=rules)[0][1] == [kind] * 6
 
 
 @pytest.mark.parametrize("more", [{}, {"~unset-1": "spent"}], ids=["format 1", "format 2"])
@@ -536,7 +592,7 @@ class It:
         dotenv.load_dotenv("a")
         os.system("true")
         {second}
-        os.system("echo again > notes")
+        os.system("echo again >> runs")
     def use(self, x): return [os.getenv("A_KEY"), os.getenv("B_KEY")]
 """
     write(tmp_path, main=main)
@@ -546,7 +602,7 @@ class It:
     for _ in range(2):
         answers, state = node.run(tmp_path, [1], state, rules=2)
         assert answers == [["sk-0123456789a", "sk-0123456789b"]]
-    assert not (tmp_path / "notes").exists()
+    assert (tmp_path / "runs").read_text() == "again\n" * 2
 
 
 def test_an_upgrade_gives_restore_its_own_bytes_even_if_it_writes_a_file(node, tmp_path):

@@ -3,9 +3,10 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from stoker.protocol.outcomes import Retry
-from tests.sandbox.rig import on, sandboxes, value
+from tests.sandbox.rig import on, sandboxes, step, value
 
 APP = """
 import asyncio, contextvars, csv, os, socket, threading, stoker
@@ -225,3 +226,23 @@ async def test_objects_share_a_header_that_a_first_use_block_sets(tmp_path):
     async with sandboxes(app=str(path)) as rig:
         rig.bind()
         assert len({value(await settled(rig, "where", name)) for name in "ab"}) == 1
+
+
+COUNTER = """
+import itertools, stoker
+app, IDS = stoker.App("shared"), itertools.count()
+
+@app.stateful(shared=True)
+class Account:
+    async def take(self) -> int: return next(IDS)
+"""
+
+
+async def test_old_sessions_go_on_sharing_once_a_new_one_has_set_their_class_apart(tmp_path):
+    (path := tmp_path / "shared_app.py").write_text(COUNTER)
+    async with sandboxes(app=str(path)) as rig:
+        rig.bind()
+        assert b"IDS cannot be saved" in (await settled(rig, "take", "new")).value
+        runs = [step("Account.take", target=on(1, object_id=name)) for name in "ab"]
+        old = [replace(run, work=replace(run.work, rules=2)) for run in runs]
+        assert [value(await rig.start(run)) for run in old] == [0, 1]

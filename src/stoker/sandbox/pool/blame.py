@@ -11,6 +11,11 @@ SUSPECTS_MAX = 100_000
 """The oldest are forgotten first."""
 
 
+def _is_watched(job: Job) -> bool:
+    """Whether its session's rules have a shared worker compare the globals."""
+    return job.invoke.rules not in (1, 2)
+
+
 class Suspects:
     """Steps that were in a worker when it died of no known cause. They end up running alone."""
 
@@ -18,8 +23,15 @@ class Suspects:
         self._strikes: dict[str, int] = {}
         self.unstoppable: set[str] = set()
         """Tools and classes that a shared worker was once killed for. They share none again."""
+        self._apart: set[str] = set()
+        """Classes that changed a global. Sessions before rules 3 count on sharing that."""
+
+    def set_apart(self, code: str, cause: Job | None) -> None:
+        (self._apart if cause and _is_watched(cause) else self.unstoppable).add(code)
 
     def must_run_alone(self, job: Job) -> bool:
+        if self._apart and _is_watched(job) and code_of(job) in self._apart:
+            return True
         if self.unstoppable and code_of(job) in self.unstoppable:
             return True
         return self._strikes.get(job.run.key, 0) >= STRIKES_TO_ISOLATE

@@ -478,7 +478,7 @@ class WorkerPool:
     def _set_apart(self, dead: Worker) -> None:
         """It ended so that no object could read another's data. Its calls run again for free."""
         for code in [code_of(dead.on_loop)] if dead.on_loop else dead.objects.values():
-            self._suspects.unstoppable.add(code)
+            self._suspects.set_apart(code, dead.on_loop)
             self._ctx.warnings[f"shared {code}"] = (
                 f"A global or a setting changed in the shared worker of {code}, which now gets "
                 "workers of its own. The node's log names it."

@@ -84,7 +84,7 @@ def _buffer(value: Any) -> memoryview | None:
     return None
 
 
-def _is_built_in(value: Any) -> bool:
+def is_built_in(value: Any) -> bool:
     """MessagePack would write a record once for each path that leads to it."""
     try:
         return type(value) in _CONTAINERS and bool(marshal.dumps(value))
@@ -161,7 +161,7 @@ class Fingerprint:
         self._plain: list[Any] = []
         """All its containers, itself first, if they are all built-in ones."""
         self.large = not self._walk(value, bytes_max)
-        self._built_in = self.large and _is_built_in(value)
+        self._built_in = self.large and is_built_in(value)
         self._digest = _digest(value, self._built_in, package) if self.large else None
         if self.large:
             self._leaves, self.things = [], []

@@ -9,13 +9,12 @@ from __future__ import annotations
 import asyncio
 import inspect
 import os
-import signal
 import sys
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager
 from enum import Enum
 from functools import partial
-from types import CodeType, FrameType, FunctionType, MethodType
+from types import CodeType, FrameType, FunctionType
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
@@ -175,14 +174,11 @@ class Constructor:
         report = trial(partial(self._try, arguments, held, is_new), self._on_a_loop)
         if report.refusal:
             raise BadRequest(report.refusal)
-        if record.loads_late:
-            environment = self._environment(record, arguments)
-        else:
-            environment = self._loaded(record.environment, report)
+        environment = {} if record.runs_again else self._loaded(record.environment, report)
         constants = self._constants(record, is_new, arguments, report) if report.stopped else {}
         made = [*record.made, *report.made, *constants]
         newer = self._record(made, report.functions or record.functions)
-        newer = replace(newer, environment=record.environment, loads_late=record.loads_late)
+        newer = replace(newer, environment=record.environment, runs_again=record.runs_again)
         return Plan(newer, environment, constants, report.added)
 
     def _try(self, arguments: Arguments, held: Collection[str], is_new: Any) -> Report:
@@ -245,19 +241,16 @@ class Constructor:
         return found
 
     def _environment(self, record: Construction, arguments: Arguments) -> dict[bytes, bytes]:
-        if not record.environment:
+        if record.runs_again or not record.environment:
             return {}
-        late = record.loads_late and not all(name in os.environ for name in record.environment)
-        return self._loaded(record.environment, self.try_loading(arguments, late=late))
+        return self._loaded(record.environment, self.try_loading(arguments))
 
-    def try_loading(
-        self, arguments: Arguments, without: Collection[str] = (), late: bool = False
-    ) -> Report:
+    def try_loading(self, arguments: Arguments, without: Collection[str] = ()) -> Report:
         def work() -> Report:
             _KEPT.append(self.make(arguments))
             return Report()
 
-        return trial(work, self._on_a_loop, without, self._image.functions if late else None)
+        return trial(work, self._on_a_loop, without)
 
     def gives_back(self, state: bytes, arguments: Arguments) -> bool:
         """Whether the class's `snapshot` gives these very bytes once `restore` has had them."""
@@ -275,14 +268,9 @@ class Constructor:
 
         return not trial(work, self._on_a_loop, copies=True).stopped
 
-    def set_handlers(self, report: Report, instance: Any) -> None:
-        """Those that are the object's methods, or functions of a module."""
-        for number, (module, name, owner) in report.handlers.items():
-            found = paths.look_up(sys.modules.get(module), name)
-            is_ignored = signal.getsignal(number) is signal.SIG_IGN  # A method has done that since.
-            is_ours = inspect.isfunction(found) and owner in (None, self._cls.__qualname__)
-            if is_ours and not is_ignored:
-                signal.signal(number, MethodType(found, instance) if owner else found)
+    def make_spare(self, arguments: Arguments) -> Any:
+        _KEPT.append(spare := self.make(arguments))
+        return spare
 
     def _loaded(self, names: Collection[str], report: Report) -> dict[bytes, bytes]:
         found = {key: v for key, v in report.environment.items() if os.fsdecode(key) in names}
@@ -306,7 +294,7 @@ class Constructor:
 _ENTRIES = "<entries>"
 """Beside the new attributes: where `__init__` has put parts of them in the app's dicts."""
 _KEPT: list[Any] = []
-"""The object of a trial, whose finalizer must not run."""
+"""Spare objects and those of trials, whose finalizers must not run."""
 
 
 def _parts(waiting: list[Any], without: set[int]) -> Iterator[Any]:

@@ -13,11 +13,11 @@ from functools import cache
 from typing import Any
 
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_APPEND
-NEW_FILE, CHANGED_FILE = "makes a file", "changes a file"
+NEW_FILE = "makes a file"
 _EFFECTS = {
     event: what
     for what, events in {
-        CHANGED_FILE: "open os.mkdir os.remove os.rename os.rmdir os.link os.symlink "
+        "changes a file": "open os.mkdir os.remove os.rename os.rmdir os.link os.symlink "
         "os.truncate os.chmod os.chown os.utime os.setxattr os.removexattr fcntl.flock fcntl.lockf",
         "opens a database": "sqlite3.connect",
         "uses the network": "socket.connect socket.bind socket.sendto socket.sendmsg "

@@ -20,6 +20,7 @@ from stoker.workflow.encoding.values import check_size
 from stoker.workflow.objects import insides
 from stoker.workflow.objects.construction import Arguments, Constructor, Plan
 from stoker.workflow.objects.format2 import reader as format2
+from stoker.workflow.objects.format2 import settling
 from stoker.workflow.objects.graph import layouts, sets, stored
 from stoker.workflow.objects.graph.paths import Finder
 from stoker.workflow.objects.graph.reader import Reader
@@ -28,6 +29,7 @@ from stoker.workflow.objects.graph.writer import Unsavable, Writer
 from stoker.workflow.objects.image import Image
 from stoker.workflow.objects.kinds import is_a_resource
 from stoker.workflow.objects.outside import Outside
+from stoker.workflow.objects.places import Class, Module
 from stoker.workflow.objects.secrets import is_a_secret
 from stoker.workflow.objects.sharing import Sharing
 from stoker.workflow.objects.source import public_methods, source_of
@@ -179,6 +181,9 @@ class Lifecycle:
         if type(instance) is not self._cls:
             raise BadRequest(f"a {self._cls.__name__} cannot be saved: it has changed its class")
         writer, graph = self._write(instance)
+        if current_rules() < 3 and any(map(settling.may_settle, writer.met)):
+            self._settle(instance, writer)
+            writer, graph = self._write(instance)
         if writer.unordered:
             holders = filter(None, map(sets.holder_for, writer.met))
             sets.keep_order(writer.unordered, [*holders, *self._changeable()])
@@ -190,6 +195,15 @@ class Lifecycle:
         if len(data := stored.encode(snapshot)) > VALUE_BYTES_MAX:
             check_size(data, f"{self._what}, whose largest part is {_largest(writer, graph)},")
         return data
+
+    def _settle(self, instance: Any, writer: Writer) -> None:
+        for name, value in settling.settled(self._cls, layouts.attributes(instance)).items():
+            layouts.set_attribute(instance, name, value)
+        for place in (each for each in self._changeable() if type(each) in (Module, Class)):
+            saved = {name: value for name, value in place.read().items() if writer.holds(value)}
+            for name, value in settling.settled(place.value, saved).items():
+                if value is not saved[name] and name in place.changed:
+                    place.write(name, value)
 
     def _changeable(self) -> list[Any]:
         return [place for place in self._image.watched if self._outside and not place.library]
@@ -255,6 +269,7 @@ class Lifecycle:
         held = {name for name in graph.nodes[0].attributes[::2] if type(name) is str}
         deployed = Finder(self._image, graph).deployed
         plan = self._constructor.plan(snapshot.construction, held, deployed, arguments)
+        self._run_again(plan, arguments, outside)
         if outside:
             outside.settings.load(plan.environment)
             return outside.restore(snapshot)[SELF], plan
@@ -264,19 +279,23 @@ class Lifecycle:
         self._sharing.adopt(instance, reader.unplaced)
         return instance, plan
 
+    def _run_again(self, plan: Plan, arguments: Arguments, outside: Outside | None) -> Any:
+        """Run `__init__` on a spare object where format 2 did. Returns that object."""
+        if not (outside and plan.record.runs_again):
+            return None
+        with outside.constructing_again():
+            return self._constructor.make_spare(arguments)
+
     def _restore_old(
         self, old: format2.Old, arguments: Arguments, outside: Outside | None
     ) -> tuple[Any, Plan]:
         plan = self._constructor.plan_unrecorded(old.attributes, old.unset, arguments)
-        report = None
-        if outside and old.needs_init:
-            report = self._constructor.try_loading(arguments, late=True)
-            outside.settings.load(report.environment)
-            plan.record.loads_late = True
+        plan.record.runs_again = old.needs_init
+        spare = self._run_again(plan, arguments, outside)
         attributes = format2.restore(old, self._cls, outside)
         instance = layouts.allocate(self._cls)
-        if report:
-            self._constructor.set_handlers(report, instance)
+        if outside and spare is not None:
+            outside.move_handlers(spare, instance)
         for name, value in attributes.items():
             layouts.set_attribute(instance, name, value)
         if self._sharing:

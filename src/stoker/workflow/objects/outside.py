@@ -6,13 +6,15 @@ import logging
 import signal
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
+from types import MethodType
 from typing import Any
 
 import msgspec
 
 from stoker.errors import BadRequest
 from stoker.workflow.objects import imports
-from stoker.workflow.objects.databases import CONTENTS, tables_in
+from stoker.workflow.objects.changes import is_built_in
+from stoker.workflow.objects.databases import CONTENTS, Database, tables_in
 from stoker.workflow.objects.differences import INSIDE, Change, changes_in
 from stoker.workflow.objects.graph.paths import Finder
 from stoker.workflow.objects.graph.reader import Reader
@@ -218,6 +220,24 @@ class Outside:
         if not finder.deployed:
             self._resources.tables = snapshot.tables
         return values
+
+    @contextmanager
+    def constructing_again(self) -> Iterator[None]:
+        """What a spare `__init__` does to plain data is undone. A method may have set that back
+        to the import's value, which format 2 did not save."""
+        self.settings.constructing = True
+        yield
+        self.settings.constructing = False
+        loaded = self._resources.loaded_names
+        for change in changes_in(self._image):
+            is_the_apps = not (change.place.library or type(change.place) is Database)
+            if is_the_apps and change.name not in loaded and is_built_in([change.value]):
+                change.undo()
+
+    def move_handlers(self, spare: Any, instance: Any) -> None:
+        for number, handler in self._own_handlers().items():
+            if type(handler) is MethodType and handler.__self__ is spare:
+                signal.signal(number, MethodType(handler.__func__, instance))
 
     def _check_databases(self) -> None:
         """Rows may go with their global, but a renamed database must not seem to have none."""

@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from functools import cache
 from itertools import dropwhile, pairwise
-from types import CodeType, FrameType, FunctionType
+from types import CodeType, FunctionType
 from typing import Any, NamedTuple
 
 from stoker.workflow.objects import scopes
@@ -197,26 +197,6 @@ def keys_read_from_files(functions: list[FunctionType]) -> dict[str, set[str]]:
                 for name in _changed(line):
                     found[name].update(str(key).lower() for key in keys)
     return found
-
-
-def loads_later(frame: FrameType, functions: list[FunctionType]) -> bool:
-    """Whether the rest of a running function visibly sets the environment or a signal's handler,
-    by itself or through those of `functions` that it leads to."""
-    bodies = [[step for step in dis.get_instructions(frame.f_code) if step.offset > frame.f_lasti]]
-    unread = {each for each in functions if each.__code__ is not frame.f_code}
-    for body in bodies:
-        called = _names(s for s in body if s.opname != "LOAD_GLOBAL" or s.argval != "signal")
-        if "environ" in _changed(body) or called & {"load_dotenv", "putenv", "signal"}:
-            return True
-        helpers = {each for each in unread if called_as(each) in called}
-        unread -= helpers
-        bodies += (list(dis.get_instructions(each)) for each in helpers)
-    return False
-
-
-def called_as(function: FunctionType) -> str:
-    """A constructor is called by the name of its class."""
-    return function.__qualname__.removesuffix(".__init__").rpartition(".")[2]
 
 
 def changed_by_async_code(functions: list[FunctionType], but: set[str]) -> set[str]:

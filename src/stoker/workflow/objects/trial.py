@@ -11,17 +11,14 @@ import os
 import posix
 import resource
 import shutil
-import signal
 import stat
 import sys
 import tempfile
-import traceback
 import warnings
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from contextvars import Context
-from itertools import takewhile
-from types import FrameType, FunctionType
+from types import FrameType
 from typing import IO, Any, NoReturn
 
 import msgspec
@@ -29,8 +26,6 @@ from msgspec import Struct
 
 from stoker.workflow.objects import effects
 from stoker.workflow.objects.graph.stored import Graph
-from stoker.workflow.objects.kinds import is_the_apps
-from stoker.workflow.objects.setups import loads_later
 
 _OF_A_SPOILED_DESCRIPTOR = (errno.EBADF, errno.EISDIR, errno.ENOTSOCK)
 _CHANGES_TO_FILES = (
@@ -46,8 +41,6 @@ class Report(Struct):
     """Why the code did not get to its end."""
     environment: dict[bytes, bytes] = {}
     """What it had put there by then."""
-    handlers: dict[int, tuple[str, str, str | None]] = {}
-    """Those it had set for signals: each one's module and name, and the class of its object."""
     refusal: str = ""
     """Why its attributes cannot be used."""
     made: list[str] = []
@@ -59,14 +52,11 @@ def trial(
     work: Callable[[], Report],
     on_a_loop: bool,
     without: Collection[str] = (),
-    late: list[FunctionType] | None = None,
     copies: bool = False,
 ) -> Report:
     """Its loop never runs what it is given. `without` are variables that its environment lacks.
 
-    With `copies` it writes to copies of files, and may make new folders. So it does with `late`,
-    the app's functions, which are given where the code is known to load a variable or set a
-    handler. Its other effects are then let through until it has done so, and names no more to do.
+    With `copies` it writes to copies of files, and may make new folders.
     """
     reading, writing = os.pipe()
     with warnings.catch_warnings(action="ignore"):  # Python warns if there are other threads.
@@ -76,7 +66,7 @@ def trial(
         try:
             for name in without:
                 del os.environ[name]
-            _try(work, on_a_loop, writing, late, copies or late is not None)
+            _try(work, on_a_loop, writing, copies)
         finally:
             os._exit(1)
     os.close(writing)
@@ -90,18 +80,11 @@ def trial(
         return Report("ends its process")
 
 
-def _try(
-    work: Callable[[], Report],
-    on_a_loop: bool,
-    pipe: int,
-    late: list[FunctionType] | None,
-    copies: bool,
-) -> NoReturn:
-    before, handlers = dict(os.environb), _handlers()
+def _try(work: Callable[[], Report], on_a_loop: bool, pipe: int, copies: bool) -> NoReturn:
+    before = dict(os.environb)
 
     def finish(report: Report) -> NoReturn:
         report.environment = {k: v for k, v in os.environb.items() if before.get(k) != v}
-        report.handlers = {n: f for n, f in _handlers().items() if handlers.get(n) != f}
         with open(pipe, "wb") as file:
             file.write(msgspec.msgpack.encode(report))
         os._exit(0)
@@ -114,11 +97,7 @@ def _try(
         return watch
 
     def before_effect(what: str) -> None:
-        has_loaded = dict(os.environb) != before or _handlers() != handlers
-        is_needed = (
-            late and what != effects.CHANGED_FILE and not (has_loaded and _is_done_loading(late))
-        )
-        if not (is_needed or (copies and what == effects.NEW_FILE)):
+        if not (copies and what == effects.NEW_FILE):
             finish(Report(what))
 
     gc.disable()  # The finalizers of the parent's garbage are the parent's to run.
@@ -135,14 +114,6 @@ def _try(
         finish(work())
     except BaseException as error:
         finish(Report(f"raises {type(error).__name__}: {error}"))
-
-
-def _is_done_loading(functions: list[FunctionType]) -> bool:
-    frames = takewhile(
-        lambda f: f.f_code is not _try.__code__, (f for f, _ in traceback.walk_stack(None))
-    )
-    own = (f for f in frames if is_the_apps(f.f_globals.get("__name__"), ""))
-    return not any(loads_later(frame, functions) for frame in own)
 
 
 def _divert_writes() -> None:
@@ -176,16 +147,6 @@ def _is_of_the_trials_making(error: BaseException) -> bool:
     if isinstance(error, OSError):
         return error.errno in _OF_A_SPOILED_DESCRIPTOR and error.filename is None
     return any(cls.__name__ in _OF_A_DATABASE for cls in type(error).__mro__)
-
-
-def _handlers() -> dict[int, tuple[str, str, str | None]]:
-    found = {}
-    for number in signal.valid_signals():
-        handler: Any = signal.getsignal(number)
-        if hasattr(handler, "__code__"):
-            owner = type(handler.__self__).__qualname__ if hasattr(handler, "__self__") else None
-            found[int(number)] = handler.__module__, handler.__qualname__, owner
-    return found
 
 
 def _spoil_descriptors(kept: int) -> None:

@@ -116,8 +116,11 @@ def _refuse_if_renamed(key: str, search: Search) -> None:
 
 def _codec(key: str, cls: type, search: Search) -> Codec | None:
     scope, name = _variable(key, search)
-    if (owner := cls if scope is None else scope.owner) is None:
-        return None
+    owner = cls if scope is None else scope.owner
+    return None if owner is None else annotated(owner, name)
+
+
+def annotated(owner: Any, name: str) -> Codec | None:
     kind = typing.get_type_hints(owner, include_extras=True).get(name)
     if typing.get_origin(kind) in (ClassVar, Final):
         kind = typing.get_args(kind)[0]

@@ -105,8 +105,8 @@ class Construction(Struct, omit_defaults=True):
     """Of the code of `functions`."""
     environment: list[str] = []
     """The secret variables that it loaded."""
-    loads_late: bool = False
-    """It loaded them after an effect, and format 2 ran all of it again at each restore."""
+    runs_again: bool = False
+    """Format 2 ran all of it at each restore, and the object may count on any of its effects."""
 
 
 class Snapshot(Struct, omit_defaults=True):
