@@ -80,6 +80,7 @@ class Host:
 
         ours = builtin.versions() if builtin else {}
         self._rt = rt = Runtime(ctx, program.versions() | ours, workers)
+        rt.state.previous = frozenset(program.versions()) - {program.version}
         self._space = SpaceMonitor(ctx, lambda reasons: rt.handle(events.TenantsPaused(reasons)))
         rt.after_result = self._space.review_growth
         self._door = Door(rt, self._space.quotas)

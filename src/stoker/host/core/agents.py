@@ -221,7 +221,8 @@ class Agents:
         if ended.status is Status.RESTARTED:
             # Only when the first agent restarts is nothing of the session left to replay.
             path, old = agent.start.agent, agent.start.loop_rules
-            new = LOOP_RULES if agent.caller is None else old
+            frozen = agent.version in self._state.previous  # Nobody adapts it to new rules.
+            new = LOOP_RULES if agent.caller is None and not frozen else old
             record = Restarted(path, ended.value, ended.next_index, at, new, old)
             proposals.propose(session, record)
         elif agent.caller is None:

@@ -369,6 +369,8 @@ class HostState:
     fleet: Fleet
     rng: Random
     counters: Counter[str]
+    previous: frozenset[str] = frozenset()
+    """The versions that the app keeps only for their sessions."""
     lineage: str = ""
     """Set once, before any shard is taken."""
     ever_private: frozenset[str] = frozenset()
