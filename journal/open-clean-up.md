@@ -17,3 +17,7 @@ expected to fail. Their variants that name no sleep pass. Leaving plain data out
 `while self.pending: await sleep(1)` never ends and the pending work is lost, which is worse. Tying only data that one side changes and the
 other reads would narrow it. That needs an analysis of writes and aliases, and was not built. It would not pass all those programs
 either, since some of their tasks read a dict that the clean-up writes.
+
+**A leftover task that waits for an endless child never ends.** `asyncio.run` and loop rules 2 cancel both together. Doing so here would
+bring back [the clean-up that was cut short in silence](bug-gathered-clean-up-cut-short.md), since `finally: await child; await destroy()`
+reads the same whether or not the child will end.

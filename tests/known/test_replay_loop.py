@@ -102,3 +102,20 @@ def test_random_trees_of_tasks_stop_working_and_all_clean_up(how):
 @pytest.mark.parametrize("first", range(0, 1500, 500))
 def test_random_programs_do_as_under_asyncio_and_then_keep_their_promises(first):
     check_programs(first)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a task that a clean-up waits for is not cancelled"
+)
+def test_a_leftover_task_may_wait_for_its_endless_child_to_be_cancelled():
+    done, _ = cancelled("""
+        async def main():
+            async def tick():
+                while True: await echo('tick')
+            async def supervise():
+                child = asyncio.create_task(tick())
+                try: await stoker.receive()
+                finally: await asyncio.wait([child]); await echo('last')
+            await asyncio.wait([asyncio.create_task(supervise())])
+    """)
+    assert "last" in done

@@ -12,7 +12,7 @@ from stoker.protocol.outcomes import Status
 from stoker.workflow.calls import LOOP_RULES, Kind
 from tests.workflow.driver import Box, Driver, echo, model
 from tests.workflow.test_receives import ring, send, waiting
-from tests.workflow.test_wind_down import careful, finish, out, pipeline
+from tests.workflow.test_wind_down import careful, finish, in_a_task, out, pipeline
 
 
 async def steps(name):
@@ -738,23 +738,27 @@ def test_kept_work_stops_when_an_agent_leaves_its_clean_up_and_carries_on():
     assert done == ["next"] and status is Status.OK
 
 
-def test_a_listener_that_is_kept_takes_no_message_from_the_next_run():
+@pytest.mark.parametrize("by_a_task", [False, True])
+def test_a_listener_that_is_kept_takes_no_message_from_the_next_run(by_a_task):
     async def listen(queue):
         while True:
             queue.put_nowait(await stoker.receive(str))
 
     async def worker():
         listener = asyncio.create_task(listen(queue := asyncio.Queue()))
+        writer = by_a_task and asyncio.create_task(in_a_task("log"))
         try:
             await queue.get()
         finally:
-            await echo("log")
+            await (writer or echo("log"))
             listener.cancel()
 
     async def main():
-        await asyncio.wait([asyncio.create_task(worker()), echo()], return_when="FIRST_COMPLETED")
+        await asyncio.wait(
+            [asyncio.create_task(worker()), echo("go")], return_when="FIRST_COMPLETED"
+        )
         stoker.restart()
 
     d = Driver(main)
-    d.answer(*waiting(d, Kind.TOOL))
+    d.answer(out(d)["go"])
     assert list(out(d)) == ["log"] and not waiting(d, Kind.RECEIVE)

@@ -189,5 +189,5 @@ def trace_of(seed, rules):
 def test_the_loop_s_rules_have_not_changed(rules):
     """Journals outlive releases. If a digest must change, so must `LOOP_RULES`."""
     traces = "".join(trace_of(seed, rules) for seed in range(200))
-    digests = {1: "67c36a586df2035b", 2: "ff841141f99ad173", 3: "dde5ad75862ed4d9"}
+    digests = {1: "67c36a586df2035b", 2: "ff841141f99ad173", 3: "91e9b5390aecb108"}
     assert xxh3_64_hexdigest(traces.encode()) == digests[rules]

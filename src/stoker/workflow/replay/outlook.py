@@ -8,8 +8,10 @@ import asyncio
 import gc
 import inspect
 import sys
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import aclosing, closing
+from contextvars import ContextVar
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -19,9 +21,10 @@ from stoker.workflow.replay.reach import reached
 
 _CALLED_UNNAMED = {
     "__aenter__", "__aexit__", "__aiter__", "__anext__", "__await__", "__call__", "__enter__",
-    "__exit__", "__getattr__", "__getitem__", "__iter__", "__next__",
+    "__exit__", "__getattr__", "__getitem__", "__iter__", "__next__", "__bool__", "__len__",
+    "__contains__", "__setitem__", "__delitem__", "__iadd__",
 }  # fmt: skip
-_CODE = FunctionType, ModuleType, type, property, staticmethod, classmethod
+_CODE = FunctionType, ModuleType, type, property, staticmethod, classmethod, ContextVar
 
 
 class Outlook:
@@ -64,6 +67,8 @@ class Outlook:
             self._mention(names_in(item.__code__), item.__globals__)
         elif kind is ModuleType and is_the_app_s(item.__name__):
             self._offer(vars(item), only_code=True)
+        elif kind in (aclosing, closing):
+            self._mention({"aclose", "close"}, {})
         elif issubclass(kind, type):
             self._open_class(item)
         elif is_the_app_s(kind.__module__):
@@ -93,18 +98,15 @@ class Outlook:
                 self._due.append(value)
 
 
-class Sleeps(Outlook):
-    """Finds whether the code names `asyncio.sleep`. It enters only async functions and lambdas,
-    since through a logger it would come to whatever this process happens to have imported."""
+class Waits(Outlook):
+    """Finds how the code waits. It enters only functions that can wait, since through a logger it
+    would come to whatever this process happens to have imported."""
 
-    __slots__ = ("_found",)
+    __slots__ = ()
 
-    def __init__(self, dead_end: Callable[[Any], bool]) -> None:
-        super().__init__(dead_end)
-        self._found = False
-
-    def found(self) -> bool:
-        return self._found or any(self._found for _ in self.search()) or self._found
+    def names(self) -> set[str]:
+        deque(self.search(), maxlen=0)
+        return self._names
 
     def _open(self, item: Any) -> None:
         if type(item) is not FunctionType or _can_wait(item):
@@ -112,12 +114,14 @@ class Sleeps(Outlook):
 
     def _mention(self, names: set[str], scope: dict[str, Any]) -> None:
         super()._mention(names, scope)
-        self._found |= "sleep" in names or any(scope.get(name) is asyncio.sleep for name in names)
+        if any(scope.get(name) is asyncio.sleep for name in names):
+            self._names.add("sleep")
 
 
 def _can_wait(function: FunctionType) -> bool:
     is_async = inspect.iscoroutinefunction(function) or inspect.isasyncgenfunction(function)
-    return is_async or function.__name__ == "<lambda>"
+    makes_a_sleep = {"asyncio", "sleep"}.issubset(function.__code__.co_names)
+    return is_async or makes_a_sleep or function.__name__ == "<lambda>"
 
 
 def _has_attributes(item: Any) -> bool:

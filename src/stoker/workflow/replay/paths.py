@@ -39,7 +39,13 @@ def names_to_come(frame: FrameType, raising: bool) -> set[str]:
 
 def names_in(code: CodeType) -> set[str]:
     inner = (names_in(each) for each in code.co_consts if type(each) is CodeType)
-    return set(code.co_names).union(*inner)
+    return set(code.co_names).union(_names_for_getattr(code), *inner)
+
+
+def _names_for_getattr(code: CodeType) -> set[str]:
+    constants = [*code.co_consts] if "getattr" in code.co_names else []
+    constants += (part for each in [*constants] if type(each) is tuple for part in each)
+    return {each for each in constants if type(each) is str}
 
 
 class _Step(NamedTuple):
@@ -138,6 +144,8 @@ def _steps(code: CodeType) -> dict[int, _Step]:
                 step.reads.update(code.co_varnames, code.co_cellvars, code.co_freevars)
             elif each.opname == "LOAD_GLOBAL" and each.argval == "super":
                 step.reads.update(code.co_varnames[:1])
+            elif each.argval == "getattr":
+                step.reads.update(_NOT_LOCAL + name for name in _names_for_getattr(code))
         elif type(each.argval) is CodeType:
             step.reads.update(_NOT_LOCAL + name for name in names_in(each.argval))
         elif each.opcode in _VARIABLES:

@@ -22,8 +22,8 @@ from stoker.workflow.replay.waiters import is_done
 
 class Reprieve(Boundary):
     __slots__ = (
-        "_calls", "_calls_due", "_clean_ups", "_count", "_foreseen", "_main_told", "_met",
-        "granted",
+        "_calls", "_calls_due", "_clean_ups", "_count", "_foreseen", "_main_ended", "_main_told",
+        "_met", "granted",
     )  # fmt: skip
 
     def __init__(self, foreseen: Ties) -> None:
@@ -38,6 +38,7 @@ class Reprieve(Boundary):
         """By number: the tasks that began it together, and whether they may keep any task."""
         self._met: set[int] = set()
         """The hashes of the tasks that have begun one."""
+        self._main_ended = False
         self._main_told = False
         """Tasks that begin to clean up from now on are not ones that the agent was awaiting."""
         self._calls: dict[int, Any] = {}
@@ -47,12 +48,16 @@ class Reprieve(Boundary):
     def has_call(self, future: Any) -> bool:
         return id(future) in self._calls
 
-    def take_ended(self) -> set[int]:
-        """The numbers of the clean-ups that have ended since it was last asked."""
+    def take_ended(self, main: Task) -> set[int]:
+        """The numbers of the clean-ups that have ended since it was last asked. The end of the
+        agent's function ends their looser ties, so then all must choose again."""
         ended = {n for n, (tasks, _) in self._clean_ups.items() if not any(map(cleans_up, tasks))}
         for number in ended:
             del self._clean_ups[number]
             self._calls, self._calls_due = {}, True
+        if is_done(main) and not self._main_ended:
+            self._main_ended = True
+            ended.update(self._clean_ups)
         return ended
 
     def choose_tasks(self, main: Task, needs: Needs, again: bool) -> None:
@@ -72,18 +77,22 @@ class Reprieve(Boundary):
             # A leftover task keeps only those that it made, or workers would clean up one by one.
             among = [task for task in needs.tasks if keeps_any or descends(task.stint, makers)]
             ordinary = {hash(t): t for t in among if not (t.stint.spared or t is main)}
-            if ordinary:
+            loosely = keeps_any and not self._main_ended
+            if ordinary or loosely:
                 spared = [task for task in among if task.stint.spared]
-                self._grant(number, self._tied_to(spared, ordinary, needs), needs)
+                self._grant(number, self._tied_to(spared, ordinary, needs, loosely), needs)
 
     def _tied_to(
-        self, spared: list[Task], ordinary: dict[int, Task], needs: Needs
+        self, spared: list[Task], ordinary: dict[int, Task], needs: Needs, loosely: bool
     ) -> dict[int, Any]:
         kept: dict[int, Any] = {}
         ties = Ties(self._foreseen)
         found = list(_found(spared, ties))
-        while found or (found := list(ties.sharing([*ordinary.values()]))):
-            each = found.pop()
+        others = {
+            id(each): each for each in needs.futures if loosely and not isinstance(each, Task)
+        }
+        while found or (found := [*ties.sharing([*ordinary.values(), *others.values()], loosely)]):
+            others.pop(id(each := found.pop()), None)
             if not isinstance(each, Task):
                 found += needs.of(each) if _keep(each, kept) else ()
             elif ordinary.pop(hash(each), None) and _keep(each, kept):

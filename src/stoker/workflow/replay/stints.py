@@ -38,6 +38,11 @@ def begin_stint(context: Context, spared: bool) -> Stint:
     return stint
 
 
+def in_stint(context: Context, stint: Stint | None) -> Context:
+    (copy := context.copy()).run(_STINT.set, stint)
+    return copy
+
+
 def stint_of(context: Context) -> Stint | None:
     return context.get(_STINT)
 

@@ -35,7 +35,7 @@ _ONE_AT_A_TIME = 64
 
 class Task(NumberedTask):
     __slots__ = (
-        "_context_used", "_floor", "_sweep", "dismissal", "excused", "held", "maker", "origin",
+        "_floor", "_sweep", "context", "dismissal", "excused", "held", "maker", "origin",
         "put_off", "stint", "told", "unwound",
     )  # fmt: skip
 
@@ -46,11 +46,11 @@ class Task(NumberedTask):
         self, coroutine: Any, loop: AgentLoop, sweep: Sweep, name: str, context: Context | None
     ) -> None:
         self._sweep = sweep
-        self._context_used = copy_context() if context is None else context
+        self.context = copy_context() if context is None else context
         maker = asyncio.current_task(loop)
         self.maker = None if maker is None else hash(maker)
         self.origin = current_stint()
-        self.stint = begin_stint(self._context_used, is_spared(self.origin))
+        self.stint = begin_stint(self.context, is_spared(self.origin))
         self.stint.kept_for = self.origin.kept_for if self.origin else 0
         self.told = False
         """It has had the one cancellation that the agent's end gives it."""
@@ -65,7 +65,7 @@ class Task(NumberedTask):
         self.put_off = False
         """A task that waits for it was dismissed while it was kept for a clean-up."""
         self._floor = 0
-        super().__init__(coroutine, loop, name=name, context=self._context_used)
+        super().__init__(coroutine, loop, name=name, context=self.context)
         self.stint.lineage = hash(self), self.origin and self.origin.lineage
 
     @property
@@ -82,7 +82,7 @@ class Task(NumberedTask):
     def renew(self, spared: bool) -> None:
         """What it has begun so far is ordinary work, and what it begins now is clean-up."""
         if not (old := self.stint).spared or old.kept_for:
-            self.stint = begin_stint(self._context_used, old.spared)
+            self.stint = begin_stint(self.context, old.spared)
             self.stint.lineage, self.stint.kept_for = old.lineage, old.kept_for
         if spared:
             self.spare()
@@ -120,7 +120,10 @@ class Task(NumberedTask):
         if is_done(self):
             return False
         if self._sweep.begun and running is not self and (kept or not self.stint.spared):
-            self._sweep.ties.foresee(coroutines_of(self))
+            self._sweep.ties.foresee(coroutines_of(self), self.context)
+        if kept and isinstance(running, Task) and not is_kept(running.stint):
+            self.renew(spared=False)  # The clean-up gives it its one cancellation.
+            self.told, self.stint.kept_for, kept = True, 0, False
         if self._sweep.begun and not kept:
             if msg is None and not self.stint.spared:  # As a `TaskGroup` passes a dismissal on.
                 msg = Dismissal(ENDING)

@@ -15,7 +15,14 @@ from stoker.workflow.replay.inbox import Fetch, Inbox, Receipt
 from stoker.workflow.replay.loans import Carrier
 from stoker.workflow.replay.reprieve import Reprieve, cleans_up
 from stoker.workflow.replay.run import Run
-from stoker.workflow.replay.stints import Dismissal, is_kept, is_spared, stint_of
+from stoker.workflow.replay.stints import (
+    Dismissal,
+    current_stint,
+    in_stint,
+    is_kept,
+    is_spared,
+    stint_of,
+)
 from stoker.workflow.replay.sweep import Needs, Sweep, Task, is_unwinding
 from stoker.workflow.replay.ties import may_need_tasks
 from stoker.workflow.replay.waiters import is_done, task_woken_by
@@ -31,6 +38,15 @@ _CUT_CLEAN_UP = (
     "the agent was cancelled, and then awaited a task or call that had been cancelled with it. "
     "To keep one, await it in the `finally` or `except` block"
 )
+
+
+def _context_for_callback(future: Any, context: Context) -> Context:
+    """What the callbacks of kept work begin is kept too."""
+    owner = future._work if isinstance(future, Future) else future
+    stint = owner.stint if isinstance(owner, Task | Work) else current_stint()
+    return (
+        in_stint(context, stint) if is_kept(stint) and not is_spared(stint_of(context)) else context
+    )
 
 
 class SweptRun(Run):
@@ -75,6 +91,8 @@ class SweptRun(Run):
                 super().call_soon(callback, *args, context=context)
                 task.held = self._ready.pop()
                 return task.held
+            if task is None and args and context is not None:
+                context = _context_for_callback(args[0], context)
         if self._mailbox is not None and args and isinstance(future := args[0], asyncio.Future):
             if future.cancelled() or future._exception is not None:
                 if told := task_woken_by(callback) or asyncio.current_task(self):
@@ -99,7 +117,7 @@ class SweptRun(Run):
 
     def _close_generator(self, generator: AsyncGenerator[Any, Any]) -> asyncio.Task[Any]:
         if self._sweep.begun:
-            self._sweep.ties.foresee([generator])
+            self._sweep.ties.foresee([generator], Context())
         task = cast(Task, super()._close_generator(generator))
         task.unwind(spared=self._sweep.begun)
         return task
@@ -128,8 +146,7 @@ class SweptRun(Run):
         inbox = self._mailbox
         if inbox is not None and self._sweep.begun:
             inbox.reserved = True
-            is_at_risk = self._reprieve.granted and self._has_returned() and inbox.claims
-            inbox.serves_kept = not (is_at_risk and self._clean_up_is_busy())
+            inbox.serves_kept = not self._has_returned()
         elif inbox is not None and self._outcome is not None and inbox.claims:
             inbox.reserved = self._clean_up_is_busy()
         if (inbox is not None and inbox.match()) or (self._timers and self._release_timer()):
@@ -230,7 +247,7 @@ class SweptRun(Run):
     def _sweep_on(self) -> bool:
         assert self._main is not None
         sweep, reprieve, doomed = self._sweep, self._reprieve, self._doomed()
-        ended = reprieve.take_ended()
+        ended = reprieve.take_ended(self._main)
         resumed = bool(ended) and sweep.resume(self, self._own_calls(), ended)
         if not sweep.has_work(self, doomed):
             return False
@@ -261,7 +278,7 @@ class SweptRun(Run):
         Needs(self, calls).spare()
         stints = [work.stint for work in calls if not is_done(work.future)]
         stints += (stint_of(t.context) for *_, t in self._timers if t.function is _END_A_SLEEP)
-        return any(is_spared(each) and not is_kept(each) for each in stints)
+        return any(map(is_spared, stints))
 
     def _cancel_receives(self) -> None:
         for claim in reversed(self._mailbox.claims if self._mailbox else []):

@@ -8,38 +8,48 @@ import asyncio
 import gc
 from collections import deque
 from collections.abc import Iterable, Iterator
+from contextvars import Context, ContextVar
 from functools import partial
 from types import CellType, FunctionType, SimpleNamespace
-from typing import Any
+from typing import Any, cast
+from weakref import ref
 
 from stoker.workflow.replay.frames import coroutines_of, frame_of, handled_by
 from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.loans import is_the_agent_s
-from stoker.workflow.replay.outlook import Outlook, Sleeps, is_the_app_s
+from stoker.workflow.replay.outlook import Outlook, Waits, is_the_app_s
 from stoker.workflow.replay.reach import Boundary, reached
 from stoker.workflow.replay.waiters import callbacks_of, is_done, waiter_behind
 
-_SIGNALS = (
-    asyncio.Queue, asyncio.Event, asyncio.Condition, asyncio.Barrier, asyncio.Lock,
-    asyncio.Semaphore,
-)  # fmt: skip
+_LOCKS = asyncio.Lock, asyncio.Semaphore
+_SIGNALS = asyncio.Queue, asyncio.Event, asyncio.Condition, asyncio.Barrier, *_LOCKS
 _DATA = list, dict, set, deque, SimpleNamespace
 _SET_THEMSELVES = asyncio.Task, Future, asyncio.tasks._GatheringFuture  # type: ignore[attr-defined]
-_NO_WAY_THROUGH = Work, asyncio.TaskGroup, asyncio.Timeout, asyncio.Lock, asyncio.Semaphore
+_NO_WAY_THROUGH = (
+    ContextVar,
+    Work,
+    asyncio.TaskGroup,
+    asyncio.Timeout,
+    asyncio.Lock,
+    asyncio.Semaphore,
+)
+_WAYS = {"sleep", "all_tasks"}
 _LARGE = 64
 _Bulk = dict[tuple[int, int], tuple[Any, bool]]
 """Large containers by `id` and length, and whether each leads to no future or signal."""
 
 
 class Ties(Boundary):
-    __slots__ = ("_bulk", "_data", "_is_first", "_outlook", "_signals", "_sleeps")
+    __slots__ = ("_bulk", "_data", "_is_first", "_outlook", "_signals", "_variables", "_ways")
 
     def __init__(self, known: Ties | None = None) -> None:
-        self._outlook: tuple[Outlook, Sleeps] | None = None
+        self._outlook: tuple[Outlook, Waits] | None = None
         self._signals: dict[int, Any] = dict(known._signals) if known else {}
         self._data: dict[int, Any] = dict(known._data) if known else {}
         """It wakes no task, so it serves as a signal only to code that sleeps."""
-        self._sleeps: bool = known is not None and known._sleeps
+        self._ways: set[str] = set(known._ways) if known else set()
+        """Those of `_WAYS` that the code names."""
+        self._variables: list[ContextVar[Any]] = []
         self._is_first = known is None
         self._bulk: _Bulk = known._bulk if known else {}
 
@@ -51,23 +61,27 @@ class Ties(Boundary):
         self.look_afresh()
         self._signals, self._data = {}, {}
 
-    def foresee(self, coroutines: Iterable[Any]) -> None:
+    def foresee(self, coroutines: Iterable[Any], context: Context) -> None:
         """They are about to clean up, and may be done with a signal before they first wait."""
-        self._search([], [each for each in coroutines if is_the_agent_s(frame_of(each))], True)
+        self._search(
+            [], [each for each in coroutines if is_the_agent_s(frame_of(each))], context, True
+        )
 
-    def follow(self, task: asyncio.Task[Any], raising: bool) -> list[Any]:
+    def follow(self, task: Any, raising: bool) -> list[Any]:
         """Note its signals, and give the futures that it can still refer to."""
-        return self._search(_own_callbacks(task), coroutines_of(task), raising)
+        return self._search(_own_callbacks(task), coroutines_of(task), task.context, raising)
 
-    def _search(self, values: list[Any], coroutines: Iterable[Any], raising: bool) -> list[Any]:
+    def _search(
+        self, values: list[Any], coroutines: Iterable[Any], context: Context, raising: bool
+    ) -> list[Any]:
         stops_at = _is_an_end if self._is_first else partial(_is_an_end_or_bulk, self._bulk)
-        self._outlook = self._outlook or (Outlook(stops_at), Sleeps(stops_at))
-        outlook, sleeps = self._outlook
-        outlook.add(values)
+        self._outlook = self._outlook or (Outlook(stops_at), Waits(stops_at))
+        outlook, waits = self._outlook
+        outlook.add([*values, *map(context.get, self._variables)])
         for each in coroutines:  # The frames above a clean-up run only their own clean-up.
             raising = raising and not isinstance(handled_by(each), BaseException)
             outlook.add_coroutine(each, raising)
-            sleeps.add_coroutine(each, raising)
+            waits.add_coroutine(each, raising)
             self._data |= {id(it): it for it in gc.get_referents(each) if _is_a_shared_variable(it)}
         futures, of_functions = [], set()
         for item in outlook.search():
@@ -79,24 +93,41 @@ class Ties(Boundary):
                     self._signals[id(item)] = item
             elif issubclass(kind, _SIGNALS):
                 self._signals[id(item)] = item
+            elif kind is ContextVar:
+                self._variables.append(item)
+                outlook.add([context.get(item)])
+            elif issubclass(kind, ref) and issubclass(
+                type(target := item()), asyncio.Task | Future
+            ):
+                futures.append(target)
             elif kind is FunctionType:
                 of_functions |= {id(vars(item)), id(item.__kwdefaults__)}
             elif _is_data(item) and id(item) not in of_functions:
                 self._data[id(item)] = item
-        self._sleeps |= sleeps.found()
+        self._ways |= _WAYS & waits.names()
         return futures
 
-    def sharing(self, tasks: Iterable[asyncio.Task[Any]]) -> Iterator[Any]:
-        """Those that hold one of the signals."""
-        signals = {*self._signals, *(self._data if self._sleeps else ())}
+    def sharing(self, futures: Iterable[Any], loosely: bool) -> Iterator[Any]:
+        """Those that hold one of the signals, if only in a callback.
+
+        `loosely`: locks and plain data count, although to cancel a task may be what frees them.
+        """
+        signals = {
+            key for key, it in self._signals.items() if loosely or not isinstance(it, _LOCKS)
+        }
+        signals.update(self._data if loosely and "sleep" in self._ways else ())
         seen: dict[int, Any] = {}
-        for task in tasks if signals else ():
+        for future in futures:
+            roots = _own_callbacks(future)
+            if is_task := isinstance(future, asyncio.Task):
+                roots += future.get_coro(), *cast(Any, future).context.values()
             barren = len(seen)
-            roots = [task.get_coro(), *_own_callbacks(task)]
-            if not signals.isdisjoint(map(id, reached(roots, _is_shut, seen))):
-                while len(seen) > barren:  # Other tasks may get to the signal by the same way.
+            if is_task and loosely and "all_tasks" in self._ways:
+                yield future
+            elif signals and not signals.isdisjoint(map(id, reached(roots, _is_shut, seen))):
+                while len(seen) > barren:  # Others may get to the signal by the same way.
                     seen.popitem()
-                yield task
+                yield future
 
 
 def may_need_tasks(generators: list[Any]) -> bool:
@@ -109,8 +140,8 @@ def _lead_to_asyncio(roots: list[Any]) -> bool:
     return any(issubclass(type(each), (asyncio.Future, *_SIGNALS)) for each in found)
 
 
-def _own_callbacks(task: asyncio.Task[Any]) -> list[Any]:
-    return [each for each in callbacks_of(task) if waiter_behind(each) is None]
+def _own_callbacks(future: asyncio.Future[Any]) -> list[Any]:
+    return [each for each in callbacks_of(future) if waiter_behind(each) is None]
 
 
 def _is_data(item: Any) -> bool:

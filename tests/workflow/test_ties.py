@@ -1,0 +1,115 @@
+"""The less direct ways in which work is tied to a clean-up, and when such ties end."""
+
+import textwrap
+
+import pytest
+
+from stoker.protocol.outcomes import Status
+from tests.workflow.test_clean_up import cancelled
+
+PRELUDE = """
+import contextvars, weakref
+spawn, LOG = asyncio.create_task, contextvars.ContextVar('log')
+
+class Service:
+    def __init__(self): self.task = spawn(pipeline())
+    def __len__(self): return int(not self.task.done())
+    async def aclose(self): await self.task
+
+def back_off(): return asyncio.sleep(1)
+
+async def empty(items):
+    await pipeline()
+    items.clear()
+
+async def write():
+    await echo(await LOG.get().get())
+
+async def hold(lock, live):
+    async with lock:
+        try: await asyncio.Event().wait()
+        finally: live.clear()
+"""
+
+
+def stop(source):
+    done, status = cancelled(PRELUDE + textwrap.dedent(source))
+    assert status is Status.CANCELLED
+    return done
+
+
+@pytest.mark.parametrize(
+    ("begin", "clean_up"),
+    [
+        ("it = contextlib.aclosing(Service())", "async with it: pass"),
+        ("it = Service()", "await getattr(it, 'aclose')()"),
+        ("it = Service()", "while len(it): await echo('poll')"),
+        ("spawn(empty(it := [1]))", "while it: await back_off()"),
+        ("LOG.set(asyncio.Queue()); spawn(write())", "LOG.get().put_nowait('deploy')"),
+        ("it = weakref.WeakSet([spawn(pipeline())])", "await asyncio.gather(*it)"),
+        ("spawn(pipeline())", "await asyncio.wait(asyncio.all_tasks() - {asyncio.current_task()})"),
+        ("(it := spawn(steps('a'))).add_done_callback(lambda _: spawn(pipeline()))", "await it"),
+        ("(it := echo('a')).add_done_callback(lambda _: echo('deploy'))", "await it"),
+        (
+            "(it := asyncio.gather(steps(1))).add_done_callback(lambda _: echo('deploy'))",
+            "await it",
+        ),
+        ("echo('deploy').add_done_callback((it := asyncio.Queue()).put_nowait)", "await it.get()"),
+        (
+            "asyncio.gather(pipeline()).add_done_callback((it := asyncio.Queue()).put_nowait)",
+            "await it.get()",
+        ),
+    ],
+)
+def test_work_that_is_tied_indirectly_goes_on(begin, clean_up):
+    assert "deploy" in stop(f"""
+        async def main():
+            {begin}
+            try:
+                await stoker.receive()
+            finally:
+                await echo('log')
+                {clean_up}
+                await steps('tidy'); await steps('tidy')
+    """)
+
+
+@pytest.mark.parametrize(
+    "work",
+    ["await asyncio.Event().wait()", "async with asyncio.TaskGroup() as g: g.create_task(leaf())"],
+)
+def test_a_kept_task_that_the_clean_up_cancels_is_not_cancelled_again(work):
+    assert "release 2" in stop(f"""
+        async def leaf():
+            try: await asyncio.Event().wait()
+            finally: await steps('leaf')
+        async def child():
+            try:
+                {work}
+            except asyncio.CancelledError: pass
+            finally: await steps('release')
+        async def main():
+            task = spawn(child())
+            try: await stoker.receive()
+            finally: await echo('log'); task.cancel()
+    """)
+
+
+@pytest.mark.parametrize("wait", ["async with lock: pass", "while live: await asyncio.sleep(1)"])
+@pytest.mark.parametrize(
+    "body", ["asyncio.wait([spawn(supervise())])", "asyncio.gather(supervise(), stoker.receive())"]
+)
+@pytest.mark.parametrize("last", ["pass", "await echo('log')"])
+def test_no_lock_or_list_keeps_a_task_once_the_agent_s_function_has_ended(wait, body, last):
+    assert "last" in stop(f"""
+        async def supervise():
+            spawn(hold(lock := asyncio.Lock(), live := [1]))
+            try:
+                await stoker.receive()
+            finally:
+                {wait}
+                await echo('last')
+        async def main():
+            try: await {body}
+            finally: {last}
+    """)
