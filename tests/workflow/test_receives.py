@@ -569,3 +569,23 @@ def test_a_variable_does_not_keep_a_message_that_came_after_its_receive_was_give
     d.answer(waiting(d, Kind.TOOL)[0])
     d.confirm_cancels()
     assert d.result == "first"
+
+
+def test_an_agent_goes_on_receiving_after_a_message_has_crossed_a_timeout():
+    async def main():
+        held = stoker.receive(str)
+        await echo()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(stoker.receive(str), 1)
+        return [await stoker.receive(str), await held, await stoker.receive(str)]
+
+    d = Driver(main)
+    send(d, "a")
+    d.answer(*waiting(d, Kind.TOOL))
+    (crossed,), (alarm,) = waiting(d, Kind.RECEIVE), waiting(d, Kind.SLEEP)
+    d.answer(alarm)
+    assert crossed in d.cancels
+    d.answer(crossed, "b")
+    assert not d.run.ended
+    send(d, "c")
+    assert d.result == ["b", "a", "c"]

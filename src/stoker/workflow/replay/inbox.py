@@ -359,7 +359,7 @@ class Inbox(Boundary):
             claims_to_hold = self._fetch.call.args == HOLDING and not self._is_busy()
             if not lacking or (claims_to_hold and not self._holds_unread()):
                 self._fetch.future.cancel()
-        elif lacking:
+        if lacking and (self._fetch is None or self._fetch.future.done()):
             claim = self._next or lacking[0]
             index = self._book.take_index() if claim.fetched else claim.call.index
             self._fetch = Fetch(self, self._lane, index)
