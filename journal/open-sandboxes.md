@@ -2,6 +2,8 @@
 
 Each has a test in `tests/known/test_sandboxes.py`. An option was only weighed unless its section says that it was built.
 
+Five of the tests were also run on 7b4c84e. A module that a program rewrites, and an import that empties a folder, worked there: each is the price of a fix, for mixed releases and for names that tenants shared. The data file, the late module and the number from numpy fail there too.
+
 ## A program's write, or a release
 
 A module that a program rewrote in an earlier call, and one that a release changed by itself, leave the same disk. Only the kernel knows the writer, and fanotify tells only root (`bug-generated-code-is-pinned.md`). The two tests want opposite answers for that one state.

@@ -65,6 +65,7 @@ def check_refused(run, code, words):
     assert "BadRequest" not in str(run(code, [*"ab"], rules=2)[0])
 
 
+NOTE = "LOG = []\ndef note(line): LOG.append(line)"
 AT_FIRST = "def __init__(self): load()"
 CARRIED = {
     "a block that reads a list of the calls": lazy(
@@ -72,6 +73,9 @@ CARRIED = {
     ),
     "one that reads the last call": lazy(
         f"{CONFIG}, USER", "global USER; USER = x; return load()", "USER = None"
+    ),
+    "one that adds to the calls' log": lazy(
+        f"note('') or {CONFIG}", "note(x); load(); return LOG", NOTE
     ),
     "one that reads a row": lazy(
         f"{CONFIG}, BY['a'][-1]", "BY['a'].append(x); return load()", "BY = {'a': []}"
@@ -96,6 +100,9 @@ CARRIED = {
     ),
     "a secret whose path `__init__` sets": lazy(
         "open(AT[0]).read()", "return load()", "AT = []", "def __init__(self): AT.append('key')"
+    ),
+    "a token that is copied to `self`": lazy(
+        "open('key').read()[:9]", "return self.it", body="def __init__(self): self.it = load()"
     ),
     "a secret that another method only tests for": lazy(
         READ, "return load()", body="def health(self): return IT is not None, bool(IT)"
@@ -150,6 +157,10 @@ REFUSED = {
     "a client that only `__init__` makes": (
         lazy(CLIENTS[1], "return IT.max_redirects", body=AT_FIRST),
         "IT cannot be saved: it holds a resource that only `__init__` opens",
+    ),
+    "a log that a client's block adds to": (
+        lazy(f"note('') or {CLIENTS[1]}", "if x == 'a': note(x); load()", NOTE),
+        "LOG cannot be saved: a block that opens a resource sets it",
     ),
     "a setting that its block would undo": (
         flagged(f"API = {CLIENTS[1]}", "API.max_redirects = 5", "ready(); API.max_redirects = 9"),
@@ -210,6 +221,14 @@ LOGINS = {
         logged_in(f"if x == 'a': ready()\n{ALL}", FROM_A_SERVICE),
         BYPASSED,
     ),
+    "of a client that is used through `self`": (
+        logged_in(
+            "return len(self.api.headers)",
+            FROM_A_SERVICE,
+            "def __init__(self): self.api = API; ready()",
+        ),
+        BYPASSED,
+    ),
     "that a caller replaces": (logged_in(f"ready()\nif x == 'b': {LOGIN} = x"), "would undo"),
     "from a part of a file": (
         source("API = CLIENT", "", f"{LOGIN} = 'Bearer ' + {FROM_JSON}"),
@@ -223,3 +242,9 @@ LOGINS = {
 def test_a_login_that_a_restore_would_not_repeat_is_refused(run, name, client):
     code, words = LOGINS[name]
     check_refused(run, code.replace("CLIENT", client), words)
+
+
+def test_a_global_that_was_saved_ends_when_a_method_drops_it(run):
+    top = "IT, ENDED = None, []\nclass Part:\n    def __del__(self): ENDED.append(1)"
+    code = source(top, "", "global IT\nIT = Part()\nreturn len(ENDED)")
+    assert run(code, [*"abc"])[0] == [0, 1, 2]

@@ -9,13 +9,13 @@ from __future__ import annotations
 import builtins
 import dis
 import inspect
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from types import CodeType, FunctionType
 from typing import Any
 
 from stoker.workflow.objects import setups
-from stoker.workflow.objects.graph.layouts import ABSENT
+from stoker.workflow.objects.graph.layouts import ABSENT, SCALARS
 from stoker.workflow.objects.image import Image
 from stoker.workflow.objects.source import public_methods
 
@@ -23,9 +23,17 @@ _CLOSES = ("close", "aclose")
 
 
 class Bypass:
-    def __init__(self, image: Image, blocks: list[setups.Setup], guard: str, made: Any) -> None:
-        """Only the blocks of `guard` matter, and the uses of the value `made`."""
-        self._image, self._made = image, made
+    def __init__(
+        self,
+        image: Image,
+        blocks: list[setups.Setup],
+        guard: str,
+        made: Any,
+        own: Mapping[str, Any] = {},
+    ) -> None:
+        """Only the blocks of `guard` matter, and the uses of the value `made`.
+        `own` has the attributes of `self`."""
+        self._image, self._made, self._own = image, made, own
         self._guard, self._guarded = guard, {each.code for each in blocks if each.guard == guard}
         self._leading = _names_that_lead_to(self._guarded, image.functions)
         self._known: dict[tuple[FunctionType, CodeType], bool] = {}
@@ -63,7 +71,7 @@ class Bypass:
         for before, value, step, after in zip(
             values, values[1:], steps[1:], steps[2:], strict=False
         ):
-            if value is self._made:
+            if value is self._made and not self._is_a_copy(step.argval, before):
                 is_a_test = before is bool or _is_a_test(after)
                 is_a_use = not (is_a_test or step.offset in harmless or after.argval in _CLOSES)
                 if is_a_test and gates:  # It comes to the block if it has to.
@@ -79,6 +87,10 @@ class Bypass:
                 uses.add(step.offset)
         return setups.can_reach(steps, uses, gates)
 
+    def _is_a_copy(self, name: Any, holder: Any) -> bool:
+        """Text on `self` is saved with it."""
+        return holder is self._image.cls and type(self._made) in SCALARS and name in self._own
+
     def _values(self, function: FunctionType, steps: list[dis.Instruction]) -> Iterator[Any]:
         """What each instruction loads, where that is plain. The class stands for `self`."""
         cls, value = self._image.cls, ABSENT
@@ -93,6 +105,7 @@ class Bypass:
                 )
             elif step.opname in ("LOAD_ATTR", "LOAD_METHOD") and holder is not ABSENT:
                 value = inspect.getattr_static(holder, step.argval, ABSENT)
+                value = self._own.get(step.argval, value) if holder is cls else value
             elif is_a_method and setups.loads_self(step):
                 value = cls
             elif step.opname == "LOAD_DEREF" and step.argval in cells:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import logging
 import signal
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from types import MethodType
 from typing import Any
@@ -114,7 +114,7 @@ class Outside:
             hide = self.secrets.hide
 
     def save(
-        self, add_object: Callable[[Writer], None], attributes: Collection[str]
+        self, add_object: Callable[[Writer], None], attributes: Mapping[str, Any]
     ) -> tuple[Writer, Graph]:
         changes = changes_in(self._image)
         if changes:
@@ -138,7 +138,7 @@ class Outside:
         self._resources.insides.check(writer.ids)
         return writer, graph
 
-    def _mark_data(self, changes: list[Change], attributes: Collection[str], of: Writer) -> None:
+    def _mark_data(self, changes: list[Change], attributes: Mapping[str, Any], of: Writer) -> None:
         for change in self._resources.to_save(changes, attributes, of.ids):
             _mark(change.place, change.key)
             self._warn_of_a_secret(change.title, change.value)

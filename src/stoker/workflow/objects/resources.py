@@ -7,7 +7,7 @@ saved or refused. See journal/one-graph.md.
 from __future__ import annotations
 
 import re
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from contextvars import ContextVar
 from functools import cached_property, partial
 from math import inf
@@ -71,7 +71,8 @@ class Resources:
         self.insides = Insides(image, self._expect_more)
         self._logins = Logins(image, secrets)
         self._changes: list[Change] = []
-        """Those that are being judged."""
+        self._attributes: Mapping[str, Any] = {}
+        """These two are the object's, while `to_save` runs."""
         self._before: dict[Setup, dict[tuple[Place, Any], Any]] = {}
         """What had changed already when each running block began."""
         self._given: dict[tuple[Place, Any], tuple[Setup, Any]] = {}
@@ -142,7 +143,7 @@ class Resources:
         return not all(_is_unset(place.read().get(key)) for place, key in variables)
 
     def _began(self, setup: Setup) -> None:
-        if setup not in self._before and setup.stores - {setup.guard}:
+        if setup not in self._before and setup.stores - {setup.guard} and current_rules() >= 3:
             places = [p for p in self._image.watched if p.library or p.step in setup.stores]
             self._before[setup] = {each[:2]: each.value for each in changes_in(self._image, places)}
         if setup.acts_outside and setup not in self._effects:
@@ -183,6 +184,8 @@ class Resources:
                 if _is_unset(value) or is_a_resource(value, image.package):
                     continue
                 same = value is place.variables[key] and image.places.get(id(value))
+                if (same, INSIDE) in before and (same, INSIDE) not in self._loaded:
+                    continue  # Other code had put something there.
                 parts = {id(each) for each in paths.changeable_parts(value)} - image.places.keys()
                 load = _Load(value, Fingerprint(value, image.package, MIB), setup, parts)
                 self._loaded[(same, INSIDE) if same else (place, key)] = load
@@ -283,12 +286,19 @@ class Resources:
         return bool(ways) and all(each.method() and not each.has_a_way_in() for each in ways)
 
     def to_save(
-        self, changes: list[Change], attributes: Collection[str] = (), held: Collection[int] = ()
+        self, changes: list[Change], attributes: Mapping[str, Any] = {}, held: Collection[int] = ()
     ) -> list[Change]:
         """`held` has the ids of the values that the snapshot holds. Raises `Unsavable`."""
+        self._changes, self._attributes = changes, attributes
+        try:
+            return self._data_among(changes, held)
+        finally:
+            self._changes, self._attributes = [], {}  # A value must end when the app drops it.
+
+    def _data_among(self, changes: list[Change], held: Collection[int]) -> list[Change]:
         others = (each.name for each in changes if not each.place.library)
-        state = {*attributes, *(name for name in others if name not in self._unset)}
-        data, left, self._changes = [], set[str](), changes
+        state = {*self._attributes, *(name for name in others if name not in self._unset)}
+        data, left = [], set[str]()
         for change in changes:
             is_held = type(change.value) not in SCALARS and id(change.value) in held
             is_held = is_held or self._has_a_held_part(change, held)
@@ -482,7 +492,7 @@ class Resources:
 
     def _changed_inputs(self, change: Change, setup: Setup) -> list[Change]:
         """The object's changes to variables that the block names."""
-        read = setup.names - setup.stores
+        read = setup.names - {setup.guard}
         others = (e for e in self._changes if not e.place.library and e[:2] != change[:2])
         return [e for e in others if _variable_of(e) in read and not self._is_the_processes(e)]
 
@@ -505,9 +515,8 @@ class Resources:
         if (place, key) not in self._bypasses:
             if place.library:
                 made = (place.parent if type(place) is Headers and place.parent else place).value
-            self._bypasses[place, key] = Bypass(
-                self._image, self._setups, setup.guard, made
-            ).method()
+            bypass = Bypass(self._image, self._setups, setup.guard, made, self._attributes)
+            self._bypasses[place, key] = bypass.method()
         return self._bypasses[place, key]
 
     def _is_a_secret(self, change: Change, setup: Setup) -> bool:
