@@ -22,7 +22,9 @@ Plain words are saved (`bug-text-read-on-first-use-differs.md`). Text with a cod
 
 ## A secret in a global that a method assigns
 
-A file's secret has no name by which a restore could fetch it, as one of the environment has, and a service's token may be the object's own. Format 2 documents that both are saved. So only the entries of dicts and headers are compared with the files that calls have read (`bug-logins-in-headers-reach-the-ledger.md`). Refusing every variable that is named like a secret would refuse the object's own tokens.
+A file's secret has no name by which a restore could fetch it, as one of the environment has, and a service's token may be the object's own. Format 2 documents that both are saved. So only headers are compared with the files that calls have read (`bug-logins-in-headers-reach-the-ledger.md`). Doing so for dicts was built and undone, since it refused a template named `reset_password` and a tokenizer's `eos_token`. Refusing every variable that is named like a secret would refuse the object's own tokens.
+
+A configuration with a key in it is also saved if its block names a changed global that the import had filled, even through a helper that only logs. Format 2 kept some of those out. Refusing them would stop ordinary apps, and leaving them out would lose what a block takes from that global, so this was not attempted.
 
 Storing the file's path in place of its text was weighed and not built. It would carry every login from a file that holds nothing else, even behind a test for its key. But an app may write each user's token to one path, and a restore would then silently give one user another's.
 
@@ -36,4 +38,6 @@ A client cannot be saved, so the only alternative to making it again is a refusa
 
 A login from a file behind a test for its key worked in format 2, which did not watch headers, and is now refused. We built a fix and undid it (2b59862). It took a test for a key as a first use. A login in `__init__` behind such a test then vanished, one user's key became another's when the file's name came from a global, and a secret whose path came from a setting reached the ledger. The later fix only narrows what is left out (`bug-a-first-use-block-loses-state.md`), and we did not try this again.
 
-A change to a constant header of a block is refused only in the process whose block first set it. After a restore the header is there already, so the block is not seen to set it.
+A method that uses a login without coming to its block was at first always refused. A tester's `health()` and public helpers then failed, so that now happens only if no method both comes to the block and uses what it made. A `health()` cannot be told from a method that has forgotten to log in.
+
+If a block sets a header through a helper or from the environment, a change to it is refused only in the process where the block first ran. After a restore the header is there already, so the block is not seen to set it.

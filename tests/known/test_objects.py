@@ -24,6 +24,11 @@ LOST = {
     "a client whose block a later call skips": lazy(
         "open('main.py')", "if x == 'a': load()\nreturn IT is None"
     ),
+    "a configuration that one method loads and uses, and another only uses": lazy(
+        "[open('main.py').read()]",
+        "if x == 'a': self.ask()\nreturn IT",
+        body="def ask(self): return load()",
+    ),
     "what a client's block took from a call": lazy(
         "threading.Thread(name=ALL[-1])", "ALL.append(x); return load().name", "ALL = []"
     ),
@@ -81,11 +86,12 @@ async def test_a_shared_object_does_not_see_a_passing_change_to_a_large_table(tm
     assert (await price_beside("set_price(1)", tmp_path)).value != b"1"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only entries are searched")
-def test_a_secret_that_a_method_reads_into_a_global_is_not_saved(tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only headers are searched")
+@pytest.mark.parametrize("target", ["TOKEN", "HEADERS['key']"])
+def test_a_secret_that_a_method_reads_into_a_global_is_not_saved(tmp_path, target):
     (tmp_path / "key").write_text("sk-0123456789")
-    use = "global TOKEN; TOKEN = open('key').read()"
-    write(tmp_path, main=source("TOKEN = None", "", use))
+    use = f"global TOKEN\ntext = open('key').read()\n{target} = text"
+    write(tmp_path, main=source("TOKEN, HEADERS = None, {'accept': 'text'}", "", use))
     with nodes(1) as [node]:
         assert b"sk-0123456789" not in (node.run(tmp_path, ["a"])[1] or b"")
 

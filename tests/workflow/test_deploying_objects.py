@@ -394,10 +394,14 @@ def test_an_upgrade_keeps_what_init_set_up_after_an_effect(node, tmp_path, effec
     assert (tmp_path / "runs").read_text() == "again\n" * 4, "once a restore, as in format 2"
 
 
-def test_an_upgrade_keeps_the_client_and_the_library_that_such_an_init_set_up(node, tmp_path):
+@pytest.mark.parametrize("state", [stored.encode({":init-1": True}), None], ids=["old", "later"])
+def test_an_upgrade_keeps_the_client_and_the_library_that_such_an_init_set_up(
+    node, tmp_path, state
+):
     main = """
 import csv, dotenv, sqlite3
-DB, PENDING = None, []
+DB, PENDING, CONF = None, [], {}
+def change(): CONF['a'] = 1
 class It:
     def __init__(self):
         global DB
@@ -405,12 +409,17 @@ class It:
         DB = sqlite3.connect("db")
         csv.register_dialect("excel", delimiter=";")
         PENDING.append("pay")
+        if not CONF: CONF.update(dotenv.dotenv_values("more"))
     def __del__(self): os.remove("settings")
-    def use(self, x): return [*DB.execute("select 1"), csv.get_dialect("excel").delimiter, PENDING]
+    def use(self, x):
+        if not x: return PENDING.clear()
+        assert os.environ["REGION"] == "eu" and CONF == {"SIZE": "3"}
+        return [*DB.execute("select 1"), csv.get_dialect("excel").delimiter, PENDING]
 """
     write(tmp_path, main=main)
-    (settings := tmp_path / "settings").write_text("A_KEY=sk-0123456789")
-    state = stored.encode({":init-1": True})
+    (settings := tmp_path / "settings").write_text("A_KEY=sk-0123456789\nREGION=eu")
+    (tmp_path / "more").write_text("SIZE=3")
+    state = state or node.run(tmp_path, [0], rules=2)[1]
     for _ in range(3):
         answers, state = node.run(tmp_path, [1], state, rules=2)
         assert answers == [[[1], ";", []]] and settings.exists()
@@ -428,6 +437,7 @@ class Task:
 class Note(pydantic.BaseModel):
     text: str = ""
 ALL: list[str] = []
+Pair = collections.namedtuple("Pair", "a b")
 class It:
     tasks: dict[str, Task]
     pair: tuple[str, set[str]]
@@ -435,11 +445,13 @@ class It:
     def use(self, x):
         if x == 1:
             done = Status.DONE
-            self.tasks, self.pair, self.note = {done: Task(done, done)}, (done, {done}), Note()
+            self.tasks, self.note = {done: Task(done, done)}, Note()
+            self.pair = Pair(done, {done})
             self.same, self.note.text = self.tasks, done
             return ALL.append(done)
         [(key, task)] = self.tasks.items()
         assert self.same is self.tasks and task.status is Status.DONE
+        assert (type(self.pair) is tuple) is (type(key) is str)
         texts = key, task.text, self.pair[0], *self.pair[1], self.note.text, *ALL
         return [type(each).__name__ for each in texts]
 """

@@ -12,6 +12,7 @@ FILES = {
     "key": KEY + "\n",
     "login.json": json.dumps({"user": "ann", "token": KEY}),
     "model.json": json.dumps({"tokenizer": "cl100k_base", "sort_key": "created_at"}),
+    "ends.json": json.dumps({"eos_token": "<|endoftext|>"}),
     "words": "refund, invoice, billing",
 }
 READ, FROM_JSON = "open('key').read().strip()", "json.load(open('login.json'))['token']"
@@ -82,6 +83,16 @@ CARRIED = {
     ),
     "a configuration that only `__init__` loads": lazy(CONFIG, "return IT", body=AT_FIRST),
     "one that only the first call loads": lazy(CONFIG, "if x == 'a':\n    load()\nreturn IT"),
+    "one that is read with a fallback": lazy(CONFIG, "return IT or {}", body=AT_FIRST),
+    "one behind a property": lazy(
+        CONFIG, "return self.it", body=AT_FIRST + "\nit = property(lambda self: IT)"
+    ),
+    "a secret that a public helper reads": lazy(
+        READ, "load(); return self.show()", body="def show(self): return IT"
+    ),
+    "a tokenizer's settings": source(
+        "H = {}", "", "H.update(json.load(open('ends.json')))\nreturn H"
+    ),
     "one that has defaults": flagged(
         "IT = {'n': 1}", f"IT.update({CONFIG})", "return IT", "def __init__(self): ready()"
     ),
@@ -142,6 +153,10 @@ def test_it_is_carried_and_no_secret_is_saved(run, name):
 BYPASSED = "`use` can use it without coming to the block"
 REFUSED = {
     "a secret that only `__init__` loads": (lazy(READ, "return IT", body=AT_FIRST), BYPASSED),
+    "one under a secret's name": (
+        lazy(f"{{'api_keys': [{FROM_JSON}]}}", "return IT", body=AT_FIRST),
+        BYPASSED,
+    ),
     "a dict's secret that only one call loads": (
         flagged("H = {1: 2}", f"H['token'] = {READ}", "if x == 'a': ready()\nreturn len(H)"),
         BYPASSED,
@@ -149,10 +164,6 @@ REFUSED = {
     "a secret of the last caller's": (
         lazy(f"{READ}, USERS[-1]", "USERS.append(x); return load()", "USERS = []"),
         "its block reads USERS",
-    ),
-    "a secret by way of a variable": (
-        source("H = {1: 2}", "", f"text = {READ}\nH['key'] = text"),
-        "H cannot be saved: its 'key'",
     ),
     "a client that only `__init__` makes": (
         lazy(CLIENTS[1], "return IT.max_redirects", body=AT_FIRST),
@@ -186,6 +197,9 @@ HEADERS = {
     "one beside the import's login": source(f"API = CLIENT\n{LOGIN} = {READ}", "", NAMED + ALL),
     "a login from the environment, in one call": logged_in(
         f"if x == 'a': ready()\n{ALL}", "os.environ['A_TOKEN']"
+    ),
+    "a login beside a method that needs none": logged_in(
+        f"ready()\n{ALL}", body="def health(self): API.get('http://a.test')"
     ),
     "a login that is renewed": logged_in(
         f"ready()\nif x == 'b': {LOGIN} = {FROM_A_SERVICE} + '2'\nreturn {LOGIN}[:9]"
@@ -248,3 +262,17 @@ def test_a_global_that_was_saved_ends_when_a_method_drops_it(run):
     top = "IT, ENDED = None, []\nclass Part:\n    def __del__(self): ENDED.append(1)"
     code = source(top, "", "global IT\nIT = Part()\nreturn len(ENDED)")
     assert run(code, [*"abc"])[0] == [0, 1, 2]
+
+
+@pytest.mark.parametrize("client", CLIENTS)
+@pytest.mark.parametrize("text", [READ, FROM_A_SERVICE])
+def test_an_old_session_s_login_is_not_saved_either(run, client, text):
+    code = logged_in(f"ready(); return {LOGIN}", text).replace("CLIENT", client)
+    answers, state = run(code, ["a"], rules=2)
+    assert answers == [KEY] and KEY.encode() not in state
+
+
+def test_a_change_to_a_block_s_header_is_refused_after_a_restore_too(run):
+    use = "ready()\nif x == 'b': API.headers['Project'] = x"
+    code = flagged(f"API = {CLIENTS[1]}", "API.headers['Project'] = 'first'", use)
+    assert "would undo" in run(code, ["b"], run(code, ["a"])[1])[0][0]

@@ -246,3 +246,12 @@ async def test_old_sessions_go_on_sharing_once_a_new_one_has_set_their_class_apa
         runs = [step("Account.take", target=on(1, object_id=name)) for name in "ab"]
         old = [replace(run, work=replace(run.work, rules=2)) for run in runs]
         assert [value(await rig.start(run)) for run in old] == [0, 1]
+
+
+@pytest.mark.parametrize(("rules", "name"), [(2, "o"), (3, "o-copy")])
+async def test_an_old_session_s_object_keeps_its_id_in_a_restored_cluster(app, rules, name):
+    run = step("Account.set", {"how": f"stoker.step().object == {name!r}"}, target=on(1))
+    async with sandboxes(app=app) as rig:
+        rig.bind()
+        work = replace(run.work, rules=rules, lineage="copy")
+        assert value(await rig.start(replace(run, work=work)))

@@ -24,7 +24,9 @@ def _step_of(run: Run, invoke: Invoke) -> Step:
     if target is None:
         return Step(key, run.instance, run.session, run.tries)
     # A restored cluster counts fences again from its backup, so its objects are other objects.
-    name = f"{target.object}-{invoke.lineage}" if invoke.lineage else target.object
+    # Before rules 3 they kept their ids, and may have named their files by those.
+    is_renamed = invoke.lineage and current_rules() >= 3
+    name = f"{target.object}-{invoke.lineage}" if is_renamed else target.object
     return Step(key, run.instance, run.session, run.tries, name, target.fence)
 
 

@@ -34,32 +34,58 @@ class Bypass:
         """Only the blocks of `guard` matter, and the uses of the value `made`.
         `own` has the attributes of `self`."""
         self._image, self._made, self._own = image, made, own
-        self._guard, self._guarded = guard, {each.code for each in blocks if each.guard == guard}
-        self._leading = _names_that_lead_to(self._guarded, image.functions)
-        self._known: dict[tuple[FunctionType, CodeType], bool] = {}
+        blocks = [each for each in blocks if each.guard == guard]
+        setting = {each.code for each in blocks if guard in each.stores}
+        self._leading = _names_that_lead_to(setting or {b.code for b in blocks}, image.functions)
+        # `a or {}` looks like a block too.
+        self._blocks = [b for b in blocks if guard in b.stores or b.names & self._leading] or blocks
+        self._guard, self._guarded = guard, {each.code for each in self._blocks}
+        self._known: dict[tuple[FunctionType, CodeType, bool], bool] = {}
 
     def method(self) -> str | None:
-        """The name of the first such method."""
-        methods = public_methods(self._image.cls).items()
-        return next((name for name, each in methods if self._call_uses_it(each)), None)
+        """The name of the first such method. But if another comes to the block and then uses what
+        it made, the app knows to do so, and this one may be a helper or need no login."""
+        methods = public_methods(self._image.cls)
+        found = [name for name, each in methods.items() if self._call_uses_it(each, True)]
+        others = (each for name, each in methods.items() if name not in found)
+        return found[0] if found and not any(self._call_uses_it(e, False) for e in others) else None
 
     def has_a_way_in(self) -> bool:
         """Whether any method may come to the block."""
         methods = public_methods(self._image.cls).items()
         return any(self._leading & {name, each.__code__.co_name} for name, each in methods)
 
-    def _call_uses_it(self, callee: Any) -> bool:
+    def _call_uses_it(self, callee: Any, first: bool) -> bool:
+        """With `first`, before it comes to the block. Without, anywhere outside the block."""
+        callee = callee.fget if type(callee) is property else callee
         if type(callee) is not FunctionType:
             return False
         if not self._image.is_the_apps(callee.__globals__.get("__name__")):
-            return self._call_uses_it(vars(callee).get("__wrapped__"))
-        return self._uses_it(callee, callee.__code__)
+            return self._call_uses_it(vars(callee).get("__wrapped__"), first)
+        return self._uses_it(callee, callee.__code__, first)
 
-    def _uses_it(self, function: FunctionType, code: CodeType) -> bool:
-        if (function, code) not in self._known:
-            self._known[function, code] = False  # It may call itself.
-            self._known[function, code] = self._walk(function, code)
-        return self._known[function, code]
+    def _uses_it(self, function: FunctionType, code: CodeType, first: bool) -> bool:
+        if (key := (function, code, first)) not in self._known:
+            self._known[key] = False  # It may call itself.
+            self._known[key] = (self._walk if first else self._search)(function, code)
+        return self._known[key]
+
+    def _search(self, function: FunctionType, code: CodeType) -> bool:
+        steps = list(dis.get_instructions(code))
+        blocks = [each.offsets for each in self._blocks if each.code is code]
+        harmless = setups.changed_at(steps).union(*blocks)
+        for step, after, value in zip(
+            steps, steps[1:], self._values(function, steps), strict=False
+        ):
+            if step.offset in harmless and after.opname != "RETURN_VALUE":
+                continue
+            if value is self._made and not (_is_a_test(after) or after.argval in _CLOSES):
+                return True
+            if type(step.argval) is CodeType and self._uses_it(function, step.argval, False):
+                return True
+            if self._call_uses_it(value, False):
+                return True
+        return False
 
     def _walk(self, function: FunctionType, code: CodeType) -> bool:
         steps = list(dis.get_instructions(code))
@@ -77,11 +103,11 @@ class Bypass:
                 if is_a_test and gates:  # It comes to the block if it has to.
                     gates.add(step.offset)
             elif type(step.argval) is CodeType:
-                is_a_use = not gates and self._uses_it(function, step.argval)
+                is_a_use = not gates and self._uses_it(function, step.argval, True)
                 if not self._leading.isdisjoint(setups.all_names(step.argval)):
                     gates.add(step.offset)
             else:
-                is_a_use = self._call_uses_it(value)
+                is_a_use = self._call_uses_it(value, True)
             # In `send(log_in())` the name that is loaded first is called last.
             if is_a_use and (step.offset in gates or setups.line_of(step) not in gated_lines):
                 uses.add(step.offset)
@@ -117,7 +143,7 @@ class Bypass:
 def _is_a_test(step: dis.Instruction) -> bool:
     if step.opname == "LOAD_CONST":
         return step.argval is None
-    return "_IF_" in step.opname or step.opname in ("TO_BOOL", "UNARY_NOT", "COPY")
+    return step.opname.startswith(("POP_JUMP", "TO_BOOL", "UNARY_NOT"))
 
 
 def _names_that_lead_to(goals: set[CodeType], functions: list[FunctionType]) -> set[str]:

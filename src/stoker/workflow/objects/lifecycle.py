@@ -152,7 +152,8 @@ class Lifecycle:
         instance, record = self._constructor.construct(lambda: given)
         outside.settings.constructing = False
         outside.constructed()
-        if outside.settings.loaded_by_init:
+        record.runs_again = current_rules() == 2 and outside.settings.needed_init_in_format_2()
+        if outside.settings.loaded_by_init and not record.runs_again:
             self._check_loading(outside, arguments)
         return self._note(instance, record)
 

@@ -8,6 +8,7 @@ import sys
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import cache, cached_property
+from itertools import filterfalse
 from typing import Any
 
 from stoker.workflow.objects import setups
@@ -17,10 +18,12 @@ from stoker.workflow.objects.graph.paths import changeable_parts
 from stoker.workflow.objects.image import Image
 from stoker.workflow.objects.places import Headers
 from stoker.workflow.objects.secrets import Secrets, is_a_secret, is_ordinary, is_prose, texts_in
+from stoker.workflow.rules import current_rules
 
 FILES_MAX, FILE_BYTES_MAX = 100, 64 << 10
 _SURE_NAME = re.compile(
-    r"((api|access|private|secret).?key|token|secret|passw(or)?d|auth(orization)?|credential)s?$",
+    r"((api|access|private|secret).?key|token|secret|pass(wd|word)?"
+    r"|auth(orization)?|credential|cookie)s?$",
     re.IGNORECASE,
 )
 """Unlike `sort_key` or `tokenizer`."""
@@ -60,10 +63,13 @@ class Logins:
         return {k: v for k, v in entries.items() if _looks_secret(k, v) and v not in first}
 
     def from_a_file(self, change: Change) -> str | None:
-        """The key of such an entry, if a line reads a file into it or a file has its text."""
-        for key, text in self.gained(change).items() if self._files or self._read_keys else ():
+        """The key of such an entry, if a line reads a file into it, or a file has a header's text.
+        In a dict that would show nothing, since ordinary data has keys such as `eos_token`."""
+        may_be = current_rules() >= 3 and (type(change.place) is Headers or self._read_keys)
+        for key, text in self.gained(change).items() if may_be else ():
             is_read = key.lower() in self._read_keys.get(change.name, ())
-            if (is_read or self._was_read(key, text)) and not self._secrets.is_known(text):
+            is_read = is_read or (type(change.place) is Headers and self._was_read(key, text))
+            if is_read and not self._secrets.is_known(text):
                 return key
         return None
 
@@ -91,9 +97,10 @@ class Logins:
             if not is_ordinary(word) and any(word in contents for contents in files):
                 found.append(text)
         for name, part in _named_parts(change):
-            text = os.fsdecode(part) if type(part) is bytes else part
-            if _looks_secret(name, text) and (_SURE_NAME.search(name) or _is_a_key(name, text)):
-                found.append(text)
+            if type(name) is str and _SURE_NAME.search(name):
+                found += filterfalse(is_ordinary, map(os.fsdecode, texts_in(part)))
+            elif _looks_secret(name, part) and _is_a_key(name, part):
+                found.append(part)
         return not all(map(self._secrets.is_known, found))
 
     def _contents(self, path: str) -> str:

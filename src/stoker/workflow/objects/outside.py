@@ -227,8 +227,8 @@ class Outside:
         to the import's value, which format 2 did not save."""
         self.settings.constructing = True
         yield
-        self.settings.constructing = False
-        loaded = self._resources.loaded_names
+        self.settings.constructing, self.settings.has_a_spare = False, True
+        loaded = self._resources.names_in_blocks
         for change in changes_in(self._image):
             is_the_apps = not (change.place.library or type(change.place) is Database)
             if is_the_apps and change.name not in loaded and is_built_in([change.value]):

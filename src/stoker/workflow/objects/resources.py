@@ -118,6 +118,11 @@ class Resources:
         return set().union(*(each.makes for each in self._setups))
 
     @property
+    def names_in_blocks(self) -> set[str]:
+        """Those that a first-use block changes, whatever else does."""
+        return set().union(*(each.stores for each in self._setups))
+
+    @property
     def has_tables(self) -> bool:
         """Whether something that is left out has parts which a snapshot could hold."""
         return any(load.parts for key, load in self._loaded.items() if key in self._left)
@@ -143,7 +148,7 @@ class Resources:
         return not all(_is_unset(place.read().get(key)) for place, key in variables)
 
     def _began(self, setup: Setup) -> None:
-        if setup not in self._before and setup.stores - {setup.guard} and current_rules() >= 3:
+        if setup not in self._before and setup.stores - {setup.guard}:
             places = [p for p in self._image.watched if p.library or p.step in setup.stores]
             self._before[setup] = {each[:2]: each.value for each in changes_in(self._image, places)}
         if setup.acts_outside and setup not in self._effects:
@@ -176,7 +181,7 @@ class Resources:
                     if setup not in self._loose:
                         self._by_blocks[change[:2]] = id(change.value)
                     self.insides.watch(change, afresh=setup in self._loose)
-                elif change.name in setup.stores and current_rules() >= 3:
+                elif change.name in setup.stores:
                     self._note_given(change, setup, before)
         for name in setup.makes:
             for place, key in self._variables(setup, name):
@@ -184,7 +189,8 @@ class Resources:
                 if _is_unset(value) or is_a_resource(value, image.package):
                     continue
                 same = value is place.variables[key] and image.places.get(id(value))
-                if (same, INSIDE) in before and (same, INSIDE) not in self._loaded:
+                is_mixed = (same, INSIDE) in before and (same, INSIDE) not in self._loaded
+                if is_mixed and current_rules() >= 3:
                     continue  # Other code had put something there.
                 parts = {id(each) for each in paths.changeable_parts(value)} - image.places.keys()
                 load = _Load(value, Fingerprint(value, image.package, MIB), setup, parts)
@@ -194,7 +200,8 @@ class Resources:
         """The block may have set a library's variable, or put a login in a dict of the import's."""
         value, where = change.value, change[:2]
         if change.place.library and type(change.place) is not Database and type(value) in SCALARS:
-            if type(was := before.get(where, ABSENT)) is not type(value) or was != value:
+            is_new = type(was := before.get(where, ABSENT)) is not type(value) or was != value
+            if is_new or {change.key, value} <= setup.texts:  # A restore may have set it already.
                 self._given[where] = setup, value
         elif where not in before and change.name in setup.makes and self._is_a_login(change, setup):
             differs = stamps.of_a_setting(self._image.package, value)
@@ -204,7 +211,8 @@ class Resources:
         """Whether the block has read a secret from a file into it, as it would in any process."""
         if change.is_saved or setup.reads_self or setup.has_chance or not setup.makes:
             return False
-        return bool(setup.names & setups.READS_A_FILE and self._logins.gained(change))
+        reads_a_file = current_rules() >= 3 and setup.names & setups.READS_A_FILE
+        return bool(reads_a_file and self._logins.gained(change))
 
     def _users(self, change: Change) -> tuple[list[FunctionType], list[FunctionType]]:
         """The functions that name a variable, and those that set it without looking at it."""
@@ -309,9 +317,9 @@ class Resources:
             else:
                 data.append(change)
         blocks = self._repeated(left, data, changes) if self._setups else []
-        self._check_given(blocks)
+        self._check_given(blocks if current_rules() >= 3 else [])
         data = [change for change in data if not self._is_made_again(change, blocks, state)]
-        for change in data if current_rules() >= 3 else ():
+        for change in data:
             if key := self._logins.from_a_file(change):
                 raise Unsavable(change.title, None, f"its {key!r} looks like a secret. {_LOG_IN}")
         return data

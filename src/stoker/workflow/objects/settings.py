@@ -227,6 +227,9 @@ class ChangedSettings:
                 self._watched["decimal context"] = (each := _arithmetic(context)), each.read()
         self._zone: tuple[Any, Any] = None, None
         self.constructing = False
+        self.has_a_spare = False
+        """`__init__` has run again here, and a restore must leave what that has set."""
+        self._library_loaded = False
         self._loaded: set[bytes] = set()
         """Variables of the environment that are not saved."""
         self.loaded_by_init: dict[str, None] = {}
@@ -258,6 +261,7 @@ class ChangedSettings:
         if value is None or setter.startswith("stoker."):
             return
         if not is_the_apps(setter, self._package):
+            self._library_loaded |= self.constructing and not frame
             if is_ordinary(value) and not is_a_secrets_name(name):
                 return
         elif is_a_constant or not is_a_secret(name, value) or self._secrets.is_known(value):
@@ -304,7 +308,7 @@ class ChangedSettings:
 
     def restore(self, changes: dict[str, Any]) -> None:
         """It also undoes what an import that was repeated has set, and a method then set back."""
-        for name, change in self.save().items():
+        for name, change in () if self.has_a_spare else self.save().items():
             setting, first = self._watched[name]
             if name == _ENVIRONMENT:
                 setting.write({key: first.get(key) for key in change})
@@ -329,6 +333,9 @@ class ChangedSettings:
                     return f"{os.fsdecode(min(_changed_entries(first, now)))} in the environment"
                 return f"the state of `{name}`" if name in _GENERATORS else f"the {name}"
         return ""
+
+    def needed_init_in_format_2(self) -> bool:
+        return bool(self._library_loaded or self.loaded_by_init or self.handlers())
 
     def handlers(self) -> dict[int, Any]:
         """The functions that it has set for signals."""

@@ -71,6 +71,11 @@ class Setup(NamedTuple):
         return self.names.isdisjoint(_READS - READS_A_FILE)
 
     @property
+    def texts(self) -> set[str]:
+        steps = (step for step in dis.get_instructions(self.code) if step.offset in self.offsets)
+        return {s.argval for s in steps if s.opname == "LOAD_CONST" and type(s.argval) is str}
+
+    @property
     def has_chance(self) -> bool:
         return any(map(_CHANCE.match, self.names - {"timeout"}))
 

@@ -13,7 +13,8 @@ from stoker.workflow.objects.graph.layouts import SCALARS
 
 
 def may_settle(value: Any) -> bool:
-    return type(value) not in SCALARS and issubclass(type(value), str | int | float)
+    cls = type(value)
+    return cls not in SCALARS and cls is not tuple and issubclass(cls, str | int | float | tuple)
 
 
 def settled(owner: Any, variables: Mapping[Any, Any]) -> dict[Any, Any]:
@@ -29,7 +30,9 @@ def settled(owner: Any, variables: Mapping[Any, Any]) -> dict[Any, Any]:
 
 
 def _like(live: Any, decoded: Any) -> Any:
-    if may_settle(live):
+    if type(decoded) is tuple and isinstance(live, tuple) and type(live) is not tuple:
+        live = tuple(live)
+    elif may_settle(live) and not isinstance(live, tuple):
         return decoded if type(decoded) in SCALARS and live == decoded else live
     layout, other = layouts.layout_of(type(live)), layouts.layout_of(type(decoded))
     if type(live) in SCALARS or not (layout and other) or layout.flat or layout.whole:
