@@ -60,3 +60,8 @@ def test_a_host_yields_only_to_one_that_reaches_clearly_more():
     assert not outreached({"coder": 38, "sandbox": 24}, whole)
     assert not outreached({"coder": 40}, {"coder": 40})
     assert not outreached({"coder": 40}, {"sandbox": 25})
+
+
+def test_a_few_of_every_pool_are_better_than_many_of_some():
+    assert outreached({"sandbox": 3}, {"coder": 2, "sandbox": 1})
+    assert not outreached({"coder": 2, "sandbox": 1}, {"sandbox": 3})

@@ -3,7 +3,9 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
+from stoker.host.core.fleet import Fleet
 from stoker.limits import SILENCE_S
 from tests.host.rig import simulated
 
@@ -29,3 +31,33 @@ async def shards_given_after(c, fault):
 @simulated(hosts=3, shards=SHARDS)
 async def test_a_host_that_returns_takes_only_its_share_though_it_missed_a_loss(c, do):
     assert await shards_given_after(c, c.faulty(do, "host", ["host-0"])) == SHARDS // 3
+
+
+def alter_reports(monkeypatch, refusing, unheard=lambda fleet, name: False):
+    on_report = Fleet.on_report
+
+    def altered(fleet, address, report, now):
+        heard = (load for load in report.loads if not unheard(fleet, load.instance))
+        loads = [replace(load, refusing=load.instance in refusing) for load in heard]
+        on_report(fleet, address, replace(report, loads=loads), now)
+
+    monkeypatch.setattr(Fleet, "on_report", altered)
+
+
+@simulated(hosts=2, shards=SHARDS)
+async def test_a_host_whose_only_model_server_refuses_gives_its_shards_up(c, monkeypatch):
+    missed = c.hosts["host-0"]._rt.fleet, "model-1"
+    alter_reports(monkeypatch, {"model-0"}, lambda *link: link == missed)
+    await asyncio.sleep(30)
+    assert [host.stats().shards for host in c.hosts.values()] == [0, SHARDS]
+
+
+@simulated(hosts=3, shards=SHARDS)
+async def test_refusals_that_every_host_hears_move_no_shard(c, monkeypatch):
+    alter_reports(monkeypatch, refusing := set())
+    await asyncio.sleep(10)
+    before = c.counters()["shards_given"]
+    for tenths in range(1, 40):
+        refusing ^= {"model-0", "model-1"}
+        await asyncio.sleep(tenths / 10)
+    assert c.counters()["shards_given"] == before

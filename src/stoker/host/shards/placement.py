@@ -29,7 +29,9 @@ def lacks(one: Mapping[str, int], other: Mapping[str, int]) -> bool:
 
 def outreached(mine: Mapping[str, int], theirs: Mapping[str, int]) -> bool:
     """Whether another host would serve these sessions better. Never true both ways, and a pool
-    that is down for all counts for nothing."""
+    that is down for all counts for nothing. Reaching one more pool outweighs any numbers."""
+    if mine.keys() < theirs.keys():
+        return True
     return mine != theirs and lacks(mine, theirs) and not lacks(theirs, mine)
 
 
