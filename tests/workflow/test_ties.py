@@ -1,11 +1,15 @@
 """The less direct ways in which work is tied to a clean-up, and when such ties end."""
 
+import asyncio
 import textwrap
 
 import pytest
 
 from stoker.protocol.outcomes import Status
+from stoker.workflow.replay import watchdog
+from tests.workflow.driver import Driver, echo
 from tests.workflow.test_clean_up import cancelled
+from tests.workflow.test_wind_down import finish
 
 PRELUDE = """
 import contextvars, weakref
@@ -113,3 +117,23 @@ def test_no_lock_or_list_keeps_a_task_once_the_agent_s_function_has_ended(wait, 
             try: await {body}
             finally: {last}
     """)
+
+
+def test_thousands_of_tied_tasks_that_share_much_data_do_not_block_their_agent(monkeypatch):
+    async def fetch(pages, client):
+        await asyncio.sleep(1e6)
+
+    async def main():
+        pages, client = [{"links": []} for _ in range(20_000)], [[[[asyncio.Lock()]]]]
+        try:
+            await asyncio.wait([asyncio.create_task(fetch(pages, client)) for _ in range(2000)])
+        finally:
+            async with client[0][0][0][0]:
+                await echo("save")
+
+    d = Driver(main)
+    with monkeypatch.context() as patch:
+        patch.setattr(watchdog, "BLOCKING_S_MAX", 0.25)
+        patch.setattr(watchdog, "VALUES_TIMES_MAX", 40)
+        d.stop()
+    assert finish(d) == ["save"] and d.run.ended.status is Status.CANCELLED

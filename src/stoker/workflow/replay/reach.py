@@ -4,6 +4,7 @@ import asyncio
 import gc
 import logging
 import sys
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from types import CodeType, FrameType, FunctionType, ModuleType, TracebackType
 from typing import Any
@@ -68,6 +69,24 @@ def reached(
         fresh = _unseen(level, seen).values()
         yield from fresh
         level = _referents((item for item in fresh if not dead_end(item)), thorough=True)
+
+
+def leading_to(targets: set[int], roots: list[Any], dead_end: Callable[[Any], bool]) -> set[int]:
+    """The `id` of each thing on a way from `roots` to one of these, found in one search."""
+    seen: dict[int, Any] = {}
+    referrers: defaultdict[int, list[int]] = defaultdict(list)
+    items = list(_unseen(roots, seen).values())
+    for item in items:
+        if id(item) not in targets and not dead_end(item):
+            for key, each in _unseen(_referents([item], thorough=True), {}).items():
+                referrers[key].append(id(item))
+                if key not in seen:
+                    seen[key] = each
+                    items.append(each)
+    found = [key for key in targets if key in seen]
+    for key in found:
+        found += referrers.pop(key, ())
+    return set(found)
 
 
 def _unseen(items: list[Any], seen: dict[int, Any]) -> dict[int, Any]:

@@ -91,7 +91,7 @@ class Reprieve(Boundary):
         others = {
             id(each): each for each in needs.futures if loosely and not isinstance(each, Task)
         }
-        while found or (found := [*ties.sharing([*ordinary.values(), *others.values()], loosely)]):
+        while found or (found := ties.sharing([*ordinary.values(), *others.values()], loosely)):
             others.pop(id(each := found.pop()), None)
             if not isinstance(each, Task):
                 found += needs.of(each) if _keep(each, kept) else ()

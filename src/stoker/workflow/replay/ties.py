@@ -7,18 +7,18 @@ from __future__ import annotations
 import asyncio
 import gc
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from contextvars import Context, ContextVar
 from functools import partial
 from types import CellType, FunctionType, SimpleNamespace
-from typing import Any, cast
+from typing import Any
 from weakref import ref
 
 from stoker.workflow.replay.frames import coroutines_of, frame_of, handled_by
 from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.loans import is_the_agent_s
 from stoker.workflow.replay.outlook import Outlook, Waits, is_the_app_s
-from stoker.workflow.replay.reach import Boundary, reached
+from stoker.workflow.replay.reach import Boundary, leading_to, reached
 from stoker.workflow.replay.waiters import callbacks_of, is_done, waiter_behind
 
 _LOCKS = asyncio.Lock, asyncio.Semaphore
@@ -107,7 +107,7 @@ class Ties(Boundary):
         self._ways |= _WAYS & waits.names()
         return futures
 
-    def sharing(self, futures: Iterable[Any], loosely: bool) -> Iterator[Any]:
+    def sharing(self, futures: list[Any], loosely: bool) -> list[Any]:
         """Those that hold one of the signals, if only in a callback.
 
         `loosely`: locks and plain data count, although to cancel a task may be what frees them.
@@ -116,18 +116,14 @@ class Ties(Boundary):
             key for key, it in self._signals.items() if loosely or not isinstance(it, _LOCKS)
         }
         signals.update(self._data if loosely and "sleep" in self._ways else ())
-        seen: dict[int, Any] = {}
-        for future in futures:
-            roots = _own_callbacks(future)
-            if is_task := isinstance(future, asyncio.Task):
-                roots += future.get_coro(), *cast(Any, future).context.values()
-            barren = len(seen)
-            if is_task and loosely and "all_tasks" in self._ways:
-                yield future
-            elif signals and not signals.isdisjoint(map(id, reached(roots, _is_shut, seen))):
-                while len(seen) > barren:  # Others may get to the signal by the same way.
-                    seen.popitem()
-                yield future
+        held = list(map(_held_by, futures))
+        tied = leading_to(signals, held, _is_shut) if signals else set()
+        ties_all = loosely and "all_tasks" in self._ways
+        return [
+            future
+            for future, values in zip(futures, held, strict=True)
+            if id(values) in tied or (ties_all and isinstance(future, asyncio.Task))
+        ]
 
 
 def may_need_tasks(generators: list[Any]) -> bool:
@@ -138,6 +134,13 @@ def may_need_tasks(generators: list[Any]) -> bool:
 def _lead_to_asyncio(roots: list[Any]) -> bool:
     found = reached(roots, _is_an_end, {})
     return any(issubclass(type(each), (asyncio.Future, *_SIGNALS)) for each in found)
+
+
+def _held_by(future: Any) -> list[Any]:
+    is_task = issubclass(type(future), asyncio.Task)
+    return _own_callbacks(future) + (
+        [future.get_coro(), *future.context.values()] if is_task else []
+    )
 
 
 def _own_callbacks(future: asyncio.Future[Any]) -> list[Any]:

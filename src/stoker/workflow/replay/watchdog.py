@@ -95,6 +95,12 @@ def _works_on_values(frame: FrameType | None) -> bool:
     return frame is not None
 
 
+def _sweeps(frame: FrameType | None) -> bool:
+    """Whether Stoker is working out what to cancel, which is not the agent's doing either."""
+    stack = [caller for caller, _ in traceback.walk_stack(frame)] if frame else []
+    return len(_until(stack, "_sweep_on")) < len(_until(stack, "enter"))
+
+
 def _can_change(value: object) -> bool:
     if isinstance(value, ModuleType):
         return value.__name__.partition(".")[0] not in {"stoker", *sys.stdlib_module_names}
@@ -185,7 +191,8 @@ class Watchdog:
         if self._charged_step != self.steps:
             self._excused_s = 0.0
         self._charged_s, self._charged_step = self.charged_s + spent_s, self.steps
-        if self.budget_s is None and self.watched.excuses_values and _works_on_values(frame):
+        may_excuse = self.budget_s is None and self.watched.excuses_values
+        if may_excuse and (_works_on_values(frame) or _sweeps(frame)):
             self._excuse(spent_s)
         limit_s = self.budget_s or BLOCKING_S_MAX + self._excused_s
         if frame is not None and self._charged_s >= limit_s:
