@@ -13,3 +13,5 @@ Their tests are in `tests/known/test_sessions.py`, `test_clients.py` and `test_h
 **A paused tenant's session with a large event waiting cannot end by `cancel`.** A tester of the core found it. The agent cannot end before what it has emitted is stored, and a clean-up may store only 256 KB during a pause. Adding what is waiting to that allowance would let a tenant fill the ledger for everyone by cancelling its sessions. The `emit` could be failed, as in a session that is full. But a cancelled agent ends as cancelled whatever has failed, and most pauses last seconds, so that would turn a delay into the silent loss of an event. Neither was built. Nothing is lost, and `close` ends such a session.
 
 **For a few seconds after an upgrade from 0.3.0, a nearly full ledger can pause its sessions.** At 85% of a quota of 64 or 256 MiB, messages got 503 for 1 to 5 s, and the release of format 2 does the same. The inherited log counts twice until it has been folded, as any log does. But format 1 records no size for chunks, so they are taken to fill all that is in use, which counts the log a third time. Subtracting the log from what is in use would mend that. It was not done, since the log's figure is fresher than the ledger's, and a fast writer would then be charged too little and pass its share. The pause ends by itself.
+
+**Sandboxes that reach the hosts but not a ledger run no stateless tool.** A tester of the core found it, and the release of format 2 has it too. Controllers, hosts and policies know an instance only as up or down, and a sandbox with no lease is down. Leaving it up is no fix: a host moves objects away because their sandbox is lost, and the policy would bind new ones to it, so one such sandbox would stall sessions that today move in 7 s. A fix needs a third state in the reports, the bindings and the policy's interface. It was not tried. Nothing is lost.

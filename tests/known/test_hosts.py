@@ -12,6 +12,7 @@ import pytest
 import stoker
 from stoker.host.storage.quotas import LedgerUsage, Quotas
 from stoker.host.storage.usage import Usage
+from stoker.sim.ledger import LEDGER
 from tests.host.rig import simulated, turn
 from tests.host.test_bad_moments import crash_hosts, pause_everyone
 
@@ -76,3 +77,15 @@ def test_an_upgraded_ledger_s_log_counts_only_twice():
     quotas = Quotas([])
     quotas.review([LedgerUsage(100, 85, [Usage(chunks={"default": 160}, log={"default": 4})])])
     assert not quotas.paused
+
+
+@known("a sandbox is up or down for all work, and without a lease it is down")
+@simulated()
+async def test_sandboxes_that_reach_no_ledger_run_stateless_tools(c):
+    with c.network.cut(["instances-0", "instances-1"], [LEDGER]):
+        await asyncio.sleep(10)
+        session = await c.user.open("fan", {"width": 2, "seconds": 1})
+        await asyncio.sleep(30)
+        during = (await session.status()).state
+    await session.result()
+    assert during == "done"
