@@ -215,6 +215,16 @@ HEADERS = {
         f"{LOGIN} = {READ}",
         f"ready(); other(); return {LOGIN}, B.headers['token']",
     ),
+    "a service's login beside another client's from a file": flagged(
+        f"API, B = CLIENT, CLIENT\ndef other(): B.headers['Authorization'] = {READ}",
+        f"{LOGIN} = {FROM_A_SERVICE}",
+        f"ready()\n{ALL}",
+    ),
+    "a login that a helper's helper reads": flagged(
+        f"API = CLIENT\ndef inner(): return {READ}\ndef outer(): return inner()",
+        f"{LOGIN} = outer()",
+        f"ready()\n{ALL}",
+    ),
     "other cases, accents and deletions": source(
         "API = CLIENT",
         "",

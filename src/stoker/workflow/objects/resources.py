@@ -598,8 +598,9 @@ class Resources:
         if type(change.place) is Headers and type(text := change.value) is str:
             if text in self._constants or self._secrets.is_known(text):
                 return False
-            if self._logins.from_a_file(change) and not self._is_a_login(change, setup):
-                return False
+            if setup.names & setups.READS_A_FILE and self._logins.from_a_file(change):
+                is_the_nodes = (setup.names - setup.stores).isdisjoint(self._attributes)
+                return (is_the_nodes or not setup.reads_self) and self._comes_back(change, setup)
         return not self._bypass(change, setup) or self._comes_back(change, setup)
 
     @cached_property
