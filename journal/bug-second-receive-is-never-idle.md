@@ -13,6 +13,8 @@
 seen gets no such entry, so a tester saw sessions fail as deadlocked when a message crossed a timeout. It is now made at once, which
 `test_an_agent_goes_on_receiving_after_a_message_has_crossed_a_timeout` in `tests/workflow/test_receives.py` checks.
 
+The same tester found that a call which only waited for the second message counted as running.
+
 **Test.** `test_a_session_is_idle_once_its_agent_has_read_the_message_that_it_held` in `tests/host/test_lifetimes.py`.
 
 **Cost.** One more entry in the journal each time that happens.

@@ -116,14 +116,15 @@ async def test_a_session_whose_agent_holds_an_unread_message_is_not_idle(c):
 @simulated(hosts=1, idle_expiry_s=400)
 async def test_a_session_is_idle_once_its_agent_has_read_the_message_that_it_held(c):
     @c.app.agent
-    async def form() -> None:
+    async def form(passes_it_on: bool) -> None:
         name, city = stoker.receive(str), stoker.receive(str)
         await asyncio.sleep(5)
         stoker.emit(await name)
-        stoker.emit(await city)
+        await stoker.emit(city if passes_it_on else await city)
 
     await crash_hosts(c)
-    session = await c.user.open("form", {})
-    assert await turn(session, "Ann") == "Ann"
-    await asyncio.sleep(1000)
-    assert (await session.status()).state == "closed"
+    for passes_it_on in (False, True):
+        session = await c.user.open("form", {"passes_it_on": passes_it_on})
+        assert await turn(session, "Ann") == "Ann"
+        await asyncio.sleep(1000)
+        assert (await session.status()).state == "closed"

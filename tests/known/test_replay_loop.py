@@ -12,6 +12,7 @@ from tests.host.rig import crash_hosts, simulated
 from tests.workflow.driver import Driver, other
 from tests.workflow.test_clean_up import cancelled
 from tests.workflow.test_like_asyncio import check_programs
+from tests.workflow.test_ties import GATHERED, POLLING, check_child_is_cancelled
 from tests.workflow.test_wind_down import check_trees
 
 
@@ -119,3 +120,8 @@ def test_a_leftover_task_may_wait_for_its_endless_child_to_be_cancelled():
             await asyncio.wait([asyncio.create_task(supervise())])
     """)
     assert "last" in done
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be polling for a task's work")
+def test_a_gathered_task_may_poll_until_its_endless_child_is_cancelled():
+    check_child_is_cancelled(POLLING, GATHERED, "pass")

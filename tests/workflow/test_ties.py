@@ -99,12 +99,20 @@ def test_a_kept_task_that_the_clean_up_cancels_is_not_cancelled_again(work):
     """)
 
 
-@pytest.mark.parametrize("wait", ["async with lock: pass", "while live: await asyncio.sleep(1)"])
+LEFTOVER = "asyncio.wait([spawn(supervise())])"
+GATHERED = "asyncio.gather(supervise(), stoker.receive())"
+LOCKING, POLLING = "async with lock: pass", "while live: await asyncio.sleep(1)"
+
+
 @pytest.mark.parametrize(
-    "body", ["asyncio.wait([spawn(supervise())])", "asyncio.gather(supervise(), stoker.receive())"]
+    ("wait", "body"), [(LOCKING, LEFTOVER), (LOCKING, GATHERED), (POLLING, LEFTOVER)]
 )
 @pytest.mark.parametrize("last", ["pass", "await echo('log')"])
-def test_no_lock_or_list_keeps_a_task_once_the_agent_s_function_has_ended(wait, body, last):
+def test_a_clean_up_that_outlives_the_agent_s_function_sees_its_child_cancelled(wait, body, last):
+    check_child_is_cancelled(wait, body, last)
+
+
+def check_child_is_cancelled(wait, body, last):
     assert "last" in stop(f"""
         async def supervise():
             spawn(hold(lock := asyncio.Lock(), live := [1]))
@@ -137,3 +145,14 @@ def test_thousands_of_tied_tasks_that_share_much_data_do_not_block_their_agent(m
         patch.setattr(watchdog, "VALUES_TIMES_MAX", 40)
         d.stop()
     assert finish(d) == ["save"] and d.run.ended.status is Status.CANCELLED
+
+
+def test_a_gathered_clean_up_that_polls_keeps_its_task_after_the_agent_s_function_has_ended():
+    assert "deploy" in stop("""
+        async def upload():
+            spawn(empty(pending := [1]))
+            try: await asyncio.Event().wait()
+            finally:
+                while pending: await asyncio.sleep(1)
+        async def main(): await asyncio.gather(upload(), stoker.receive())
+    """)

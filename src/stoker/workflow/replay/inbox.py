@@ -356,7 +356,7 @@ class Inbox(Boundary):
         if self._next is None and lacking and not lacking[0].awaited:
             self._next = lacking[0]
         if self._fetch is not None and not self._fetch.future.done():
-            claims_to_hold = self._fetch.call.args == HOLDING and not self._is_busy()
+            claims_to_hold = self._fetch.call.args == HOLDING and not self._has_a_call_out()
             if not lacking or (claims_to_hold and not self._holds_unread()):
                 self._fetch.future.cancel()
         if lacking and (self._fetch is None or self._fetch.future.done()):
@@ -416,6 +416,9 @@ class Inbox(Boundary):
 
     def _is_busy(self) -> bool:
         return not all(isinstance(work, Fetch) for work in self._book.open.values())
+
+    def _has_a_call_out(self) -> bool:
+        return any(w.started >= 0 and not isinstance(w, Fetch) for w in self._book.open.values())
 
     def _lend(self, claim: Claim | None) -> bool:
         if claim is None or not self._queue or self._book.frozen:

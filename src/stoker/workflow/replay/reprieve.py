@@ -23,7 +23,7 @@ from stoker.workflow.replay.waiters import is_done
 class Reprieve(Boundary):
     __slots__ = (
         "_calls", "_calls_due", "_clean_ups", "_count", "_foreseen", "_main_ended", "_main_told",
-        "_met", "granted",
+        "_met", "_stopped", "granted",
     )  # fmt: skip
 
     def __init__(self, foreseen: Ties) -> None:
@@ -31,7 +31,9 @@ class Reprieve(Boundary):
         self._count = 0
         self.clear()
 
-    def clear(self) -> None:
+    def clear(self, main_ended: bool = False) -> None:
+        self._stopped = not main_ended
+        """The sweep has interrupted the agent's function."""
         self.granted = False
         """Some work has been kept."""
         self._clean_ups: dict[int, tuple[list[Task], bool]] = {}
@@ -50,7 +52,7 @@ class Reprieve(Boundary):
 
     def take_ended(self, main: Task) -> set[int]:
         """The numbers of the clean-ups that have ended since it was last asked. The end of the
-        agent's function ends their looser ties, so then all must choose again."""
+        agent's function ends their ties through locks, so then all must choose again."""
         ended = {n for n, (tasks, _) in self._clean_ups.items() if not any(map(cleans_up, tasks))}
         for number in ended:
             del self._clean_ups[number]
@@ -77,7 +79,7 @@ class Reprieve(Boundary):
             # A leftover task keeps only those that it made, or workers would clean up one by one.
             among = [task for task in needs.tasks if keeps_any or descends(task.stint, makers)]
             ordinary = {hash(t): t for t in among if not (t.stint.spared or t is main)}
-            loosely = keeps_any and not self._main_ended
+            loosely = keeps_any and self._stopped
             if ordinary or loosely:
                 spared = [task for task in among if task.stint.spared]
                 self._grant(number, self._tied_to(spared, ordinary, needs, loosely), needs)
@@ -91,7 +93,10 @@ class Reprieve(Boundary):
         others = {
             id(each): each for each in needs.futures if loosely and not isinstance(each, Task)
         }
-        while found or (found := ties.sharing([*ordinary.values(), *others.values()], loosely)):
+        locks = loosely and not self._main_ended
+        while found := found or ties.sharing(
+            [*ordinary.values(), *others.values()], locks, loosely
+        ):
             others.pop(id(each := found.pop()), None)
             if not isinstance(each, Task):
                 found += needs.of(each) if _keep(each, kept) else ()

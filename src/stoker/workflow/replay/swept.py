@@ -228,7 +228,7 @@ class SweptRun(Run):
         self._sweep_due, self._stopping = False, max(self._stopping, 1)
         self._stirred, self._swept_at = True, self.book.next_index
         self._spare_others_calls()
-        self._reprieve.clear()
+        self._reprieve.clear(main_ended=self._main is None or is_done(self._main))
         self._sweep.begin(self, self._own_calls(), stopped)
 
     def _is_doomed(self, work: Work) -> bool:

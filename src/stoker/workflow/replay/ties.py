@@ -107,18 +107,16 @@ class Ties(Boundary):
         self._ways |= _WAYS & waits.names()
         return futures
 
-    def sharing(self, futures: list[Any], loosely: bool) -> list[Any]:
+    def sharing(self, futures: list[Any], locks: bool, data: bool) -> list[Any]:
         """Those that hold one of the signals, if only in a callback.
 
-        `loosely`: locks and plain data count, although to cancel a task may be what frees them.
+        Locks and plain data count only on request, since to cancel a task may be what frees them.
         """
-        signals = {
-            key for key, it in self._signals.items() if loosely or not isinstance(it, _LOCKS)
-        }
-        signals.update(self._data if loosely and "sleep" in self._ways else ())
+        signals = {key for key, it in self._signals.items() if locks or not isinstance(it, _LOCKS)}
+        signals.update(self._data if data and "sleep" in self._ways else ())
         held = list(map(_held_by, futures))
         tied = leading_to(signals, held, _is_shut) if signals else set()
-        ties_all = loosely and "all_tasks" in self._ways
+        ties_all = data and "all_tasks" in self._ways
         return [
             future
             for future, values in zip(futures, held, strict=True)
