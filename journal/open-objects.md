@@ -38,6 +38,6 @@ A client cannot be saved, so the only alternative to making it again is a refusa
 
 A login from a file behind a test for its key worked in format 2, which did not watch headers, and is now refused. We built a fix and undid it (2b59862). It took a test for a key as a first use. A login in `__init__` behind such a test then vanished, one user's key became another's when the file's name came from a global, and a secret whose path came from a setting reached the ledger. The later fix only narrows what is left out (`bug-a-first-use-block-loses-state.md`), and we did not try this again.
 
-A method that uses a login without coming to its block was at first always refused. A tester's `health()` and public helpers then failed, so that now happens only if no method both comes to the block and uses what it made. A `health()` cannot be told from a method that has forgotten to log in.
+A method that uses a login without coming to its block was at first always refused. A tester's `health()` and public helpers then failed, so that now happens only if no method both comes to the block and uses what it made. A `health()` cannot be told from a method that has forgotten to log in. Saving a configuration that such a method reads was also built and undone, since its block then never ran again, and lost its other effects. That still happens, as in format 2, to a block that reads the object's state.
 
 If a block sets a header through a helper or from the environment, a change to it is refused only in the process where the block first ran. After a restore the header is there already, so the block is not seen to set it.

@@ -43,6 +43,12 @@ LOST = {
         "",
         "if x == 'a': mimetypes.add_type('a/b', '.zz')\nreturn mimetypes.guess_type('f.zz')",
     ),
+    "what `__init__` gives a library after it has loaded the environment": source(
+        "import dotenv, io, mimetypes",
+        "def __init__(self):\n    dotenv.load_dotenv(stream=io.StringIO('A=b'))\n"
+        "    mimetypes.add_type('a/b', '.zz')",
+        "return mimetypes.guess_type('f.zz')",
+    ),
     "a client's cookie": source(
         API + "\nIT = Api()", "", "return IT.get('http://a.test').request.headers.get('cookie')"
     ),

@@ -633,3 +633,9 @@ class It:
     write(tmp_path, main=main)
     assert node.run(tmp_path, [1], stored.encode({"n": "21"}), rules=1)[0] == [21]
     assert (tmp_path / "log").read_text() == "restored"
+
+
+def test_an_upgrade_keeps_attributes_that_are_named_like_variables(node, tmp_path):
+    write(tmp_path, main="class It:\n    def use(self, x): return vars(self)")
+    held = {"https://a.test/b": 1, "http://a.test": 2, "file:notes.txt": 3, "n": 4}
+    assert node.run(tmp_path, [1], stored.encode(held), rules=1)[0] == [held]

@@ -82,7 +82,12 @@ CARRIED = {
         f"{CONFIG}, BY['a'][-1]", "BY['a'].append(x); return load()", "BY = {'a': []}"
     ),
     "a configuration that only `__init__` loads": lazy(CONFIG, "return IT", body=AT_FIRST),
-    "one that only the first call loads": lazy(CONFIG, "if x == 'a':\n    load()\nreturn IT"),
+    "one whose block also sets up a library": lazy(
+        f"API.mount('a://', API.adapters['http://']) or {CONFIG}",
+        "load(); return list(API.adapters)",
+        "API = requests.Session()",
+        "def show(self): return IT",
+    ).replace("\n    return IT", ""),
     "one that is read with a fallback": lazy(CONFIG, "return IT or {}", body=AT_FIRST),
     "one behind a property": lazy(
         CONFIG, "return self.it", body=AT_FIRST + "\nit = property(lambda self: IT)"
@@ -204,6 +209,7 @@ HEADERS = {
     "a login that is renewed": logged_in(
         f"ready()\nif x == 'b': {LOGIN} = {FROM_A_SERVICE} + '2'\nreturn {LOGIN}[:9]"
     ),
+    "a login whose flag a method resets": logged_in(f"global UP\nready(); UP = False\n{ALL}"),
     "a login and a logout": logged_in(
         f"ready(); was = {LOGIN}\nif x == 'b': self.leave()\nreturn was",
         body="def leave(self):\n    global UP\n    UP = False; API.headers.pop('Authorization')\n"

@@ -490,7 +490,9 @@ class Resources:
             return True
         method, inputs = self._bypass(change, setup), self._changed_inputs(change, setup)
         if (method or inputs) and not self._logins.are_in(change):
-            return False
+            # Saving a guard would keep its block from doing all else again.
+            ways = Bypass(self._image, self._setups, setup.guard, change.value)
+            return not (inputs or change.place.library) and ways.has_a_way_in()
         doubts = [f"`{method}` can use it without coming to the block that loads it"] * bool(method)
         doubts += (f"its block reads {e.title}, which changes" for e in inputs if self._moves(e))
         if doubts:
@@ -577,6 +579,8 @@ class Resources:
 
     def _is_made_again(self, change: Change, blocks: list[Setup], state: set[str]) -> bool:
         blocks = [each for each in blocks if change.name in (each.guard, *each.stores)]
+        if (giver := self._giver_of(change)) and not self._has_run(giver):
+            blocks.append(giver)  # A method has reset its flag.
         if not blocks or change.is_saved:
             return False
         if given := self._given.get(change[:2]):

@@ -22,7 +22,7 @@ from stoker.workflow.objects.format2.variables import Scope
 from stoker.workflow.objects.graph.layouts import ABSENT
 from stoker.workflow.objects.kinds import is_installed
 from stoker.workflow.objects.outside import Outside
-from stoker.workflow.rules import following
+from stoker.workflow.rules import current_rules, following
 
 _TYPED, _MENDS, _UNSET, _HIDDEN = "typed", "~mends-1", "~unset-1", "~secrets-1"
 _SETTINGS, _IMPORTS, _INIT, _DICE = ":settings-1", ":imports-1", ":init-1", "~random-1"
@@ -84,16 +84,25 @@ def restore(old: Old, cls: type, outside: Outside | None) -> dict[str, Any]:
     values = {key: _value(key, packed, cls, search) for key, packed in table.items()}
     if found:
         mends.apply(values, {k: v for k, v in found[2].items() if _is_whole(k, table, cls, search)})
-    attributes = {key: values[key] for key in old.attributes}
+    own = {*old.attributes, *(key for key in values if _is_of_format_1(key, old, search))}
+    attributes = {key: value for key, value in values.items() if key in own}
     for key, value in (values | dict.fromkeys(old.unset or (), ABSENT)).items():
         scope, name = _variable(key, search)
         if scope and outside:
             _write(scope, name, value)
         elif scope and scope.owner is not None and value is not ABSENT:
             attributes[name] = value  # A class attribute becomes the object's.
-        elif outside and _is_outside(key):
+        elif outside and _is_outside(key) and key not in own:
             _refuse_if_renamed(key, search)
     return attributes
+
+
+def _is_of_format_1(key: str, old: Old, search: Search) -> bool:
+    """That saved only attributes, and one's name may look like a variable's, as a URL does."""
+    module = key.partition(":")[0]
+    if current_rules() > 1 or old.is_marked or not (module and _is_outside(key)):
+        return False
+    return _variable(key, search)[0] is None and not _renamed(key, search)
 
 
 def _variable(key: str, search: Search) -> tuple[Scope | None, str]:
@@ -101,17 +110,24 @@ def _variable(key: str, search: Search) -> tuple[Scope | None, str]:
     return (search.scopes.get(scope), name) if ":" in key else (None, key)
 
 
-def _refuse_if_renamed(key: str, search: Search) -> None:
-    """A deploy may remove a variable. But this format cannot follow a module that was renamed."""
+def _renamed(key: str, search: Search) -> str:
+    """Another module that has the variable, if its own is gone."""
     module, _, variable = key.partition(":")
     label, _, name = variable.rpartition(".")
     if module and not any(other.startswith(f"{module}:") for other in search.scopes):
         for other, scope in search.scopes.items():
             if scope.label == label and name in scope.first and other[0] != ":":
-                raise BadRequest(
-                    f"the object has changed {module}.{name}, and its class now reaches "
-                    f"{other.partition(':')[0]} instead. Keep that module under its old name"
-                )
+                return other.partition(":")[0]
+    return ""
+
+
+def _refuse_if_renamed(key: str, search: Search) -> None:
+    """A deploy may remove a variable. But this format cannot follow a module that was renamed."""
+    if other := _renamed(key, search):
+        raise BadRequest(
+            f"the object has changed {key.partition(':')[0]}.{key.rpartition('.')[2]}, and its "
+            f"class now reaches {other} instead. Keep that module under its old name"
+        )
 
 
 def _codec(key: str, cls: type, search: Search) -> Codec | None:
