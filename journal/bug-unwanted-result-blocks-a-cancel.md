@@ -8,6 +8,8 @@
 
 **Fix.** A waiting result that has no room, and whose call has been cancelled, is stored as that cancellation. That is what happens if it comes a moment later, so an object keeps its earlier state.
 
-**Test.** `test_a_paused_session_with_large_results_in_hand_can_be_cancelled` in `tests/host/test_bad_moments.py`.
+That was not enough. A tester of the fix had a clean-up that made a call first and cancelled the large ones afterwards, and its small result queued behind them. So a record that has room now passes those that have none. Only events need their order, and they keep it.
+
+**Tests.** `test_a_paused_session_with_large_results_in_hand_can_be_cancelled` and the next in `tests/host/test_bad_moments.py`.
 
 **Cost.** None. A large event still waits: see `open-sessions.md`.

@@ -242,6 +242,45 @@ async def test_a_paused_session_with_large_results_in_hand_can_be_cancelled(c, m
     assert (await session.next_event()).value == "1"
 
 
+@simulated(hosts=1)
+async def test_a_clean_up_s_result_passes_large_values_and_events_keep_their_order(c, monkeypatch):
+    @c.app.tool
+    async def make(size: int) -> str:
+        await asyncio.sleep(10)
+        c.runs[size] += 1
+        return "x" * size
+
+    @c.app.agent
+    async def greedy() -> None:
+        try:
+            await asyncio.sleep(10)
+            for size in sizes:
+                stoker.emit("x" * size)
+            await stoker.receive()
+        finally:
+            await make(1)
+            await make(2)
+
+    sizes = [1_100_000, 300_000, 1]
+    await crash_hosts(c)
+    session = await c.user.open("greedy", {})
+    commit = Committer._commit
+
+    def stalling(*args):
+        return (unanswered if c.counters()["records_withheld"] else commit)(*args)
+
+    with monkeypatch.context() as pause:
+        with monkeypatch.context() as patch:
+            patch.setattr(Committer, "_commit", stalling)
+            await reach(lambda: c.counters()["records_withheld"] == 2)
+            pause_everyone(c, pause)
+        await session.cancel()
+        await reach(lambda: c.runs[2])
+    c.hosts["host-0"]._space._on_paused({})
+    assert [len((await session.next_event()).value) for _ in sizes] == sizes
+    await reach_state(session, "cancelled")
+
+
 @pytest.mark.parametrize("settled", [0, 1])
 @simulated(hosts=1)
 async def test_a_session_that_parks_part_way_through_its_clean_up_can_finish_it(c, settled):

@@ -40,20 +40,27 @@ class Proposals:
         if tree.withheld or session.unsettled_bytes >= UNSETTLED_BYTES_MAX:
             self._state.counters["records_withheld"] += 1
             tree.withheld.append(record)
+            if session.tenant in self._state.paused:
+                self._state.stirred[session] = None
         else:
             self.propose(session, record)
 
     def release_withheld(self, session: Session, tree: Tree) -> None:
+        """One that a pause leaves no room for holds up no other, but events keep their order."""
+        passed, events_wait = list[Entry | Emitted](), False
         while tree.withheld and session.unsettled_bytes < UNSETTLED_BYTES_MAX:
-            record = tree.withheld[0]
-            if not self._state.may_store(session, weight(record)):
+            record = tree.withheld.popleft()
+            is_event = type(record) is Emitted
+            if (is_event and events_wait) or not self._state.may_store(session, weight(record)):
                 future = tree.live[record.agent].futures[record.index]
                 if not future.unwanted:
-                    return
+                    passed.append(record)
+                    events_wait |= is_event
+                    continue
                 record = _entry(future, Status.CANCELLED, b"", 0)  # as if its result had come later
-            tree.withheld.popleft()
             record.at = self.wall(session)
             self.propose(session, record)
+        tree.withheld.extendleft(reversed(passed))
 
     def settle(self, future: Future, status: Status, value: bytes, not_before: float = 0) -> None:
         if not self.refuse_if_full(future, len(value)):
