@@ -19,7 +19,7 @@
 
 **Wrong guesses.** Setting a header, `bool(CONFIG)`, and `if CONFIG is not None: ... else: load()` at first counted as uses, and refused working programs. Tests, changes and `close` no longer count. Reading httpx's `encoding` fixes it as ASCII, which broke a later header with an accent, so its bytes are read instead. The first version that landed missed a client that is used as `self.api`, and kept the changed globals alive until the next snapshot, which delayed their finalizers.
 
-A tester of that version found three new faults. One method that skipped the block was enough, so a `health()` or a public helper made working apps refused, or stored a configuration's `api_keys`. Blocks' headers were followed only under rules 3, so an old session's login was saved. And `CONFIG or {}` counted as a mere test. All three are fixed. Many programs in one app then showed that a block's login was refused if another client's came from a file, and so was one that a helper's helper read, or whose flag a method reset. The tester last showed that saving a configuration which is its block's guard lost all else that the block does, such as `load_dotenv()`. So a skipped block now causes a save only if no method reaches it.
+A tester of that version found three new faults. One method that skipped the block was enough, so a `health()` or a public helper made working apps refused, or stored a configuration's `api_keys`. Blocks' headers were followed only under rules 3, so an old session's login was saved. And `CONFIG or {}` counted as a mere test. All three are fixed. Many programs in one app then showed that a block's login was refused if another client's came from a file, and so was one that a helper's helper read, or whose flag a method reset. The tester last showed that saving a configuration which is its block's guard lost all else that the block does, such as `load_dotenv()`. So a skipped block now causes a save only if no method reaches it, and an `auth` that such a block gives is refused.
 
 **Cost.** New refusals, each with a step in the changelog. One hits programs that a restore did not harm: a secret's block that names a changing global without depending on it. A saved configuration no longer follows its file.
 

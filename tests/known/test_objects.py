@@ -107,3 +107,13 @@ def test_a_login_behind_a_test_for_its_header_is_not_refused(tmp_path):
     use = "if 'token' not in S.headers: S.headers['token'] = open('main.py').read()\nreturn 1"
     code = source("import requests\nS = requests.Session()", "", use)
     assert with_and_without_a_restore(tmp_path, code) == (1, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a secret is known by its name")
+@pytest.mark.parametrize(("name", "is_secret"), [("openai", True), ("stop_token", False)])
+def test_what_only_init_loads_is_saved_unless_it_is_a_secret(tmp_path, name, is_secret):
+    (tmp_path / "text").write_text("ab-0123456789")
+    made = f"{{{name!r}: open('text').read()}}"
+    write(tmp_path, main=lazy(made, "return IT", body="def __init__(self): load()"))
+    with nodes(1) as [node]:
+        assert (b"ab-0123456789" in (node.run(tmp_path, ["a"])[1] or b"")) is not is_secret

@@ -170,6 +170,15 @@ REFUSED = {
         lazy(f"{READ}, USERS[-1]", "USERS.append(x); return load()", "USERS = []"),
         "its block reads USERS",
     ),
+    "an `auth` that only `__init__` gives": (
+        flagged(
+            f"API = {CLIENTS[0]}",
+            "API.auth = 'a', 'b'",
+            "return str(API.auth)",
+            "def __init__(self): ready()",
+        ),
+        "API._auth cannot be saved",
+    ),
     "a client that only `__init__` makes": (
         lazy(CLIENTS[1], "return IT.max_redirects", body=AT_FIRST),
         "IT cannot be saved: it holds a resource that only `__init__` opens",

@@ -411,7 +411,7 @@ class Resources:
         if current_rules() >= 3 and is_a_setting_of_the_apps(self._image, change):
             names = {change.name, change.name.lstrip("_")}
             blocks = (s for s in self._setups if names & s.makes and self._has_run(s))
-            if not any(self._repeats(setup, state) for setup in blocks):
+            if not any(self._repeats(s, state) and self._is_reached(change, s) for s in blocks):
                 why = f"it holds a {type(change.value).__name__}. {_EACH_TIME}"
                 raise Unsavable(change.title, None, why)
 
@@ -491,14 +491,19 @@ class Resources:
         method, inputs = self._bypass(change, setup), self._changed_inputs(change, setup)
         if (method or inputs) and not self._logins.are_in(change):
             # Saving a guard would keep its block from doing all else again.
-            ways = Bypass(self._image, self._setups, setup.guard, change.value)
-            return not (inputs or change.place.library) and ways.has_a_way_in()
+            return not (inputs or change.place.library) and self._is_reached(change, setup)
         doubts = [f"`{method}` can use it without coming to the block that loads it"] * bool(method)
         doubts += (f"its block reads {e.title}, which changes" for e in inputs if self._moves(e))
         if doubts:
             why = f"it seems to hold a secret, and {doubts[0]}. {_LOG_IN}"
             raise Unsavable(change.title, None, why)
         return True
+
+    def _is_reached(self, change: Change, setup: Setup) -> bool:
+        """False if methods use it, and none of them leads to its block."""
+        if not self._bypass(change, setup):
+            return True
+        return Bypass(self._image, self._setups, setup.guard, change.value).has_a_way_in()
 
     def _changed_inputs(self, change: Change, setup: Setup) -> list[Change]:
         """The object's changes to variables that the block names."""
