@@ -8,6 +8,8 @@
 
 **Fix.** Each header of httpx and requests is a variable of its own, so a snapshot has only those that the object changed. An audit hook notes the paths that calls open, and a new header that is named like a secret is refused if one of those files has its text. A file that the calls also wrote does not count.
 
+**Wrong guess.** A key in another case at first counted as a change, so `update(dict(headers))` in httpx stored the import's login, as a tester showed.
+
 **Tried.** The same search in dicts refused ordinary data, and was undone (`open-objects.md`).
 
 **Cost.** That refusal is new. The hook runs only in an app whose functions name a way to read a file.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.workflow.objects import Process
 from tests.workflow.processes import nodes, write
 from tests.workflow.test_first_use import flagged, lazy
 from tests.workflow.test_inside_resources import API, DENY, database
@@ -117,3 +118,41 @@ def test_what_only_init_loads_is_saved_unless_it_is_a_secret(tmp_path, name, is_
     write(tmp_path, main=lazy(made, "return IT", body="def __init__(self): load()"))
     with nodes(1) as [node]:
         assert (b"ab-0123456789" in (node.run(tmp_path, ["a"])[1] or b"")) is not is_secret
+
+
+STORED = {
+    "a block that names a changed global": lazy(
+        "LAST and {'api_key': open('key').read()}", "LAST[0] = x; load()", "LAST = ['']"
+    ),
+    "a header from the import's text": source(
+        "import requests\nS, KEY = requests.Session(), open('key').read()",
+        "",
+        "S.headers['Authorization'] = 'Bearer ' + KEY",
+    ),
+    "headers that a block replaces whole": flagged(
+        "import httpx\nS = httpx.Client()", "S.headers = {'token': open('key').read()}", "ready()"
+    ),
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is not known for a file's")
+@pytest.mark.parametrize("name", STORED)
+def test_a_file_s_secret_is_not_saved(tmp_path, name):
+    (tmp_path / "key").write_text("sk-0123456789")
+    write(tmp_path, main=STORED[name])
+    with nodes(1) as [node]:
+        assert b"sk-0123456789" not in (node.run(tmp_path, ["a"])[1] or b"")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change may be meant to last")
+def test_each_call_can_set_a_header_that_a_block_gave_a_default(tmp_path):
+    top, use = "import requests\nS = requests.Session()", "ready(); S.headers['a'] = x; return 1"
+    code = flagged(top, "S.headers['a'] = 'first'", use)
+    assert with_and_without_a_restore(tmp_path, code) == (1, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for the worker's")
+def test_a_shared_object_finds_what_only_its_init_loaded():
+    code = lazy("[1]", "return IT", body="def __init__(self): load()")
+    (first := Process(code, alone=False).open()).use("a")
+    assert Process(code, alone=False).open(first.state).use("b") == [1]

@@ -209,6 +209,9 @@ HEADERS = {
     "one from after a login": logged_in(f"ready()\n{NAMED}{ALL}", FROM_JSON),
     "one beside a service's login": logged_in(f"ready()\n{NAMED}{ALL}", FROM_A_SERVICE),
     "one beside the import's login": source(f"API = CLIENT\n{LOGIN} = {READ}", "", NAMED + ALL),
+    "the import's login, put back from a copy": source(
+        f"API = CLIENT\n{LOGIN} = {READ}", "", f"API.headers.update(dict(API.headers))\n{ALL}"
+    ),
     "a login from the environment, in one call": logged_in(
         f"if x == 'a': ready()\n{ALL}", "os.environ['A_TOKEN']"
     ),

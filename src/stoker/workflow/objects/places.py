@@ -308,8 +308,10 @@ class Headers(Data):
         self.library = True
 
     def read(self) -> dict[Any, Any]:
-        now, first = self._entries().items(), self.variables
-        return {k: first[k] if _is_same(first.get(k, ABSENT), v) else v for k, v in now}
+        """One that has the import's value is unchanged, whatever the case of its key."""
+        first = {key.lower(): (key, value) for key, value in self.variables.items()}
+        pairs = ((first.get(now[0].lower(), now), now) for now in self._entries().items())
+        return dict(was if _is_same(was[1], now[1]) else now for was, now in pairs)
 
     def _entries(self) -> dict[Any, Any]:
         """Asking httpx for text would fix its encoding, and lose the case of the keys."""
