@@ -6,8 +6,10 @@
 
 **Cause.** Reaching none of a pool counted the same as reaching under half of it, so neither host was the better one. And a server that refuses work, and so is sent none, counted as reached.
 
-**Fix.** A host yields to one that reaches all its pools and one more, whatever the numbers. A refusing server no longer counts. A host stops advertising it at once, and misses it itself only 1.25 s later, so a refusal that all hosts hear moves no shard.
+**Fix.** A host yields to one that reaches all its pools and one more, whatever the numbers.
 
-**Tests.** The last of `tests/host/test_placement.py`, and the last two of `tests/host/test_reach.py`.
+**What was undone.** At first a refusing server no longer counted either. I expected shards to move back whenever it was tried again, and took that for harmless. A tester showed that it is not: under a partition and a periodic rate limit, each move revoked the sessions' sandboxes, and 20 s methods that need no model started 18 times and never ended. That is worse than the wait, so this form is still open.
 
-**Cost.** During such a partition all sessions may share the smaller side's sandboxes. Each time that the refusing server is tried again, shards can move back to the first host until it has refused anew.
+**Tests.** The last of `tests/host/test_placement.py`, and the last of `tests/host/test_reach.py`.
+
+**Cost.** During such a partition all sessions may share the smaller side's sandboxes.

@@ -45,19 +45,13 @@ def alter_reports(monkeypatch, refusing, unheard=lambda fleet, name: False):
 
 
 @simulated(hosts=2, shards=SHARDS)
-async def test_a_host_whose_only_model_server_refuses_gives_its_shards_up(c, monkeypatch):
+async def test_a_rate_limit_that_comes_and_goes_moves_no_shard(c, monkeypatch):
+    """Each move would start the sessions' long methods again."""
     missed = c.hosts["host-0"]._rt.fleet, "model-1"
-    alter_reports(monkeypatch, {"model-0"}, lambda *link: link == missed)
-    await asyncio.sleep(30)
-    assert [host.stats().shards for host in c.hosts.values()] == [0, SHARDS]
-
-
-@simulated(hosts=3, shards=SHARDS)
-async def test_refusals_that_every_host_hears_move_no_shard(c, monkeypatch):
-    alter_reports(monkeypatch, refusing := set())
+    alter_reports(monkeypatch, refusing := set(), lambda *link: link == missed)
     await asyncio.sleep(10)
     before = c.counters()["shards_given"]
-    for tenths in range(1, 40):
-        refusing ^= {"model-0", "model-1"}
-        await asyncio.sleep(tenths / 10)
+    for _ in range(10):
+        refusing ^= {"model-0"}
+        await asyncio.sleep(6)
     assert c.counters()["shards_given"] == before

@@ -15,6 +15,7 @@ from stoker.host.storage.usage import Usage
 from stoker.sim.ledger import LEDGER
 from tests.host.rig import simulated, turn
 from tests.host.test_bad_moments import crash_hosts, pause_everyone
+from tests.host.test_reach import alter_reports
 
 TRUSTING_HOST = """
 import asyncio, pytest
@@ -89,3 +90,12 @@ async def test_sandboxes_that_reach_no_ledger_run_stateless_tools(c):
         during = (await session.status()).state
     await session.result()
     assert during == "done"
+
+
+@known("a server that refuses work still counts as reached")
+@simulated(hosts=2)
+async def test_a_host_whose_only_model_server_refuses_gives_its_shards_up(c, monkeypatch):
+    missed = c.hosts["host-0"]._rt.fleet, "model-1"
+    alter_reports(monkeypatch, {"model-0"}, lambda *link: link == missed)
+    await asyncio.sleep(30)
+    assert not c.hosts["host-0"].stats().shards

@@ -47,8 +47,6 @@ class Server:
     lost: bool = False
     up: bool = False
     """What the policy was last told."""
-    refusing_s: float = inf
-    """Since when it has said that it takes no work."""
 
     @property
     def usable(self) -> bool:
@@ -105,7 +103,6 @@ class Fleet:
             if load is None:
                 self._tell(server, now)
                 continue
-            server.refusing_s = min(server.refusing_s, now) if load.refusing else inf
             if hears_us:
                 if server.heard_s > node.joined_s:
                     self._patience.heard_after(inf if server.lost else now - server.heard_s, now)
@@ -139,18 +136,16 @@ class Fleet:
         lost, self._newly_lost = self._newly_lost, set()
         return lost
 
-    def reach(self, now: float) -> dict[str, int]:
-        """How many instances of each pool are not lost, drained or refusing. A refusal counts once
-        the other hosts must have heard of it too."""
-        willing = [s for s in self.servers.values() if s.refusing_s > now - SILENCE_S]
-        return dict(Counter([s.instance.pool for s in willing if s.usable]))
+    def reach(self) -> dict[str, int]:
+        """How many instances of each pool are neither lost nor drained."""
+        return dict(Counter([s.instance.pool for s in self.servers.values() if s.usable]))
 
     def proven_reach(self, now: float) -> dict[str, int]:
         """Of those, the ones that have just reported. A host that is new, was away or has grown
         patient has yet to miss the instances that the other hosts know to be dead."""
         since_s = max(now - SILENCE_S, self._excused_s + BACKLOG_S)
-        heard = [s for s in self.servers.values() if s.heard_s > since_s]
-        return dict(Counter([s.instance.pool for s in heard if s.up]))
+        heard = [s for s in self.servers.values() if s.heard_s > since_s and s.load is not None]
+        return dict(Counter([s.instance.pool for s in heard if s.usable]))
 
     def warnings(self, now: float) -> list[str]:
         heard = (node for node in self.nodes.values() if now - node.reported_s < UNANSWERED_S)

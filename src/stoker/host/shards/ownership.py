@@ -33,7 +33,7 @@ class Holder(Protocol):
     """The host, as `Ownership` sees it."""
 
     def draining(self) -> bool: ...
-    def reach(self, now: float) -> dict[str, int]: ...
+    def reach(self) -> dict[str, int]: ...
     def proven_reach(self, now: float) -> dict[str, int]: ...
     def held(self) -> dict[int, int]:
         """The epoch of each shard that it runs or is still letting go of."""
@@ -153,7 +153,7 @@ class Ownership:
 
     def _describe(self, heartbeat: Heartbeat) -> Beat:
         ctx, able = self._ctx, not self._holder.draining()
-        reach = self._holder.reach(self._now()) if able else {}
+        reach = self._holder.reach() if able else {}
         behind = any(self._is_better(other, reach) for other in self.hosts.values())
         beats = self._beats_behind[heartbeat] = self._beats_behind[heartbeat] + 1 if behind else 0
         trusted = self._clock.settled or not heartbeat.count
