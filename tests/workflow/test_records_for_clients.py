@@ -1,7 +1,7 @@
 """An agent does not know the type that a client will read its events and its result as."""
 
 from enum import StrEnum
-from typing import Any
+from typing import Any, Literal
 
 import pydantic
 import pytest
@@ -94,3 +94,42 @@ def test_an_event_replays_after_its_class_is_renamed():
     again = Driver(main, replaying=True)
     again.feed(live.journal[0], replaying=True)
     assert again.run.ended.value == b"null"
+
+
+def model(name, base=None, **fields):
+    return pydantic.create_model(name, __base__=base, **{k: (v, ...) for k, v in fields.items()})
+
+
+Event = model("Event", kind=str)
+Progress = model("Progress", Event, kind=Literal["progress"], stage=str)
+Renamed = model("Renamed", kind=Literal["progress"], stage=str)
+Newer = model("Progress", kind=Literal["progress2"], stage=str)
+Older = model("Progress", kind=Literal["progress"], stage=Literal["plan"])
+REVIEW = Progress(kind="progress", stage="review")
+
+
+@pytest.mark.parametrize("output", OUTPUTS)
+@pytest.mark.parametrize(
+    ("read", "expected"),
+    [
+        (Renamed | Newer, Renamed),
+        (Older | Event, Event),
+        (Older | dict[str, Any], dict),
+        (Renamed | Event, Renamed),
+    ],
+)
+def test_a_clients_tags_choose_among_its_own_classes(output, read, expected):
+    assert type(read_by_a_client(read, output(Progress, REVIEW))) is expected
+
+
+@pytest.mark.parametrize(
+    ("value", "read"),
+    [
+        (REVIEW, Renamed | Progress),
+        (REVIEW, model("Loose", kind=str, stage=str) | Progress),
+        (REJECT, Approve | model("Reject", order=int, reason=str)),
+    ],
+)
+def test_a_member_that_no_tag_has_chosen_is_refused(value, read):
+    with pytest.raises(stoker.BadRequest, match="would arrive as"):
+        read_by_a_client(read, event(type(value), value))

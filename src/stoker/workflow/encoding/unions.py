@@ -12,8 +12,11 @@ from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from typing import Any
 
+import msgspec
+
 from stoker.workflow.encoding import records
 from stoker.workflow.encoding.notes import Note, parts_of
+from stoker.workflow.encoding.reading import Manner, Reader
 from stoker.workflow.encoding.writing import SIMPLE, parse
 
 _Place = tuple[str, ...]
@@ -66,12 +69,43 @@ def require_same_members(kind: Any, value: Any, data: bytes, note: Note) -> None
     arrived = _parts_at(value, note.at)
     wrong = {got for got in set(map(type, arrived)) if _meant(members, _lineage(got)) is not meant}
     others = [each for each in arrived if type(each) in wrong]
-    has_fewer = len(arrived) - len(others) < note.count
-    if has_fewer and len(others) > max(len(_parts_at(parse(data), note.at)) - note.count, 0):
-        raise ValueError(
-            f"a {meant.__qualname__} would arrive as a {type(others[0]).__qualname__}, since its "
-            "JSON fits both: give each member of the union a `Literal` tag"
-        )
+    if (kept := len(arrived) - len(others)) >= note.count:
+        return
+    sent = _parts_at(parse(data), note.at)
+    if len(others) <= max(len(sent) - note.count, 0):
+        return
+    is_base = _meant([meant], note.kinds[:1]) is None
+    if is_base and all(_has_own_tag(got, meant) for got in wrong):
+        return  # The reader has its own name for a subclass.
+    if sent and all(_keeps_tag(got, meant) for got in wrong):
+        # The reader's class of that name may be another version, which its tags have passed over.
+        reader = Reader(meant)
+        if sum(_fits(reader, part) for part in sent) <= kept:
+            return
+    raise ValueError(
+        f"a {meant.__qualname__} would arrive as a {type(others[0]).__qualname__}, since its "
+        "JSON fits both: give each member of the union a `Literal` tag"
+    )
+
+
+def _has_own_tag(kind: type, other: type) -> bool:
+    """Whether a field of both is a `Literal` in the first, and not the same in the other."""
+    theirs = records.field_types(other)
+    return any(
+        typing.get_origin(hint) is typing.Literal and theirs.get(name, hint) != hint
+        for name, hint in records.field_types(kind).items()
+    )
+
+
+def _keeps_tag(got: type, meant: type) -> bool:
+    return got is dict or _has_own_tag(meant, got) or _has_own_tag(got, meant)
+
+
+def _fits(reader: Reader, plain: Any) -> bool:
+    with suppress(ValueError):
+        reader.read(msgspec.json.encode(plain), Manner(sealed=True))
+        return True
+    return False
 
 
 def _meant(members: list[type], lineage: list[str]) -> type | None:
