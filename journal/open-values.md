@@ -50,3 +50,14 @@ second commit for every such receive. I tried neither.
 It cannot make two answers disagree. If the first value reached a call or an event, the replay's differs from the journal and the session
 parks, as it does for an agent that reads the variable itself (`test_a_replay_with_another_default_parks_if_the_first_was_passed_on`). If
 it reached neither, nobody saw it.
+
+## Copies that share an iterator
+
+`model_copy` gives both models Pydantic's one iterator. Stoker must read it to send either, and cannot rewind it or reach the other model.
+Sending the emptied one is refused, but the agent's own code reads it as empty, as it would after `model_dump`. No fix was built.
+
+## A model that overrides `model_validate_json`
+
+Its method must run, and uses its class's validator, which splits text for `str | Iterable[Part]` into characters. The value is refused
+unless its writer knew the class and marked it `literal`. Reading all such types as Python data was tried, and gave wrong answers
+(`bug-an-iterable-changes-how-other-fields-are-read.md`).

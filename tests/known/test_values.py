@@ -13,9 +13,10 @@ from stoker.workflow.calls import Blocking
 from stoker.workflow.replay import watchdog
 from tests.sandbox.rig import failure, pids_in, sandboxes
 from tests.sandbox.test_checking_results import app_in
-from tests.workflow.doors import answer, as_argument, by_send, received, tool_of
+from tests.workflow.doors import answer, as_an_event, as_argument, by_send, received, tool_of
 from tests.workflow.driver import Driver
 from tests.workflow.test_clients_records import PARIS
+from tests.workflow.test_iterable_fields import Order, OwnReader
 from tests.workflow.test_ordinary_values import counted
 
 
@@ -88,3 +89,16 @@ async def test_a_shared_tools_timeout_ends_when_it_returns(tmp_path):
         (tmp_path / "gate").touch()
         said = failure(await answer).message
     assert "checking the result" in said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they share Pydantic's one iterator")
+def test_sending_a_copy_of_a_model_leaves_the_originals_iterable_field():
+    order = Order(amounts=[1])
+    as_argument(Order, order.model_copy())
+    assert list(order.amounts) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=stoker.BadRequest, reason="Pydantic splits the text")
+def test_a_model_that_reads_its_own_json_takes_text_for_text_or_an_iterable():
+    sent = OwnReader(messages=[{"content": "hi"}])
+    assert as_an_event(OwnReader, sent).messages == sent.messages

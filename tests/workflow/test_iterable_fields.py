@@ -1,8 +1,9 @@
 """Pydantic keeps an `Iterable` field as an iterator, which gives its items only once."""
 
 from collections.abc import Iterable
-from datetime import datetime
-from typing import Annotated
+from datetime import date, datetime
+from pathlib import Path
+from typing import Annotated, Any, Literal
 
 import pydantic
 import pytest
@@ -80,3 +81,64 @@ def test_a_copy_that_shared_the_iterator_is_not_sent_empty():
 def test_text_is_not_taken_for_its_characters(door, stop):
     options = pydantic.create_model("Options", stop=(str | Iterable[str], ...))
     assert door(options, {"stop": stop}).stop == stop
+
+
+def beside_messages(kind):
+    return pydantic.create_model("Job", messages=(list[Said], []), x=(kind, ...))
+
+
+@pytest.mark.parametrize(
+    ("kind", "json"), [(pydantic.StrictBool, b'"yes"'), (pydantic.StrictInt, b'"12"')]
+)
+def test_a_strict_field_beside_one_stays_strict(kind, json):
+    with pytest.raises(stoker.BadRequest, match="should be a valid"):
+        by_http(beside_messages(kind), b'{"x":%b}' % json)
+
+
+@pytest.mark.parametrize("door", DOORS)
+@pytest.mark.parametrize(
+    ("kind", "value"),
+    [
+        (datetime | date, date(2031, 5, 6)),
+        (str | Iterable[Path], [Path("a.py")]),
+        (Iterable[str] | Literal["all"], "all"),
+        (Iterable[str] | dict[str, str], {"A": "1"}),
+    ],
+)
+def test_a_union_is_read_as_it_would_be_with_lists(door, kind, value):
+    assert structure(door(beside_messages(kind), {"x": value}).x) == structure(value)
+
+
+def test_a_validator_does_not_use_up_a_clients_items():
+    class Capped(Order, frozen=True):
+        @pydantic.model_validator(mode="after")
+        def check(self):
+            assert sum(self.amounts) < 100
+            return self
+
+    assert by_http(Capped, b'{"amounts":[1,2]}').amounts == [1, 2]
+
+
+def test_one_inside_a_field_of_any_type_can_be_sent_twice():
+    log = pydantic.create_model("Log", messages=(list[dict[str, Any]], ...))
+    messages = [{"content": [{"marks": [1]}]}]
+    sent = log(messages=Job(messages=messages).messages)
+    assert [as_an_event(log, sent).messages for _ in range(2)] == [messages] * 2
+
+
+class OwnInit(Job):
+    def __init__(self, **fields):
+        super().__init__(**fields)
+
+
+class OwnReader(Job):
+    @classmethod
+    def model_validate_json(cls, *args, **options):
+        return super().model_validate_json(*args, **options)
+
+
+@pytest.mark.parametrize("door", [*INSIDE, *CLIENTS])
+@pytest.mark.parametrize("kind", [OwnInit, OwnReader])
+def test_a_model_that_reads_itself_keeps_text_and_items(door, kind):
+    messages = [{"content": "hi"}, {"content": [{"marks": [1, 2]}]}]
+    assert door(kind, kind(messages=messages)).messages == messages

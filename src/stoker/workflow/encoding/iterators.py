@@ -12,29 +12,38 @@ from typing import Any
 
 from stoker.workflow.encoding import records
 
+_ATOMS = frozenset({str, int, float, bool, type(None)})
+
+
+def makes_iterators(core_schema: Any) -> bool:
+    return "'type': 'generator'" in repr(dict(core_schema))
+
+
+@records.remembered
+def has_iterable_field(model: Any) -> bool:
+    """For a class of Pydantic's, at any depth."""
+    return makes_iterators(model.__pydantic_core_schema__)
+
 
 @records.remembered
 def may_hold_iterators(model: Any) -> bool:
-    """For a class of Pydantic's. A generic one does not know what it holds."""
-    is_generic = bool(getattr(model, "__parameters__", ()))
-    return is_generic or "'generator'" in repr(dict(model.__pydantic_core_schema__))
+    """For a class of Pydantic's. One with an open type does not know what it holds."""
+    is_open = bool(getattr(model, "__parameters__", ()))
+    is_open = is_open or "'type': 'any'" in repr(dict(model.__pydantic_core_schema__))
+    return is_open or has_iterable_field(model)
 
 
 def is_read_lazily(kind: Any) -> bool:
     origin = typing.get_origin(kind) or kind
     if records.is_pydantic(origin):
-        return may_hold_iterators(origin)
+        return has_iterable_field(origin)
     return origin in (Iterable, Generator)
-
-
-def may_split_text(kind: Any) -> bool:
-    """Reading JSON, Pydantic takes text for the characters of an `Iterable` in `str | Iterable`."""
-    members = {typing.get_origin(each) or each for each in records.members_of(kind)}
-    return {str, Iterable} <= members
 
 
 def listed(value: Any, sending: bool = False, above: tuple[int, ...] = ()) -> Any:
     """It is changed in place where it can be, so that whoever holds it keeps the items."""
+    if type(value) in _ATOMS:
+        return value
     if type(value).__name__ == "ValidatorIterator":
         was_read, value = value.index > 0, list(value)
         if sending and was_read and not value:

@@ -24,7 +24,12 @@ import msgspec
 from msgspec import NODEFAULT, UNSET, Struct, structs
 
 from stoker.workflow.encoding import records
-from stoker.workflow.encoding.iterators import is_read_lazily, listed, may_split_text
+from stoker.workflow.encoding.iterators import (
+    has_iterable_field,
+    is_read_lazily,
+    listed,
+    makes_iterators,
+)
 from stoker.workflow.encoding.models import is_model
 from stoker.workflow.encoding.records import UNIONS, types_within
 from stoker.workflow.encoding.values import Owned, assign, from_plain, is_open_dict, self_contained
@@ -57,9 +62,6 @@ class Reader:
         self.has_rules = records.has_changing_rules(kind)
         self.may_rearrange = self.has_rules or any(map(records.may_rearrange, within))
         self._is_lazy = self.has_pydantic and any(map(is_read_lazily, within))
-        self._is_literal = self._is_lazy and any(
-            map(may_split_text, records.all_types_within(kind))
-        )
         if not self.has_pydantic:
             msgspec.json.Decoder(kind)
         self._shadow = _shadow(kind)
@@ -67,7 +69,7 @@ class Reader:
         self._zoned = _Built(kind, _same, zoned=True)
 
     def read(self, data: bytes, manner: Manner) -> Any:
-        token = _MANNER.set(manner._replace(literal=True) if self._is_literal else manner)
+        token = _MANNER.set(manner)
         try:
             value = self._zoned.read(parse(data)) if manner.zones else self._read(data)
             return listed(value) if self._is_lazy else value
@@ -110,7 +112,8 @@ def _hook(kind: Any, plain: Any) -> Any:
     if isinstance(kind, _StandIn):
         return kind.part.read(plain)
     if is_model(kind):
-        if _MANNER.get().zones and kind.model_validate_json.__module__ == "pydantic.main":
+        is_rewritten = _MANNER.get().zones or has_iterable_field(kind)
+        if is_rewritten and kind.model_validate_json.__module__ == "pydantic.main":
             return _validate_by(_zoned_model(kind), plain)
         return _validate(plain, kind.model_validate_json, kind.model_validate)
     if isinstance(kind, type) and issubclass(kind, Owned) and _MANNER.get().sealed:
@@ -363,7 +366,9 @@ def _adapter(kind: Any, config: dict[str, Any], zoned: bool = False) -> Any:
     except import_module("pydantic_core").SchemaError:
         config = config | {"regex_engine": "python-re"}
         adapter = make(kind, config=config)
-    return zoned_validator(adapter.core_schema, config, _in_zones) if zoned else adapter
+    if zoned or makes_iterators(adapter.core_schema):
+        return zoned_validator(adapter.core_schema, config, _in_zones)
+    return adapter
 
 
 class _Either:
