@@ -69,11 +69,6 @@ class Endings:
         return self._paged is None and self._replied is not None
 
     @property
-    def hides_vllm(self) -> bool:
-        """As `disguised`, but by any reply so far, and not just the latest."""
-        return self._paged is None and self._was_vllm
-
-    @property
     def lists_streams(self) -> bool:
         """Its pages show a vLLM whose streams can list every token."""
         return self._paged is not None and self.true_streamed

@@ -317,8 +317,6 @@ class Call(asyncio.Future[Result]):
         endings = self._adapter.endings
         if words and endings.disguised and endings.wants_tokens(completion.options):
             shown.add(TOKEN_IDS)  # Its proxy need not say which field it refuses.
-        if words and endings.hides_vllm and not self._salted:
-            shown.add(NO_SALT)
         if not shown <= self._quirks:
             self._quirks |= shown
             self._send_again()

@@ -254,9 +254,9 @@ class OpenAIEngine:
             fields[TOKEN_IDS] = True
         dropped = NO_SALT in quirks and completion.salt_optional
         may_take = self.takes_salt is not False or self._owner in (_VLLM, _SGLANG)
-        if completion.cache_salt and (may_take or self.endings.hides_vllm) and not dropped:
+        if completion.cache_salt and may_take and not dropped:
             fields["cache_salt"] = completion.cache_salt
-        if self._skips_cache(completion):
+        elif self._skips_cache(completion):
             fields["cache_prompt"] = False
         fields["model"] = self._model
         fields["stream"] = stream
