@@ -1,8 +1,10 @@
 """Clients of formats 1 and 2 wrote a set in the order in which Python lists it."""
 
 from dataclasses import dataclass
+from typing import Annotated
 
 import aiohttp
+import pydantic
 import pytest
 
 from stoker.client import AsyncClient
@@ -38,3 +40,15 @@ async def test_an_upgraded_client_repeats_a_request_with_a_set(make, earlier):
                 await echo.send(other, id="1")
         await echo.send("bye")
         assert await echo.result() == 1
+
+
+async def test_an_open_conflicts_although_its_value_is_never_written_alike():
+    nonces = iter(range(100))
+    seal = pydantic.PlainSerializer(lambda text: f"{next(nonces)}:{text}")
+    unseal = pydantic.AfterValidator(lambda text: text.rpartition(":")[2])
+    card = pydantic.create_model("Card", number=(Annotated[str, seal, unseal], ...))
+    async with running() as rig, AsyncClient(rig.url) as own:
+        await own.open("same", {"value": card(number="1")}, id="s")
+        with pytest.raises(Conflict):
+            await own.open("same", {"value": card(number="2")}, id="s")
+    assert next(nonces, None) is not None

@@ -128,9 +128,8 @@ class AsyncClient:
         """
         session = self.session(self._new_id() if id is None else id, tenant=tenant)
         args = dict(args or {})
-        request = requests.Open(
-            session.id, session.tenant, agent, write_arguments(args), ticket, stream
-        )
+        encoded = write_arguments(args)
+        request = requests.Open(session.id, session.tenant, agent, encoded, ticket, stream)
         request.generation, doubt = await session._read_generation(opening=True), Doubt()
         with _doubting(doubt, f"Session {session.id!r} may have opened", Conflict, Gone):
             while True:
@@ -140,8 +139,8 @@ class AsyncClient:
                 except Stale:
                     request = replace(request, generation=await session._read_rivals_generation())
                 except Conflict:
-                    earlier = arguments_as_written_before(request.args, args)
-                    if earlier == request.args:
+                    earlier = arguments_as_written_before(encoded, args)
+                    if earlier == encoded or request.args != encoded:
                         raise
                     request = replace(request, args=earlier)
 
