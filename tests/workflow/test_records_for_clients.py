@@ -7,6 +7,8 @@ import pydantic
 import pytest
 
 import stoker
+from stoker.errors import TooLarge
+from stoker.workflow.encoding.checked import write_event
 from tests.workflow.doors import answer, as_an_event, going, read_by_a_client, tool_of
 from tests.workflow.driver import Driver
 from tests.workflow.test_clients_records import Approve, Box, Escalate, Fraud, Reject
@@ -133,3 +135,19 @@ def test_a_clients_tags_choose_among_its_own_classes(output, read, expected):
 def test_a_member_that_no_tag_has_chosen_is_refused(value, read):
     with pytest.raises(stoker.BadRequest, match="would arrive as"):
         read_by_a_client(read, event(type(value), value))
+
+
+@pytest.mark.parametrize("output", OUTPUTS)
+def test_notes_do_not_repeat_a_long_key_for_each_record(output):
+    kind = dict[str, dict[str, Reject]]
+    stored = output(kind, {"x" * 2000: {str(n): REJECT for n in range(900)}})
+    assert len(stored) < 20_000
+    with pytest.raises(stoker.BadRequest, match="since its JSON fits both"):
+        read_by_a_client(dict[str, dict[str, Approve | Reject]], stored)
+
+
+def test_the_notes_of_classes_count_towards_an_events_size():
+    text = "x" * ((16 << 20) - 30)
+    assert write_event([text, {"order": 7}], "it")
+    with pytest.raises(TooLarge):
+        write_event([text, REJECT], "it")

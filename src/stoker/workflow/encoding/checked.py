@@ -84,7 +84,7 @@ def _write_untyped(
         if bare:
             return data
         classes = count_records(value) if writer.has_untagged else []
-        return as_output(_with_notes(data, writer, value, what), classes)
+        return check_size(as_output(_with_notes(data, writer, value, what), classes), what)
     if any(map(is_chat, owned)):
         raise BadRequest(f"{what} holds a chat, which only an agent can take: use its `history()`")
     encode = partial(_write_untyped, what, bare)
@@ -154,7 +154,8 @@ class CheckedCodec:
             data = self._settled(data, back, what, outward)
         if not outward:
             return data
-        return as_output(data, count_records(back) if converted or writer.has_untagged else [])
+        classes = count_records(back) if converted or writer.has_untagged else []
+        return check_size(as_output(data, classes), what)
 
     def _respelt(self, marked: Any, data: bytes, what: str) -> Any:
         """Each `Number` becomes text if a `Decimal` is made from it, and else a float."""

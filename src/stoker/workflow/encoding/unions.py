@@ -22,6 +22,8 @@ from stoker.workflow.encoding.writing import SIMPLE, parse
 _Place = tuple[str, ...]
 _EACH = "*"
 _PLACES_MAX = 1000
+_PLACE_CHARS_MAX = 1 << 14
+"""Each note repeats the keys that lead to its place, and a dict's keys may be long."""
 _LIBRARIES = frozenset({"builtins", "collections", "typing", "enum", "abc", "msgspec", "pydantic"})
 
 
@@ -36,7 +38,8 @@ def count_records(value: Any) -> list[Note]:
 
 
 def _as_notes(counts: Counter[tuple[_Place, type]]) -> list[Note]:
-    if len(counts) > _PLACES_MAX:
+    chars = sum(len(step) for at, _ in counts for step in at)
+    if len(counts) > _PLACES_MAX or chars > _PLACE_CHARS_MAX:
         counts = Counter(((_EACH,) * len(at), kind) for at, kind in counts.elements())
     return [Note(at, kinds=_lineage(kind), count=count) for (at, kind), count in counts.items()]
 
