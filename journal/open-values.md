@@ -61,3 +61,9 @@ Sending the emptied one is refused, but the agent's own code reads it as empty, 
 Its method must run, and uses its class's validator, which splits text for `str | Iterable[Part]` into characters. The value is refused
 unless its writer knew the class and marked it `literal`. Reading all such types as Python data was tried, and gave wrong answers
 (`bug-an-iterable-changes-how-other-fields-are-read.md`).
+
+## A repeat after a class has been renamed
+
+A request's digest covers its notes, and those name its classes and their modules. Leaving the names out would take `Reject` for a repeat of
+`Approve` with the same id and fields, which is worse than a false `Conflict`. Leaving out only the module would mend a class that has
+moved, and was not tried. Its test is in `tests/known/test_clients.py`.

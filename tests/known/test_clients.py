@@ -6,9 +6,10 @@ import aiohttp
 import pytest
 
 from stoker.client import AsyncClient
-from stoker.errors import Refused, StokerError
+from stoker.errors import Conflict, Refused, StokerError
 from stoker.protocol import requests as rq
 from tests.api.rig import Meddling, running
+from tests.workflow.test_clients_records import Approve, Elsewhere
 
 
 @pytest.mark.xfail(
@@ -47,3 +48,11 @@ async def test_a_resumed_stream_stays_with_its_session(monkeypatch):
         url = f"{await rig.front(rig.host)}/v1/sessions/s/stream"
         async with http.get(url, headers={"Last-Event-ID": "1"}) as response:
             assert response.status == 404
+
+
+@pytest.mark.xfail(strict=True, raises=Conflict, reason="a digest covers the names of classes")
+async def test_a_message_can_be_repeated_after_its_class_has_moved():
+    async with running() as rig, AsyncClient(rig.url) as own:
+        echo = await own.open("echo")
+        await echo.send(Approve(order=7), id="1")
+        await echo.send(Elsewhere(order=7), id="1")

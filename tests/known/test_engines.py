@@ -10,7 +10,7 @@ from stoker.protocol.outcomes import Status
 from tests.control.test_stalls import on_fleet
 from tests.engines import test_endings as endings
 from tests.engines.mock import DONE, ask, delta, either, engine_on, said, streamed
-from tests.engines.test_streams import named
+from tests.engines.test_streams import named, with_roles
 
 
 @pytest.mark.xfail(strict=True, reason="uncounted, a repeated piece looks like a repeated word")
@@ -53,6 +53,15 @@ async def test_a_stream_with_split_tokens_and_ids_by_the_clock_is_taken():
 async def test_a_stream_whose_closing_chunk_has_another_id_and_a_role_is_taken():
     end = delta("stop", role="assistant") | {"id": "b"}
     stream = streamed(*named("a", *"abcd", opens=True), end, DONE)
+    async with engine_on(either(stream, said("abcd"))) as (engine, mock):
+        await ask(engine, on_text=len)
+    assert len(mock.chats) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks as if it had begun anew")
+async def test_a_stream_with_a_role_in_each_chunk_and_ids_by_the_clock_is_taken():
+    end = delta("stop") | {"usage": {"completion_tokens": 4}}
+    stream = streamed(*with_roles("1122", "abcd"), end, DONE)
     async with engine_on(either(stream, said("abcd"))) as (engine, mock):
         await ask(engine, on_text=len)
     assert len(mock.chats) == 1

@@ -1,6 +1,8 @@
 """Pydantic keeps an `Iterable` field as an iterator, which gives its items only once."""
 
+import copy
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime
 from pathlib import Path
 from typing import Annotated, Any, Literal
@@ -53,7 +55,8 @@ def test_so_do_those_at_any_depth(door, make):
     messages = [{"content": "hi"}, {"content": [{"marks": [1, 2]}]}]
     arrived = door(Job, make(messages=messages, pair=([PARIS], 1)))
     assert arrived.messages == messages
-    assert structure(arrived.pair) == structure(([PARIS], 1))
+    assert structure(([*arrived.pair[0]], arrived.pair[1])) == structure(([PARIS], 1))
+    assert arrived.pair == ([PARIS], 1)
 
 
 @pytest.mark.parametrize("door", DOORS)
@@ -106,7 +109,7 @@ def test_a_strict_field_beside_one_stays_strict(kind, json):
     ],
 )
 def test_a_union_is_read_as_it_would_be_with_lists(door, kind, value):
-    assert structure(door(beside_messages(kind), {"x": value}).x) == structure(value)
+    assert door(beside_messages(kind), {"x": value}).x == value
 
 
 def test_a_validator_does_not_use_up_a_clients_items():
@@ -142,3 +145,58 @@ class OwnReader(Job):
 def test_a_model_that_reads_itself_keeps_text_and_items(door, kind):
     messages = [{"content": "hi"}, {"content": [{"marks": [1, 2]}]}]
     assert door(kind, kind(messages=messages)).messages == messages
+
+
+class User(pydantic.BaseModel):
+    name: str
+
+
+class Account(User):
+    password: str
+
+
+class Team(pydantic.BaseModel):
+    users: Iterable[User]
+    cards: Iterable[Annotated[str, pydantic.PlainSerializer(lambda card: card[-1:])]]
+
+
+def test_items_are_written_by_their_annotation_each_time():
+    sent = Team(users=[Account(name="ann", password="secret")], cards=["123"])
+    public = {"users": [{"name": "ann"}], "cards": ["3"]}
+    assert [as_an_event(Any, sent) for _ in range(2)] == [public] * 2
+    arrived = by_http(Team, b'{"users":[{"name":"ann"}],"cards":["123"]}')
+    for each in sent, arrived, copy.deepcopy(sent):
+        assert each.model_dump(mode="json") == public
+
+
+def test_a_frozen_model_keeps_its_hash():
+    arrived = as_argument(Order, Order(amounts=[1, 2, 3]))
+    assert arrived in {arrived}
+
+
+def test_bytes_that_are_no_text_lose_no_items():
+    kind = pydantic.create_model("Blobs", blobs=(Iterable[bytes], ...))
+    blobs = [b"a", b"\xff", b"b"]
+    assert as_argument(kind, kind(blobs=blobs)).blobs == blobs
+
+
+def test_threads_can_write_one_model_at_once():
+    order = as_argument(Order, Order(amounts=range(50_000)))
+    with ThreadPoolExecutor(4) as pool:
+        assert set(pool.map(Order.model_dump_json, [order] * 8)) == {order.model_dump_json()}
+
+
+class Picture(TypedDict):
+    url: str
+
+
+class Shown(TypedDict):
+    content: str | Iterable[Part | Picture]
+
+
+@pytest.mark.parametrize("door", DOORS)
+def test_a_union_member_that_gives_up_halfway_loses_no_items(door):
+    kind = pydantic.create_model("Turn", message=(Said | Shown, ...))
+    message = {"content": [{"marks": [1]}, {"url": "a"}, {"marks": [2]}]}
+    arrived = door(kind, {"message": message})
+    assert door(kind, arrived).model_dump(mode="json") == {"message": message}

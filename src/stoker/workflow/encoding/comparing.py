@@ -222,6 +222,8 @@ class Comparison:
             _require_same_unset(sent, back)
 
     def _container(self, sent: Any, back: Any, terms: int, place: _Place) -> None:
+        sent = sent.copy() if type(sent) is records.Items else sent
+        back = back.copy() if type(back) is records.Items else back
         kind = type(sent)
         if kind is not type(back):
             if isinstance(back, Raw):

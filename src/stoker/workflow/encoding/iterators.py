@@ -1,6 +1,6 @@
 """Pydantic keeps an `Iterable` field as an iterator, which is empty once it has been read.
 
-A value is written and compared more than once, so each such iterator is first replaced by a list.
+A value is written and compared more than once, so each such iterator is first replaced by `Items`.
 """
 
 from __future__ import annotations
@@ -45,7 +45,7 @@ def listed(value: Any, sending: bool = False, above: tuple[int, ...] = ()) -> An
     if type(value) in _ATOMS:
         return value
     if type(value).__name__ == "ValidatorIterator":
-        was_read, value = value.index > 0, list(value)
+        was_read, value = value.index > 0, records.Items(value)
         if sending and was_read and not value:
             raise ValueError("an `Iterable` field has been read, so it is empty: annotate `list`")
     if isinstance(value, (*records.SEQUENCES, *records.SETS)):

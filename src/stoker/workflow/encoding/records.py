@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import copy
 import dataclasses
+import threading
 import typing
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -26,6 +27,38 @@ NOT_FOR_READING = ("serialization", "metadata", "default", "computed_fields")
 _WRAPPERS = (typing.Required, typing.NotRequired, typing.Final)
 
 T = TypeVar("T")
+
+
+class Items(list[Any]):
+    """A list for a Pydantic model's `Iterable` field. Pydantic writes items by their annotation
+    only if it gets them from `next`, so this is an iterator too, which begins anew once it ends."""
+
+    __slots__ = ("_cursors",)
+
+    def __init__(self, items: Iterable[Any] = ()) -> None:
+        super().__init__(items)
+        self._cursors: dict[int, Iterator[Any]] = {}
+
+    def __len__(self) -> int:
+        """Pydantic asks for this before each pass, and a union may have left the last halfway."""
+        self._rewind()
+        return super().__len__()
+
+    def __next__(self) -> Any:
+        try:
+            return next(self._cursors.setdefault(threading.get_ident(), super().__iter__()))
+        except StopIteration:
+            self._rewind()
+            raise
+
+    def _rewind(self) -> None:
+        self._cursors.pop(threading.get_ident(), None)
+
+    def __hash__(self) -> int:  # type: ignore[override]
+        return 0  # A frozen model hashes its fields, and the items need not have a hash.
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Items, (self.copy(),)
 
 
 def remembered(function: Callable[[Any], T]) -> Callable[[Any], T]:
@@ -373,7 +406,8 @@ def with_items(container: Any, items: Iterable[Any]) -> Any:
         return deque(items, container.maxlen)
     if is_named_tuple(type(container)):
         return container._make(items)
-    return next(kind for kind in (list, tuple, *SETS) if isinstance(container, kind))(items)
+    kinds = Items, list, tuple, *SETS
+    return next(kind for kind in kinds if isinstance(container, kind))(items)
 
 
 def with_keys(mapping: dict[Any, Any], keys: Iterable[Any]) -> dict[Any, Any]:

@@ -110,7 +110,9 @@ def zoned_validator(
             wrap = core.core_schema.no_info_after_validator_function
             return wrap(give, inner, ref=part.get("ref"))
         if part.get("type") == "generator":  # It would take text for a list of characters.
-            part = part | {"type": "list", "strict": False}
+            items = rewrite(inner | {"type": "list", "strict": False})
+            wrap = core.core_schema.no_info_after_validator_function
+            return wrap(records.Items, items, ref=part.get("ref"))
         if part.get("custom_init") is True and part["cls"] is not within and not part["root_model"]:
             wrap = core.core_schema.no_info_before_validator_function
             return wrap(partial(_initialise, part["cls"], give), inner, ref=part.get("ref"))
