@@ -21,3 +21,24 @@ either, since some of their tasks read a dict that the clean-up writes.
 **A leftover task that waits for an endless child never ends.** `asyncio.run` and loop rules 2 cancel both together. Doing so here would
 bring back [the clean-up that was cut short in silence](bug-gathered-clean-up-cut-short.md), since `finally: await child; await destroy()`
 reads the same whether or not the child will end.
+It is a regression, and needs no cancel: a return is enough. A generator's clean-up, an older sibling, and an event that the child sets as it
+exits show it too.
+
+The rule of `asyncio.run` was then tried in three forms, each run against the clean-up tests with no test changed. None was kept.
+
+| Once the agent's function has ended | Gained | Lost |
+|---|---|---|
+| No earlier task is kept, and all that are left are cancelled together, once | Both expected failures pass, and on a real cluster the agents that return end | 18 tests fail. On a real cluster a cancelled `gather(upload(), ...)` with `finally: while pending: await sleep(1)` never ends, though it does under loop rules 2 |
+| Clean-ups that have begun keep their work, and the other tasks are cancelled together | One expected failure passes | 12 tests fail |
+| The same, but only after a return or a restart | On a real cluster the agents that return end, and so does the `gather` | 5 tests fail, and the hang stays after a cancel |
+
+In every form the generated programs of `test_like_asyncio.py` fail (seed 1011 in all three): a background task's
+`finally: await machine; await destroy()` is cut short in silence. I had expected the first form to lose nothing that plain asyncio gives.
+But `asyncio.run` ends the polling `gather` only by cancelling its clean-up a second time, so its rule cannot be had together with "each task
+is cancelled once". The other two forms lost nothing that I saw loop rules 2 give, but they delete no code, and trade a hang that shows,
+and that `close` ends, for a clean-up that is dropped unseen.
+
+**A paused tenant's session cannot end by `cancel` if tied work has a large result waiting.** A tester of clean-up found it, with
+`finally: await log(); task.cancel()`. The task is tied, so its results are still wanted, and `release_withheld` stores results in order. The
+small result of `log` waits behind one for which the pause leaves no room. Letting it pass was not tried. Nothing is lost, and `close` ends
+the session.

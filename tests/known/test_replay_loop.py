@@ -7,13 +7,15 @@ import msgspec
 import pytest
 
 import stoker
+from stoker.host.storage.committer import Committer
 from stoker.workflow.replay.mailbox import UNREAD
-from tests.host.rig import crash_hosts, simulated
-from tests.workflow.driver import Driver, other
+from tests.host.rig import crash_hosts, reach, simulated
+from tests.host.test_bad_moments import pause_everyone, unanswered
+from tests.workflow.driver import Driver, echo, other
 from tests.workflow.test_clean_up import cancelled
 from tests.workflow.test_like_asyncio import check_programs
 from tests.workflow.test_ties import GATHERED, POLLING, check_child_is_cancelled
-from tests.workflow.test_wind_down import check_trees
+from tests.workflow.test_wind_down import check_trees, out
 
 
 @pytest.mark.xfail(
@@ -125,3 +127,83 @@ def test_a_leftover_task_may_wait_for_its_endless_child_to_be_cancelled():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be polling for a task's work")
 def test_a_gathered_task_may_poll_until_its_endless_child_is_cancelled():
     check_child_is_cancelled(POLLING, GATHERED, "pass")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a task that a clean-up waits for is not cancelled"
+)
+@pytest.mark.parametrize("waits_for", ["task", "event"])
+def test_an_agent_that_returns_ends_though_a_leftover_task_waits_for_its_endless_child(waits_for):
+    async def tick(stopped):
+        try:
+            while True:
+                await echo("tick")
+        finally:
+            stopped.set()
+
+    async def supervise():
+        child = asyncio.create_task(tick(stopped := asyncio.Event()))
+        try:
+            await asyncio.Event().wait()
+        finally:
+            await (stopped.wait() if waits_for == "event" else asyncio.wait([child]))
+
+    async def main():
+        task = asyncio.create_task(supervise())
+        await echo("answer")
+        return task.done()
+
+    d = Driver(main)
+    d.answer(out(d)["answer"])
+    d.confirm_cancels()
+    assert d.run.ended and d.result is False
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="plain data ties only a clean-up that sleeps"
+)
+def test_a_clean_up_may_poll_for_a_task_s_work_by_making_calls():
+    done, _ = cancelled("""
+        async def main():
+            async def flush():
+                await pipeline(); pending.clear()
+            pending, task = [1], asyncio.create_task(flush())
+            try:
+                await stoker.receive()
+            finally:
+                while pending: await echo('poll')
+    """)
+    assert "deploy" in done
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its result waits behind that of the tied call"
+)
+@simulated(hosts=1)
+async def test_a_paused_session_can_be_cancelled_though_tied_work_has_a_large_result(
+    c, monkeypatch
+):
+    @c.app.tool
+    async def make(size: int, seconds: float) -> str:
+        await asyncio.sleep(seconds)
+        return "x" * size
+
+    @c.app.agent
+    async def greedy() -> None:
+        large = asyncio.gather(make(1_100_000, 10), make(300_000, 11))
+        try:
+            await asyncio.sleep(1e5)
+        finally:
+            await make(1, 0)
+            large.cancel()
+
+    await crash_hosts(c)
+    session = await c.user.open("greedy", {})
+    await asyncio.sleep(5)
+    with monkeypatch.context() as patch:
+        patch.setattr(Committer, "_commit", unanswered)
+        await reach(lambda: c.counters()["records_withheld"] == 1)
+        pause_everyone(c, monkeypatch)
+    await session.cancel()
+    await asyncio.sleep(60)
+    assert (await session.status()).state == "cancelled"
