@@ -7,7 +7,7 @@ import pytest
 from tests.sandbox.rig import failure, on, pids_in, sandboxes, until, value
 
 APP = """
-import os, time, dataclasses, stoker
+import asyncio, os, time, dataclasses, typing, pydantic, stoker
 app = stoker.App("rows")
 
 @dataclasses.dataclass
@@ -22,6 +22,18 @@ def load(gate: str) -> Rows: return {"gate": gate}
 
 @app.tool(shared=True)
 async def load_shared(gate: str) -> Rows: return {"gate": gate}
+
+class Lines(pydantic.BaseModel):
+    lines: typing.Iterable[None]
+
+@app.tool
+def lazy() -> Lines: return Lines(lines=map(time.sleep, [20]))
+
+@app.tool
+async def leaves_a_task() -> list[int]:
+    async def upload(): time.sleep(20)
+    asyncio.create_task(upload())
+    return [1]
 
 @app.stateful
 class Table:
@@ -50,3 +62,9 @@ async def test_a_results_check_has_a_limit_of_its_own(tmp_path, name, ends):
         else:
             rig.time_out()
             assert f"of {name} took more than" in failure(await answer).message
+
+
+@pytest.mark.parametrize("name", ["lazy", "leaves_a_task"])
+async def test_a_tools_own_work_after_its_return_times_out(tmp_path, name):
+    async with sandboxes(app=app_in(tmp_path)) as rig:
+        assert "ran for more than 1 s" in failure(await rig.call(name, {}, timeout_s=1)).message

@@ -106,6 +106,7 @@ class Routine:
             if type(value) is CoroutineType or inspect.isawaitable(value):
                 value = await value
         if returned and (self.cls is not None or type(value) not in SIMPLE):
+            self.signature.result.read_iterators(value, self.signature.result_what)
             returned()
         return self.signature.result.encode(value, self.signature.result_what)
 

@@ -73,6 +73,8 @@ class _Worker:
         self._of_calls: dict[int, Scope] = {}
         self._lingering: tuple[dict[int, Scope], dict[int, Scope]] = ({}, {})
         self._failures: list[tuple[Ended, Scope]] = []
+        self._untimed: int | None = None
+        """The number of the call whose timeout has ended with its body."""
         self._chores: set[asyncio.Task[None]] = set()
         self.pipe: Pipe[ToWorker] = Pipe(link.node, ToWorker, self._receive, _die)
         scopes.install(self._slot)
@@ -166,11 +168,15 @@ class _Worker:
             self.pipe.send(Ended(ended.number, ended.result, "something" if left else ""))
 
     def _prepared(self, object_id: str) -> None:
-        self.pipe.send(Prepared(self._of_objects[object_id].number))
-        self.pipe.flush()  # The method may block the loop, and its timeout starts with this.
+        self._start_timeout(self._of_objects[object_id].number)
+
+    def _start_timeout(self, number: int) -> None:
+        self.pipe.send(Prepared(number))
+        self.pipe.flush()  # The call may block the loop, and its timeout starts with this.
 
     def _saving(self, number: int) -> None:
         if os.getpid() == self._pid:  # Not in a copy that the call has forked.
+            self._untimed = number
             self.pipe.send(Saving(number))
             self.pipe.flush()
 
@@ -180,6 +186,9 @@ class _Worker:
         for _ in range(SETTLE_TURNS):
             if not (left := self._baseline.excess(scope)):
                 break
+            if self._untimed == scope.number:  # The app's code is about to run again.
+                self._untimed = None
+                self._start_timeout(scope.number)
             with suppress(asyncio.CancelledError):  # The tool may have cancelled its own task.
                 await asyncio.sleep(0)
         return left

@@ -61,7 +61,7 @@ class Reader:
         self.has_owned = any(isinstance(each, type) and issubclass(each, Owned) for each in within)
         self.has_rules = records.has_changing_rules(kind)
         self.may_rearrange = self.has_rules or any(map(records.may_rearrange, within))
-        self._is_lazy = self.has_pydantic and any(map(is_read_lazily, within))
+        self.is_lazy = self.has_pydantic and any(map(is_read_lazily, within))
         if not self.has_pydantic:
             msgspec.json.Decoder(kind)
         self._shadow = _shadow(kind)
@@ -72,7 +72,7 @@ class Reader:
         token = _MANNER.set(manner)
         try:
             value = self._zoned.read(parse(data)) if manner.zones else self._read(data)
-            return listed(value) if self._is_lazy else value
+            return listed(value) if self.is_lazy else value
         finally:
             _MANNER.reset(token)
 

@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 
 from stoker.errors import BadRequest, ConfigError
+from stoker.workflow.encoding.checked import CheckedCodec
 from stoker.workflow.encoding.codecs import Codec, codec_for, is_checked, is_first_agent
 from stoker.workflow.encoding.holes import fill_each, template
 from stoker.workflow.encoding.notes import from_output, parts_of
@@ -40,6 +41,10 @@ class Result:
 
     def decode(self, data: bytes, what: str) -> Any:
         return self._codec.decode(from_output(data), what)
+
+    def read_iterators(self, value: Any, what: str) -> None:
+        if isinstance(self._codec, CheckedCodec):
+            self._codec.read_iterators(value, what)
 
     def encode(self, value: Any, what: str, holes: list[Any] | None = None) -> bytes:
         return self._codec.encode_result(value, what, holes, final=is_first_agent())
