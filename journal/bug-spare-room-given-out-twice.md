@@ -9,6 +9,8 @@
 **Fix.** Every session that opened in the last 5 s and has taken no step counts against the free slots. The pass can only refuse more than it did. The same crowd now has 12 admitted, at 2.0x.
 Of 25 simulated crowds, on five mixes of pools and load with 0 to 7 s of typing, 16 were over 3x before and 6 are now. On 7b4c84e one was, and one more was at 3.0x.
 
+On real processes, beside 30 jobs and with 3 s of typing, the door admitted 14 before and 6 now, in each of two runs. Their steps took 2.0x before and at most 1.3x now, so only the simulator has shown the miss.
+
 **Test.** `tests/policy/test_opening.py::test_a_spare_pool_s_room_is_not_given_out_twice_while_users_type`.
 
 **Wrong guess.** I first blamed the limit on silent sessions, which expects them to use the pools as earlier ones did. Turning the pass off showed the cause.
