@@ -20,6 +20,7 @@ import msgspec
 
 import stoker
 from stoker import sim
+from stoker.client.errors import InDoubt
 from stoker.config import InstanceConfig
 from stoker.errors import Refused
 from stoker.protocol.outcomes import OK, Result, Timing
@@ -231,7 +232,8 @@ class Crowd:
                 return await self.client.open(
                     agent, id=id, tenant=tenant, wait=False, ticket=ticket
                 )
-            except Refused as refusal:
+            except (Refused, InDoubt) as error:
+                refusal = error.__cause__ if isinstance(error, InDoubt) else error
                 ticket = refusal.ticket
                 await asyncio.sleep(min(refusal.retry_after_s, patience_s))
 
@@ -280,7 +282,7 @@ class Crowd:
     async def pester(self):
         """It keeps no ticket, and the sessions that it opens take no step."""
         while self.now() < self.until_s:
-            with suppress(Refused):
+            with suppress(Refused, InDoubt):
                 session = await self.client.open("idler", tenant="green", wait=False)
                 await asyncio.sleep(1)
                 await session.close()

@@ -4,6 +4,8 @@ import asyncio
 
 import pytest
 
+from benchmarks import crowds
+from stoker import sim
 from stoker.bench.harness import run_job
 from stoker.bench.runs import make_job
 from tests.policy.office import in_office
@@ -116,6 +118,16 @@ async def test_light_users_are_admitted_while_another_pool_is_half_busy(office):
 @in_office(slots=32, model_slots=8)
 async def test_a_slow_crowd_for_a_small_pool_is_refused_while_a_larger_one_is_busy(office):
     assert await crowd_comes_to_the_spare_pool(office, 30, 4.5) <= 3
+
+
+@known("the turns that the door admits can be too many for 4 slots")
+def test_short_steps_stay_prompt_when_a_crowd_comes_to_four_slots():
+    case = crowds.Case(sandboxes=1, slots=4, hosts=1, users=30)
+
+    async def p99(seed):
+        return (await crowds.Crowd(case, seed).play()).p99
+
+    assert all(sim.run(p99(seed)) <= 3 for seed in range(1000, 1020))
 
 
 @known("no slot is kept for steps whose mean use is next to nothing")

@@ -9,9 +9,11 @@ from dataclasses import dataclass
 from random import Random
 
 import msgspec
+from msgspec.structs import replace
 
 from stoker.net.interface import Receiver
 from stoker.protocol.messages import Message
+from stoker.protocol.steps import Run
 from stoker.sim.loop import Process, running_loop
 
 _RETRANSMIT_S = 0.2
@@ -98,6 +100,8 @@ class Network:
             return
         if weather.copying:
             message = _copy(message)
+        elif type(message) is Run:  # A dispatcher may revise its hint for the next attempt.
+            message = replace(message, hint=replace(message.hint))
         if weather.duplication and self._rng.random() < weather.duplication:
             self._hold(source, target, _copy(message))
         if weather.loss and self._rng.random() < weather.loss:
