@@ -68,6 +68,12 @@ Neither was kept, since a refusal can be retried and an admission cannot be take
 The same places err the other way too. Beside 30 busy sandbox slots of 32, they let 15 users who type for 4.5 s onto 8 model slots, at 6.3x. 7b4c84e let in 8, at 1.0x. Beside 20 busy slots, users who do not type at all take 4.8x, and 2.0x on 7b4c84e.
 Why the older door admitted fewer was not traced. Places for each pool might cure both, and would be a redesign.
 
+## A crowd on four slots
+
+`benchmarks/crowds.py "sandboxes=1 slots=4 hosts=1 users=30"` holds on 5 of the 20 seeds from 1000, and on 21 of the 40 from 2000. On 7b4c84e it holds on 13 and 27. No fix was tried.
+I suspected the door's newer rules, but taking away the pass for spare pools, the limit on silent sessions or the lifting of limits each left it at 5 of 20.
+On the first ten seeds the step lies between `387b7af` and `f08533d`, where the policy did not change. So part of it may be a shift in timing at start-up, which I did not check.
+
 ## A long wait at the gate
 
 [The faster line](bug-line-of-turns-moves-too-slowly.md) is off while caches are over half full or short steps queue. Starting more turns there would make every session's steps late.

@@ -2,6 +2,37 @@
 
 Figures are written `slowdown.p99` / `short_steps.p99_warm` unless a column says otherwise.
 
+## On commit `e8e0bc3` (simulated)
+
+    stoker bench SCENARIO --sim --seed SEED --set run.drain_s=1500
+
+Seeds 81521 and 81522 were chosen before any result, and no other was run. A first start on `ff0d193` was stopped after six minutes, with no run finished, because [the door changed](bug-spare-room-given-out-twice.md).
+All twelve runs were valid, with no wrong answer or violation. They took 15 to 31 minutes each on a busy machine, and `noisy-tenant` an hour.
+
+| scenario | short steps (target 3) | warm | longest stall, s | slowdown p99 | unfinished turns, % |
+|---|---|---|---|---|---|
+| `noisy-tenant --scale 0.02` | 2.33, 2.46 | 3.0, 3.1 | 5, 6 | 9.3, 9.2 | 2.8, 4.8 |
+| `gpu-prefixes --scale 0.04 --set models.host_cache_tokens=0` | 1.50, 1.32 | 22.1, 23.1 | 111, 75 | 99, 91 | 6.7, 6.4 |
+| `gpu-trace --scale 0.04 --set load.sessions=33600 --set load.trace=FILE` | 1.39, 1.39 | 35.1, 29.1 | 75, 125 | 208, 223 | 8.4, 9.8 |
+| `peak --scale 0.04` | 1.95, 1.74 | 2.1, 1.9 | 34, 4 | 1.05, 1.02 | 0.1, 0.1 |
+| `head-of-line --scale 0.04` | 1.70, 1.57 | 1.8, 1.6 | 83, 8 | 1.38, 1.09 | 0, 0.1 |
+| `launch-day --scale 0.02` | 2.59, 2.56 | 3.0, 3.0 | 47, 33 | 57, 53 | 11.4, 10.4 |
+
+For `noisy-tenant`, the short steps and stalls are those of the kind `coding`. Its batch tenant asks for more than the fleet has, and that tenant's own short steps take 1,453x and 963x.
+Every row keeps short steps within 3x. The kind `refactor` of `gpu-prefixes` alone took 3.82x and 1.64x, and the few short runs of `tests` in `head-of-line` took 37x on the first seed.
+That seed's stalls of 83 s in `head-of-line` and 34 s in `peak` are longer than those of earlier seeds, which were at most 28 and 5 s. They were not traced, and no older policy was run on that seed.
+
+The crowds of docs/policy.md were run again too. Five cases held as often as before or more often. The case with faults [crashed](bug-simulated-nodes-share-a-hint.md), and held on 19 of 20 once that was fixed. The case of 4 slots [got worse](open-scheduling.md#a-crowd-on-four-slots).
+
+`experiments/cuts/cut.toml` gave these short steps. Reports now cover a longer time after a fault, so they cannot be compared with [the earlier ones](cuts.md).
+
+| Seed | 6601 | 6604 | 6605 | 6606 | 6607 | 6608 |
+|---|---|---|---|---|---|---|
+| Dropped caches | 2.50 | 2.82 | 2.40 | 2.94 | 2.27 | 2.82 |
+| The split | 2.70 | 3.29 | 2.78 | 3.54 | 2.60 | 3.57 |
+
+The GPU curves, the curve of `peak` and the mechanisms' table were not run again.
+
 ## On commit `982a41e`
 
 The command and the VMs are as in the next section, and the seeds were fresh. All were valid, with no wrong answer or violation. The rows are in `benchmarks/results/headline-0.3.0.jsonl`.
