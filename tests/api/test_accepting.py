@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import os
 import socket
 import sys
 from contextlib import ExitStack, closing, suppress
@@ -136,7 +137,9 @@ async def test_a_local_upload_that_waits_holds_little_in_the_kernel(rig, crowded
     for _ in range(2):
         await connect(crowded, head(f"PUT {SEND}", MIB) + b'"')
     await round_trip(crowded, "ann", "small")
-    waiting, taken = await connect(crowded, head(f"PUT {SEND}", 8 * MIB)), 0
+    # Linux sizes a new socket's buffer from what it remembers of that pair of addresses.
+    unused = socket.inet_ntoa(b"\x7f" + os.urandom(2) + b"\x4d")
+    waiting, taken = await connect(crowded, head(f"PUT {SEND}", 8 * MIB), source=unused), 0
     for _ in range(5):
         with suppress(BlockingIOError):
             taken += waiting.send(bytes(8 * MIB))

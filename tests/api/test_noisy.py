@@ -37,9 +37,11 @@ def connect():
     """Sends some bytes on a socket with a small buffer, which is closed with the test."""
     with ExitStack() as sockets:
 
-        async def connect(url, data):
+        async def connect(url, data, source=None):
             client, loop = sockets.enter_context(socket.socket()), asyncio.get_running_loop()
             client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            if source:
+                client.bind((source, 0))
             client.setblocking(False)
             await loop.sock_connect(client, split_address(url.removeprefix("http://")))
             await loop.sock_sendall(client, data)
