@@ -15,6 +15,9 @@ Giving Stoker's own writer another schema would have left the leak in the app's 
 halfway left the next with only the later items. It now also rewinds when its length is asked, which Pydantic does before each pass to JSON.
 That is not documented, so `test_a_union_member_that_gives_up_halfway_loses_no_items` guards it.
 
+The tester then found that a loop over `model_dump()`'s view of the field never ended if it sent the model. A field that is being read is
+now replaced by a copy before it is written. What is left of that is in `open-values.md`.
+
 **Test.** `test_items_are_written_by_their_annotation_each_time` and those after it, in `tests/workflow/test_iterable_fields.py`.
 
 **Cost.** One Python call for each item that is written. It was not measured. A saved object that holds such a field names this class.

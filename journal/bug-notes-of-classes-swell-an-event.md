@@ -8,6 +8,8 @@
 
 **Fix.** Places are merged once their keys come to 16,384 characters, as they already were beyond 1,000 places. The size is checked last.
 
-**Tests.** The last two in `tests/workflow/test_records_for_clients.py`.
+The same tester found that these notes showed the keys of a dict that a serializer hides. Below a model with serializers, they now have `*`.
+
+**Tests.** The last three in `tests/workflow/test_records_for_clients.py`.
 
 **Cost.** None that is new. Below those limits, each record in a dict still has a note of about 50 bytes.

@@ -67,3 +67,15 @@ unless its writer knew the class and marked it `literal`. Reading all such types
 A request's digest covers its notes, and those name its classes and their modules. Leaving the names out would take `Reject` for a repeat of
 `Approve` with the same id and fields, which is worse than a false `Conflict`. Leaving out only the module would mend a class that has
 moved, and was not tried. Its test is in `tests/known/test_clients.py`.
+
+## `next` on an `Iterable` field
+
+The field is a list that must also answer Pydantic's `next`, which it cannot tell from the app's. So a loop after `next` sees the first item
+again. I tried making a loop go on from that cursor, but a union's abandoned pass then lost items, and the rewinding that mends that is also
+set off by `list()`. A plain list fails loudly here, but writes hidden fields, and Pydantic's own iterator loses items. Both are worse.
+
+## What the notes of an event's classes get wrong
+
+They name no enums, and a `RootModel` on one side moves the place that they name. They cannot tell a validator's conversion from a union's
+mistake, and once places are merged they confuse one field with another. The walks that take all notes follow every path of a graph, also
+where a serializer writes only names. A tester found these last, and no fix was tried.

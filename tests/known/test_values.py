@@ -3,7 +3,7 @@
 import asyncio
 import time
 from datetime import date, datetime
-from typing import Any
+from typing import Annotated, Any
 
 import pydantic
 import pytest
@@ -13,11 +13,20 @@ from stoker.workflow.calls import Blocking
 from stoker.workflow.replay import watchdog
 from tests.sandbox.rig import failure, pids_in, sandboxes
 from tests.sandbox.test_checking_results import app_in
-from tests.workflow.doors import answer, as_an_event, as_argument, by_send, received, tool_of
+from tests.workflow.doors import (
+    answer,
+    as_an_event,
+    as_argument,
+    by_send,
+    read_by_a_client,
+    received,
+    tool_of,
+)
 from tests.workflow.driver import Driver
-from tests.workflow.test_clients_records import PARIS
+from tests.workflow.test_clients_records import PARIS, Approve, Colour, Fruit, Reject
 from tests.workflow.test_iterable_fields import Order, OwnReader
 from tests.workflow.test_ordinary_values import counted
+from tests.workflow.test_records_for_clients import REJECT, event, model
 
 
 class Patch(pydantic.BaseModel):
@@ -102,3 +111,55 @@ def test_sending_a_copy_of_a_model_leaves_the_originals_iterable_field():
 def test_a_model_that_reads_its_own_json_takes_text_for_text_or_an_iterable():
     sent = OwnReader(messages=[{"content": "hi"}])
     assert as_an_event(OwnReader, sent).messages == sent.messages
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Pydantic needs `next` to write it")
+def test_next_takes_an_item_out_of_an_iterable_field():
+    amounts = as_argument(Order, Order(amounts=[1, 2])).amounts
+    assert (next(amounts), list(amounts)) == (1, [2])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no note names the class there")
+@pytest.mark.parametrize(
+    ("union", "value"), [(Approve | Reject, REJECT), (Colour | Fruit, Fruit.ORANGE)]
+)
+def test_an_event_is_not_read_as_another_member_in_a_root_model_or_of_enums(union, value):
+    try:
+        arrived = read_by_a_client(pydantic.RootModel[union], event(Any, value))
+    except stoker.BadRequest:
+        return
+    assert arrived.root == value
+
+
+CONVERTED = pydantic.AfterValidator(lambda each: Approve(order=each.order))
+
+
+@pytest.mark.xfail(strict=True, raises=stoker.BadRequest, reason="classes are only counted")
+@pytest.mark.parametrize(
+    ("kind", "value"),
+    [
+        (Annotated[Reject | Approve, CONVERTED], REJECT),
+        (
+            model("Two", a=dict[str, Reject | Approve], b=dict[str, dict]),
+            {"a": {str(n): REJECT for n in range(2000)}, "b": {"x": REJECT}},
+        ),
+    ],
+)
+def test_an_event_that_no_union_mistakes_is_not_refused(kind, value):
+    assert read_by_a_client(kind, event(Any, value))
+
+
+@pytest.mark.xfail(strict=True, raises=Blocking, reason="its notes follow every path")
+def test_a_graph_that_is_written_by_names_can_be_emitted(monkeypatch):
+    class Task(pydantic.BaseModel):
+        after: Annotated[list["Task"], pydantic.PlainSerializer(lambda tasks: len(tasks))]
+
+    tasks = []
+    for _ in range(30):
+        tasks.append(Task(after=tasks[-2:]))
+
+    async def main():
+        await stoker.emit(tasks[-1])
+
+    monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", 0.1)
+    assert len(Driver(main).out) == 1

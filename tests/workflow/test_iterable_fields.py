@@ -200,3 +200,11 @@ def test_a_union_member_that_gives_up_halfway_loses_no_items(door):
     message = {"content": [{"marks": [1]}, {"url": "a"}, {"marks": [2]}]}
     arrived = door(kind, {"message": message})
     assert door(kind, arrived).model_dump(mode="json") == {"message": message}
+
+
+def test_sending_a_model_does_not_disturb_a_loop_over_its_dump():
+    order, seen = as_argument(Order, Order(amounts=[1, 2, 3])), []
+    for _, amount in zip(range(9), order.model_dump()["amounts"], strict=False):
+        seen.append(amount)
+        assert as_argument(Order, order).amounts == [1, 2, 3]
+    assert seen == [1, 2, 3]

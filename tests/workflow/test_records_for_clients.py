@@ -1,7 +1,7 @@
 """An agent does not know the type that a client will read its events and its result as."""
 
 from enum import StrEnum
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
 import pydantic
 import pytest
@@ -151,3 +151,9 @@ def test_the_notes_of_classes_count_towards_an_events_size():
     assert write_event([text, {"order": 7}], "it")
     with pytest.raises(TooLarge):
         write_event([text, REJECT], "it")
+
+
+def test_notes_of_classes_do_not_show_keys_that_a_serializer_hides():
+    hide = pydantic.PlainSerializer(lambda by_key: [*by_key.values()])
+    usage = model("Usage", by_key=Annotated[dict[str, Reject], hide])
+    assert b"secret" not in write_event(usage(by_key={"secret": REJECT}), "it")

@@ -48,6 +48,8 @@ def listed(value: Any, sending: bool = False, above: tuple[int, ...] = ()) -> An
         was_read, value = value.index > 0, records.Items(value)
         if sending and was_read and not value:
             raise ValueError("an `Iterable` field has been read, so it is empty: annotate `list`")
+    elif type(value) is records.Items and value.is_being_read():
+        value = records.Items(value.copy())  # Writing it would send its reader back to the start.
     if isinstance(value, (*records.SEQUENCES, *records.SETS)):
         parts: dict[Any, Any] = dict(enumerate(value))
     else:

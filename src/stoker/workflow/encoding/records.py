@@ -51,6 +51,9 @@ class Items(list[Any]):
             self._rewind()
             raise
 
+    def is_being_read(self) -> bool:
+        return bool(self._cursors)
+
     def _rewind(self) -> None:
         self._cursors.pop(threading.get_ident(), None)
 

@@ -44,13 +44,18 @@ def _as_notes(counts: Counter[tuple[_Place, type]]) -> list[Note]:
     return [Note(at, kinds=_lineage(kind), count=count) for (at, kind), count in counts.items()]
 
 
-def _classes_in(value: Any, at: _Place, above: tuple[int, ...]) -> Iterator[tuple[_Place, type]]:
+def _classes_in(
+    value: Any, at: _Place, above: tuple[int, ...], hidden: bool = False
+) -> Iterator[tuple[_Place, type]]:
+    """With `hidden`, a serializer above it may keep a dict's keys out of the JSON."""
     if _lineage(type(value)):
         yield at, type(value)
-    is_list, above = isinstance(value, records.SEQUENCES + records.SETS), (*above, id(value))
+    hidden, above = hidden or records.has_serializers(type(value)), (*above, id(value))
+    is_list = isinstance(value, records.SEQUENCES + records.SETS)
+    is_list = is_list or (hidden and isinstance(value, dict))
     for step, part in parts_of(value).items():
         if type(part) not in SIMPLE and id(part) not in above:
-            yield from _classes_in(part, (*at, _EACH if is_list else step), above)
+            yield from _classes_in(part, (*at, _EACH if is_list else step), above, hidden)
 
 
 @records.remembered
