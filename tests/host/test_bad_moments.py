@@ -243,6 +243,36 @@ async def test_a_paused_session_with_large_results_in_hand_can_be_cancelled(c, m
 
 
 @simulated(hosts=1)
+async def test_a_paused_session_can_be_cancelled_though_tied_work_has_a_large_result(
+    c, monkeypatch
+):
+    @c.app.tool
+    async def make(size: int, seconds: float) -> str:
+        await asyncio.sleep(seconds)
+        return "x" * size
+
+    @c.app.agent
+    async def greedy() -> None:
+        large = asyncio.gather(make(1_100_000, 10), make(300_000, 11))
+        try:
+            await asyncio.sleep(1e5)
+        finally:
+            await make(1, 0)
+            large.cancel()
+
+    await crash_hosts(c)
+    session = await c.user.open("greedy", {})
+    await asyncio.sleep(5)
+    with monkeypatch.context() as patch:
+        patch.setattr(Committer, "_commit", unanswered)
+        await reach(lambda: c.counters()["records_withheld"] == 1)
+        pause_everyone(c, monkeypatch)
+    await session.cancel()
+    await asyncio.sleep(60)
+    assert (await session.status()).state == "cancelled"
+
+
+@simulated(hosts=1)
 async def test_a_clean_up_s_result_passes_large_values_and_events_keep_their_order(c, monkeypatch):
     @c.app.tool
     async def make(size: int) -> str:

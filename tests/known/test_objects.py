@@ -104,8 +104,9 @@ def test_a_secret_that_a_method_reads_into_a_global_is_not_saved(tmp_path, targe
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a test for a key is no first use")
-def test_a_login_behind_a_test_for_its_header_is_not_refused(tmp_path):
-    use = "if 'token' not in S.headers: S.headers['token'] = open('main.py').read()\nreturn 1"
+@pytest.mark.parametrize("when", ["'token' not in S.headers", "True"])
+def test_a_login_from_a_file_outside_a_first_use_block_is_not_refused(tmp_path, when):
+    use = f"if {when}: S.headers['token'] = open('main.py').read()\nreturn 1"
     code = source("import requests\nS = requests.Session()", "", use)
     assert with_and_without_a_restore(tmp_path, code) == (1, 1)
 
@@ -132,6 +133,14 @@ STORED = {
     "headers that a block replaces whole": flagged(
         "import httpx\nS = httpx.Client()", "S.headers = {'token': open('key').read()}", "ready()"
     ),
+    "a service's token in a dict": source(
+        "H = {'accept': 'text'}", "", "H['token'] = os.popen('cat key').read()"
+    ),
+    "a service's token in a header": source(
+        "import requests\nS = requests.Session()",
+        "",
+        "S.headers['token'] = os.popen('cat key').read()",
+    ),
 }
 
 
@@ -156,3 +165,27 @@ def test_a_shared_object_finds_what_only_its_init_loaded():
     code = lazy("[1]", "return IT", body="def __init__(self): load()")
     (first := Process(code, alone=False).open()).use("a")
     assert Process(code, alone=False).open(first.state).use("b") == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore runs all of it again")
+@pytest.mark.parametrize(
+    "load", ["dotenv.load_dotenv('env')", "os.environ['DATABASE_URL'] = open('url').read()"]
+)
+def test_an_old_session_s_init_that_loads_the_environment_empties_its_file_once(tmp_path, load):
+    (tmp_path / "env").write_text("A_KEY=sk-0123456789")
+    (tmp_path / "url").write_text("postgres://ann:pw0123456789@db.test/shop")
+    init = f"def __init__(self): {load}; open('notes', 'w').close()"
+    use = "with open('notes', 'a') as notes: notes.write(x)\nreturn open('notes').read()"
+    write(tmp_path, main=source("import dotenv", init, use))
+    with nodes(1) as [node]:
+        _, state = node.run(tmp_path, ["a"], rules=2)
+        assert node.run(tmp_path, ["b"], state, rules=2)[0] == ["ab"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only new sessions are refused it")
+def test_an_old_session_s_login_that_each_call_reads_is_not_saved(tmp_path):
+    (tmp_path / "key").write_text("sk-0123456789")
+    use = "S.headers['Authorization'] = open('key').read()"
+    write(tmp_path, main=source("import requests\nS = requests.Session()", "", use))
+    with nodes(1) as [node]:
+        assert b"sk-0123456789" not in node.run(tmp_path, ["a"], rules=2)[1]

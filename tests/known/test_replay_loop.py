@@ -2,17 +2,17 @@
 
 import asyncio
 from contextlib import suppress
+from random import Random
 
 import msgspec
 import pytest
 
 import stoker
-from stoker.host.storage.committer import Committer
+from stoker.workflow.calls import LOOP_RULES
 from stoker.workflow.replay.mailbox import UNREAD
-from tests.host.rig import crash_hosts, reach, simulated
-from tests.host.test_bad_moments import pause_everyone, unanswered
+from tests.host.rig import crash_hosts, simulated
 from tests.workflow.driver import Driver, echo, other
-from tests.workflow.test_clean_up import cancelled
+from tests.workflow.test_clean_up import Program, cancelled
 from tests.workflow.test_like_asyncio import check_programs
 from tests.workflow.test_ties import GATHERED, POLLING, check_child_is_cancelled
 from tests.workflow.test_wind_down import check_trees, out
@@ -57,19 +57,76 @@ def test_a_receive_that_only_a_branch_not_taken_would_read_gives_its_message_bac
     assert d.result == [1, False]
 
 
-@pytest.mark.xfail(
+CANCELLED_LATE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the clean-up may be giving that task time"
 )
-def test_a_task_that_a_clean_up_cancels_late_starts_nothing_meanwhile():
-    done, _ = cancelled("""
+
+
+@CANCELLED_LATE
+@pytest.mark.parametrize(
+    "first",
+    [
+        "await steps('tidy')",
+        "for _ in range(150): await echo('tidy')",
+        "while left: await echo(left.pop()); await asyncio.sleep(1)",
+        "await asyncio.gather(limited(), limited(), limited())",
+    ],
+)
+def test_a_task_that_a_clean_up_cancels_late_starts_nothing_meanwhile(first):
+    done, _ = cancelled(f"""
         async def main():
-            task = asyncio.create_task(pipeline())
+            async def limited():
+                async with limit: await echo('tidy')
+            task, left, limit = asyncio.create_task(pipeline()), ['tidy'] * 5, asyncio.Semaphore()
             try:
                 await stoker.receive()
             finally:
-                await steps('tidy'); task.cancel()
+                {first}
+                task.cancel()
     """)
     assert "deploy" not in done
+
+
+@CANCELLED_LATE
+@pytest.mark.parametrize("first", [0, 200])
+def test_no_job_that_a_random_clean_up_only_cancels_begins_a_call(first):
+    for seed in range(first, first + 200):
+        program = Program(seed)
+        begun, _ = program.run(LOOP_RULES, Random(seed))
+        allowed = ("tidy", "wanted", *["dropped"] * (not program.is_traced))
+        assert [name for name in begun if not name.startswith(allowed)] == []
+
+
+@CANCELLED_LATE
+def test_another_task_s_clean_up_lets_nothing_go_on_that_the_agent_s_cancels_first():
+    done, _ = cancelled("""
+        async def main():
+            async def developer():
+                try: await stoker.receive()
+                finally: await asyncio.sleep(0.1); await steps('tidy')
+            task = asyncio.create_task(pipeline())
+            try:
+                await asyncio.gather(developer())
+            finally:
+                task.cancel()
+    """)
+    assert "deploy" not in done
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="naming a call ties it")
+def test_a_call_whose_id_alone_a_clean_up_reads_does_not_start():
+    async def main():
+        deploy = echo(echo("build"))
+        try:
+            await stoker.receive()
+        except asyncio.CancelledError:
+            await echo("log")
+            return deploy.id
+
+    d = Driver(main)
+    d.stop()
+    d.answer(0, "deploy")
+    assert "deploy" not in out(d)
 
 
 @pytest.mark.xfail(
@@ -176,34 +233,15 @@ def test_a_clean_up_may_poll_for_a_task_s_work_by_making_calls():
     assert "deploy" in done
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its result waits behind that of the tied call"
-)
-@simulated(hosts=1)
-async def test_a_paused_session_can_be_cancelled_though_tied_work_has_a_large_result(
-    c, monkeypatch
-):
-    @c.app.tool
-    async def make(size: int, seconds: float) -> str:
-        await asyncio.sleep(seconds)
-        return "x" * size
-
-    @c.app.agent
-    async def greedy() -> None:
-        large = asyncio.gather(make(1_100_000, 10), make(300_000, 11))
-        try:
-            await asyncio.sleep(1e5)
-        finally:
-            await make(1, 0)
-            large.cancel()
-
-    await crash_hosts(c)
-    session = await c.user.open("greedy", {})
-    await asyncio.sleep(5)
-    with monkeypatch.context() as patch:
-        patch.setattr(Committer, "_commit", unanswered)
-        await reach(lambda: c.counters()["records_withheld"] == 1)
-        pause_everyone(c, monkeypatch)
-    await session.cancel()
-    await asyncio.sleep(60)
-    assert (await session.status()).state == "cancelled"
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only names in the code are followed")
+def test_a_clean_up_keeps_a_task_that_it_finds_by_a_computed_name():
+    done, _ = cancelled("""
+        async def main():
+            it, kind = Holder(), 'release'
+            it.release_task = asyncio.create_task(pipeline())
+            try:
+                await stoker.receive()
+            finally:
+                await echo('log'); await asyncio.wait([getattr(it, kind + '_task')])
+    """)
+    assert "deploy" in done

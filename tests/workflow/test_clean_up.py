@@ -101,6 +101,7 @@ class Program:
 
     def __init__(self, seed):
         chance, before, after = Random(seed), ["it = Holder()"], ["await it.save()"]
+        self.is_traced = True
         for number in range(chance.randint(1, 5)):
             fate = chance.choice(["wanted", "dropped", "unnamed"])
             begin, wait = chance.choice(BEGINNINGS), chance.choice(WAITS)
@@ -109,6 +110,7 @@ class Program:
             names = {"n": f"{fate}{number}", "x": chance.choice(["", "it."]) + f"job{number}"}
             before.append(begin.format(**names))
             if fate == "wanted":
+                self.is_traced &= wait in WAITS[:6]
                 after += wait.format(**names), f"await echo('tidy after {number}')"
             elif fate == "dropped":
                 after += f"{names['x']}.cancel()", f"await echo('tidy after {number}')"

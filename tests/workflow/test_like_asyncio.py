@@ -423,7 +423,7 @@ class Hosted:
         return call.at if call.kind is Kind.SLEEP else self.due[index][0]
 
 
-def check(seed):
+def check(seed, work_may_go_on=False):
     """Returns how many steps were compared with plain asyncio's."""
     script = Script(seed)
     hosted, oracle = Hosted(script).run(), Plain(script).program
@@ -447,7 +447,7 @@ def check(seed):
     end = min(program.ended_at, script.stop_at) + 1e-4
     late = [name for name, (at, _) in program.steps.items() if at > end]
     late += (name for name, at in hosted.begun.items() if at > end and "kept" not in name)
-    assert [name for name in late if "tidy" not in name] == []
+    assert work_may_go_on or [name for name in late if "tidy" not in name] == []
     assert not program.cut and not program.open_blocks
     for name in hosted.begun:
         if name.endswith(("kept 1", "kept 2")):
@@ -468,11 +468,16 @@ def test_random_programs_that_name_no_sleep_keep_their_promises(first, monkeypat
     check_programs(first)
 
 
-def check_programs(first):
+@pytest.mark.parametrize("first", range(0, 1500, 500))
+def test_random_programs_whose_tied_work_goes_on_keep_their_other_promises(first):
+    check_programs(first, work_may_go_on=True)
+
+
+def check_programs(first, work_may_go_on=False):
     compared = 0
     for seed in range(first, first + 500):
         try:
-            compared += check(seed)
+            compared += check(seed, work_may_go_on)
         except AssertionError as error:
             error.add_note(f"seed {seed}: {Script(seed).plan}")
             raise

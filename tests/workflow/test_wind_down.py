@@ -333,7 +333,12 @@ def test_random_trees_of_tasks_that_name_no_sleep_stop_working_and_all_clean_up(
     check_trees(how)
 
 
-def check_trees(how):
+@pytest.mark.parametrize("how", ["cancel", "fail"])
+def test_random_trees_of_tasks_whose_tied_work_goes_on_all_clean_up(how):
+    check_trees(how, work_may_go_on=True)
+
+
+def check_trees(how, work_may_go_on=False):
     for seed in range(150):
         chance, tree = Random(seed), Tree(seed)
 
@@ -342,7 +347,7 @@ def check_trees(how):
             d.answer(chance.choice([n for name, n in out(d).items() if name != "fuse"]))
         d.stop() if how == "cancel" else d.fail(out(d)["fuse"])
         while d.out:
-            assert all(name.startswith("tidy") for name in out(d)), seed
+            assert work_may_go_on or all(name.startswith("tidy") for name in out(d)), seed
             index = chance.choice([n for n in d.out if n in d.cancels or n in out(d).values()])
             d.answer(index, status=Status.CANCELLED if index in d.cancels else Status.OK)
         assert sorted(tree.cleaned) == sorted(tree.begun), seed
