@@ -38,7 +38,6 @@ But `asyncio.run` ends the polling `gather` only by cancelling its clean-up a se
 is cancelled once". The other two forms lost nothing that I saw loop rules 2 give, but they delete no code, and trade a hang that shows,
 and that `close` ends, for a clean-up that is dropped unseen.
 
-**A paused tenant's session cannot end by `cancel` if tied work has a large result waiting.** A tester of clean-up found it, with
-`finally: await log(); task.cancel()`. The task is tied, so its results are still wanted, and `release_withheld` stores results in order. The
-small result of `log` waits behind one for which the pause leaves no room. Letting it pass was not tried. Nothing is lost, and `close` ends
-the session.
+**A task that the clean-up finds by a computed name is cancelled.** Ties are read from the names in the code, and
+`getattr(it, kind + "_task")` has none for it. [The fix for indirect ties](bug-indirect-ties-are-missed.md) left this, and the helper that
+checked the changed tests added its test. No fix was tried.

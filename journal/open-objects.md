@@ -41,3 +41,11 @@ A login from a file behind a test for its key worked in format 2, which did not 
 A method that uses a login without coming to its block was at first always refused. A tester's `health()` and public helpers then failed, so that now happens only if no method both comes to the block and uses what it made. A `health()` cannot be told from a method that has forgotten to log in. Saving a configuration that such a method reads was also built and undone, since its block then never ran again, and lost its other effects. That still happens, as in format 2, to a block that reads the object's state.
 
 If a block sets a header through a helper or from the environment, a change to it is refused only in the process where the block first ran. After a restore the header is there already, so the block is not seen to set it.
+
+## Sessions of format 2
+
+A restore repeats an `__init__` that loaded the environment, so one that empties a file loses what the methods wrote. Format 2 does the same, and stopping it broke live objects (`bug-live-objects-change-at-an-upgrade.md`).
+
+The helper that checked the changed tests found one form that format 2 does not have, on a real cluster. An old session makes an object after the upgrade, and its `__init__` reads a URL with a password from a file into `DATABASE_URL`. Format 2 knew a secret only by its name, so it saved that variable and did not repeat `__init__`. `needed_init_in_format_2` also goes by the value.
+
+A tester of objects found that an old session's login header is saved if a method reads it from a file outside a first-use block, or resets that block's flag. Format 2 saved no headers. New sessions are refused the first and leave out the second. No fix was tried.
