@@ -519,3 +519,32 @@ async def test_a_node_whose_environment_is_gone_survives_the_loss_of(lost, tmp_p
             run = step("Counter.add", target=on(1, object_id=str(number)))
             assert value(await until_settled(rig, run)) == 1
         assert rig.boxes.serving and "import" not in rig.ctx.warnings
+
+
+CART = """
+import stoker
+app = stoker.App("cart")
+RATES = [{rate}]
+@app.stateful(shared={shared})
+class Cart:
+    fee = 0
+    def __init__(self):
+        self.rates = RATES
+        {more}
+    async def read(self) -> list[int]:
+        return [self.fee, *self.rates]
+"""
+
+
+@pytest.mark.parametrize("shared", [False, True])
+async def test_an_object_made_between_a_copy_and_the_restart_sees_the_deploy(shared, tmp_path):
+    write(app := tmp_path / "cart.py", CART.format(shared=shared, rate=1, more=""))
+    async with sandboxes(app=str(app)) as rig:
+        write(app, CART.format(shared=shared, rate=2, more="self.fee = 5"))
+        rig.bind()
+        for number in range(WORKERS):
+            made = await settled(rig, "Cart.read", target=on(1, object_id=str(number)))
+            assert value(made) == [0, 1]
+    async with sandboxes(app=str(app)) as rig:
+        rig.bind()
+        assert value(await settled(rig, "Cart.read", target=on(2, made, send_state=True))) == [5, 1]

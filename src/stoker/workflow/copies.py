@@ -9,6 +9,8 @@ from contextlib import suppress
 from importlib.machinery import EXTENSION_SUFFIXES
 from types import ModuleType
 
+from xxhash import xxh3_64_intdigest
+
 from stoker.workflow.filestore import FileStore
 
 CODE_SUFFIXES = (".py", *EXTENSION_SUFFIXES)
@@ -17,6 +19,7 @@ _INSTALLED = tuple(os.path.join(each, "") for each in SITES)
 _STANDARD = os.path.join(sysconfig.get_path("stdlib"), "")
 _HEAD_BYTES = 4096
 """The start of a compiled file has the places of its parts, and the digest of its build."""
+_digests: dict[str, int] = {}
 
 
 def is_installed(path: str) -> bool:
@@ -34,6 +37,20 @@ def read_code(path: str) -> bytes | None:
             return file.read()
         return b"%d " % os.fstat(file.fileno()).st_size + file.read(_HEAD_BYTES)
     return None
+
+
+def note_loading(path: str, copy: bytes | None) -> None:
+    """A module is being made from the copy, or from its file if there is none."""
+    code = read_code(path) if copy is None else copy
+    _digests[path] = 0 if code is None else xxh3_64_intdigest(code)
+
+
+def digest_as_loaded(path: str) -> int:
+    """Of the code that this process has from a module's file, whatever is there by now. If the
+    loading was not seen, the file has to do. It is 0 if there is none."""
+    if path not in _digests:
+        note_loading(path, None)
+    return _digests[path]
 
 
 def loaded_modules() -> Iterator[tuple[str, str]]:

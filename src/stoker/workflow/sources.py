@@ -32,6 +32,7 @@ from stoker.workflow.copies import (
     is_installed,
     is_standard,
     loaded_modules,
+    note_loading,
     read_code,
 )
 from stoker.workflow.edits import Edits
@@ -108,6 +109,12 @@ class Sources:
         differs = kept is not None and kept != read_code(path)
         return (None, False) if differs and self._is_a_tools(path, module) else (kept, differs)
 
+    def _to_load(self, path: str, module: str) -> tuple[bytes | None, bool]:
+        kept, differs = self._kept(path, module)
+        if not is_standard(path):
+            note_loading(path, kept)
+        return kept, differs
+
     def _names(self, folder: str, on_disk: set[str]) -> set[str]:
         """A new file is there too, unless it would take the place of a module that the node has."""
         kept = self._copies.names_in(folder) or set()
@@ -162,7 +169,7 @@ class Sources:
 
         def path_stats(loader: SourceFileLoader, path: str) -> Any:
             stats = plain_stats(loader, path)
-            if self._kept(os.fspath(path), loader.name)[1]:
+            if self._to_load(os.fspath(path), loader.name)[1]:
                 raise OSError("its cached bytecode may be the new file's")
             return stats
 
@@ -171,7 +178,7 @@ class Sources:
             return plain_data(loader, path) if kept is None else kept
 
         def create_module(loader: ExtensionFileLoader, spec: ModuleSpec) -> Any:
-            if self._kept(path := os.fspath(loader.path), spec.name)[1]:
+            if self._to_load(path := os.fspath(loader.path), spec.name)[1]:
                 raise ImportError(
                     f"{path} has changed since this node started, and would not match the code "
                     "that it has loaded. Restart the node",

@@ -18,13 +18,13 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from contextvars import Context, ContextVar
 from enum import Enum
-from functools import cache, cached_property, partial
-from pathlib import Path
+from functools import cached_property, partial
 from types import BuiltinMethodType, FrameType, FunctionType, MethodWrapperType, ModuleType
 from typing import Any
 
 from xxhash import xxh3_64
 
+from stoker.workflow.copies import digest_as_loaded
 from stoker.workflow.objects import setups, stamps
 from stoker.workflow.objects.databases import Database, is_a_connection, is_a_cursor
 from stoker.workflow.objects.graph.layouts import SCALARS, layout_of, space_of
@@ -99,7 +99,7 @@ class Image:
         self._routing = False
         self.extend()
         self.source = self._digest_files()
-        """Of the app's files, or 0 if it has none."""
+        """Of the app's files as they were loaded, or 0 if it has none."""
 
     def is_the_apps(self, module: str | None) -> bool:
         return is_the_apps(module, self.package)
@@ -167,7 +167,8 @@ class Image:
     def _digest_files(self) -> int:
         modules = {name: each for name, each in self._modules() if self._is_beside(name, each)}
         modules |= {p.value.__name__: p.value for p in self.watched if type(p) is Module}
-        found = [_digest_file(vars(module).get("__file__")) for module in modules.values()]
+        paths = (vars(module).get("__file__") for module in modules.values())
+        found = [digest_as_loaded(str(path)) if path else 0 for path in paths]
         return xxh3_64(str(sorted(found)).encode()).intdigest() if any(found) else 0
 
     # The walk
@@ -403,14 +404,6 @@ class Image:
     def holds(self, test: Callable[[Any], bool]) -> bool:
         """Whether the import left any such value in the app."""
         return any(any(map(test, (*p.variables.values(), *p.items))) for p in self.watched)
-
-
-@cache
-def _digest_file(path: str | None) -> int:
-    try:
-        return xxh3_64(Path(path).read_bytes()).intdigest() if path else 0
-    except OSError:
-        return 0
 
 
 def _inside(item: Any) -> list[Any]:
