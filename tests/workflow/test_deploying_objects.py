@@ -639,3 +639,67 @@ def test_an_upgrade_keeps_attributes_that_are_named_like_variables(node, tmp_pat
     write(tmp_path, main="class It:\n    def use(self, x): return vars(self)")
     held = {"https://a.test/b": 1, "http://a.test": 2, "file:notes.txt": 3, "n": 4}
     assert node.run(tmp_path, [1], stored.encode(held), rules=1)[0] == [held]
+
+
+@pytest.mark.parametrize(
+    ("load", "read"),
+    [
+        ("os.environ['URL'] = open('env').read()[4:]", "os.environ['URL']"),
+        ("os.system('true'); os.environ['URL'] = open('env').read()[4:]", "os.environ['URL']"),
+        ("dotenv.load_dotenv('env'); self.url = os.environ.pop('URL')", "self.url"),
+        ("dotenv.load_dotenv('env'); URLS.append(os.environ.pop('URL'))", "URLS[0]"),
+        ("dotenv.load_dotenv('env'); os.environ['URL'] += ''", "os.environ['URL']"),
+        ("dotenv.load_dotenv('env'); os.environ['URL'] += '2'", "os.environ['URL'][:-1]"),
+    ],
+)
+def test_an_old_session_s_init_runs_again_only_where_it_did(node, tmp_path, load, read):
+    main = f"""
+import dotenv
+URLS = []
+class It:
+    def __init__(self): self._load(); open("notes", "w").close()
+    def _load(self): {load}
+    def use(self, x):
+        with open("notes", "a") as notes: notes.write(x)
+        return [open("notes").read(), {read}]
+"""
+    write(tmp_path, main=main)
+    (tmp_path / "env").write_text("URL=" + (url := "postgres://ann:pw0123456789@db.test/shop"))
+    state = None
+    for notes in ("a", "ab", "abc"):
+        answers, state = node.run(tmp_path, [notes[-1]], state, rules=2)
+        assert answers == [[notes, url]]
+
+
+@pytest.mark.parametrize("then", ["URLS.append(os.environ.pop('URL'))", "os.environ['URL'] += '2'"])
+def test_a_secret_that_no_restore_would_load_is_refused_at_once(node, tmp_path, then):
+    main = f"""
+import dotenv
+URLS = []
+class It:
+    def __init__(self): dotenv.load_dotenv("env"); {then}
+    def use(self, x): return 1
+"""
+    write(tmp_path, main=main)
+    (tmp_path / "env").write_text("URL=postgres://ann:pw0123456789@db.test/shop")
+    [refusal], _ = node.run(tmp_path, ["a"])
+    assert "when the app is imported" in str(refusal)
+
+
+@pytest.mark.parametrize(
+    "again",
+    ["os.environ['A_KEY'] = os.getenv('A_KEY')", "dotenv.load_dotenv('env', override=True)"],
+)
+def test_a_secret_that_init_loaded_can_be_set_to_what_it_was(node, tmp_path, again):
+    main = f"""
+import dotenv
+class It:
+    def __init__(self): dotenv.load_dotenv("env"); {again}
+    def use(self, x): found = os.getenv("A_KEY"); {again}; return found
+"""
+    write(tmp_path, main=main)
+    (tmp_path / "env").write_text("A_KEY=sk-0123456789")
+    state = None
+    for _ in range(3):
+        answers, state = node.run(tmp_path, ["a"], state)
+        assert answers == ["sk-0123456789"] and b"sk-0123456789" not in state

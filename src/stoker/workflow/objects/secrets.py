@@ -72,6 +72,7 @@ class Secrets:
         self._image = image
         self._values = {k: v for k, v in os.environ.items() if is_a_secret(k, v)}
         """Those that a new process will have too."""
+        self._the_nodes = frozenset(self._values)
         self._passing: dict[str, str] = {}
         """Those that it will not."""
         self._read: dict[str, bool] = {}
@@ -95,6 +96,11 @@ class Secrets:
         """With `lasting`, a restore loads it again."""
         if is_a_secret(name, value):
             (self._values if lasting else self._passing).setdefault(name, value)
+
+    def note_unloaded(self, name: str) -> None:
+        """A restore will not load it again after all."""
+        if name in self._values and name not in self._the_nodes:
+            self._passing[name] = self._values.pop(name)
 
     def are_in(self, graph: Graph) -> bool:
         secrets = (self._passing | self._values).values()

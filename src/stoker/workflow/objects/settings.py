@@ -229,7 +229,8 @@ class ChangedSettings:
         self.constructing = False
         self.has_a_spare = False
         """`__init__` has run again here, and a restore must leave what that has set."""
-        self._library_loaded = False
+        self._needed_init: set[bytes] = set()
+        """Variables for which format 2 ran `__init__` again. It knew a secret only by its name."""
         self._loaded: set[bytes] = set()
         """Variables of the environment that are not saved."""
         self.loaded_by_init: dict[str, None] = {}
@@ -255,13 +256,26 @@ class ChangedSettings:
         is_a_constant = frame is not None and value in frame.f_code.co_consts
         while frame and frame.f_code.co_name != "_find_and_load":
             frame = frame.f_back
+        by_init, by_a_library = (
+            self.constructing and not frame,
+            not is_the_apps(setter, self._package),
+        )
+        was_unsaved = by_a_library or (reads_a_file and is_a_secrets_name(name))
+        if not (by_init and was_unsaved):
+            self._needed_init.discard(key)
+        if name in self.loaded_by_init:
+            if value is not None and os.fsencode(value) == vars(os.environ)["_data"].get(key):
+                return  # It is set to what it was.
+            del self.loaded_by_init[name]
+            if self.constructing:
+                self._secrets.note_unloaded(name)
         self._loaded.discard(key)
         self._unknown.discard(key)
-        self.loaded_by_init.pop(name, None)
         if value is None or setter.startswith("stoker."):
             return
-        if not is_the_apps(setter, self._package):
-            self._library_loaded |= self.constructing and not frame
+        if by_a_library:
+            if by_init:
+                self._needed_init.add(key)
             if is_ordinary(value) and not is_a_secrets_name(name):
                 return
         elif is_a_constant or not is_a_secret(name, value) or self._secrets.is_known(value):
@@ -272,8 +286,10 @@ class ChangedSettings:
             if not reads_a_file:
                 return
         self._loaded.add(key)
-        if self.constructing and not frame:
+        if by_init:
             self.loaded_by_init[name] = None
+            if was_unsaved:
+                self._needed_init.add(key)
         self._secrets.note_loaded(name, value, lasting=self.constructing or frame is not None)
 
     def load(self, variables: dict[bytes, bytes]) -> None:
@@ -288,6 +304,7 @@ class ChangedSettings:
         """Save a variable after all."""
         self._loaded.discard(os.fsencode(name))
         del self.loaded_by_init[name]
+        self._secrets.note_unloaded(name)
 
     def save(self) -> dict[str, Any]:
         if self._unknown:
@@ -335,7 +352,7 @@ class ChangedSettings:
         return ""
 
     def needed_init_in_format_2(self) -> bool:
-        return bool(self._library_loaded or self.loaded_by_init or self.handlers())
+        return bool(self._needed_init or self.handlers())
 
     def handlers(self) -> dict[int, Any]:
         """The functions that it has set for signals."""
