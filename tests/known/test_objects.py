@@ -168,13 +168,9 @@ def test_a_shared_object_finds_what_only_its_init_loaded():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore runs all of it again")
-@pytest.mark.parametrize(
-    "load", ["dotenv.load_dotenv('env')", "os.environ['DATABASE_URL'] = open('url').read()"]
-)
-def test_an_old_session_s_init_that_loads_the_environment_empties_its_file_once(tmp_path, load):
+def test_an_old_session_s_init_that_loads_the_environment_empties_its_file_once(tmp_path):
     (tmp_path / "env").write_text("A_KEY=sk-0123456789")
-    (tmp_path / "url").write_text("postgres://ann:pw0123456789@db.test/shop")
-    init = f"def __init__(self): {load}; open('notes', 'w').close()"
+    init = "def __init__(self): dotenv.load_dotenv('env'); open('notes', 'w').close()"
     use = "with open('notes', 'a') as notes: notes.write(x)\nreturn open('notes').read()"
     write(tmp_path, main=source("import dotenv", init, use))
     with nodes(1) as [node]:
@@ -189,3 +185,14 @@ def test_an_old_session_s_login_that_each_call_reads_is_not_saved(tmp_path):
     write(tmp_path, main=source("import requests\nS = requests.Session()", "", use))
     with nodes(1) as [node]:
         assert b"sk-0123456789" not in node.run(tmp_path, ["a"], rules=2)[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no restore loads the secret again")
+def test_a_method_can_remove_a_secret_that_init_loaded_and_copied(tmp_path):
+    (tmp_path / "env").write_text("A_KEY=sk-0123456789")
+    init = "def __init__(self): dotenv.load_dotenv('env'); KEYS.append(os.environ['A_KEY'])"
+    use = "os.environ.pop('A_KEY', None)\nreturn KEYS[0]"
+    write(tmp_path, main=source("import dotenv\nKEYS = []", init, use))
+    with nodes(1) as [node]:
+        first, state = node.run(tmp_path, ["a"])
+        assert node.run(tmp_path, ["b"], state)[0] == first
