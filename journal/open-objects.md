@@ -51,3 +51,10 @@ The helper that checked the changed tests found one form that format 2 does not 
 Its fixer found a relative by reading, which stays open. A method that removes or replaces a secret that `__init__` loaded leaves a global's copy saved by a name that no restore loads. The fix covers only what `__init__` itself takes away. Going further was not tried, since texts that earlier snapshots hid would have to be refused or exposed.
 
 A tester of objects found that an old session's login header is saved if a method reads it from a file outside a first-use block, or resets that block's flag. Format 2 saved no headers. New sessions are refused the first and leave out the second. No fix was tried.
+
+## What else a saved guard's block did
+
+A tester showed that a configuration whose block names a changed global, such as a log, is saved, so that the block's `load_dotenv()` or `mount` is not repeated. Format 2 loses them too. Before `bug-a-first-use-block-loses-state.md` was fixed, format 3 ran most such blocks again or refused them.
+We kept that fix. Without it, a block that reads the last caller silently takes another after a restore, which format 2 gets right. Nothing shows whether a library's call has left something behind, and no further fix was tried.
+
+A service's token whose flag is reset is saved, since leaving out all that such a block gave lost data (`bug-fixes-to-first-use-blocks-went-too-far.md`). Running that tester's programs as one app also showed that two blocks which each set an `auth` are refused, since each counts as other code that assigns that name. No fix was tried.

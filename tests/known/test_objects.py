@@ -196,3 +196,40 @@ def test_a_method_can_remove_a_secret_that_init_loaded_and_copied(tmp_path):
     with nodes(1) as [node]:
         first, state = node.run(tmp_path, ["a"])
         assert node.run(tmp_path, ["b"], state)[0] == first
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its guard is saved")
+@pytest.mark.parametrize("effect", ["dotenv.load_dotenv('env')", "S.mount('a://', None)"])
+def test_a_block_that_names_a_log_sets_up_its_library_again(tmp_path, effect):
+    (tmp_path / "env").write_text("A_KEY=sk-0123456789")
+    code = lazy(
+        f"{{'text': open('main.py').read()}}; {effect}; len(LOG)",
+        "load(); LOG.append(x)\nreturn os.getenv('A_KEY'), list(S.adapters)",
+        "import dotenv, requests\nS, LOG = requests.Session(), []",
+    )
+    steady, moved = with_and_without_a_restore(tmp_path, code)
+    assert moved == steady
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be the object's data")
+def test_a_service_s_token_is_not_saved_although_its_flag_is_reset(tmp_path):
+    (tmp_path / "key").write_text("sk-0123456789")
+    top, block = (
+        "import requests\nS = requests.Session()",
+        "S.headers['token'] = os.popen('cat key').read()",
+    )
+    write(tmp_path, main=flagged(top, block, "global UP\nready(); UP = False"))
+    with nodes(1) as [node]:
+        assert b"sk-0123456789" not in node.run(tmp_path, ["a"])[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attributes are known by name alone")
+def test_two_blocks_can_each_give_a_client_its_auth(tmp_path):
+    top = (
+        "import httpx\nA, B = httpx.Client(verify=False), httpx.Client(verify=False)\nON = False\n"
+    )
+    top += (
+        "def other():\n    global ON\n    if not ON:\n        B.auth = 'c', 'd'\n        ON = True"
+    )
+    code = flagged(top, "A.auth = 'a', 'b'", "ready(); other(); return 1")
+    assert with_and_without_a_restore(tmp_path, code) == (1, 1)

@@ -68,6 +68,27 @@ def check_refused(run, code, words):
 
 NOTE = "LOG = []\ndef note(line): LOG.append(line)"
 AT_FIRST = "def __init__(self): load()"
+
+
+def with_auth(call, then="", init="pass"):
+    use, body = f"{call}\nreturn API.auth is None", f"def __init__(self): {init}"
+    return flagged(f"API = {CLIENTS[0]}", "API.auth = 'a', 'b'", use, body) + "\n" + then
+
+
+def with_a_reset_flag(setting):
+    body = f"""
+def begin(self, name):
+    global UP
+    if not UP:
+        {setting} = 'projects/' + name
+        UP = True
+    return {setting}
+def finish(self): global UP; UP = False
+"""
+    use = "if x == 'a': self.begin(x); self.finish()\nreturn API.headers.get('Project'), API.cert"
+    return source(f"API, UP = {CLIENTS[1]}, False", body, use)
+
+
 CARRIED = {
     "a block that reads a list of the calls": lazy(
         f"{CONFIG}, USERS[-1]", "USERS.append(x); return load()", "USERS = []"
@@ -88,6 +109,11 @@ CARRIED = {
         "API = requests.Session()",
         "def show(self): return IT",
     ).replace("\n    return IT", ""),
+    "one that reads a log, and gives an `auth`": lazy(
+        f"{CONFIG}; API.auth = 'a', 'b'; len(LOG)",
+        "load(); LOG.append(x); return API.auth is None",
+        f"API, LOG = {CLIENTS[0]}, []",
+    ),
     "one that is read with a fallback": lazy(CONFIG, "return IT or {}", body=AT_FIRST),
     "one behind a property": lazy(
         CONFIG, "return self.it", body=AT_FIRST + "\nit = property(lambda self: IT)"
@@ -95,6 +121,11 @@ CARRIED = {
     "a secret that a public helper reads": lazy(
         READ, "load(); return self.show()", body="def show(self): return IT"
     ),
+    "a header from an argument, with a reset flag": with_a_reset_flag("API.headers['Project']"),
+    "a setting from an argument, with a reset flag": with_a_reset_flag("API.cert"),
+    "an `auth` by an alias": with_auth("ensure()", "ensure = ready", "ready()"),
+    "an `auth` by a list of hooks": with_auth("HOOKS[0]()", "HOOKS = [ready]", "ready()"),
+    "an `auth` by the object's hooks": with_auth("self.hooks[0]()", init="self.hooks = [ready]"),
     "a tokenizer's settings": source(
         "H = {}", "", "H.update(json.load(open('ends.json')))\nreturn H"
     ),

@@ -36,7 +36,7 @@ class Bypass:
         self._image, self._made, self._own = image, made, own
         blocks = [each for each in blocks if each.guard == guard]
         setting = {each.code for each in blocks if guard in each.stores}
-        self._leading = _names_that_lead_to(setting or {b.code for b in blocks}, image.functions)
+        self._leading = _names_that_lead_to(setting or {b.code for b in blocks}, image)
         # `a or {}` looks like a block too.
         self._blocks = [b for b in blocks if guard in b.stores or b.names & self._leading] or blocks
         self._guard, self._guarded = guard, {each.code for each in self._blocks}
@@ -146,15 +146,16 @@ def _is_a_test(step: dis.Instruction) -> bool:
     return step.opname.startswith(("POP_JUMP", "TO_BOOL", "UNARY_NOT"))
 
 
-def _names_that_lead_to(goals: set[CodeType], functions: list[FunctionType]) -> set[str]:
-    """Those of the functions that may call them, and of the classes of such methods."""
+def _names_that_lead_to(goals: set[CodeType], image: Image) -> set[str]:
+    """Those of the functions that may call them, of the classes of such methods, and of the
+    variables that hold such functions."""
     callers: dict[str, list[CodeType]] = {}
-    for function in functions:
+    for function in image.functions:
         for name in setups.all_names(function.__code__):
             callers.setdefault(name, []).append(function.__code__)
     found, waiting = set[str](), list(goals)
     for code in waiting:
-        for name in code.co_qualname.split("."):
+        for name in (*code.co_qualname.split("."), *image.holders.get(code, ())):
             found.add(name)
             waiting += callers.pop(name, ())
     return found

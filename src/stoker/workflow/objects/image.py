@@ -19,7 +19,14 @@ from contextlib import suppress
 from contextvars import Context, ContextVar
 from enum import Enum
 from functools import cached_property, partial
-from types import BuiltinMethodType, FrameType, FunctionType, MethodWrapperType, ModuleType
+from types import (
+    BuiltinMethodType,
+    CodeType,
+    FrameType,
+    FunctionType,
+    MethodWrapperType,
+    ModuleType,
+)
 from typing import Any
 
 from xxhash import xxh3_64
@@ -75,6 +82,8 @@ class Image:
         self.watched: list[Place] = []
         """Those that can change."""
         self.functions: list[FunctionType] = []
+        self.holders: dict[CodeType, set[str]] = {}
+        """For the code of each, the variables of modules and classes that hold it, however deep."""
         self.names: set[str] = set()
         """All that the code of `functions` names."""
         self.changes = setups.Changes(set(), set(), set())
@@ -178,6 +187,8 @@ class Image:
             self._add(*waiting.popleft())
 
     def _add(self, value: Any, parent: Place | None, step: Any) -> None:
+        if type(value) is FunctionType:
+            self.holders.setdefault(value.__code__, set()).add(_variable_above(parent, step))
         if known := self.places.get(id(value)):
             is_a_name = type(parent) in (Module, Class) and len(known.aliases) < 3
             if parent and is_a_name and (known.parent, known.step) != (parent, step):
@@ -404,6 +415,12 @@ class Image:
     def holds(self, test: Callable[[Any], bool]) -> bool:
         """Whether the import left any such value in the app."""
         return any(any(map(test, (*p.variables.values(), *p.items))) for p in self.watched)
+
+
+def _variable_above(parent: Place | None, step: Any) -> str:
+    while parent and type(parent) not in (Module, Class):
+        step, parent = parent.step, parent.parent
+    return str(step)
 
 
 def _inside(item: Any) -> list[Any]:

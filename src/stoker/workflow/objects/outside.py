@@ -37,7 +37,7 @@ class Outside:
     def __init__(self, image: Image) -> None:
         self._image = image
         self.secrets = Secrets(image)
-        self._resources = Resources(image, self.secrets)
+        self._resources = Resources(image, self.secrets, lambda: not self.settings.constructing)
         self.settings = ChangedSettings(image.package, self.secrets)
         self.settings.watch_generators(image.functions)
         self._imports: dict[str, tuple[Graph | None, Graph | None]] = {}

@@ -62,8 +62,10 @@ class _Load(NamedTuple):
 
 
 class Resources:
-    def __init__(self, image: Image, secrets: Secrets) -> None:
-        self._image, self._secrets = image, secrets
+    def __init__(
+        self, image: Image, secrets: Secrets, in_a_method: Callable[[], bool] = lambda: False
+    ) -> None:
+        self._image, self._secrets, self._in_a_method = image, secrets, in_a_method
         self._loads = Loads(self._has_run, self._began, self._ended, self._ended_again)
         self._loaded: dict[tuple[Place, Any], _Load] = {}
         self._left: dict[tuple[Place, Any], tuple[Any, Callable[[], bool]]] = {}
@@ -79,6 +81,7 @@ class Resources:
         """The headers and other plain settings that blocks have given to libraries."""
         self._followed: set[Setup] = set()
         """The blocks that were seen to end."""
+        self._by_methods: set[Setup] = set()
         self._effects: dict[Setup, int] = {}
         self._by_blocks: dict[tuple[Place, Any], int] = {}
         self._opened: dict[tuple[Place, Any], int] = {}
@@ -175,6 +178,8 @@ class Resources:
             self._acted.add(setup.guard)
         image, before = self._image, self._before.pop(setup, {})
         self._followed.add(setup)
+        if self._in_a_method():
+            self._by_methods.add(setup)
         if names := {setup.guard, *setup.stores}.intersection(self._unset):
             for change in changes_in(image):
                 if change.name in names:
@@ -311,7 +316,7 @@ class Resources:
             is_held = type(change.value) not in SCALARS and id(change.value) in held
             is_held = is_held or self._has_a_held_part(change, held)
             if self._is_left(change, state, is_held):
-                left.add(_as_code_names_it(change))
+                left |= _as_code_names_it(change)
                 change.place.changed.pop(change.key, None)
                 change.place.refill &= change.key is not INSIDE
             else:
@@ -411,7 +416,8 @@ class Resources:
         if current_rules() >= 3 and is_a_setting_of_the_apps(self._image, change):
             names = {change.name, change.name.lstrip("_")}
             blocks = (s for s in self._setups if names & s.makes and self._has_run(s))
-            if not any(self._repeats(s, state) and self._is_reached(change, s) for s in blocks):
+            blocks = (s for s in blocks if s in self._by_methods or self._is_reached(change, s))
+            if not any(self._repeats(setup, state) for setup in blocks):
                 why = f"it holds a {type(change.value).__name__}. {_EACH_TIME}"
                 raise Unsavable(change.title, None, why)
 
@@ -584,8 +590,9 @@ class Resources:
 
     def _is_made_again(self, change: Change, blocks: list[Setup], state: set[str]) -> bool:
         blocks = [each for each in blocks if change.name in (each.guard, *each.stores)]
-        if (giver := self._giver_of(change)) and not self._has_run(giver):
-            blocks.append(giver)  # A method has reset its flag.
+        giver = self._giver_of(change)
+        if giver and not self._has_run(giver) and self._logins.from_a_file(change):
+            blocks.append(giver)  # A method has reset the flag of a login that cannot be saved.
         if not blocks or change.is_saved:
             return False
         if given := self._given.get(change[:2]):
@@ -658,10 +665,13 @@ def _variable_of(change: Change) -> str:
     return plain_name(step)
 
 
-def _as_code_names_it(change: Change) -> str:
-    """A client may keep its headers behind a property."""
-    is_a_librarys = change.key is INSIDE and change.place.library
-    return change.name.removeprefix("_") if is_a_librarys else change.name
+def _as_code_names_it(change: Change) -> set[str]:
+    """A client may keep its headers or its `auth` behind a property."""
+    if change.place.library and change.key is INSIDE:
+        return {change.name.removeprefix("_")}
+    if change.place.library and current_rules() >= 3:
+        return {change.name, change.name.removeprefix("_")}
+    return {change.name}
 
 
 def _calls(user: FunctionType, others: list[FunctionType]) -> bool:
