@@ -21,6 +21,14 @@ async def test_a_piece_that_a_proxy_repeats_in_mid_text_is_not_committed():
     assert result.status is not Status.OK or json.loads(result.value)["content"] == "103"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a shorter reply")
+async def test_a_stream_from_which_a_proxy_drops_a_piece_is_not_committed():
+    stream = streamed(*(delta(content=digit) for digit in "13"), delta("stop"), DONE)
+    async with engine_on(either(stream, said("103"))) as (engine, _):
+        result = await ask(engine, on_text=len)
+    assert result.status is not Status.OK or json.loads(result.value)["content"] == "103"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hang looks like a very long reply")
 def test_a_request_that_always_hangs_fails_within_half_an_hour():
     async def main(fleet):
