@@ -695,7 +695,7 @@ def test_a_secret_that_init_loaded_can_be_set_to_what_it_was(node, tmp_path, aga
 import dotenv
 class It:
     def __init__(self): dotenv.load_dotenv("env"); {again}
-    def use(self, x): found = os.getenv("A_KEY"); {again}; return found
+    def use(self, x): key = os.getenv("A_KEY"); dotenv.load_dotenv("env", override=1); return key
 """
     write(tmp_path, main=main)
     (tmp_path / "env").write_text("A_KEY=sk-0123456789")
@@ -703,3 +703,19 @@ class It:
     for _ in range(3):
         answers, state = node.run(tmp_path, ["a"], state)
         assert answers == ["sk-0123456789"] and b"sk-0123456789" not in state
+
+
+def test_a_method_s_variable_is_saved_although_init_had_loaded_the_same(node, tmp_path):
+    main = """
+import dotenv
+class It:
+    def __init__(self): dotenv.load_dotenv("env")
+    def use(self, x):
+        if x: os.environ["MODEL"] = x
+        return os.environ["MODEL"]
+"""
+    write(tmp_path, main=main)
+    (tmp_path / "env").write_text("MODEL=small-model-1")
+    _, state = node.run(tmp_path, ["small-model-1"])
+    (tmp_path / "env").write_text("MODEL=large-model-2")
+    assert node.run(tmp_path, [""], state)[0] == ["small-model-1"]

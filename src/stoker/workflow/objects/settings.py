@@ -264,8 +264,9 @@ class ChangedSettings:
         if not (by_init and was_unsaved):
             self._needed_init.discard(key)
         if name in self.loaded_by_init:
-            if value is not None and os.fsencode(value) == vars(os.environ)["_data"].get(key):
-                return  # It is set to what it was.
+            was = os.fsdecode(vars(os.environ)["_data"].get(key, b""))
+            if value == was and is_a_secret(name, was) and (by_init or by_a_library):
+                return  # The same secret is loaded again.
             del self.loaded_by_init[name]
             if self.constructing:
                 self._secrets.note_unloaded(name)
