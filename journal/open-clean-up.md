@@ -41,3 +41,8 @@ and that `close` ends, for a clean-up that is dropped unseen.
 **A task that the clean-up finds by a computed name is cancelled.** Ties are read from the names in the code, and
 `getattr(it, kind + "_task")` has none for it. [The fix for indirect ties](bug-indirect-ties-are-missed.md) left this, and the helper that
 checked the changed tests added its test. No fix was tried.
+
+**A gathered clean-up never gets the lock of a task that shares its data.** A tester found it. The clean-up sleeps, so a list that both
+name ties the lock's holder to it, and the holder is not cancelled. Such ties used to end with the agent's function. They now outlast it
+(d168192), because a gathered clean-up that polled for its flusher's work never ended. That hang is the more ordinary, so the change stays.
+No further fix was tried.

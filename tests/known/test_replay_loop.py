@@ -14,7 +14,7 @@ from tests.host.rig import crash_hosts, simulated
 from tests.workflow.driver import Driver, echo, other
 from tests.workflow.test_clean_up import Program, cancelled
 from tests.workflow.test_like_asyncio import check_programs
-from tests.workflow.test_ties import GATHERED, POLLING, check_child_is_cancelled
+from tests.workflow.test_ties import GATHERED, POLLING, check_child_is_cancelled, stop
 from tests.workflow.test_wind_down import check_trees, out
 
 
@@ -245,3 +245,39 @@ def test_a_clean_up_keeps_a_task_that_it_finds_by_a_computed_name():
                 await echo('log'); await asyncio.wait([getattr(it, kind + '_task')])
     """)
     assert "deploy" in done
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a list ties the lock's holder")
+def test_a_gathered_clean_up_that_sleeps_gets_the_lock_of_a_task_that_shares_its_data():
+    assert "last" in stop("""
+        async def supervise():
+            spawn(hold(lock := asyncio.Lock(), log := []))
+            try: await asyncio.Event().wait()
+            finally:
+                await asyncio.sleep(1)
+                async with lock: log.append(await echo('last'))
+        async def main(): await asyncio.gather(supervise(), stoker.receive())
+    """)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken to have timed out")
+@simulated(hosts=1)
+async def test_a_receive_keeps_its_place_after_a_wait_that_other_work_ended(c):
+    @c.app.tool
+    async def same(text: str) -> str:
+        return text
+
+    @c.app.agent
+    async def form() -> list[str]:
+        name, city = stoker.receive(str), stoker.receive(str)
+        await asyncio.wait([same("job"), name], return_when=asyncio.FIRST_COMPLETED)
+        place = same(city)
+        await asyncio.sleep(10)
+        return [await name, await place]
+
+    await crash_hosts(c)
+    session = await c.user.open("form", {})
+    await asyncio.sleep(5)
+    await session.send("Ann")
+    await session.send("Oslo")
+    assert await session.result() == ["Ann", "Oslo"]
