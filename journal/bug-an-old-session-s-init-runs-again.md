@@ -9,8 +9,8 @@
 **Fix.** A variable counts only if it did in format 2.
 
 That alone broke two of my own tests, since running `__init__` again had hidden another bug. A secret that `__init__` loaded and then removed or assigned was still saved by its name, which no restore could resolve. New sessions had the same mistake.
-Now it changes nothing if `__init__` or a library assigns the same secret, as in `os.environ["KEY"] = os.getenv("KEY")`. My first version let any code assign any variable so, and a tester showed that a method's choice of a model then followed a later `.env`. After any other change in `__init__`, the secret counts as one that a new process lacks: an old session saves it, as format 2 did, and a new one is refused at once.
+Now it changes nothing if `__init__` or a library assigns the same secret, as in `os.environ["KEY"] = os.getenv("KEY")`. My first version let any code assign any variable so, and a tester showed that a method's choice of a model then followed a later `.env`. I also first covered only `__init__`, and the same tester showed that a method's change left an old session's object unrestorable. After any other change, the secret counts as one that a new process lacks: an old session saves it, as format 2 did, and a new one is refused at once.
 
-**Tests.** `test_an_old_session_s_init_runs_again_only_where_it_did` and the three after it in `tests/workflow/test_deploying_objects.py`.
+**Tests.** `test_an_old_session_s_init_runs_again_only_where_it_did` and the four after it in `tests/workflow/test_deploying_objects.py`.
 
 **Cost.** None in speed. An `__init__` that format 2 did run again still is, with its effects.

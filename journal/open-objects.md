@@ -48,8 +48,6 @@ A restore repeats an `__init__` that loaded the environment, so one that empties
 
 The helper that checked the changed tests found one form that format 2 does not have, on a real cluster. An old session makes an object after the upgrade, and its `__init__` reads a URL with a password from a file into `DATABASE_URL`. Format 2 knew a secret only by its name, so it saved that variable and did not repeat `__init__`. That form is fixed (`bug-an-old-session-s-init-runs-again.md`).
 
-Its fixer found a relative by reading, which stays open. A method that removes or replaces a secret that `__init__` loaded leaves a global's copy saved by a name that no restore loads. The fix covers only what `__init__` itself takes away. Going further was not tried, since texts that earlier snapshots hid would have to be refused or exposed.
-
 A tester of objects found that an old session's login header is saved if a method reads it from a file outside a first-use block, or resets that block's flag. Format 2 saved no headers. New sessions are refused the first and leave out the second. No fix was tried.
 
 ## What else a saved guard's block did

@@ -187,17 +187,6 @@ def test_an_old_session_s_login_that_each_call_reads_is_not_saved(tmp_path):
         assert b"sk-0123456789" not in node.run(tmp_path, ["a"], rules=2)[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no restore loads the secret again")
-def test_a_method_can_remove_a_secret_that_init_loaded_and_copied(tmp_path):
-    (tmp_path / "env").write_text("A_KEY=sk-0123456789")
-    init = "def __init__(self): dotenv.load_dotenv('env'); KEYS.append(os.environ['A_KEY'])"
-    use = "os.environ.pop('A_KEY', None)\nreturn KEYS[0]"
-    write(tmp_path, main=source("import dotenv\nKEYS = []", init, use))
-    with nodes(1) as [node]:
-        first, state = node.run(tmp_path, ["a"])
-        assert node.run(tmp_path, ["b"], state)[0] == first
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its guard is saved")
 @pytest.mark.parametrize("effect", ["dotenv.load_dotenv('env')", "S.mount('a://', None)"])
 def test_a_block_that_names_a_log_sets_up_its_library_again(tmp_path, effect):

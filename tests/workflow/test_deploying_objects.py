@@ -719,3 +719,24 @@ class It:
     _, state = node.run(tmp_path, ["small-model-1"])
     (tmp_path / "env").write_text("MODEL=large-model-2")
     assert node.run(tmp_path, [""], state)[0] == ["small-model-1"]
+
+
+@pytest.mark.parametrize("change", ["os.environ['URL'] += '2'", "del os.environ['URL']"])
+@pytest.mark.parametrize("rules", [2, 3])
+def test_a_method_s_change_to_a_loaded_secret_is_saved_or_refused(node, tmp_path, change, rules):
+    main = f"""
+URLS = []
+class It:
+    def __init__(self): os.environ["URL"] = open("url").read(); URLS.append(os.environ["URL"])
+    def use(self, x):
+        if x: {change}
+        return [os.getenv("URL"), *URLS]
+"""
+    write(tmp_path, main=main)
+    (tmp_path / "url").write_text(url := "postgres://ann:pw0123456789@db.test/shop")
+    _, first = node.run(tmp_path, [0], rules=rules)
+    [changed], state = node.run(tmp_path, [1], first, rules=rules)
+    if rules == 3:
+        assert "when the app is imported" in changed
+        changed, state = [url, url], first
+    assert changed[1] == url and node.run(tmp_path, [0], state, rules=rules)[0] == [changed]

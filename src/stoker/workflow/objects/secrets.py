@@ -101,6 +101,7 @@ class Secrets:
         """A restore will not load it again after all."""
         if name in self._values and name not in self._the_nodes:
             self._passing[name] = self._values.pop(name)
+            self._hidden = {k: v for k, v in self._hidden.items() if name not in v[1::2]}
 
     def are_in(self, graph: Graph) -> bool:
         secrets = (self._passing | self._values).values()

@@ -268,8 +268,7 @@ class ChangedSettings:
             if value == was and is_a_secret(name, was) and (by_init or by_a_library):
                 return  # The same secret is loaded again.
             del self.loaded_by_init[name]
-            if self.constructing:
-                self._secrets.note_unloaded(name)
+            self._secrets.note_unloaded(name)
         self._loaded.discard(key)
         self._unknown.discard(key)
         if value is None or setter.startswith("stoker."):
