@@ -201,6 +201,10 @@ REFUSED = {
         lazy(f"{READ}, USERS[-1]", "USERS.append(x); return load()", "USERS = []"),
         "its block reads USERS",
     ),
+    "a login from a file that an argument names, with a reset flag": (
+        with_a_reset_flag(LOGIN).replace("'projects/' + name", "open(name and 'key').read()[:-1]"),
+        "looks like a secret",
+    ),
     "an `auth` that only `__init__` gives": (
         flagged(
             f"API = {CLIENTS[0]}",

@@ -591,7 +591,11 @@ class Resources:
     def _is_made_again(self, change: Change, blocks: list[Setup], state: set[str]) -> bool:
         blocks = [each for each in blocks if change.name in (each.guard, *each.stores)]
         giver = self._giver_of(change)
-        if giver and not self._has_run(giver) and self._logins.from_a_file(change):
+        if (
+            giver
+            and not (self._has_run(giver) or giver.reads_arguments)
+            and self._logins.from_a_file(change)
+        ):
             blocks.append(giver)  # A method has reset the flag of a login that cannot be saved.
         if not blocks or change.is_saved:
             return False
