@@ -222,3 +222,11 @@ def test_two_blocks_can_each_give_a_client_its_auth(tmp_path):
     )
     code = flagged(top, "A.auth = 'a', 'b'", "ready(); other(); return 1")
     assert with_and_without_a_restore(tmp_path, code) == (1, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be meant to outlast the file")
+def test_a_method_can_set_a_secret_that_init_loaded_to_what_it_was(tmp_path):
+    (tmp_path / "env").write_text("A_KEY=sk-0123456789")
+    use = "os.environ['A_KEY'] = os.getenv('A_KEY')\nreturn os.getenv('A_KEY')"
+    code = source("import dotenv", "def __init__(self): dotenv.load_dotenv('env')", use)
+    assert with_and_without_a_restore(tmp_path, code) == ("sk-0123456789",) * 2
