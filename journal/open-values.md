@@ -79,3 +79,13 @@ set off by `list()`. A plain list fails loudly here, but writes hidden fields, a
 They name no enums, and a `RootModel` on one side moves the place that they name. They cannot tell a validator's conversion from a union's
 mistake, and once places are merged they confuse one field with another. The walks that take all notes follow every path of a graph, also
 where a serializer writes only names. A tester found these last, and no fix was tried.
+
+## More on `Iterable` fields
+
+A tester found both on real processes. No fix was tried.
+
+`while batch := list(islice(job.rows, 2))` never ends, since the field is now a list. It is a cost of
+`bug-an-iterable-field-arrives-empty.md`, and 7b4c84e does not have it.
+
+A client writes a value more than once, and only Pydantic's own iterators are replaced by lists. A generator that a validator returns is
+used up by the first writing, and arrives empty. 7b4c84e sent its items.

@@ -2,6 +2,8 @@
 
 import pytest
 
+from tests.sandbox.rig import on, sandboxes, value
+from tests.sandbox.test_deploys import settled
 from tests.workflow.objects import Process
 from tests.workflow.processes import nodes, write
 from tests.workflow.test_first_use import flagged, lazy
@@ -230,3 +232,46 @@ def test_a_method_can_set_a_secret_that_init_loaded_to_what_it_was(tmp_path):
     use = "os.environ['A_KEY'] = os.getenv('A_KEY')\nreturn os.getenv('A_KEY')"
     code = source("import dotenv", "def __init__(self): dotenv.load_dotenv('env')", use)
     assert with_and_without_a_restore(tmp_path, code) == ("sk-0123456789",) * 2
+
+
+PATCHES = """
+import dotenv
+from unittest import mock
+class It:
+    def __init__(self): dotenv.load_dotenv("env")
+    def use(self, x):
+        with mock.patch.dict(os.environ, MODE=x): return os.getenv("A_KEY")
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no restore loads it any more")
+def test_what_init_loaded_survives_a_library_that_sets_it_again(tmp_path):
+    write(tmp_path, main=PATCHES)
+    (tmp_path / "env").write_text("A_KEY=sk-0123456789")
+    with nodes(1) as [node]:
+        before, state = node.run(tmp_path, ["a"])
+        assert "BadRequest" in str(before) or node.run(tmp_path, ["b"], state)[0] == before
+
+
+LATE = """
+import stoker
+app = stoker.App("cart")
+@app.stateful(shared=True)
+class Cart:
+    fee = 0
+    def __init__(self): import fees; fees.set_up(self)
+    async def read(self) -> int: return self.fee
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="code not yet imported looks alike")
+async def test_a_second_deploy_reaches_a_helper_that_init_imports(tmp_path):
+    made = None
+    for release, body in enumerate(["pass", "pass", "cart.fee = 5"], 1):
+        (app := tmp_path / "cart.py").write_text(f"{LATE}# Release {release}")
+        (tmp_path / "fees.py").write_text(f"def set_up(cart): {body}")
+        async with sandboxes(app=str(app)) as rig:
+            rig.bind()
+            target = on(release, made, send_state=True) if made else on(1)
+            made = await settled(rig, "Cart.read", target=target)
+    assert value(made) == 5

@@ -1,7 +1,9 @@
 """Values that still change on their way."""
 
 import asyncio
+import itertools
 import time
+from collections.abc import Iterable
 from datetime import date, datetime
 from typing import Annotated, Any
 
@@ -14,6 +16,7 @@ from stoker.workflow.replay import watchdog
 from tests.sandbox.rig import failure, pids_in, sandboxes
 from tests.sandbox.test_checking_results import app_in
 from tests.workflow.doors import (
+    CLIENTS,
     answer,
     as_an_event,
     as_argument,
@@ -163,3 +166,26 @@ def test_a_graph_that_is_written_by_names_can_be_emitted(monkeypatch):
 
     monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", 0.1)
     assert len(Driver(main).out) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each `iter` begins anew")
+def test_an_iterable_field_can_be_read_in_batches():
+    class Job(pydantic.BaseModel):
+        rows: Iterable[int]
+
+    job = as_argument(Job, Job(rows=[1, 2, 3]))
+    assert [list(itertools.islice(job.rows, 2)) for _ in range(3)] == [[1, 2], [3], []]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client writes it twice")
+@pytest.mark.parametrize("door", CLIENTS)
+def test_a_client_sends_the_items_of_a_validators_generator(door):
+    class Job(pydantic.BaseModel):
+        rows: Iterable[int]
+        _positive = pydantic.field_validator("rows")(lambda rows: (n for n in rows if n > 0))
+
+    try:
+        arrived = door(Job, Job(rows=[0, 1, 2]))
+    except stoker.BadRequest:
+        return
+    assert list(arrived.rows) == [1, 2]
