@@ -64,3 +64,7 @@ A tester found both on real processes. No fix was tried.
 `mock.patch.dict(os.environ)` in a method removes each variable and sets it again. One that `__init__` had loaded then counts as a library's, so it is neither saved nor loaded by a restore. Format 2 kept it, by running `__init__` again.
 
 With `shared=True`, a restore compares `__init__`'s helpers before it has imported a module that `__init__` imports. After one deploy the record is of that missing code, so the next deploy looks like no change. Format 2 misses it too.
+
+## An attribute that is named like a variable
+
+A tester found that an upgrade from format 1 drops an attribute such as `:a.b`, which only `setattr` or `vars` can make. No fix was tried.

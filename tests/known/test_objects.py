@@ -2,6 +2,7 @@
 
 import pytest
 
+from stoker.protocol import stored
 from tests.sandbox.rig import on, sandboxes, value
 from tests.sandbox.test_deploys import settled
 from tests.workflow.objects import Process
@@ -275,3 +276,10 @@ async def test_a_second_deploy_reaches_a_helper_that_init_imports(tmp_path):
             target = on(release, made, send_state=True) if made else on(1)
             made = await settled(rig, "Cart.read", target=target)
     assert value(made) == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 2 names variables so")
+def test_an_upgrade_keeps_an_attribute_whose_name_begins_with_a_colon(tmp_path):
+    write(tmp_path, main="class It:\n    def use(self, x): return vars(self)")
+    with nodes(1) as [node]:
+        assert node.run(tmp_path, [1], stored.encode({":a.b": 1}), rules=1)[0] == [{":a.b": 1}]
