@@ -14,6 +14,9 @@ comparison took any two iterators for equal.
 **What the first version missed.** Reading JSON, Pydantic takes `"hi"` in `str | Iterable[Part]` for an iterable of characters. Nothing had
 looked at those before, so every plain user message was now refused. A type with such a union is read as Python data, where text stays text.
 
+A later tester showed that nested iterators, as from `groupby`, arrived empty, because the outer one was read to its end first. Each item is
+now listed as it is drawn.
+
 **Test.** `tests/workflow/test_iterable_fields.py`.
 
 **Cost.** One more walk of a model that has such a field, or is generic. The field is a list, so `next` needs `iter` first.

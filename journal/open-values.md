@@ -89,6 +89,3 @@ A tester found both on real processes. No fix was tried.
 
 A client writes a value more than once, and only Pydantic's own iterators are replaced by lists. A generator that a validator returns is
 used up by the first writing, and arrives empty. 7b4c84e sent its items.
-
-The same generator arrives empty from a tool with a timeout, since its result is written once beforehand. Nested iterators arrive empty or
-wrong, since the outer one is read to its end first.

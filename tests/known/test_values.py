@@ -13,7 +13,7 @@ import pytest
 import stoker
 from stoker.workflow.calls import Blocking
 from stoker.workflow.replay import watchdog
-from tests.sandbox.rig import failure, pids_in, sandboxes, value
+from tests.sandbox.rig import failure, pids_in, sandboxes
 from tests.sandbox.test_checking_results import app_in
 from tests.workflow.doors import (
     CLIENTS,
@@ -189,32 +189,3 @@ def test_a_client_sends_the_items_of_a_validators_generator(door):
     except stoker.BadRequest:
         return
     assert list(arrived.rows) == [1, 2]
-
-
-FILTERED = """
-import typing, pydantic, stoker
-app = stoker.App("rows")
-class Rows(pydantic.BaseModel):
-    rows: typing.Iterable[int]
-    @pydantic.field_validator("rows")
-    def positive(cls, rows): return (row for row in rows if row > 0)
-@app.tool
-def load() -> Rows: return Rows(rows=[0, 1, 2])
-"""
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first writing uses it up")
-async def test_a_generator_that_a_validator_returns_keeps_its_items(tmp_path):
-    (app := tmp_path / "rows_app.py").write_text(FILTERED)
-    async with sandboxes(app=str(app)) as rig:
-        result = await rig.call("load", {}, timeout_s=50)
-    assert value(result) == {"rows": [1, 2]}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the outer one is read first")
-def test_nested_iterators_are_read_in_their_order():
-    class Report(pydantic.BaseModel):
-        groups: Iterable[Iterable[int]]
-
-    sent = Report(groups=(group for _, group in itertools.groupby([1, 1, 2])))
-    assert list(map(list, as_argument(Report, sent).groups)) == [[1, 1], [2]]

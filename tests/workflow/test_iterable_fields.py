@@ -4,6 +4,7 @@ import copy
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime
+from itertools import groupby
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -208,3 +209,11 @@ def test_sending_a_model_does_not_disturb_a_loop_over_its_dump():
         seen.append(amount)
         assert as_argument(Order, order).amounts == [1, 2, 3]
     assert seen == [1, 2, 3]
+
+
+def test_an_item_is_read_before_the_next_is_drawn():
+    class Day(pydantic.BaseModel):
+        orders: Iterable[Order]
+
+    day = Day(orders=(Order(amounts=same) for _, same in groupby([5, 5, 7])))
+    assert [order.amounts for order in as_argument(Day, day).orders] == [[5, 5], [7]]

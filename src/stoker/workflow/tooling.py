@@ -105,10 +105,13 @@ class Routine:
             value = self.function(**given)
             if type(value) is CoroutineType or inspect.isawaitable(value):
                 value = await value
+        result, what = self.signature.result, self.signature.result_what
+        data = None
         if returned and (self.cls is not None or type(value) not in SIMPLE):
-            self.signature.result.read_iterators(value, self.signature.result_what)
+            if result.is_lazy:  # Writing it is the tool's own work, and can be done only once.
+                data = result.encode(value, what)
             returned()
-        return self.signature.result.encode(value, self.signature.result_what)
+        return data or result.encode(value, what)
 
     async def open(self, init_args: bytes, state: bytes | None) -> object:
         """The object as of `state`, or a new one for None."""

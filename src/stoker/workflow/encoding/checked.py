@@ -121,10 +121,10 @@ class CheckedCodec:
         A `final` result is its session's."""
         return self._encode(what, _Use.OUTPUT if final else _Use.RESULT, value, (), holes)
 
-    def read_iterators(self, value: Any, what: str) -> None:
-        """Runs the code behind its `Iterable` fields now. They keep their items."""
-        if self._reader.is_lazy:
-            Writer().write(value, what)
+    @property
+    def is_lazy(self) -> bool:
+        """Whether writing a value may run the code behind an `Iterable` field."""
+        return self._reader.is_lazy
 
     def _encode(
         self,

@@ -45,10 +45,13 @@ def listed(value: Any, sending: bool = False, above: tuple[int, ...] = ()) -> An
     if type(value) in _ATOMS:
         return value
     if type(value).__name__ == "ValidatorIterator":
-        was_read, value = value.index > 0, records.Items(value)
+        was_read = value.index > 0
+        # An item's own iterator may be good only until the next is drawn, as in `groupby`.
+        value = records.Items(listed(item, sending, above) for item in value)
         if sending and was_read and not value:
             raise ValueError("an `Iterable` field has been read, so it is empty: annotate `list`")
-    elif type(value) is records.Items and value.is_being_read():
+        return value
+    if type(value) is records.Items and value.is_being_read():
         value = records.Items(value.copy())  # Writing it would send its reader back to the start.
     if isinstance(value, (*records.SEQUENCES, *records.SETS)):
         parts: dict[Any, Any] = dict(enumerate(value))

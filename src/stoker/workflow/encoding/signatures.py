@@ -42,9 +42,9 @@ class Result:
     def decode(self, data: bytes, what: str) -> Any:
         return self._codec.decode(from_output(data), what)
 
-    def read_iterators(self, value: Any, what: str) -> None:
-        if isinstance(self._codec, CheckedCodec):
-            self._codec.read_iterators(value, what)
+    @property
+    def is_lazy(self) -> bool:
+        return isinstance(self._codec, CheckedCodec) and self._codec.is_lazy
 
     def encode(self, value: Any, what: str, holes: list[Any] | None = None) -> bytes:
         return self._codec.encode_result(value, what, holes, final=is_first_agent())
