@@ -30,3 +30,18 @@ On eleven such VMs an earlier commit missed, with an overhead of 259 ms and a pa
 A turn lasts minutes, so the slowdowns mix the faults. Release 0.1.0 ran the same faults on 50 VMs with no wrong answer, but its load
 generator fell behind, so that run's times are not valid.
 ```
+
+## A step in `peak`, format 2 against 0.3.0
+
+`stoker bench peak --scale 0.1 --speed 3 --seed 9412 --set run.warmup_s=270 --set run.measure_s=90 --set run.drain_s=0 --set 'load.bursts=[]'`, on an idle 32-core VM.
+The versions ran alternately, three times each. Figures are medians and ranges. The aim was to be no worse than release 0.3.0, and it is **missed** on CPU and memory.
+
+| | commit `7f22cbf` | release 0.3.0 |
+|---|---|---|
+| short steps | 1.65 (1.65 to 1.66) | 1.63 (1.61 to 1.64) |
+| overhead p50, ms | 9.3 (9.0 to 10.0) | 8.7 (7.9 to 8.8) |
+| overhead p99, ms | 21.7 (19.1 to 27.1) | 19.2 (18.8 to 20.4) |
+| cores of the runtime and the ledger | **3.85** (3.74 to 4.20) | 3.49 (3.22 to 3.51) |
+| memory, GB | **3.05** | 2.86 |
+
+Most of the added CPU pays for running agents in worker processes. [The journal](agents-in-workers.md) has what `trust_agents` saves.
