@@ -23,7 +23,7 @@ from tests.formats.app import app
 from tests.host.rig import Parrot, turn
 
 FOLDER = Path(__file__).parent
-NUMBERS = range(1, FORMAT)
+NUMBERS = range(1, FORMAT + 1)
 RECORDED_BY_S = 300
 
 

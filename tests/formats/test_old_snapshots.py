@@ -1,7 +1,7 @@
-"""Snapshots of format 2 restore whole, with what they hold from outside their objects.
+"""Released snapshots restore whole, with what they hold from outside their objects.
 
-The last release of format 2 wrote `snapshots-2.json` by running this file. For each class it has
-the snapshot after two calls, and the answers of the next two. Never record it again.
+The release of format N wrote `snapshots-N.json` by running this file. For each class it has the
+snapshot after two calls, and the answers of the next two. Never record one again.
 """
 
 import json
@@ -12,7 +12,9 @@ from pathlib import Path
 
 import pytest
 
-RECORDED = Path(__file__).with_name("snapshots-2.json")
+from stoker.protocol.stored import FORMAT
+
+FOLDER = Path(__file__).parent
 CLASSES = ["Records", "Outside", "SavesItself"]
 
 
@@ -31,12 +33,14 @@ def two_calls(name, state=None):
 
 
 @pytest.mark.parametrize("name", CLASSES)
-def test_an_object_goes_on_from_an_old_snapshot(name):
-    recorded = json.loads(RECORDED.read_text())[name]
+@pytest.mark.parametrize("number", range(2, FORMAT + 1))
+def test_an_object_goes_on_from_an_old_snapshot(number, name):
+    recorded = json.loads((FOLDER / f"snapshots-{number}.json").read_text())[name]
     assert two_calls(name, recorded["snapshot"])[0] == recorded["answers"]
 
 
 if __name__ == "__main__":
     states = {name: two_calls(name)[1] for name in CLASSES}
     found = {k: {"snapshot": v, "answers": two_calls(k, v)[0]} for k, v in states.items()}
-    RECORDED.write_text(json.dumps(found, indent=1) + "\n")
+    with (FOLDER / f"snapshots-{FORMAT}.json").open("x") as file:
+        file.write(json.dumps(found, indent=1) + "\n")
