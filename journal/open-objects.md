@@ -57,11 +57,9 @@ We kept that fix. Without it, a block that reads the last caller silently takes 
 
 A service's token whose flag is reset is saved, since leaving out all that such a block gave lost data (`bug-fixes-to-first-use-blocks-went-too-far.md`). Running that tester's programs as one app also showed that two blocks which each set an `auth` are refused, since each counts as other code that assigns that name. No fix was tried.
 
-## Two late finds
+## A late find
 
-A tester found both on real processes. No fix was tried.
-
-`mock.patch.dict(os.environ)` in a method removes each variable and sets it again. One that `__init__` had loaded then counts as a library's, so it is neither saved nor loaded by a restore. Format 2 kept it, by running `__init__` again.
+A tester found this on real processes. No fix was tried.
 
 With `shared=True`, a restore compares `__init__`'s helpers before it has imported a module that `__init__` imports. After one deploy the record is of that missing code, so the next deploy looks like no change. Format 2 misses it too.
 

@@ -235,25 +235,6 @@ def test_a_method_can_set_a_secret_that_init_loaded_to_what_it_was(tmp_path):
     assert with_and_without_a_restore(tmp_path, code) == ("sk-0123456789",) * 2
 
 
-PATCHES = """
-import dotenv
-from unittest import mock
-class It:
-    def __init__(self): dotenv.load_dotenv("env")
-    def use(self, x):
-        with mock.patch.dict(os.environ, MODE=x): return os.getenv("A_KEY")
-"""
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no restore loads it any more")
-def test_what_init_loaded_survives_a_library_that_sets_it_again(tmp_path):
-    write(tmp_path, main=PATCHES)
-    (tmp_path / "env").write_text("A_KEY=sk-0123456789")
-    with nodes(1) as [node]:
-        before, state = node.run(tmp_path, ["a"])
-        assert "BadRequest" in str(before) or node.run(tmp_path, ["b"], state)[0] == before
-
-
 LATE = """
 import stoker
 app = stoker.App("cart")

@@ -234,6 +234,8 @@ class ChangedSettings:
         self._loaded: set[bytes] = set()
         """Variables of the environment that are not saved."""
         self.loaded_by_init: dict[str, None] = {}
+        self._displaced: dict[str, str] = {}
+        """What `__init__` had loaded, where a library has since removed or replaced it."""
         self._unknown: set[bytes] = set()
         """Secrets that a method has set, and that a new process would lack."""
 
@@ -267,6 +269,8 @@ class ChangedSettings:
             was = os.fsdecode(vars(os.environ)["_data"].get(key, b""))
             if value == was and is_a_secret(name, was) and (by_init or by_a_library):
                 return  # The same secret is loaded again.
+            if by_a_library and not by_init:
+                self._displaced[name] = was
             del self.loaded_by_init[name]
             self._secrets.note_unloaded(name)
         self._loaded.discard(key)
@@ -276,6 +280,8 @@ class ChangedSettings:
         if by_a_library:
             if by_init:
                 self._needed_init.add(key)
+            elif self._displaced.get(name) == value:  # It is put back, as by `mock.patch.dict`.
+                return self._count_as_loaded(name, self._displaced.pop(name))
             if is_ordinary(value) and not is_a_secrets_name(name):
                 return
         elif is_a_constant or not is_a_secret(name, value) or self._secrets.is_known(value):
@@ -296,9 +302,12 @@ class ChangedSettings:
         """Set again what `__init__` had loaded."""
         for key, value in variables.items():
             os.environb[key] = value
-            self._loaded.add(key)
-            self.loaded_by_init[name := os.fsdecode(key)] = None
-            self._secrets.note_loaded(name, os.fsdecode(value), lasting=True)
+            self._count_as_loaded(os.fsdecode(key), os.fsdecode(value))
+
+    def _count_as_loaded(self, name: str, value: str) -> None:
+        self._loaded.add(os.fsencode(name))
+        self.loaded_by_init[name] = None
+        self._secrets.note_loaded(name, value, lasting=True)
 
     def keep(self, name: str) -> None:
         """Save a variable after all."""
