@@ -82,10 +82,7 @@ where a serializer writes only names. A tester found these last, and no fix was 
 
 ## More on `Iterable` fields
 
-A tester found both on real processes. No fix was tried.
+A tester found this on real processes. No fix was tried.
 
 `while batch := list(islice(job.rows, 2))` never ends, since the field is now a list. It is a cost of
 `bug-an-iterable-field-arrives-empty.md`, and 7b4c84e does not have it.
-
-A client writes a value more than once, and only Pydantic's own iterators are replaced by lists. A generator that a validator returns is
-used up by the first writing, and arrives empty. 7b4c84e sent its items.

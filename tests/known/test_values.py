@@ -16,7 +16,6 @@ from stoker.workflow.replay import watchdog
 from tests.sandbox.rig import failure, pids_in, sandboxes
 from tests.sandbox.test_checking_results import app_in
 from tests.workflow.doors import (
-    CLIENTS,
     answer,
     as_an_event,
     as_argument,
@@ -175,17 +174,3 @@ def test_an_iterable_field_can_be_read_in_batches():
 
     job = as_argument(Job, Job(rows=[1, 2, 3]))
     assert [list(itertools.islice(job.rows, 2)) for _ in range(3)] == [[1, 2], [3], []]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client writes it twice")
-@pytest.mark.parametrize("door", CLIENTS)
-def test_a_client_sends_the_items_of_a_validators_generator(door):
-    class Job(pydantic.BaseModel):
-        rows: Iterable[int]
-        _positive = pydantic.field_validator("rows")(lambda rows: (n for n in rows if n > 0))
-
-    try:
-        arrived = door(Job, Job(rows=[0, 1, 2]))
-    except stoker.BadRequest:
-        return
-    assert list(arrived.rows) == [1, 2]

@@ -217,3 +217,18 @@ def test_an_item_is_read_before_the_next_is_drawn():
 
     day = Day(orders=(Order(amounts=same) for _, same in groupby([5, 5, 7])))
     assert [order.amounts for order in as_argument(Day, day).orders] == [[5, 5], [7]]
+
+
+@pytest.mark.parametrize("door", DOORS)
+@pytest.mark.parametrize("kind", [Iterable[int], Iterable[int] | None])
+@pytest.mark.parametrize(
+    "keep", [lambda rows: (n for n in rows if n > 0), lambda rows: filter(None, rows)]
+)
+def test_the_items_of_a_validators_iterator_arrive(door, kind, keep):
+    class Rows(pydantic.BaseModel):
+        rows: kind
+        _positive = pydantic.field_validator("rows")(keep)
+
+    sent = Rows(rows=[0, 1, 2])
+    for each in door(Rows, sent), door(Rows, sent), sent:
+        assert list(each.rows) == [1, 2]

@@ -6,7 +6,7 @@ A value is written and compared more than once, so each such iterator is first r
 from __future__ import annotations
 
 import typing
-from collections.abc import Generator, Iterable
+from collections.abc import Generator, Iterable, Iterator
 from operator import is_
 from typing import Any
 
@@ -40,14 +40,35 @@ def is_read_lazily(kind: Any) -> bool:
     return origin in (Iterable, Generator)
 
 
-def listed(value: Any, sending: bool = False, above: tuple[int, ...] = ()) -> Any:
-    """It is changed in place where it can be, so that whoever holds it keeps the items."""
+def _names_iterable(kind: Any) -> bool:
+    origin = typing.get_origin(kind) or kind
+    return (
+        origin is Iterable
+        or origin is Generator
+        or any(map(_names_iterable, typing.get_args(kind)))
+    )
+
+
+@records.remembered
+def _iterable_fields(kind: Any) -> frozenset[str]:
+    fields = records.pydantic_fields(kind) if records.is_pydantic(kind) else {}
+    return frozenset(name for name, field in fields.items() if _names_iterable(field.annotation))
+
+
+def listed(
+    value: Any, sending: bool = False, above: tuple[int, ...] = (), declared: bool = False
+) -> Any:
+    """It is changed in place where it can be, so that whoever holds it keeps the items.
+    It is `declared` in an `Iterable` field, where a validator may have left any iterator."""
     if type(value) in _ATOMS:
         return value
-    if type(value).__name__ == "ValidatorIterator":
-        was_read = value.index > 0
+    is_pydantics = type(value).__name__ == "ValidatorIterator"
+    was_read = is_pydantics and value.index > 0
+    if is_pydantics or (
+        declared and type(value) is not records.Items and isinstance(value, Iterator)
+    ):
         # An item's own iterator may be good only until the next is drawn, as in `groupby`.
-        value = records.Items(listed(item, sending, above) for item in value)
+        value = records.Items(listed(item, sending, above, declared) for item in value)
         if sending and was_read and not value:
             raise ValueError("an `Iterable` field has been read, so it is empty: annotate `list`")
         return value
@@ -59,11 +80,13 @@ def listed(value: Any, sending: bool = False, above: tuple[int, ...] = ()) -> An
         parts = value if isinstance(value, dict) else records.written_fields(value)
     if not parts or id(value) in above:
         return value
-    items = [listed(part, sending, (*above, id(value))) for part in parts.values()]
+    is_record = records.field_names(type(value)) is not None
+    lazy = _iterable_fields(type(value)) if is_record else parts if declared else ()
+    items = [listed(part, sending, (*above, id(value)), at in lazy) for at, part in parts.items()]
     if all(map(is_, items, parts.values())):
         return value
     changed = dict(zip(parts, items, strict=True))
-    if records.field_names(type(value)) is not None:
+    if is_record:
         return records.set_fields(value, changed)
     if isinstance(value, (tuple, *records.SETS)):
         return records.with_items(value, items)
