@@ -17,7 +17,9 @@ list on a later message is in the same state as one that never will, so failing 
 [The options](unhandled-failures.md) are unchanged. The session's status could name a held failure, which needs a new field, and was not
 built. The step's timeline shows it.
 
-**A receive loses its place after a wait that other work ended.** A tester found it. With `name, city = receive(), receive()`, an
-`asyncio.wait([job, name])` that the job ends, and then a call that is given `city`, the first message goes to `city`. The tester's
-reading is that `name` is taken to have timed out. Its test passes on 7b4c84e, so it is a regression of loop rules 3. It was found too
-late to change the order of receives safely, and no fix was tried.
+**A receive can still lose its place after a wait that other work ended.** It is a regression of loop rules 3, and
+[partly fixed](bug-a-finished-wait-swaps-messages.md). Two forms remain.
+
+- A receive that is made after the wait passes it. The rule that forbids this was built, and three ordinary agents then skipped a message.
+- If the wait was for a task, `gather` or `shield` around the receive, any later receive passes it. Nothing was built for this. A task that
+  gets a message has read it, so if it kept its place, every such task that is left uncancelled would lose one.

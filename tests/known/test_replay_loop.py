@@ -14,6 +14,7 @@ from tests.host.rig import crash_hosts, simulated
 from tests.workflow.driver import Driver, echo, other
 from tests.workflow.test_clean_up import Program, cancelled
 from tests.workflow.test_like_asyncio import check_programs
+from tests.workflow.test_receives import send
 from tests.workflow.test_ties import GATHERED, POLLING, check_child_is_cancelled, stop
 from tests.workflow.test_wind_down import check_trees, out
 
@@ -260,24 +261,24 @@ def test_a_gathered_clean_up_that_sleeps_gets_the_lock_of_a_task_that_shares_its
     """)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken to have timed out")
-@simulated(hosts=1)
-async def test_a_receive_keeps_its_place_after_a_wait_that_other_work_ended(c):
-    @c.app.tool
-    async def same(text: str) -> str:
-        return text
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the agent may never read the first")
+@pytest.mark.parametrize("form", ["made later", "shield", "gather", "task"])
+def test_any_receive_keeps_its_place_after_a_wait_that_other_work_ended(form):
+    async def read(receive):
+        return await receive
 
-    @c.app.agent
-    async def form() -> list[str]:
-        name, city = stoker.receive(str), stoker.receive(str)
-        await asyncio.wait([same("job"), name], return_when=asyncio.FIRST_COMPLETED)
-        place = same(city)
-        await asyncio.sleep(10)
-        return [await name, await place]
+    async def main():
+        name = racer = stoker.receive(str)
+        city = None if form == "made later" else stoker.receive(str)
+        if form == "task":
+            racer = asyncio.create_task(read(name))
+        elif form != "made later":
+            racer = getattr(asyncio, form)(name)
+        await asyncio.wait([echo("job"), racer], return_when=asyncio.FIRST_COMPLETED)
+        place = await (stoker.receive(str) if city is None else city)
+        return [await name, place]
 
-    await crash_hosts(c)
-    session = await c.user.open("form", {})
-    await asyncio.sleep(5)
-    await session.send("Ann")
-    await session.send("Oslo")
-    assert await session.result() == ["Ann", "Oslo"]
+    d = Driver(main)
+    d.answer(1 if form == "made later" else 2)
+    send(d, "Ann", "Oslo")
+    assert d.result == ["Ann", "Oslo"]

@@ -14,6 +14,7 @@ from stoker.protocol.outcomes import Status
 from stoker.workflow.calls import LOOP_RULES, Kind
 from stoker.workflow.replay import inbox
 from stoker.workflow.replay.mailbox import UNREAD
+from tests.host.rig import crash_hosts, simulated
 from tests.workflow.driver import Driver, echo, other
 from tests.workflow.test_receives import ring, send
 from tests.workflow.test_replay import check_order
@@ -268,3 +269,103 @@ def test_neither_a_later_cancel_nor_a_method_named_exec_keeps_a_message():
     d = Driver(main, msgspec.json.encode({UNREAD: [1, 2]}))
     d.fail(*d.out)
     assert d.result == "1"
+
+
+RACE = "done, rest = await wait([{r}, echo()], return_when='FIRST_COMPLETED')"
+RACING = [
+    "{r}, b = receive(), receive(); " + RACE + "; read += [await b, await {r}][::-1]",
+    "{r}, b = receive(), receive(); " + RACE + "; await echo(b); read += [await {r}, await b]",
+]
+RACED_ONCE = "{r} = receive(); " + RACE + "; read += [{r}.result()] if {r} in done else []"
+DROPPING = [
+    RACED_ONCE,
+    RACED_ONCE + "; await echo(); {r}.cancel()",
+    RACED_ONCE + "; await echo(); [each.cancel() for each in rest]",
+    RACED_ONCE + "\nif {r} in rest: await other(); read.append(await {r})",
+    "for _ in range(3): " + RACED_ONCE,
+]
+
+
+@pytest.mark.parametrize(
+    ("rules", "steps"), [(2, [READING, RACING]), (3, [READING, RACING, DROPPING, GIVING_UP])]
+)
+def test_random_agents_keep_their_order_after_waits_that_other_work_ended(rules, steps):
+    test_random_agents_read_their_messages_in_order(rules, steps)
+
+
+@pytest.mark.parametrize("then", ["nothing", "timeout", "failure", "cancel"])
+def test_a_receive_that_outlasts_a_wait_keeps_its_place_until_it_is_given_up(then):
+    async def main():
+        name, city = stoker.receive(int), stoker.receive(int)
+        await asyncio.wait([echo(), name], return_when=asyncio.FIRST_COMPLETED)
+        if then == "timeout":
+            await asyncio.wait([name], timeout=1, return_when=asyncio.FIRST_COMPLETED)
+        elif then == "failure":
+            await asyncio.wait([name, job := other()], return_when=asyncio.FIRST_COMPLETED)
+            job.exception()
+        elif then == "cancel":
+            name.cancel()
+            name = stoker.receive(int)
+        return [await city, await name]
+
+    d = Driver(main)
+    d.answer(2)
+    if then == "timeout":
+        ring(d)
+    elif then == "failure":
+        d.fail(3)
+    d.confirm_cancels()
+    send(d, 1, 2)
+    assert d.result == ([2, 1] if then == "nothing" else [1, 2])
+
+
+def test_a_call_does_not_take_the_message_of_a_receive_that_outlasted_a_wait():
+    async def main():
+        name, city = stoker.receive(str), stoker.receive(str)
+        await asyncio.wait([echo("job"), name], return_when=asyncio.FIRST_COMPLETED)
+        await echo(city)
+        return await name
+
+    d = Driver(main)
+    d.answer(2)
+    send(d, "Ann", "Oslo")
+    assert finish(d) == ["Oslo"] and d.result == "Ann"
+
+
+def test_a_new_receive_passes_one_that_a_wait_left_to_be_cancelled_later():
+    async def main():
+        racers = echo(), stoker.receive(int)
+        _, rest = await asyncio.wait(racers, return_when=asyncio.FIRST_COMPLETED)
+        try:
+            return await stoker.receive(int)
+        finally:
+            for each in rest:
+                each.cancel()
+
+    d = Driver(main)
+    d.answer(0)
+    send(d, 1)
+    d.confirm_cancels()
+    assert d.result == 1
+
+
+@simulated(hosts=1)
+async def test_a_receive_keeps_its_place_after_a_wait_that_other_work_ended(c):
+    @c.app.tool
+    async def same(text: str) -> str:
+        return text
+
+    @c.app.agent
+    async def form() -> list[str]:
+        name, city = stoker.receive(str), stoker.receive(str)
+        await asyncio.wait([same("job"), name], return_when=asyncio.FIRST_COMPLETED)
+        place = same(city)
+        await asyncio.sleep(10)
+        return [await name, await place]
+
+    await crash_hosts(c)
+    session = await c.user.open("form", {})
+    await asyncio.sleep(5)
+    await session.send("Ann")
+    await session.send("Oslo")
+    assert await session.result() == ["Ann", "Oslo"]

@@ -61,14 +61,18 @@ class Receipt(Carrier, Future[Any]):
     def _pass_to(self, work: Work) -> None:
         if (claim := self._claim) is not None:
             claim.takers.append(work)
-            claim.awaited = True
+            claim.awaited, claim.keeps_place = True, False
             claim.inbox.join(claim)
 
     def add_done_callback(self, callback: Any, /, **options: Any) -> None:
         super().add_done_callback(callback, **options)
         if (claim := self._claim) is not None:
-            claim.awaited = True
+            claim.awaited, claim.keeps_place = True, False
             claim.inbox.join(claim)
+
+    def _outlast_wait(self) -> None:
+        if (claim := self._claim) is not None and claim.interest() is Interest.NONE:
+            claim.inbox.keep_place(claim)
 
     def set_name(self, name: object) -> None:
         """`create_task` returns a receive as it is, since a task around it would read it."""
@@ -119,6 +123,7 @@ class Claim(Work):
         "disowned",
         "fetched",
         "inbox",
+        "keeps_place",
         "listed",
         "loan",
         "passed",
@@ -133,9 +138,10 @@ class Claim(Work):
         super().__init__(receive_call(), (), None)
         self.inbox, self.codec = inbox, codec
         self.awaited = False
-        """Until it is, the agent cannot have given up on it."""
+        self.keeps_place = True
+        """It has had no waiter, or its last was a `wait` that ended with no failure or timeout."""
         self.yields_from = math.inf
-        """Its task met an exception before awaiting it, so the receives from this index pass it."""
+        """The receives from this index pass it: they follow an exception, or its last `wait`."""
         self.fetched = self.listed = False
         self.disowned = False
         """It was given up on before its message came, or cancelled since."""
@@ -232,6 +238,10 @@ class Inbox(Boundary):
             claim.listed = True
             insort(self._line, claim, key=_INDEX)
 
+    def keep_place(self, claim: Claim) -> None:
+        """It stays ahead of the receives made so far. A new one may be meant to replace it."""
+        claim.keeps_place, claim.yields_from = True, self._book.next_index
+
     def withdraw(self, claim: Claim) -> None:
         """It is being cancelled. A message that nothing has heard of is the next receive's."""
         if (loan := claim.loan) is not None:
@@ -315,7 +325,7 @@ class Inbox(Boundary):
         for claim in self._line if self._queue or len(self._line) > 1 else ():
             if claim.interest() is Interest.WAITING:
                 break
-            if not claim.awaited:
+            if claim.keeps_place:
                 doubtful[claim] = [claim.future]
         if not doubtful:
             return
@@ -407,7 +417,7 @@ class Inbox(Boundary):
             return None
         wanted = next(claim for claim, interest in ahead.items() if interest is most)
         for claim, interest in ahead.items():
-            if claim is wanted or not (claim.awaited or claim.yields_from <= wanted.call.index):
+            if claim is wanted or (claim.keeps_place and wanted.call.index < claim.yields_from):
                 break
             claim.passed |= bool(self._queue)
             if interest is Interest.NONE:
@@ -444,7 +454,7 @@ class Inbox(Boundary):
         if loan.needs_its_receive():  # Then the agent cannot reach it any more.
             return self._close(claim)
         loan.holders.clear()
-        claim.loan, claim.settled, claim.awaited = None, False, True
+        claim.loan, claim.settled, claim.awaited, claim.keeps_place = None, False, True, False
         asyncio.Future.__init__(claim.future, loop=self._loop)
         claim.future._work, claim.future._loans = claim, []
         del self._lent[claim]

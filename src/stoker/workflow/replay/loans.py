@@ -110,6 +110,9 @@ class Carrier(_Base):
     def _offer(self) -> None:
         """Like `_poll`, but it passes no older receive."""
 
+    def _outlast_wait(self) -> None:
+        """Other work has ended its `wait`, with no failure or timeout."""
+
     def result(self) -> Any:
         self._poll()
         value = super().result()
@@ -141,6 +144,8 @@ class Carrier(_Base):
             elif caller.f_code is _WAIT:
                 for loan in self._loans:
                     loan.reported = True
+        elif caller.f_code is _WAIT and not is_done(self):
+            _tell_the_pending(caller)
         return is_done(self)
 
     def _take(self, frame: FrameType | None) -> None:
@@ -188,6 +193,16 @@ def _poll_in_order(futures: Any) -> None:
         each._poll()
 
 
+def _tell_the_pending(wait: FrameType) -> None:
+    """A `wait` is sorting its futures as it ends. The first pending carrier acts for them all."""
+    names = wait.f_locals
+    is_first = not any(isinstance(each, Carrier) for each in names["pending"])
+    if is_first and _got_what_it_waited_for(wait):
+        for each in names["fs"]:
+            if isinstance(each, Carrier) and not is_done(each):
+                each._outlast_wait()
+
+
 @cache
 def _carrying(kind: type) -> type:
     """Only the few futures that get a message pay for being watched."""
@@ -222,4 +237,4 @@ def _got_what_it_waited_for(wait: FrameType) -> bool:
     names = wait.f_locals
     finished = list(filter(is_done, names["fs"]))
     enough = names["return_when"] == asyncio.FIRST_COMPLETED or len(finished) == len(names["fs"])
-    return enough and all(map(_succeeded, finished))
+    return enough and bool(finished) and all(map(_succeeded, finished))
