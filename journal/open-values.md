@@ -78,7 +78,8 @@ set off by `list()`. A plain list fails loudly here, but writes hidden fields, a
 
 They name no enums, and a `RootModel` on one side moves the place that they name. They cannot tell a validator's conversion from a union's
 mistake, and once places are merged they confuse one field with another. The walks that take all notes follow every path of a graph, also
-where a serializer writes only names. A tester found these last, and no fix was tried.
+where a serializer writes only names. Below a model that has a serializer they leave out a dict's keys, which it may hide, so a reader
+that takes that dict as a model is not checked. Testers found these last, and no fix was tried.
 
 ## More on `Iterable` fields
 

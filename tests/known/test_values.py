@@ -174,3 +174,20 @@ def test_an_iterable_field_can_be_read_in_batches():
 
     job = as_argument(Job, Job(rows=[1, 2, 3]))
     assert [list(itertools.islice(job.rows, 2)) for _ in range(3)] == [[1, 2], [3], []]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its notes leave the keys out")
+def test_members_in_a_dict_beside_a_serializer_are_not_swapped():
+    class Report(pydantic.BaseModel):
+        title: Annotated[str, pydantic.PlainSerializer(str.upper)]
+        votes: dict[str, Approve | Reject]
+
+    report = Report(title="a", votes={"ann": REJECT, "bob": Approve(order=8)})
+    kind = model(
+        "Report", title=str, votes=model("Votes", ann=Approve | Reject, bob=Reject | Approve)
+    )
+    try:
+        arrived = read_by_a_client(kind, event(Any, report))
+    except stoker.BadRequest:
+        return
+    assert dict(arrived.votes) == report.votes
