@@ -23,3 +23,7 @@ built. The step's timeline shows it.
 - A receive that is made after the wait passes it. The rule that forbids this was built, and three ordinary agents then skipped a message.
 - If the wait was for a task, `gather` or `shield` around the receive, any later receive passes it. Nothing was built for this. A task that
   gets a message has read it, so if it kept its place, every such task that is left uncancelled would lose one.
+
+**A receive that keeps its place after such a wait can hang its agent.** A tester of that fix found it in 4 of 23 programs: the wait's pending set
+still holds the receive, so it takes the message that the agent awaits from another. Loop rules 2 do the same. We kept the fix, since the swap was
+a silent wrong answer that those rules did not have.

@@ -66,3 +66,7 @@ With `shared=True`, a restore compares `__init__`'s helpers before it has import
 ## An attribute that is named like a variable
 
 A tester found that an upgrade from format 1 drops an attribute such as `:a.b`, which only `setattr` or `vars` can make. No fix was tried.
+
+## Variables and `mock.patch.dict`
+
+A variable that a library puts back counts as loaded again. A tester of that fix found two forms that it misses: a variable that a method changes inside the patch, and one that a method set before it. In both, a library is the last to set it. Nothing was tried for these.

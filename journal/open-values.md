@@ -87,3 +87,9 @@ A tester found this on real processes. No fix was tried.
 
 `while batch := list(islice(job.rows, 2))` never ends, since the field is now a list. It is a cost of
 `bug-an-iterable-field-arrives-empty.md`, and 7b4c84e does not have it.
+
+## An iterator that a validator returns
+
+Making it a list stopped a client from sending it empty. A tester then showed that it gains the faults of `next` above, and loses attributes such as
+`fieldnames`. Converting it only when it is sent failed 32 tests. We kept the fix, since the empty field takes less to trigger.
+It does not see such a field inside a `TypedDict`, which is still sent empty.

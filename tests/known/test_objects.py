@@ -264,3 +264,30 @@ def test_an_upgrade_keeps_an_attribute_whose_name_begins_with_a_colon(tmp_path):
     write(tmp_path, main="class It:\n    def use(self, x): return vars(self)")
     with nodes(1) as [node]:
         assert node.run(tmp_path, [1], stored.encode({":a.b": 1}), rules=1)[0] == [{":a.b": 1}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is neither loaded nor saved")
+@pytest.mark.parametrize("change", ["os.environ['A_KEY'] = 'dummy'", "del os.environ['A_KEY']"])
+def test_a_loaded_variable_survives_a_change_that_patch_dict_takes_back(tmp_path, change):
+    (tmp_path / "env").write_text("A_KEY=sk-0123456789")
+    use = f"k = os.getenv('A_KEY')\nif k:\n    with patch.dict(os.environ): {change}\nreturn k"
+    top = "import dotenv\nfrom unittest.mock import patch"
+    code = source(top, "def __init__(self): dotenv.load_dotenv('env')", use)
+    assert with_and_without_a_restore(tmp_path, code) == ("sk-0123456789",) * 2
+
+
+PINS = """
+from unittest.mock import patch
+class It:
+    def use(self, x):
+        if x: os.environ["MODEL"] = "gpt-4o-mini"
+        with patch.dict(os.environ, X="1"): return os.getenv("MODEL")
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a library was the last to set it")
+def test_a_variable_that_a_method_set_survives_patch_dict(tmp_path):
+    write(tmp_path, main=PINS)
+    with nodes(1) as [node]:
+        _, state = node.run(tmp_path, [1], None)
+        assert node.run(tmp_path, [0], state)[0] == ["gpt-4o-mini"]

@@ -282,3 +282,20 @@ def test_any_receive_keeps_its_place_after_a_wait_that_other_work_ended(form):
     d.answer(1 if form == "made later" else 2)
     send(d, "Ann", "Oslo")
     assert d.result == ["Ann", "Oslo"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a set counts as readable")
+def test_a_receive_that_a_wait_left_to_be_cancelled_lets_one_that_was_made_with_it_pass():
+    async def main():
+        stop, answer = stoker.receive(int), stoker.receive(int)
+        _, rest = await asyncio.wait([echo(), stop], return_when=asyncio.FIRST_COMPLETED)
+        got = await answer
+        for each in rest:
+            each.cancel()
+        return got
+
+    d = Driver(main)
+    d.answer(2)
+    send(d, 1)
+    d.confirm_cancels()
+    assert d.run.ended and d.result == 1

@@ -1,6 +1,7 @@
 """Values that still change on their way."""
 
 import asyncio
+import csv
 import itertools
 import time
 from collections.abc import Iterable
@@ -9,6 +10,7 @@ from typing import Annotated, Any
 
 import pydantic
 import pytest
+from typing_extensions import TypedDict
 
 import stoker
 from stoker.workflow.calls import Blocking
@@ -191,3 +193,32 @@ def test_members_in_a_dict_beside_a_serializer_are_not_swapped():
     except stoker.BadRequest:
         return
     assert dict(arrived.votes) == report.votes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is replaced by a list")
+@pytest.mark.parametrize(
+    ("wrap", "use", "expected"),
+    [
+        (lambda rows: map(str.upper, rows), lambda rows: [next(rows), *rows], ["A", "B"]),
+        (
+            lambda rows: map(str.upper, rows),
+            lambda rows: [list(itertools.islice(rows, 1)) for _ in range(3)],
+            [["A"], ["B"], []],
+        ),
+        (csv.DictReader, lambda rows: getattr(rows, "fieldnames", None), ["a"]),
+    ],
+)
+def test_the_iterator_that_a_validator_returns_arrives_as_it_is(wrap, use, expected):
+    class Job(pydantic.BaseModel):
+        rows: Annotated[Iterable[Any], pydantic.AfterValidator(lambda rows: wrap(rows))]
+
+    assert use(as_argument(Job, {"rows": ["a", "b"]}).rows) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a model's own fields are seen")
+def test_a_client_sends_the_items_of_a_validators_generator_in_a_typed_dict():
+    class Table(TypedDict):
+        rows: Annotated[Iterable[int], pydantic.AfterValidator(lambda rows: (n for n in rows))]
+
+    job = model("Job", table=Table)
+    assert list(by_send(job, job(table={"rows": [1, 2]})).table["rows"]) == [1, 2]
