@@ -1,6 +1,7 @@
 """Fixtures that every part's tests may use."""
 
 import asyncio
+import gc
 import inspect
 import os
 from contextlib import suppress
@@ -18,6 +19,22 @@ settings.register_profile(
     "seeded", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow]
 )
 settings.load_profile("seeded")
+
+
+@pytest.fixture(autouse=True, scope="module")
+def swept_heap():
+    """Some of what `own_heap` froze has become garbage since."""
+    gc.unfreeze()
+    gc.collect()
+    gc.freeze()
+
+
+@pytest.fixture(autouse=True)
+def own_heap():
+    """A collection of what other tests have left can take a second, and runs their finalizers.
+    It must not fall inside a test, where it would count against that test's limits."""
+    gc.collect()
+    gc.freeze()
 
 
 @pytest.fixture(autouse=True)

@@ -1,7 +1,6 @@
 """Stoker's own work on an agent's values does not park the agent, unless it never ends."""
 
 import asyncio
-import gc
 import time
 from functools import partial
 
@@ -38,15 +37,6 @@ def fan_out(kind, rows):
     return rows if len(d.out) == 10 else None
 
 
-@pytest.fixture
-def own_heap():
-    """One collection of what other tests have left could take longer than the shortened limit."""
-    gc.freeze()
-    yield
-    gc.unfreeze()
-
-
-@pytest.mark.usefixtures("own_heap")
 @pytest.mark.parametrize("door", [as_an_event, as_a_sessions_result, fan_out])
 def test_a_large_value_may_take_longer_than_an_agent_may_compute(monkeypatch, door):
     began_s = time.thread_time()
@@ -55,7 +45,6 @@ def test_a_large_value_may_take_longer_than_an_agent_may_compute(monkeypatch, do
     assert len(door(list[Row], ROWS)) == len(ROWS)
 
 
-@pytest.mark.usefixtures("own_heap")
 @pytest.mark.parametrize("large", [True, False])
 def test_so_may_a_hosts_check_but_only_of_a_large_value(monkeypatch, large):
     check = partial(tool_of(list[Row]).signature.check, write_arguments({"value": ROWS}))
