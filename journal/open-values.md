@@ -92,4 +92,3 @@ A tester found this on real processes. No fix was tried.
 
 Making it a list stopped a client from sending it empty. A tester then showed that it gains the faults of `next` above, and loses attributes such as
 `fieldnames`. Converting it only when it is sent failed 32 tests. We kept the fix, since the empty field takes less to trigger.
-It does not see such a field inside a `TypedDict`, which is still sent empty.

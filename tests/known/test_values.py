@@ -10,7 +10,6 @@ from typing import Annotated, Any
 
 import pydantic
 import pytest
-from typing_extensions import TypedDict
 
 import stoker
 from stoker.workflow.calls import Blocking
@@ -213,12 +212,3 @@ def test_the_iterator_that_a_validator_returns_arrives_as_it_is(wrap, use, expec
         rows: Annotated[Iterable[Any], pydantic.AfterValidator(lambda rows: wrap(rows))]
 
     assert use(as_argument(Job, {"rows": ["a", "b"]}).rows) == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a model's own fields are seen")
-def test_a_client_sends_the_items_of_a_validators_generator_in_a_typed_dict():
-    class Table(TypedDict):
-        rows: Annotated[Iterable[int], pydantic.AfterValidator(lambda rows: (n for n in rows))]
-
-    job = model("Job", table=Table)
-    assert list(by_send(job, job(table={"rows": [1, 2]})).table["rows"]) == [1, 2]

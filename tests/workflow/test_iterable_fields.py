@@ -1,16 +1,17 @@
 """Pydantic keeps an `Iterable` field as an iterator, which gives its items only once."""
 
 import copy
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from datetime import date, datetime
 from itertools import groupby
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, NamedTuple
 
 import pydantic
 import pytest
-from typing_extensions import TypedDict
+from typing_extensions import TypeAliasType, TypedDict
 
 import stoker
 from tests.workflow.doors import CLIENTS, INSIDE, as_an_event, as_argument, by_http, structure
@@ -232,3 +233,46 @@ def test_the_items_of_a_validators_iterator_arrive(door, kind, keep):
     sent = Rows(rows=[0, 1, 2])
     for each in door(Rows, sent), door(Rows, sent), sent:
         assert list(each.rows) == [1, 2]
+
+
+ONCE = pydantic.AfterValidator(lambda rows: (n for n in rows))
+Column = TypeAliasType("Column", Annotated[Iterable[int], ONCE])
+
+
+class Table(TypedDict):
+    rows: Annotated[Iterable[int], ONCE]
+
+
+class Sheet(NamedTuple):
+    rows: Annotated[Iterable[int], ONCE]
+
+
+@dataclass
+class Page:
+    rows: Annotated[Iterable[int], ONCE]
+
+
+@pytest.mark.parametrize("door", DOORS)
+@pytest.mark.parametrize(
+    ("kind", "given", "rows"),
+    [
+        (Table, {"rows": [1, 2]}, lambda table: table["rows"]),
+        (list[Table] | None, [{"rows": [1, 2]}], lambda tables: tables[0]["rows"]),
+        (Sheet, [[1, 2]], lambda sheet: sheet.rows),
+        (Page, {"rows": [1, 2]}, lambda page: page.rows),
+        (Column, [1, 2], lambda column: column),
+    ],
+)
+def test_so_do_those_of_one_inside_another_type(door, kind, given, rows):
+    report = pydantic.create_model("Report", part=(kind, ...))
+    sent = report(part=given)
+    for each in door(report, sent), door(report, sent), sent:
+        assert list(rows(each.part)) == [1, 2]
+
+
+@pytest.mark.parametrize("door", CLIENTS)
+@pytest.mark.parametrize("kind", [list[int], Sequence[int], Any])
+def test_a_client_refuses_a_validators_iterator_in_a_field_that_is_no_iterable(door, kind):
+    report = pydantic.create_model("Report", rows=(Annotated[kind, ONCE], ...))
+    with pytest.raises(stoker.BadRequest, match="a generator, which can be read only once"):
+        door(report, report(rows=[1, 2]))

@@ -377,6 +377,17 @@ def write_noted(
     return _with_notes(writer.write(value, what), writer, value, what, binary, more)
 
 
+def write_repeatably(value: Any, what: str) -> bytes:
+    """As `write_noted` with `binary`, for a value that will be written again."""
+    data = (writer := Writer()).write(value, what)
+    if writer.used_up:
+        raise BadRequest(
+            f"{what} holds a {writer.used_up.__name__}, which can be read only once: "
+            "make it a list, or have its validator return one"
+        )
+    return _with_notes(data, writer, value, what, binary=True)
+
+
 def _with_notes(
     data: bytes,
     writer: Writer,

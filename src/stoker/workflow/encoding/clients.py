@@ -8,7 +8,7 @@ import msgspec
 
 from stoker.errors import BadRequest, StokerError
 from stoker.workflow.encoding import records
-from stoker.workflow.encoding.checked import CheckedCodec, write_noted
+from stoker.workflow.encoding.checked import CheckedCodec, write_noted, write_repeatably
 from stoker.workflow.encoding.codecs import checked_codec
 from stoker.workflow.encoding.comparing import Terms
 from stoker.workflow.encoding.notes import close_envelope, open_envelope, read_notes
@@ -20,7 +20,7 @@ from stoker.workflow.encoding.writing import SIMPLE, is_written_as, parse
 
 def write_message(value: Any, what: str = "the message") -> bytes:
     """Refuses a value with a record in it that its own class would not read back the same."""
-    data = write_noted(value, what, binary=True)
+    data = write_repeatably(value, what)
     trials = [trial for record in _outermost_records(value) if (trial := _trial(record))]
     if not (classes := count_classes(value)) and not trials:
         return data

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import typing
 from collections.abc import Generator, Iterable, Iterator
+from contextlib import suppress
 from operator import is_
 from typing import Any
 
@@ -41,18 +42,18 @@ def is_read_lazily(kind: Any) -> bool:
 
 
 def _names_iterable(kind: Any) -> bool:
-    origin = typing.get_origin(kind) or kind
-    return (
-        origin is Iterable
-        or origin is Generator
-        or any(map(_names_iterable, typing.get_args(kind)))
-    )
+    """At any depth, short of another of Pydantic's classes, which answers for its own fields."""
+    with suppress(NameError):  # Pydantic can resolve names that `typing` cannot.
+        for each in records.types_within(kind):
+            if (typing.get_origin(each) or each) in (Iterable, Generator):
+                return True
+    return False
 
 
 @records.remembered
 def _iterable_fields(kind: Any) -> frozenset[str]:
-    fields = records.pydantic_fields(kind) if records.is_pydantic(kind) else {}
-    return frozenset(name for name, field in fields.items() if _names_iterable(field.annotation))
+    fields = records.pydantic_fields(kind).items()
+    return frozenset(name for name, field in fields if _names_iterable(field.annotation))
 
 
 def listed(
@@ -81,7 +82,8 @@ def listed(
     if not parts or id(value) in above:
         return value
     is_record = records.field_names(type(value)) is not None
-    lazy = _iterable_fields(type(value)) if is_record else parts if declared else ()
+    is_model = records.is_pydantic(type(value))
+    lazy = _iterable_fields(type(value)) if is_model else parts if declared else ()
     items = [listed(part, sending, (*above, id(value)), at in lazy) for at, part in parts.items()]
     if all(map(is_, items, parts.values())):
         return value

@@ -9,7 +9,7 @@ import math
 import re
 import sys
 from collections import OrderedDict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
@@ -127,6 +127,8 @@ class Writer:
         self.noteworthy = False
         """It has met something of which JSON may not say everything."""
         self.has_untagged = False
+        self.used_up: type | None = None
+        """The class of an iterator whose items it has written, so that they are gone."""
 
     def write(self, value: Any, what: str) -> bytes:
         try:
@@ -262,6 +264,8 @@ class Writer:
             return sorted(plain, key=_encode) if isinstance(value, SETS) else plain
         elif isinstance(plain, dict) and isinstance(value, dict):
             return self._tidy_dict(value, plain)
+        elif isinstance(plain, list) and isinstance(value, Iterator):
+            self.used_up = kind
         return plain
 
     def _tidy_dict(self, value: dict[Any, Any], plain: dict[str, Any]) -> dict[str, Any]:
