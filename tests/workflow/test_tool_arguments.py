@@ -75,6 +75,23 @@ def test_a_models_number_keeps_its_digits_as_a_key(kind, make, expected):
     assert structure(arrived) == structure(expected)
 
 
+@pytest.mark.parametrize("late", [False, True])
+@pytest.mark.parametrize("kind", [dict[Decimal, int], Book])
+def test_a_number_that_is_a_key_both_as_itself_and_as_text_is_refused(kind, late):
+    tool = tool_of(kind)
+
+    async def main():
+        price = ToolCall("1", "bid", f'{{"price": {DIGITS}}}').args["price"]
+        bids = {price: echo() if late else 1, DIGITS: 2}
+        await tool({"bids": bids} if kind is Book else bids)
+
+    d = Driver(main)
+    if late:
+        d.answer(0, 1)
+    with pytest.raises(stoker.BadRequest, match=f"two keys of a dict would both be {DIGITS}"):
+        going(d)
+
+
 @dataclass
 class Pair:
     x: int

@@ -165,7 +165,10 @@ class CheckedCodec:
     def _respelt(self, marked: Any, data: bytes, what: str) -> Any:
         """Each `Number` becomes text if a `Decimal` is made from it, and else a float."""
         self._compare(marked, data, what, Terms.LOOSE | Terms.FOREIGN, ())
-        return copied(marked, lambda p: p.value() if type(p) is Number else p, keys=True)
+        try:
+            return copied(marked, lambda p: p.value() if type(p) is Number else p, keys=True)
+        except ValueError as error:
+            raise BadRequest(f"{what} would not survive as JSON: {error}") from None
 
     def _splice(self, what: str, frozen: Any, data: bytes, given: list[bytes]) -> bytes | None:
         """Checks an argument part by part, if that is as good as checking it whole."""

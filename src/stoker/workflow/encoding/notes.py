@@ -284,10 +284,10 @@ def _with_noted_keys(
     value: dict[Any, Any], notes: dict[str, Note], apply: Callable[[Any, Note], Any]
 ) -> dict[Any, Any]:
     pairs = zip(parts_of(value), value, strict=True)
-    twin = records.with_keys(value, (apply(k, notes[at]) if at in notes else k for at, k in pairs))
-    if len(twin) < len(value):
+    keys = [apply(k, notes[at]) if at in notes else k for at, k in pairs]
+    if len(set(keys)) < len(value):
         raise ValueError("two keys of a dict would be the same time in their zone")
-    return twin
+    return records.with_keys(value, keys)
 
 
 def _follow(

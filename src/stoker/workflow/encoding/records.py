@@ -414,10 +414,12 @@ def with_items(container: Any, items: Iterable[Any]) -> Any:
 
 
 def with_keys(mapping: dict[Any, Any], keys: Iterable[Any]) -> dict[Any, Any]:
-    """A dict like it."""
+    """A dict like it. Raises `ValueError` if it would lose an entry."""
     twin = copy.copy(mapping)
     twin.clear()
     for key, item in zip(keys, mapping.values(), strict=True):
+        if key in twin:
+            raise ValueError(f"two keys of a dict would both be {str(key)[:80]}")
         twin[key] = item
     return twin
 
