@@ -14,6 +14,6 @@ Their tests are in `tests/known/test_sessions.py`, `test_clients.py` and `test_h
 
 **For a few seconds after an upgrade from 0.3.0, a nearly full ledger can pause its sessions.** At 85% of a quota of 64 or 256 MiB, messages got 503 for 1 to 5 s, and the release of format 2 does the same. The inherited log counts twice until it has been folded, as any log does. But format 1 records no size for chunks, so they are taken to fill all that is in use, which counts the log a third time. Subtracting the log from what is in use would mend that. It was not done, since the log's figure is fresher than the ledger's, and a fast writer would then be charged too little and pass its share. The pause ends by itself.
 
-**Sandboxes that reach the hosts but not a ledger run no stateless tool.** A tester of the core found it, and the release of format 2 has it too. Controllers, hosts and policies know an instance only as up or down, and a sandbox with no lease is down. Leaving it up is no fix: a host moves objects away because their sandbox is lost, and the policy would bind new ones to it, so one such sandbox would stall sessions that today move in 7 s. A fix needs a third state in the reports, the bindings and the policy's interface. It was not tried. Nothing is lost.
+**Sandboxes that reach the hosts but not a ledger run no stateless tool.** A tester of the core found it, and the release of format 2 has it too. Controllers, hosts and policies know an instance only as up or down, and a sandbox with no lease is down. Leaving it up is no fix: a host moves objects away because their sandbox is lost, and the policy would bind new ones to it, so one such sandbox would stall sessions that today move in 7 s. A fix needs a third state in the reports, the bindings and the policy's interface. Counting a sandbox with no lease as up only while no other has one was also considered. The keeper would still fence it. But each host and the global controller would decide that from its own view, reports would need a new field, and stateful calls would be bound to such a sandbox and wait in the slots that stateless ones need. Neither was tried. Nothing is lost.
 
 **A host whose reachable model servers all refuse work keeps its shards.** Leaving such servers out of its reach made shards bounce, and was undone: see `bug-host-without-a-pool-keeps-its-shards.md`. What is left to try is to keep the host unfit until the missing server is heard again.

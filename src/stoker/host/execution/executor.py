@@ -269,8 +269,8 @@ async def _check(attempt: Callable[[Place], Awaitable[wire.Report | Loss]], plac
             return
         if outcome is Loss.STUCK:
             raise BadRequest("checking the value against its type did not end")
-        if outcome is Loss.RUNNING:
-            place, deaths = Place.HEAVY, deaths + 1
+        if outcome in (Loss.RUNNING, Loss.INTERRUPTED):
+            place, deaths = Place.HEAVY, deaths + (outcome is Loss.RUNNING)
             if deaths == LOSSES_MAX:
                 raise BadRequest("checking the value against its type crashed its process")
     raise Unavailable("the worker processes that check values keep failing: see the host's log")

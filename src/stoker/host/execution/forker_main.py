@@ -70,6 +70,7 @@ def _work(forker: int, fds: list[int], place: Place, apps: Apps, covers: Covers)
             give_way(place)
         connection, slot = socket.socket(fileno=fds[0]), mmap.mmap(fds[1], wire.SLOT.size)
         connection.set_inheritable(False)
+        os.dup(fds[0])  # Or the host would have it killed before it could fail and say why.
         uvloop.run(_serve(connection, slot, place, apps))
     except BaseException:
         traceback.print_exc()
@@ -84,6 +85,17 @@ def _next_request(control: socket.socket, covers: Covers) -> tuple[bytes, list[i
             covers.renew()
     covers.renew()
     return socket.recv_fds(control, wire.TO_FORKER.size, 2)[:2]
+
+
+def _reap(pid: int, askers: list[int]) -> None:
+    """`pid` is 0 if the fork failed."""
+    killed = True
+    if pid:
+        os.kill(pid, signal.SIGKILL)
+        killed = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) in wire.KILLS
+    for fd in askers:
+        with suppress(OSError):
+            os.write(fd, wire.KILLED if killed else wire.FAILED)
 
 
 def main(
@@ -120,11 +132,10 @@ def main(
                 if not pids[number]:
                     control.close()
                     _work(forker, fds, Place(place), apps, covers)
-            for fd in fds:
-                os.close(fd)
-        elif pid := pids.pop(number, 0):
-            os.kill(pid, signal.SIGKILL)
-            os.waitpid(pid, 0)
+        else:
+            _reap(pids.pop(number, 0), fds)
+        for fd in fds:
+            os.close(fd)
     os._exit(0)
 
 

@@ -21,7 +21,7 @@ from math import inf
 from operator import attrgetter
 
 from stoker.errors import StokerError
-from stoker.host.execution.process import LOOK_S, Job, Loss, WorkerProcess
+from stoker.host.execution.process import LOOK_S, ForkerProcess, Job, Loss, WorkerProcess
 from stoker.host.execution.trust import Trust
 from stoker.host.execution.wire import Place
 from stoker.ledger.leash import leashed
@@ -41,6 +41,9 @@ RESCUE_ENTRIES = 100
 all end late, and a stall may soon be over."""
 IDLE_S = 30.0
 RESTART_PAUSE_S = 0.5
+FORKER_KILLS_MAX = 10
+"""A host ends, and leaves its sessions to the others, if this many forkers in a row are killed as
+they load the app."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,13 +70,13 @@ class _Forker:
         self._imports: int | None = None
         self.code = ""
         """The digest of the apps that the first one loaded."""
-        self.started: asyncio.Queue[socket.socket] = asyncio.Queue()
-        """A copy of the connection to each new one, from which to read its digest."""
-        self._running: tuple[subprocess.Popen[bytes], socket.socket] | None = None
+        self.started: asyncio.Queue[ForkerProcess] = asyncio.Queue()
+        """Each new one, with a copy of its connection, from which to read its digest."""
+        self._running: ForkerProcess | None = None
 
-    def connect(self) -> socket.socket:
+    def connect(self) -> ForkerProcess:
         """Start it, unless it is running."""
-        if self._running is None or self._running[0].poll() is not None:
+        if self._running is None or self._running.process.poll() is not None:
             self.stop()
             ours, theirs = socket.socketpair()
             ours.setblocking(False)
@@ -85,9 +88,9 @@ class _Forker:
                 settings = json.dumps(given)
                 command = [sys.executable, "-P", "-m", f"{__package__}.forker_main", settings]
                 process = subprocess.Popen(leashed(command), stdin=subprocess.DEVNULL, pass_fds=fds)
-            self._running = process, ours
-            self.started.put_nowait(ours.dup())
-        return self._running[1]
+            self._running = ForkerProcess(process, ours)
+            self.started.put_nowait(ForkerProcess(process, ours.dup()))
+        return self._running
 
     def close(self) -> None:
         self.stop()
@@ -102,7 +105,7 @@ class _Forker:
             process.kill()
             process.wait()
         while not self.started.empty():
-            self.started.get_nowait().close()
+            self.started.get_nowait().control.close()
 
 
 class WorkerPool:
@@ -205,16 +208,22 @@ class WorkerPool:
 
     async def _check_forkers(self) -> None:
         """One that fails to start is tried again, and reported, when a worker is needed."""
-        forker = self._forker
+        forker, kills = self._forker, 0
         try:
             forker.connect()
         except OSError:
             self.ready = True
         while True:
-            code = ""
-            with await forker.started.get() as control, suppress(OSError):
+            code, started = "", await forker.started.get()
+            with started.control as control, suppress(OSError):
                 code = (await asyncio.get_running_loop().sock_recv(control, 64)).decode()
-            if forker.code not in ("", code):
+            kills = kills + 1 if not code and await started.was_killed() else 0
+            if kills >= FORKER_KILLS_MAX:
+                raise StokerError(
+                    f"the process that starts this host's agent workers was killed {kills} times "
+                    "as it loaded the app, perhaps for lack of memory. Start the host again"
+                )
+            if not kills and forker.code not in ("", code):
                 raise StokerError(
                     "the process that starts this host's agent workers was lost, and another "
                     "could not load the app as that one had. Start the host again"
@@ -273,18 +282,17 @@ class WorkerPool:
 
     async def _keep(self, worker: WorkerProcess) -> None:
         self.counters["agent_workers_started"] += 1
-        try:
-            await worker.run(self._forker.connect)
-        except OSError as error:
-            log.warning("an agent worker could not start: %s", error)
-            await asyncio.sleep(RESTART_PAUSE_S)
+        await worker.run(self._forker.connect)
         with suppress(ValueError):  # An idle one has left already.
             self.workers.remove(worker)
+        await worker.reap()
+        if not worker.pid:
+            await asyncio.sleep(RESTART_PAUSE_S)
         if losses := worker.losses():
             self.counters["agent_workers_lost"] += 1
             log.warning("an agent worker was lost", extra={"jobs": len(losses)})
         for job, loss, _ in losses:
-            if loss in (Loss.RUNNING, Loss.STUCK):
+            if loss in (Loss.RUNNING, Loss.INTERRUPTED, Loss.STUCK):
                 self.trust.add_incident(job.tenant, job.agent, inf)
         for job, loss, fed in losses:
             job.on_lost(loss, fed)

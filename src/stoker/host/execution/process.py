@@ -1,9 +1,12 @@
 """The host's end of one worker process: it talks to it, and notices when it stalls or dies."""
 
 import asyncio
+import errno
+import logging
 import mmap
 import os
 import socket
+import subprocess
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -17,6 +20,8 @@ from stoker.host.execution.pipe import WorkerPipe
 from stoker.host.execution.priority import confine
 from stoker.workflow.replay import watchdog
 
+log = logging.getLogger(__name__)
+
 LOOK_S = 0.01
 STALL_S = {wire.Place.ORDINARY: 0.03, wire.Place.DOUBTFUL: 0.25, wire.Place.HEAVY: 1.0}
 """Once a step has taken this long, the runs that wait behind it go elsewhere if they can."""
@@ -24,6 +29,11 @@ FROZEN_S = 1.0
 """The same, for a worker that is in no step and takes no orders."""
 CONFINE_S = 0.25
 START_S_MAX = 120.0
+INQUEST_S_MAX = 2.0
+"""The longest wait to learn how a process ended."""
+_SHORTAGES = (
+    errno.EAGAIN, errno.ENOMEM, errno.ENOBUFS, errno.EMFILE, errno.ENFILE, errno.ETOOMANYREFS,
+)  # fmt: skip
 _CHARGE_S_MAX = 0.25
 """For one look, since a paused virtual machine can look like a long step."""
 
@@ -33,10 +43,36 @@ class Loss(Enum):
 
     BYSTANDER = auto()
     UNEXPLAINED = auto()
-    """The worker did not start, or died while no job was running."""
+    """The worker failed by itself, as it started or while no job was running."""
     RUNNING = auto()
+    INTERRUPTED = auto()
+    """It was running, but the worker was lost to something outside it."""
     STUCK = auto()
     """It would not be interrupted, so the worker was killed."""
+
+
+class _End(Enum):
+    """What ended a worker, or kept it from starting."""
+
+    FAILED = auto()
+    """It crashed, exited or hung, or its forker did."""
+    KILLED = auto()
+    """It alone. That may have been for the memory that a running job took."""
+    OUTSIDE = auto()
+    """Its forker was killed, the machine had no room for it, or its host ended it."""
+
+
+class ForkerProcess(NamedTuple):
+    process: subprocess.Popen[bytes]
+    control: socket.socket
+
+    async def was_killed(self) -> bool:
+        """For one whose connection has closed, which comes a moment before its exit."""
+        for _ in range(int(INQUEST_S_MAX / LOOK_S)):
+            if self.process.poll() is not None:
+                break
+            await asyncio.sleep(LOOK_S)
+        return self.process.returncode in wire.KILLS
 
 
 class _Slot(NamedTuple):
@@ -73,6 +109,23 @@ def memory_file() -> IO[bytes]:
     return tempfile.TemporaryFile()
 
 
+async def _ask(forker: ForkerProcess, request: bytes) -> _End:
+    try:
+        ours, theirs = socket.socketpair()
+        with ours:
+            with theirs:
+                socket.send_fds(forker.control, [request], [theirs.fileno()])
+            ours.setblocking(False)
+            async with asyncio.timeout(INQUEST_S_MAX):
+                answer = await asyncio.get_running_loop().sock_recv(ours, 1)
+        if answer:
+            return _End.KILLED if answer == wire.KILLED else _End.FAILED
+    except OSError as error:
+        if isinstance(error, TimeoutError) or error.errno in _SHORTAGES:
+            return _End.OUTSIDE
+    return _End.OUTSIDE if await forker.was_killed() else _End.FAILED
+
+
 class WorkerProcess:
     """Orders can be sent at once. They wait until the process is up."""
 
@@ -103,6 +156,8 @@ class WorkerProcess:
         self._seen = _Slot()
         self._cpu_s: float | None = None
         self._stuck = self._stopped = False
+        self._forker: ForkerProcess | None = None
+        self._end: _End | None = None
         self._confined = False
 
     def send(self, order: wire.Order) -> None:
@@ -143,22 +198,37 @@ class WorkerProcess:
     def culprit(self) -> Job | None:
         return self.jobs.get(self._seen.job)
 
-    async def run(self, forker: Callable[[], socket.socket]) -> None:
-        """Until the process has died, or has been ended."""
+    async def run(self, connect: Callable[[], ForkerProcess]) -> None:
+        """Until the process has died, has been ended or has failed to start. Then `reap` it."""
+        try:
+            await self._run(connect)
+        except OSError as error:
+            log.warning("an agent worker could not start: %s", error)
+            if error.errno in _SHORTAGES:
+                self._end = _End.OUTSIDE
+
+    async def _run(self, connect: Callable[[], ForkerProcess]) -> None:
         ours, theirs = socket.socketpair()
         with ours:
             with theirs, memory_file() as shared:
                 shared.truncate(wire.SLOT.size)
                 self._slot = mmap.mmap(shared.fileno(), wire.SLOT.size)
-                control, request = forker(), wire.TO_FORKER.pack(self._number, self.place)
-                socket.send_fds(control, [request], [theirs.fileno(), shared.fileno()])
+                self._forker, request = connect(), wire.TO_FORKER.pack(self._number, self.place)
+                socket.send_fds(self._forker.control, [request], [theirs.fileno(), shared.fileno()])
             try:
                 await self.pipe.open_on(ours)
                 await self._over.wait()
             finally:
                 self.pipe.close()
-                with suppress(OSError):  # The forker has died, and its workers with it.
-                    control.send(wire.TO_FORKER.pack(self._number, 0))
+
+    async def reap(self) -> None:
+        """Have the forker kill what is left of it, and find out how it ended."""
+        if (forker := self._forker) is None:
+            return
+        request = wire.TO_FORKER.pack(self._number, 0)
+        self._end = self._end or await _ask(forker, request)
+        with suppress(OSError):  # The forker has died, and its workers with it.
+            forker.control.send(request)  # If it has had this already, it does nothing.
 
     def _confine(self, confined: bool) -> None:
         if confined != self._confined and self.place is wire.Place.ORDINARY:
@@ -171,6 +241,7 @@ class WorkerProcess:
             self.look()
 
     def end(self) -> None:
+        self._end = _End.FAILED if self._stuck else _End.OUTSIDE
         self._over.set()
 
     def look(self) -> None:
@@ -205,9 +276,11 @@ class WorkerProcess:
             self.end()
 
     def losses(self) -> list[tuple[Job, Loss, int]]:
-        slot = self._read_slot()
-        others = Loss.BYSTANDER if slot.job else Loss.UNEXPLAINED
+        slot, end = self._read_slot(), self._end or _End.FAILED
+        others = Loss.UNEXPLAINED if end is _End.FAILED and not slot.job else Loss.BYSTANDER
         culprit = Loss.STUCK if self._stuck else Loss.RUNNING
+        if end is _End.OUTSIDE:
+            culprit = Loss.INTERRUPTED
         return [
             (job, culprit if n == slot.job else others, slot.fed) for n, job in self.jobs.items()
         ]

@@ -20,7 +20,11 @@ from stoker.workflow.calls import Blocking, Call, Ended, Parked, strayed
 from stoker.workflow.replay import watchdog
 
 LOSSES_MAX = 3
-"""A job is given up when this many workers have died at one point of it, or failed to start."""
+"""A job is given up when this many workers have died at one point of it, or failed by themselves
+as they started."""
+INTERRUPTIONS_MAX = 10
+"""The same for `Loss.INTERRUPTED`, since even that can be an agent's doing: it may stop its worker,
+or kill the forker."""
 LARGE_BYTES = MIB
 """A larger value holds up the connection, and may take long to decode."""
 ENTRIES_A_BATCH = 128
@@ -186,6 +190,7 @@ class RemoteRun:
             return
         at = loss, self._events if loss is Loss.UNEXPLAINED else fed
         self._lost_at, self._losses = at, self._losses + 1 if at == self._lost_at else 1
+        limit = INTERRUPTIONS_MAX if loss is Loss.INTERRUPTED else LOSSES_MAX
         if loss is Loss.STUCK:
             self._give_up(
                 Blocking(
@@ -194,9 +199,9 @@ class RemoteRun:
                     "move this work into an @app.tool"
                 )
             )
-        elif self._losses < LOSSES_MAX and loss is Loss.RUNNING:
+        elif self._losses < limit and loss is not Loss.UNEXPLAINED:
             self._move(Place.HEAVY)
-        elif self._losses < LOSSES_MAX:  # The last try is among its own tenant's runs.
+        elif self._losses < limit:  # The last try is among its own tenant's runs.
             self._move(Place.ORDINARY if self._losses == 1 else Place.DOUBTFUL)
         elif loss is Loss.UNEXPLAINED:
             why = f"no worker process would start and last for {self.agent}: see the host's log"
@@ -204,7 +209,7 @@ class RemoteRun:
         else:
             self._give_up(
                 Blocking(
-                    f"the process that ran the agent {self.agent} died {LOSSES_MAX} times at the "
+                    f"the process that ran the agent {self.agent} died {limit} times at the "
                     "same point, by a crash or for lack of memory. The host's log has the stack "
                     "of a crash. Move this work into an @app.tool"
                 )
@@ -259,6 +264,8 @@ class RemoteRun:
         self._events += 1
         self.calls_made += len(calls)
         self._owed -= not part.more
+        if not self._owed:  # No step so far need end its worker.
+            self._losses = 0
         ended = None if part.ended is None else Ended(*part.ended)
         self._emit(AgentRan(self.task, entry, calls, part.cancels, ended, part.more))
         if not self._owed and self.new_steps > 0:

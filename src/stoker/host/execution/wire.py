@@ -1,5 +1,6 @@
 """What a host and one of its agent workers say to each other. A job is a run or a check."""
 
+import signal
 import struct
 from enum import IntEnum
 
@@ -16,7 +17,12 @@ SLOT = struct.Struct("5Q")
 rising, how many orders it had taken when it last had no work, the job that is running (or 0), how
 many entries that has had, and the worker's process id."""
 TO_FORKER = struct.Struct("!QB")
-"""A worker's number, and its `Place`, sent with its connection and its slot. Or 0, to kill it."""
+"""A worker's number, and its `Place`, sent with its connection and its slot. Or 0, to kill it,
+perhaps with a socket on which the forker then says `KILLED` or `FAILED`."""
+KILLED, FAILED = b"k", b"f"
+"""A worker was ended by one of `KILLS`, or there was no room to fork it. Or it ended by itself."""
+KILLS = (-signal.SIGKILL, -signal.SIGTERM)
+"""The exit codes of a process that an operator ends, or the kernel when it is short of memory."""
 
 
 class Place(IntEnum):
