@@ -17,12 +17,15 @@ list on a later message is in the same state as one that never will, so failing 
 [The options](unhandled-failures.md) are unchanged. The session's status could name a held failure, which needs a new field, and was not
 built. The step's timeline shows it.
 
-**A receive can still lose its place after a wait that other work ended.** It is a regression of loop rules 3, and
-[partly fixed](bug-a-finished-wait-swaps-messages.md). Two forms remain.
+**A receive can still lose its place after a wait that other work ended.** It is a regression of loop rules 3, and was partly fixed
+[for receives that are made together](bug-a-finished-wait-swaps-messages.md) and
+[for those that the agent is bound to read](bug-a-wrapped-receive-loses-its-place.md). What remains is an agent that reads the receive, but
+whose code does not show that it will: it does so on some branches only, through an attribute, a container or a helper, or in a function that
+may have cancelled it. A receive that is made after the wait then passes it, and so does any later one if it was inside a task, `gather` or
+`shield`.
 
-- A receive that is made after the wait passes it. The rule that forbids this was built, and three ordinary agents then skipped a message.
-- If the wait was for a task, `gather` or `shield` around the receive, any later receive passes it. Nothing was built for this. A task that
-  gets a message has read it, so if it kept its place, every such task that is left uncancelled would lose one.
+The rule that forbids every later receive to pass was built, and three ordinary agents then skipped a message. A rule that one branch is
+enough was not built: `if interrupted: await stop` looks the same as `if city: await name`, and the first agent would skip a message.
 
 **A receive that keeps its place after such a wait can hang its agent.** A tester of that fix found it in 4 of 23 programs: the wait's pending set
 still holds the receive, so it takes the message that the agent awaits from another. Loop rules 2 do the same. We kept the fix, since the swap was

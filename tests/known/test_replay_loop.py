@@ -14,6 +14,7 @@ from tests.host.rig import crash_hosts, simulated
 from tests.workflow.driver import Driver, echo, other
 from tests.workflow.test_clean_up import Program, cancelled
 from tests.workflow.test_like_asyncio import check_programs
+from tests.workflow.test_outlasted_receives import FORMS, converse
 from tests.workflow.test_receives import send
 from tests.workflow.test_ties import GATHERED, POLLING, check_child_is_cancelled, stop
 from tests.workflow.test_wind_down import check_trees, out
@@ -262,26 +263,18 @@ def test_a_gathered_clean_up_that_sleeps_gets_the_lock_of_a_task_that_shares_its
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the agent may never read the first")
-@pytest.mark.parametrize("form", ["made later", "shield", "gather", "task"])
-def test_any_receive_keeps_its_place_after_a_wait_that_other_work_ended(form):
-    async def read(receive):
-        return await receive
-
-    async def main():
-        name = racer = stoker.receive(str)
-        city = None if form == "made later" else stoker.receive(str)
-        if form == "task":
-            racer = asyncio.create_task(read(name))
-        elif form != "made later":
-            racer = getattr(asyncio, form)(name)
-        await asyncio.wait([echo("job"), racer], return_when=asyncio.FIRST_COMPLETED)
-        place = await (stoker.receive(str) if city is None else city)
-        return [await name, place]
-
-    d = Driver(main)
-    d.answer(1 if form == "made later" else 2)
-    send(d, "Ann", "Oslo")
-    assert d.result == ["Ann", "Oslo"]
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "await race(a); b = await receive()\nif b: return [await a, b]",
+        "await race(it.a); b = await receive(); return [await it.a, b]",
+        "_, rest = await race(a); b = await receive(); return [await rest.pop(), b]",
+    ],
+    ids=["branch", "attribute", "container"],
+)
+def test_any_receive_keeps_its_place_after_a_wait_that_other_work_ended(form, rest):
+    assert converse("it.a = a = RACER; " + rest, form) == [1, 2]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a set counts as readable")

@@ -11,6 +11,7 @@ import asyncio
 import math
 import sys
 from bisect import insort
+from collections.abc import Iterator
 from itertools import islice
 from operator import attrgetter
 from types import FrameType
@@ -22,6 +23,7 @@ from stoker.workflow.calls import HOLDING
 from stoker.workflow.encoding.codecs import Codec
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.replay.book import Book
+from stoker.workflow.replay.bound import awaited_by
 from stoker.workflow.replay.frames import usable_by
 from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.loans import Carrier, Loan, is_dead_end, is_the_agent_s, is_waited_for
@@ -30,7 +32,13 @@ from stoker.workflow.replay.mailbox import MESSAGE, receive_call
 from stoker.workflow.replay.paths import looks_at_result
 from stoker.workflow.replay.reach import Boundary, out_of_reach
 from stoker.workflow.replay.stints import Dismissal, is_kept, is_spared
-from stoker.workflow.replay.waiters import Interest, interest_in, is_done
+from stoker.workflow.replay.waiters import (
+    Interest,
+    interest_in,
+    interest_of,
+    is_done,
+    left_by_a_wait,
+)
 
 _INDEX = attrgetter("call.index")
 
@@ -187,8 +195,8 @@ class Fetch(Work):
 
 class Inbox(Boundary):
     __slots__ = (
-        "_aboard", "_arrived", "_book", "_fetch", "_lane", "_lent", "_line", "_loop", "_next",
-        "_noted", "_queue", "_reviewed", "reserved", "serves_kept",
+        "_aboard", "_arrived", "_book", "_expected", "_fetch", "_lane", "_lent", "_line", "_loop",
+        "_next", "_noted", "_queue", "_reviewed", "reserved", "serves_kept",
     )  # fmt: skip
 
     def __init__(self, loop: AgentLoop, book: Book) -> None:
@@ -201,6 +209,8 @@ class Inbox(Boundary):
         """Those whose message is not known to have been read."""
         self._aboard: dict[int, tuple[Any, list[Claim]]] = {}
         """More of those, by the future that waits to deliver them all, such as a `gather`."""
+        self._expected: set[Claim] = set()
+        """Those that outlasted a `wait`, and that the agent is bound to come back for."""
         self._lane: list[Work] = []
         self._fetch: Fetch | None = None
         self._next: Claim | None = None
@@ -299,6 +309,7 @@ class Inbox(Boundary):
     def match(self) -> bool:
         """Nothing else of the agent can run. True: a receive has been given a message."""
         self._review()
+        self._expected = self._bound_to_be_read()
         self._next = self._first()
         return self._lend(self._next)
 
@@ -322,9 +333,7 @@ class Inbox(Boundary):
             elif asyncio.isfuture(conveyor):
                 self._aboard.setdefault(id(conveyor), (conveyor, []))[1].append(claim)
                 del self._lent[claim]
-        for claim in self._line if self._queue or len(self._line) > 1 else ():
-            if claim.interest() is Interest.WAITING:
-                break
+        for claim in self._unwanted():
             if claim.keeps_place:
                 doubtful[claim] = [claim.future]
         if not doubtful:
@@ -337,6 +346,32 @@ class Inbox(Boundary):
                 self._leave(claim)
             else:
                 self._give_back(claim, claim.loan)
+
+    def _unwanted(self) -> Iterator[Claim]:
+        """Those at the head of the line that nothing waits for, if their place matters yet."""
+        for claim in self._line if self._queue or len(self._line) > 1 else ():
+            if claim.interest() is Interest.WAITING:
+                break
+            yield claim
+
+    def _bound_to_be_read(self) -> set[Claim]:
+        """That it may be read is not enough: an agent that never did would skip a message."""
+        chains: dict[Claim, set[int]] = {}
+        waiters: set[int] = set()
+        for claim in self._unwanted():
+            chain, waited = left_by_a_wait(claim.future)
+            if claim.keeps_place and claim.awaited:  # It was in the `wait` itself.
+                waited.add(claim.maker)
+            if waited:
+                chains[claim] = set(map(id, chain))
+                waiters |= waited
+        if not chains:
+            return set()
+        wanted = set[int]().union(*chains.values())
+        likely = [t for n, t in enumerate(self._loop.tasks) if n == 0 or hash(t) in waiters]
+        heeded = (task for task in likely if interest_of(task, []) is Interest.WAITING)
+        awaited = {each for task in heeded for each in awaited_by(task, wanted)}
+        return {claim for claim, keys in chains.items() if not awaited.isdisjoint(keys)}
 
     def _disembark(self) -> None:
         for key, (conveyor, claims) in list(self._aboard.items()):
@@ -388,6 +423,7 @@ class Inbox(Boundary):
             claim.future._work = None
             self._close(claim)
         self._aboard.clear()
+        self._expected.clear()
         self._next = self._fetch = None
 
     def _holds_unread(self) -> bool:
@@ -410,14 +446,16 @@ class Inbox(Boundary):
             ahead[claim] = interest = Interest.WAITING if claim is polled else claim.interest()
             if interest is Interest.WAITING:
                 break
-            if interest is Interest.ORPHANED and claim.passed and self._is_busy():
+            is_behind = claim.passed and claim not in self._expected
+            if interest is Interest.ORPHANED and is_behind and self._is_busy():
                 del ahead[claim]  # The agent is likely to come back for the next one too.
         most = max(ahead.values(), default=Interest.NONE)
         if most is Interest.NONE:
             return None
         wanted = next(claim for claim, interest in ahead.items() if interest is most)
         for claim, interest in ahead.items():
-            if claim is wanted or (claim.keeps_place and wanted.call.index < claim.yields_from):
+            stays_ahead = claim.keeps_place and wanted.call.index < claim.yields_from
+            if claim is wanted or stays_ahead or claim in self._expected:
                 break
             claim.passed |= bool(self._queue)
             if interest is Interest.NONE:
@@ -440,7 +478,8 @@ class Inbox(Boundary):
             self._close(claim)
             self._book.fail(claim, CallFailed("receive", type(error).__name__, str(error)))
         else:
-            claim.disowned = claim.interest() in (Interest.DORMANT, Interest.ORPHANED)
+            is_forsaken = claim.interest() in (Interest.DORMANT, Interest.ORPHANED)
+            claim.disowned = is_forsaken and claim not in self._expected
             self._leave(claim)
             claim.loan, self._lent[claim] = Loan(message), None
             claim.loan.held_for = self._book.next_index
