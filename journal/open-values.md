@@ -76,10 +76,15 @@ set off by `list()`. A plain list fails loudly here, but writes hidden fields, a
 
 ## What the notes of an event's classes get wrong
 
-They name no enums, and a `RootModel` on one side moves the place that they name. They cannot tell a validator's conversion from a union's
-mistake, and once places are merged they confuse one field with another. The walks that take all notes follow every path of a graph, also
-where a serializer writes only names. Below a model that has a serializer they leave out a dict's keys, which it may hide, so a reader
-that takes that dict as a model is not checked. Testers found these last, and no fix was tried.
+They cannot tell a validator's conversion from a union's mistake, and once places are merged they confuse one field with another. The walks
+that take all notes follow every path of a graph, also where a serializer writes only names. No fix was tried for these.
+
+Two wrong answers are left after `bug-enums-and-root-models-pass-the-check-of-members.md`:
+
+- **A one-sided `RootModel` around a field or key named `root`.** A note spells both steps alike. Taking either for the other would refuse a
+  sound `Tree | Node`, where `Tree.root` holds a `Node`, so such a note is checked only as it is spelt.
+- **A tuple such as `tuple[Approve | Reject, Reject | Approve]`.** The two mistakes leave the counts as they were. Naming positions would
+  refuse a reader that sorts the items, and refusing whenever each fits the other's class would refuse sound lists. Neither was built.
 
 ## More on `Iterable` fields
 

@@ -26,10 +26,10 @@ from tests.workflow.doors import (
     tool_of,
 )
 from tests.workflow.driver import Driver
-from tests.workflow.test_clients_records import PARIS, Approve, Colour, Fruit, Reject
+from tests.workflow.test_clients_records import PARIS, Approve, Reject
 from tests.workflow.test_iterable_fields import Order, OwnReader
 from tests.workflow.test_ordinary_values import counted
-from tests.workflow.test_records_for_clients import REJECT, event, model
+from tests.workflow.test_records_for_clients import REJECT, event, model, rooted
 
 
 class Patch(pydantic.BaseModel):
@@ -122,16 +122,24 @@ def test_next_takes_an_item_out_of_an_iterable_field():
     assert (next(amounts), list(amounts)) == (1, [2])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no note names the class there")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no note names just that place")
 @pytest.mark.parametrize(
-    ("union", "value"), [(Approve | Reject, REJECT), (Colour | Fruit, Fruit.ORANGE)]
+    ("kind", "value", "part"),
+    [
+        (tuple[Approve | Reject, Reject | Approve], (REJECT, Approve(order=8)), lambda got: got[0]),
+        (
+            rooted(dict[str, Approve | Reject]),
+            {"root": REJECT},
+            lambda got: got.root["root"],
+        ),
+    ],
 )
-def test_an_event_is_not_read_as_another_member_in_a_root_model_or_of_enums(union, value):
+def test_an_event_is_not_read_as_another_member_in_a_tuple_or_under_root(kind, value, part):
     try:
-        arrived = read_by_a_client(pydantic.RootModel[union], event(Any, value))
+        arrived = read_by_a_client(kind, event(Any, value))
     except stoker.BadRequest:
         return
-    assert arrived.root == value
+    assert part(arrived) == REJECT
 
 
 CONVERTED = pydantic.AfterValidator(lambda each: Approve(order=each.order))
@@ -175,23 +183,6 @@ def test_an_iterable_field_can_be_read_in_batches():
 
     job = as_argument(Job, Job(rows=[1, 2, 3]))
     assert [list(itertools.islice(job.rows, 2)) for _ in range(3)] == [[1, 2], [3], []]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its notes leave the keys out")
-def test_members_in_a_dict_beside_a_serializer_are_not_swapped():
-    class Report(pydantic.BaseModel):
-        title: Annotated[str, pydantic.PlainSerializer(str.upper)]
-        votes: dict[str, Approve | Reject]
-
-    report = Report(title="a", votes={"ann": REJECT, "bob": Approve(order=8)})
-    kind = model(
-        "Report", title=str, votes=model("Votes", ann=Approve | Reject, bob=Reject | Approve)
-    )
-    try:
-        arrived = read_by_a_client(kind, event(Any, report))
-    except stoker.BadRequest:
-        return
-    assert dict(arrived.votes) == report.votes
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is replaced by a list")

@@ -83,7 +83,7 @@ def _write_untyped(
     if holes is None or not owned:
         if bare:
             return data
-        classes = count_records(value) if writer.has_untagged else []
+        classes = count_records(value, data) if writer.has_untagged else []
         return check_size(as_output(_with_notes(data, writer, value, what), classes), what)
     if any(map(is_chat, owned)):
         raise BadRequest(f"{what} holds a chat, which only an agent can take: use its `history()`")
@@ -159,7 +159,8 @@ class CheckedCodec:
             data = self._settled(data, back, what, outward)
         if not outward:
             return data
-        classes = count_records(back) if converted or writer.has_untagged else []
+        is_counted = converted or writer.has_untagged
+        classes = count_records(back, open_envelope(data)[0]) if is_counted else []
         return check_size(as_output(data, classes), what)
 
     def _respelt(self, marked: Any, data: bytes, what: str) -> Any:
@@ -272,8 +273,8 @@ class CheckedCodec:
                 )
             else:
                 value = self._reader.read(data, Manner(sealed, literal))
-            for note in counts:
-                require_same_members(self.kind, value, data, note)
+            if counts:
+                require_same_members(self.kind, value, data, counts)
             if not notes:
                 return value
             if self._reader.may_rearrange:
@@ -314,6 +315,16 @@ class CheckedCodec:
                 raise
         # Another agent wrote it, and its model's serializer may have added keys.
         return self.take(data, notes, what, Terms.PARTIAL | Terms.OWN_CODE | Terms.REPLAYED)[0]
+
+    def take_output(self, data: bytes, notes: list[Note], what: str) -> Any:
+        """An event or a session's result, as a client reads it."""
+        value = self.take(data, [note for note in notes if not note.kinds], what, Terms.PARTIAL)[0]
+        try:
+            counts = [note for note in notes if note.kinds]
+            require_same_members(self.kind, value, data, counts, outward=True)
+        except Exception as error:  # A type's own validators may raise anything.
+            raise BadRequest(f"{what} does not fit its type: {error}") from None
+        return value
 
     def take(self, data: bytes, notes: list[Note], what: str, terms: Terms) -> tuple[Any, bytes]:
         """For JSON that no `encode` has checked: its value, and JSON that `decode` reads so."""

@@ -22,7 +22,7 @@ def write_message(value: Any, what: str = "the message") -> bytes:
     """Refuses a value with a record in it that its own class would not read back the same."""
     data = write_repeatably(value, what)
     trials = [trial for record in _outermost_records(value) if (trial := _trial(record))]
-    if not (classes := count_classes(value)) and not trials:
+    if not (classes := count_classes(value, open_envelope(data)[0])) and not trials:
         return data
     # Each is tried, so `any` must not stop early.
     needs = [codec.needs_literal(record, what, terms) for codec, record, terms in trials]
@@ -68,12 +68,12 @@ def read_output(kind: Any, data: Any, what: str, notes: Any = b"") -> Any:
     noted = [] if kind is Any else read_notes(notes, data)
     codec, data = checked_codec(kind), bytes(data)
     try:
-        return codec.take(data, noted, what, Terms.PARTIAL)[0]
+        return codec.take_output(data, noted, what)
     except BadRequest:
         # A validator may count the fields that are set, and plain JSON has them all.
         with suppress(BadRequest):
             if any(note.unset for note in noted):
-                value = codec.take(without_unset(kind, data, noted), noted, what, Terms.PARTIAL)[0]
+                value = codec.take_output(without_unset(kind, data, noted), noted, what)
                 if is_written_as(value, data):
                     return value
         raise

@@ -140,6 +140,17 @@ def json_names(kind: type) -> dict[str, str]:
 
 
 @remembered
+def written_keys(kind: type) -> dict[str, str]:
+    """The key of each field that is written under an alias, unless that is another's name."""
+    names, fields = field_names(kind) or (), pydantic_fields(kind).items()
+    if issubclass(kind, Struct):
+        pairs = [(name, key) for key, name in json_names(kind).items()]
+    else:
+        pairs = [(name, field.serialization_alias) for name, field in fields]
+    return {name: key for name, key in pairs if key and key not in names}
+
+
+@remembered
 def keys_read(kind: Any) -> frozenset[str] | None:
     """The keys of its JSON that a record takes notice of. None if it has chosen for itself."""
     if needs_base64(kind):

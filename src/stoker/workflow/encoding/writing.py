@@ -127,6 +127,7 @@ class Writer:
         self.noteworthy = False
         """It has met something of which JSON may not say everything."""
         self.has_untagged = False
+        """It has met an enum, or a record whose JSON need not name its class."""
         self.used_up: type | None = None
         """The class of an iterator whose items it has written, so that they are gone."""
 
@@ -150,7 +151,9 @@ class Writer:
         if kind is float:
             return _finite(value)
         if isinstance(value, dict):
-            self.noteworthy |= not _TEXT.issuperset(map(type, value))
+            if not _TEXT.issuperset(map(type, value)):
+                self.noteworthy = True
+                self.has_untagged |= any(isinstance(key, Enum) for key in value)
             return dict(zip(key_texts(value), self._each(value.values()), strict=True))
         if isinstance(value, SEQUENCES):
             return self._each(value)
@@ -174,6 +177,7 @@ class Writer:
     def _leaf(self, value: Any) -> Any:
         name = type(value).__name__
         if isinstance(value, Enum):
+            self.has_untagged = True
             return self.plain(value.value)
         if isinstance(value, BYTES):
             self.noteworthy = True
