@@ -9,14 +9,9 @@ also missed a `NamedTuple`, a dataclass and a type alias, and there too an agent
 
 **Fix.** The search covers every type within the field, short of another of Pydantic's classes.
 
-**The same mistake elsewhere.** A validator that returned a generator for `list`, `Sequence` or `Any` was sent empty by a client too. So
-was an `Iterable` behind a generic alias, or as the parameter of a generic Pydantic dataclass. The writer now notices any iterator that
-Pydantic has drawn items from, and a client refuses the value. It knows that only afterwards, so the caller must make the model again.
+**The same mistake elsewhere** is in `bug-a-client-sends-a-validators-iterator-empty.md`.
 
-**What I turned down.** Listing every iterator would read a file that a serializer writes by its name. Refusing in an agent too would
-fail programs that work, since an agent writes a value once. Its second use finds the generator empty, as a second `model_dump` would.
-
-**Tests.** The last two of `tests/workflow/test_iterable_fields.py`.
+**Test.** `test_so_do_those_of_one_inside_another_type` in `tests/workflow/test_iterable_fields.py`.
 
 **Cost.** Any iterator in such a `TypedDict` or dataclass becomes a list, also in a sibling of the `Iterable`. It has the open bugs of
 `next` and `islice`.

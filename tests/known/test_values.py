@@ -203,3 +203,24 @@ def test_the_iterator_that_a_validator_returns_arrives_as_it_is(wrap, use, expec
         rows: Annotated[Iterable[Any], pydantic.AfterValidator(lambda rows: wrap(rows))]
 
     assert use(as_argument(Job, {"rows": ["a", "b"]}).rows) == expected
+
+
+NO_BLANKS = pydantic.AfterValidator(lambda rows: filter(None, rows))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that it was used up")
+@pytest.mark.parametrize(
+    ("kind", "use"),
+    [
+        (list[int], lambda job: as_argument(type(job), job)),
+        (Iterable[int], lambda job: [*job.rows]),
+    ],
+)
+def test_a_validators_iterator_is_not_sent_empty_after_its_first_use(kind, use):
+    job = model("Job", rows=Annotated[kind, NO_BLANKS])
+    use(sent := job(rows=[1, 2]))
+    try:
+        arrived = as_argument(job, sent)
+    except stoker.BadRequest:
+        return
+    assert list(arrived.rows) == [1, 2]

@@ -271,8 +271,31 @@ def test_so_do_those_of_one_inside_another_type(door, kind, given, rows):
 
 
 @pytest.mark.parametrize("door", CLIENTS)
-@pytest.mark.parametrize("kind", [list[int], Sequence[int], Any])
-def test_a_client_refuses_a_validators_iterator_in_a_field_that_is_no_iterable(door, kind):
-    report = pydantic.create_model("Report", rows=(Annotated[kind, ONCE], ...))
+@pytest.mark.parametrize("kind", [list[datetime], Sequence[datetime]])
+@pytest.mark.parametrize("wrap", [ONCE, pydantic.AfterValidator(lambda rows: filter(None, rows))])
+def test_a_client_sends_a_validators_iterator_in_a_field_that_is_no_iterable(door, kind, wrap):
+    report = pydantic.create_model("Report", rows=(Annotated[kind, wrap], ...))
+    sent = report(rows=[PARIS])
+    for each in door(report, sent), door(report, sent), sent:
+        assert structure([*each.rows]) == structure([PARIS])
+
+
+@pytest.mark.parametrize("door", CLIENTS)
+def test_a_client_refuses_one_that_would_change_again_or_that_it_could_not_list(door):
+    doubled = pydantic.AfterValidator(lambda rows: (2 * n for n in rows))
+    report = pydantic.create_model("Report", rows=(Annotated[list[int], doubled], ...))
+    with pytest.raises(stoker.BadRequest, match="`rows` of a Report would come back with another"):
+        door(report, sent := report(rows=[1, 2]))
+    assert sent.rows == [2, 4]
+    report = pydantic.create_model("Report", __base__=Team, rows=(Annotated[list[int], ONCE], ...))
     with pytest.raises(stoker.BadRequest, match="a generator, which can be read only once"):
-        door(report, report(rows=[1, 2]))
+        door(report, report(users=[], cards=[], rows=[1, 2]))
+
+
+@pytest.mark.parametrize("door", [as_argument, as_an_event, *CLIENTS])
+def test_a_validators_generator_that_has_been_read_is_refused(door):
+    report = pydantic.create_model("Report", rows=(Column, ...))
+    sent = report(rows=[1, 2])
+    assert list(sent.rows) == [1, 2]
+    with pytest.raises(stoker.BadRequest, match="has been read"):
+        door(report, sent)

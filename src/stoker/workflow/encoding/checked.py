@@ -393,7 +393,7 @@ def write_noted(
 
 def write_repeatably(value: Any, what: str) -> bytes:
     """As `write_noted` with `binary`, for a value that will be written again."""
-    data = (writer := Writer()).write(value, what)
+    data = (writer := Writer(again=True)).write(value, what)
     if writer.used_up:
         raise BadRequest(
             f"{what} holds a {writer.used_up.__name__}, which can be read only once: "

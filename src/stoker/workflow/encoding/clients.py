@@ -87,7 +87,8 @@ def _trial(part: Any) -> tuple[CheckedCodec, Any, Terms] | None:
     except (TypeError, NameError):
         return None  # No agent could annotate with it, so it can only be meant as plain JSON.
     is_generic = getattr(kind, "__parameters__", ())
-    return codec, part, Terms.LOOSE | Terms.GENERIC if is_generic else Terms.NONE
+    terms = Terms.LOOSE | Terms.GENERIC if is_generic else Terms.NONE
+    return codec, part, terms | Terms.DISCARDED
 
 
 def _outermost_records(value: Any) -> Iterator[Any]:

@@ -13,6 +13,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from datetime import datetime, time, timezone
 from decimal import Decimal
 from enum import Enum, IntFlag, auto
+from itertools import islice
 from pathlib import PurePath
 from typing import Any
 from zoneinfo import ZoneInfo
@@ -79,12 +80,23 @@ class Terms(IntFlag):
     """Its class's parameters are not known, so their fields need only keep their JSON."""
     SERIALIZED = auto()
     """Its model's own serializer may write it as an equal value, such as 19.9 for 19.90."""
+    DISCARDED = auto()
+    """What was read back is of no further use, so its iterators may be used up."""
 
 
 # Operations on a flag are slow, and these are made for every part of a value.
-_EXACT, _FOREIGN, _PARTIAL, _LOOSE, _OWN_CODE, _RULES, _REPLAYED, _GENERIC, _SERIALIZED = map(
-    int, Terms
-)
+(
+    _EXACT,
+    _FOREIGN,
+    _PARTIAL,
+    _LOOSE,
+    _OWN_CODE,
+    _RULES,
+    _REPLAYED,
+    _GENERIC,
+    _SERIALIZED,
+    _DISCARDED,
+) = map(int, Terms)
 _VALIDATED = _OWN_CODE | _RULES
 
 
@@ -222,7 +234,10 @@ class Comparison:
             _require_same_unset(sent, back)
 
     def _container(self, sent: Any, back: Any, terms: int, place: _Place) -> None:
-        sent = sent.copy() if type(sent) is records.Items else sent
+        if type(sent) is records.Items:
+            sent = sent.copy()
+            if terms & _DISCARDED and isinstance(back, Iterator):
+                back = [*islice(back, len(sent) + 1)]
         back = back.copy() if type(back) is records.Items else back
         kind = type(sent)
         if kind is not type(back):

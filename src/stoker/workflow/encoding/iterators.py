@@ -9,6 +9,7 @@ import typing
 from collections.abc import Generator, Iterable, Iterator
 from contextlib import suppress
 from operator import is_
+from types import GeneratorType
 from typing import Any
 
 from stoker.workflow.encoding import records
@@ -34,6 +35,12 @@ def may_hold_iterators(model: Any) -> bool:
     return is_open or has_iterable_field(model)
 
 
+@records.remembered
+def may_be_left_iterators(model: Any) -> bool:
+    """For a class of Pydantic's. A validator may return one for a field of any type."""
+    return may_hold_iterators(model) or records.may_rearrange(model)
+
+
 def is_read_lazily(kind: Any) -> bool:
     origin = typing.get_origin(kind) or kind
     if records.is_pydantic(origin):
@@ -57,19 +64,26 @@ def _iterable_fields(kind: Any) -> frozenset[str]:
 
 
 def listed(
-    value: Any, sending: bool = False, above: tuple[int, ...] = (), declared: bool = False
+    value: Any,
+    sending: bool = False,
+    above: tuple[int, ...] = (),
+    declared: bool = False,
+    anywhere: bool = False,
 ) -> Any:
     """It is changed in place where it can be, so that whoever holds it keeps the items.
-    It is `declared` in an `Iterable` field, where a validator may have left any iterator."""
+    It is `declared` in an `Iterable` field, where a validator may have left any iterator.
+    With `anywhere`, Python's own iterators are listed in any field that no serializer writes."""
     if type(value) in _ATOMS:
         return value
     is_pydantics = type(value).__name__ == "ValidatorIterator"
     was_read = is_pydantics and value.index > 0
+    was_read = was_read or (type(value) is GeneratorType and value.gi_frame is None)
+    is_wanted = declared or (anywhere and type(value).__module__ in ("builtins", "itertools"))
     if is_pydantics or (
-        declared and type(value) is not records.Items and isinstance(value, Iterator)
+        is_wanted and type(value) is not records.Items and isinstance(value, Iterator)
     ):
         # An item's own iterator may be good only until the next is drawn, as in `groupby`.
-        value = records.Items(listed(item, sending, above, declared) for item in value)
+        value = records.Items(listed(item, sending, above, declared, anywhere) for item in value)
         if sending and was_read and not value:
             raise ValueError("an `Iterable` field has been read, so it is empty: annotate `list`")
         return value
@@ -84,7 +98,8 @@ def listed(
     is_record = records.field_names(type(value)) is not None
     is_model = records.is_pydantic(type(value))
     lazy = _iterable_fields(type(value)) if is_model else parts if declared else ()
-    items = [listed(part, sending, (*above, id(value)), at in lazy) for at, part in parts.items()]
+    anywhere, above = anywhere and not records.has_serializers(type(value)), (*above, id(value))
+    items = [listed(part, sending, above, at in lazy, anywhere) for at, part in parts.items()]
     if all(map(is_, items, parts.values())):
         return value
     changed = dict(zip(parts, items, strict=True))
