@@ -164,7 +164,8 @@ class Lifecycle:
         report = self._constructor.try_loading(arguments, without=names)
         for name in names:
             if os.fsencode(name) not in report.environment:
-                if is_a_secret(name, os.environ[name]) and current_rules() >= 3:
+                is_new = not outside.settings.is_the_nodes(name)
+                if is_new and is_a_secret(name, os.environ[name]) and current_rules() >= 3:
                     raise BadRequest(
                         f"{name} in the environment cannot be saved: it looks like a secret, and "
                         "`__init__` cannot run again to load it. Load it when the app is imported"

@@ -116,9 +116,7 @@ class Secrets:
 
     def is_known(self, text: str) -> bool:
         """Whether the ledger has it already, or would have only a name for it."""
-        if any(
-            each in text and self._was_copied(name, each) for name, each in self._values.items()
-        ):
+        if any(each in text and self.was_copied(name, each) for name, each in self._values.items()):
             return True
         return any(_holds(each, text) for each in texts_in([self.arguments, self.in_use]))
 
@@ -130,7 +128,7 @@ class Secrets:
             self._public.update(held)
             return None
         if text not in self._hidden and text not in self._plain:
-            held = {name: secret for name, secret in held.items() if self._was_copied(name, secret)}
+            held = {name: secret for name, secret in held.items() if self.was_copied(name, secret)}
             if (passing := held.keys() - self._values.keys()) and current_rules() >= 3:
                 raise Unsavable(
                     title,
@@ -146,7 +144,7 @@ class Secrets:
                 self._plain.add(text)
         return self._hidden.get(text)
 
-    def _was_copied(self, name: str, secret: str) -> bool:
+    def was_copied(self, name: str, secret: str) -> bool:
         """Not if a client could have given it, since the text would then change with the secret."""
         if name in self._public or any(_holds(each, secret) for each in texts_in(self.arguments)):
             return False

@@ -17,6 +17,7 @@ import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from contextvars import copy_context
+from enum import Enum, auto
 from functools import cache
 from importlib import import_module
 from types import FrameType, FunctionType
@@ -43,6 +44,15 @@ _last_mask = 0o022
 
 
 _Listener = Callable[[bytes, str | None, FrameType | None], None]
+
+
+class _Standing(Enum):
+    """How a restore treats a variable of the environment."""
+
+    SAVED = auto()
+    LOADED_BY_INIT = auto()
+    LEFT_OUT = auto()
+    REFUSED = auto()
 
 
 class Setting(NamedTuple):
@@ -231,11 +241,14 @@ class ChangedSettings:
         """`__init__` has run again here, and a restore must leave what that has set."""
         self._needed_init: set[bytes] = set()
         """Variables for which format 2 ran `__init__` again. It knew a secret only by its name."""
+        self._set_by_init: set[bytes] = set()
+        """A restore that runs it again must remove those that a method has deleted."""
         self._loaded: set[bytes] = set()
         """Variables of the environment that are not saved."""
         self.loaded_by_init: dict[str, None] = {}
-        self._displaced: dict[str, str] = {}
-        """What `__init__` had loaded, where a library has since removed or replaced it."""
+        self._earlier: dict[tuple[str, str], _Standing] = {}
+        """By name and value, for each that was removed or replaced. One that is put back, as by
+        `mock.patch.dict`, is what it was before. The C library keeps all these values too."""
         self._unknown: set[bytes] = set()
         """Secrets that a method has set, and that a new process would lack."""
 
@@ -265,28 +278,35 @@ class ChangedSettings:
         was_unsaved = by_a_library or (reads_a_file and is_a_secrets_name(name))
         if not (by_init and was_unsaved):
             self._needed_init.discard(key)
+        if by_init and current_rules() == 2:
+            (self._set_by_init.discard if value is None else self._set_by_init.add)(key)
+        was = self._remember(key)
         if name in self.loaded_by_init:
-            was = os.fsdecode(vars(os.environ)["_data"].get(key, b""))
             if value == was and is_a_secret(name, was) and (by_init or by_a_library):
                 return  # The same secret is loaded again.
-            if by_a_library and not by_init:
-                self._displaced[name] = was
             del self.loaded_by_init[name]
             self._secrets.note_unloaded(name)
         self._loaded.discard(key)
         self._unknown.discard(key)
         if value is None or setter.startswith("stoker."):
             return
+        earlier = self._earlier.get((name, value))
         if by_a_library:
             if by_init:
                 self._needed_init.add(key)
-            elif self._displaced.get(name) == value:  # It is put back, as by `mock.patch.dict`.
-                return self._count_as_loaded(name, self._displaced.pop(name))
+            elif earlier is _Standing.LOADED_BY_INIT:
+                return self._count_as_loaded(name, value)
+            elif earlier is _Standing.REFUSED:
+                return self._unknown.add(key)
+            elif earlier is _Standing.SAVED:
+                return
             if is_ordinary(value) and not is_a_secrets_name(name):
                 return
         elif is_a_constant or not is_a_secret(name, value) or self._secrets.is_known(value):
             return
         elif not (frame or (self.constructing and reads_a_file)):
+            if earlier is _Standing.LOADED_BY_INIT and self._secrets.was_copied(name, value):
+                return self._count_as_loaded(name, value)
             if current_rules() >= 3:
                 return self._unknown.add(key)
             if not reads_a_file:
@@ -298,6 +318,19 @@ class ChangedSettings:
                 self._needed_init.add(key)
         self._secrets.note_loaded(name, value, lasting=self.constructing or frame is not None)
 
+    def _remember(self, key: bytes) -> str:
+        """Note the standing of a variable that is about to change. Returns its value."""
+        if (data := vars(os.environ)["_data"].get(key)) is None:
+            return ""
+        name, value = entry = os.fsdecode(key), os.fsdecode(data)
+        if key in self._unknown:  # It may have been loaded before a method assigned it.
+            self._earlier.setdefault(entry, _Standing.REFUSED)
+        elif name in self.loaded_by_init:
+            self._earlier[entry] = _Standing.LOADED_BY_INIT
+        else:
+            self._earlier[entry] = _Standing.LEFT_OUT if key in self._loaded else _Standing.SAVED
+        return value
+
     def load(self, variables: dict[bytes, bytes]) -> None:
         """Set again what `__init__` had loaded."""
         for key, value in variables.items():
@@ -308,6 +341,11 @@ class ChangedSettings:
         self._loaded.add(os.fsencode(name))
         self.loaded_by_init[name] = None
         self._secrets.note_loaded(name, value, lasting=True)
+
+    def is_the_nodes(self, name: str) -> bool:
+        """Whether a variable has the value that it had before any of the object's code ran."""
+        setting, first = self._watched[_ENVIRONMENT]
+        return bool(setting.read().get(key := os.fsencode(name)) == first.get(key))
 
     def keep(self, name: str) -> None:
         """Save a variable after all."""
@@ -330,6 +368,8 @@ class ChangedSettings:
                     changes[name] = self._zone[1]
         for variable in self._loaded if _ENVIRONMENT in changes else ():
             changes[_ENVIRONMENT].pop(variable, None)
+        for variable in self._set_by_init - vars(os.environ)["_data"].keys():
+            changes.setdefault(_ENVIRONMENT, {})[variable] = None
         return {name: change for name, change in changes.items() if change != {}}
 
     def restore(self, changes: dict[str, Any]) -> None:
