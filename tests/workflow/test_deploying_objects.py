@@ -3,6 +3,8 @@
 import pytest
 
 from stoker.protocol import stored
+from tests.sandbox.rig import on, sandboxes, value
+from tests.sandbox.test_deploys import settled
 from tests.workflow.processes import nodes, write
 
 
@@ -740,3 +742,36 @@ class It:
         assert "when the app is imported" in changed
         changed, state = [url, url], first
     assert changed[1] == url and node.run(tmp_path, [0], state, rules=rules)[0] == [changed]
+
+
+@pytest.mark.parametrize("name", [":a.b", "~draft", "https://a.test/b"])
+@pytest.mark.parametrize("notes", [{}, {"~mends-1": ["typed", b"null", {}]}])
+def test_an_upgrade_keeps_an_attribute_of_any_name(node, tmp_path, name, notes):
+    """Format 1 has mends if a value has two names, or is annotated."""
+    write(tmp_path, main="class It:\n    def use(self, x): return vars(self)")
+    assert node.run(tmp_path, [1], stored.encode({name: 1} | notes), rules=1)[0] == [{name: 1}]
+
+
+IMPORTS_LATE = """
+import stoker
+app = stoker.App("cart")
+@app.stateful(shared={shared})
+class Cart:
+    fee = 0
+    def __init__(self): import fees; fees.set_up(self)
+    async def read(self) -> int: return self.fee
+"""
+
+
+@pytest.mark.parametrize("shared", [False, True])
+async def test_a_second_deploy_reaches_a_helper_that_init_imports(tmp_path, shared):
+    made = None
+    for release, body in enumerate(["pass", "pass", "cart.fee = 5"], 1):
+        app = tmp_path / "cart.py"
+        app.write_text(f"{IMPORTS_LATE.format(shared=shared)}# Release {release}")
+        (tmp_path / "fees.py").write_text(f"def set_up(cart): {body}")
+        async with sandboxes(app=str(app)) as rig:
+            rig.bind()
+            target = on(release, made, send_state=True) if made else on(1)
+            made = await settled(rig, "Cart.read", target=target)
+    assert value(made) == 5

@@ -96,6 +96,10 @@ class Constructor:
     # Whether the code is the same
 
     def _digest(self, names: list[str]) -> int:
+        """0 if a module has not been imported, since its code may then be anything."""
+        modules = filter(None, (name.partition(":")[0] for name in names))
+        if not all(map(sys.modules.__contains__, modules)):
+            return 0
         if (known := self._digests.get(key := tuple(names))) is None:
             found = [list(map(self._describe, self._functions(name))) for name in names]
             known = self._digests[key] = xxh3_64(ascii(found).encode()).intdigest()
@@ -142,7 +146,7 @@ class Constructor:
         self, record: Construction, held: Collection[str], deployed: bool, arguments: Arguments
     ) -> Plan:
         """`held` are the attributes of the snapshot. Call it before anything is restored."""
-        if deployed and self._digest(record.functions) != record.digest:
+        if deployed and not (record.digest and record.digest == self._digest(record.functions)):
             return self._plan(record, held, arguments, lambda name: True)
         return Plan(record, self._environment(record, arguments), {})
 

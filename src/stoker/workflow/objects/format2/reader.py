@@ -26,6 +26,8 @@ from stoker.workflow.rules import current_rules, following
 
 _TYPED, _MENDS, _UNSET, _HIDDEN = "typed", "~mends-1", "~unset-1", "~secrets-1"
 _SETTINGS, _IMPORTS, _INIT, _DICE = ":settings-1", ":imports-1", ":init-1", "~random-1"
+_NOTES = _MENDS, _UNSET, _HIDDEN
+_ONLY_IN_FORMAT_2 = _UNSET, _HIDDEN, _SETTINGS, _IMPORTS, _INIT
 _LIMITS = ("AS", "CPU", "DATA", "FSIZE", "NOFILE", "NPROC", "STACK")
 
 
@@ -34,7 +36,7 @@ class Old(NamedTuple):
 
     @property
     def attributes(self) -> list[str]:
-        return [key for key in self.table if not _is_outside(key) and key[:1] != "~"]
+        return [key for key in self.table if not _is_outside(key) and key not in _NOTES]
 
     @property
     def unset(self) -> list[str] | None:
@@ -99,10 +101,9 @@ def restore(old: Old, cls: type, outside: Outside | None) -> dict[str, Any]:
 
 def _is_of_format_1(key: str, old: Old, search: Search) -> bool:
     """That saved only attributes, and one's name may look like a variable's, as a URL does."""
-    module = key.partition(":")[0]
-    if current_rules() > 1 or old.is_marked or not (module and _is_outside(key)):
+    if current_rules() > 1 or not old.table.keys().isdisjoint(_ONLY_IN_FORMAT_2):
         return False
-    return _variable(key, search)[0] is None and not _renamed(key, search)
+    return _is_outside(key) and _variable(key, search)[0] is None and not _renamed(key, search)
 
 
 def _variable(key: str, search: Search) -> tuple[Scope | None, str]:
