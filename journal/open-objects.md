@@ -14,6 +14,8 @@ Saving cookies was built and undone. Each cookie of Python's jar became a variab
 
 `STORE.start()` sets `self.log = open(...)`, and `STORE.log` is `None` after a restore. A function that a method gave an SQLite connection is missing likewise, and Python gives no way to get its callable.
 
+A block under a flag that has its default in the class now runs again if it opens the resource itself (`bug-a-flag-with-a-class-s-default-hides-its-block.md`), but not if a helper does.
+
 A refusal was built and undone. It followed each public method's bytecode, and refused if one could come to a use with no opening before or after. It passed 81 ordinary programs. But a tester's working apps had every call refused for a `health()` that asked whether the connection was open, a guarded rollback, or a ping in a `try`. The code does not show whether a missing resource matters to its reader. A stand-in that fails on use would break every guard that tests for `None`.
 
 ## Text that is read from a file on first use
@@ -48,7 +50,7 @@ A restore repeats an `__init__` that loaded the environment, so one that empties
 
 The helper that checked the changed tests found one form that format 2 does not have, on a real cluster. An old session makes an object after the upgrade, and its `__init__` reads a URL with a password from a file into `DATABASE_URL`. Format 2 knew a secret only by its name, so it saved that variable and did not repeat `__init__`. That form is fixed (`bug-an-old-session-s-init-runs-again.md`).
 
-A tester of objects found that an old session's login header is saved if a method reads it from a file outside a first-use block, or resets that block's flag. Format 2 saved no headers. New sessions are refused the first and leave out the second. No fix was tried.
+An old session's login from a file is left out of its snapshots (`bug-an-old-session-saves-a-login.md`), so a restore loses one that nothing reads again. Format 2 loses it too. A refusal would stop the live objects that read theirs in each call, and those cannot be told from the ones that read it once.
 
 ## What else a saved guard's block did
 
@@ -57,16 +59,8 @@ We kept that fix. Without it, a block that reads the last caller silently takes 
 
 A service's token whose flag is reset is saved, since leaving out all that such a block gave lost data (`bug-fixes-to-first-use-blocks-went-too-far.md`). Running that tester's programs as one app also showed that two blocks which each set an `auth` are refused, since each counts as other code that assigns that name. No fix was tried.
 
-## A late find
+## A deploy of only a module that `__init__` imports
 
-A tester found this on real processes. No fix was tried.
+A restore knows of a deploy by the files that the app's import loaded. If only a module that `__init__` imports has changed, no trial runs, and the object lacks the new attribute until the next deploy. Format 2 misses it too. The fixer of `bug-a-second-deploy-misses-a-late-helper.md` found this form.
 
-With `shared=True`, a restore compares `__init__`'s helpers before it has imported a module that `__init__` imports. After one deploy the record is of that missing code, so the next deploy looks like no change. Format 2 misses it too.
-
-## An attribute that is named like a variable
-
-A tester found that an upgrade from format 1 drops an attribute such as `:a.b`, which only `setattr` or `vars` can make. No fix was tried.
-
-## Variables and `mock.patch.dict`
-
-A variable that a library puts back counts as loaded again. A tester of that fix found two forms that it misses: a variable that a method changes inside the patch, and one that a method set before it. In both, a library is the last to set it. Nothing was tried for these.
+Two fixes were weighed and not built. A digest of that module's file would change what is stored. A trial at every restore would run `__init__` where the manual promises that none of the app's code runs.

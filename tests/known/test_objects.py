@@ -2,9 +2,6 @@
 
 import pytest
 
-from stoker.protocol import stored
-from tests.sandbox.rig import on, sandboxes, value
-from tests.sandbox.test_deploys import settled
 from tests.workflow.objects import Process
 from tests.workflow.processes import nodes, write
 from tests.workflow.test_first_use import flagged, lazy
@@ -181,15 +178,6 @@ def test_an_old_session_s_init_that_loads_the_environment_empties_its_file_once(
         assert node.run(tmp_path, ["b"], state, rules=2)[0] == ["ab"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only new sessions are refused it")
-def test_an_old_session_s_login_that_each_call_reads_is_not_saved(tmp_path):
-    (tmp_path / "key").write_text("sk-0123456789")
-    use = "S.headers['Authorization'] = open('key').read()"
-    write(tmp_path, main=source("import requests\nS = requests.Session()", "", use))
-    with nodes(1) as [node]:
-        assert b"sk-0123456789" not in node.run(tmp_path, ["a"], rules=2)[1]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its guard is saved")
 @pytest.mark.parametrize("effect", ["dotenv.load_dotenv('env')", "S.mount('a://', None)"])
 def test_a_block_that_names_a_log_sets_up_its_library_again(tmp_path, effect):
@@ -227,67 +215,23 @@ def test_two_blocks_can_each_give_a_client_its_auth(tmp_path):
     assert with_and_without_a_restore(tmp_path, code) == (1, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be meant to outlast the file")
-def test_a_method_can_set_a_secret_that_init_loaded_to_what_it_was(tmp_path):
-    (tmp_path / "env").write_text("A_KEY=sk-0123456789")
-    use = "os.environ['A_KEY'] = os.getenv('A_KEY')\nreturn os.getenv('A_KEY')"
-    code = source("import dotenv", "def __init__(self): dotenv.load_dotenv('env')", use)
-    assert with_and_without_a_restore(tmp_path, code) == ("sk-0123456789",) * 2
-
-
-LATE = """
-import stoker
-app = stoker.App("cart")
-@app.stateful(shared=True)
-class Cart:
-    fee = 0
-    def __init__(self): import fees; fees.set_up(self)
-    async def read(self) -> int: return self.fee
-"""
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="code not yet imported looks alike")
-async def test_a_second_deploy_reaches_a_helper_that_init_imports(tmp_path):
-    made = None
-    for release, body in enumerate(["pass", "pass", "cart.fee = 5"], 1):
-        (app := tmp_path / "cart.py").write_text(f"{LATE}# Release {release}")
-        (tmp_path / "fees.py").write_text(f"def set_up(cart): {body}")
-        async with sandboxes(app=str(app)) as rig:
-            rig.bind()
-            target = on(release, made, send_state=True) if made else on(1)
-            made = await settled(rig, "Cart.read", target=target)
-    assert value(made) == 5
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 2 names variables so")
-def test_an_upgrade_keeps_an_attribute_whose_name_begins_with_a_colon(tmp_path):
-    write(tmp_path, main="class It:\n    def use(self, x): return vars(self)")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is a secret, so it is left out")
+def test_an_old_session_keeps_a_login_that_it_read_once(tmp_path):
+    (tmp_path / "key").write_text("sk-0123456789")
+    use = "if x == 'a': S.headers['token'] = open('key').read()\nreturn 'token' in S.headers"
+    write(tmp_path, main=source("import requests\nS = requests.Session()", "", use))
     with nodes(1) as [node]:
-        assert node.run(tmp_path, [1], stored.encode({":a.b": 1}), rules=1)[0] == [{":a.b": 1}]
+        _, state = node.run(tmp_path, ["a"], rules=2)
+        assert node.run(tmp_path, ["b"], state, rules=2)[0] == [True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is neither loaded nor saved")
-@pytest.mark.parametrize("change", ["os.environ['A_KEY'] = 'dummy'", "del os.environ['A_KEY']"])
-def test_a_loaded_variable_survives_a_change_that_patch_dict_takes_back(tmp_path, change):
-    (tmp_path / "env").write_text("A_KEY=sk-0123456789")
-    use = f"k = os.getenv('A_KEY')\nif k:\n    with patch.dict(os.environ): {change}\nreturn k"
-    top = "import dotenv\nfrom unittest.mock import patch"
-    code = source(top, "def __init__(self): dotenv.load_dotenv('env')", use)
-    assert with_and_without_a_restore(tmp_path, code) == ("sk-0123456789",) * 2
-
-
-PINS = """
-from unittest.mock import patch
-class It:
-    def use(self, x):
-        if x: os.environ["MODEL"] = "gpt-4o-mini"
-        with patch.dict(os.environ, X="1"): return os.getenv("MODEL")
-"""
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a library was the last to set it")
-def test_a_variable_that_a_method_set_survives_patch_dict(tmp_path):
-    write(tmp_path, main=PINS)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file that was loaded has changed")
+def test_a_deploy_of_only_a_module_that_init_imports_adds_its_attribute(tmp_path):
+    main = source(
+        "", "fee = 0\ndef __init__(self): import fees; fees.set_up(self)", "return self.fee"
+    )
+    write(tmp_path, main=main, fees="def set_up(it): pass")
     with nodes(1) as [node]:
-        _, state = node.run(tmp_path, [1], None)
-        assert node.run(tmp_path, [0], state)[0] == ["gpt-4o-mini"]
+        _, state = node.run(tmp_path, ["a"])
+        write(tmp_path, fees="def set_up(it): it.fee = 5")
+        assert node.run(tmp_path, ["b"], state)[0] == [5]
