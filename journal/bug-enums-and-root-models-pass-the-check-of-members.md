@@ -21,7 +21,8 @@ held a `Node` that was read as a dict. Counting every plain value as a kept enum
 
 **Tests.** `tests/workflow/test_records_for_clients.py`, from `test_nor_is_an_enum_or_what_one_side_has_in_a_root_model` on.
 
-**Cost.** An event or a result with an enum has a note for each enum class at each place, and takes one more walk. A client's notes change
+**Cost.** An event or a result with an enum has a note for each enum class at each place, and takes one more walk. On a busy machine, an
+event of 200,000 enums took 0.42 s to write and not 0.16 s, and 50,000 records in a `RootModel` took 0.9 s to read and not 0.5 s. A client's notes change
 if its value has enum keys, a record under an alias, or records in a dict below a serializer. So a request of that kind that an earlier
 build of 0.4.0 sent is a `Conflict` if this one repeats it. A session of such a build that took the wrong member through a `RootModel` is refused
 that value in a replay. Released clients and formats 1 and 2 have no notes, and are not affected.

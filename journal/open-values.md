@@ -55,6 +55,8 @@ it reached neither, nobody saw it.
 
 `model_copy` gives both models Pydantic's one iterator. Stoker must read it to send either, and cannot rewind it or reach the other model.
 Sending the emptied one is refused, but the agent's own code reads it as empty, as it would after `model_dump`. No fix was built.
+Finding the other model would take a search of the heap for each such send. Refusing a shared iterator would fail every program that sends
+only the copy.
 
 ## A model that overrides `model_validate_json`
 
@@ -88,10 +90,14 @@ Two wrong answers are left after `bug-enums-and-root-models-pass-the-check-of-me
 
 ## More on `Iterable` fields
 
-A tester found this on real processes. No fix was tried.
+A tester found this on real processes. No fix was built.
 
 `while batch := list(islice(job.rows, 2))` never ends, since the field is now a list. It is a cost of
 `bug-an-iterable-field-arrives-empty.md`, and 7b4c84e does not have it.
+
+No object can serve both kinds of program. A batch and a search that stops early make the same calls: `iter`, and `next` a few times. The
+loop that follows must go on from there after the batch, and start again after the search. Going on is Pydantic's way, but then a validator
+that sums the field leaves it empty (`test_a_validator_does_not_use_up_a_clients_items`).
 
 ## An iterator that a validator returns
 

@@ -74,8 +74,9 @@ class _Census:
         """With `hidden`, a serializer above it may keep a dict's keys out of the JSON."""
         if _lineage(kind := type(value)):
             self.counts[at, kind, False] += 1
+        if isinstance(value, Enum) or not (parts := parts_of(value)):
+            return
         hidden, above = hidden or records.has_serializers(kind), (*above, id(value))
-        parts = parts_of(value)
         named: Container[str] = () if isinstance(value, records.SEQUENCES + records.SETS) else parts
         if isinstance(value, dict):
             for key in value:
