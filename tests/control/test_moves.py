@@ -8,6 +8,7 @@ from stoker.control.mover import ANSWER_WAIT_S, SHUN_S
 from stoker.control.owners import IN_TOUCH_S
 from stoker.control.peers import PEERS, peers_of
 from stoker.protocol.moves import Answer, Offer
+from stoker.protocol.signals import Instance
 from stoker.protocol.steps import Done, Moved, Returned, Sync
 from tests.control.rig import HOST, NAMES, Rig, prompt, tool
 
@@ -325,3 +326,12 @@ def test_peers_are_few_and_mutual(size):
     peers = {name: peers_of(n, pool) for n, name in enumerate(pool)}
     assert all(len(set(theirs)) == min(PEERS, size - 1) for theirs in peers.values())
     assert all(name in peers[peer] and peer != name for name in pool for peer in peers[name])
+
+
+def test_a_peer_that_now_serves_another_pool_declines_an_offer():
+    rig = Rig()
+    rig.run("a", "blocker", pool="pool")
+    rig.run("a", "step", pool="pool")
+    rig.boards["b"].equip(Instance("b", "another", 1), rig.now).serving = True
+    assert not answer_to(rig, offer(rig))[2].accepted
+    assert not rig.started("step")

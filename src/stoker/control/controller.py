@@ -66,6 +66,9 @@ class Controller:
         """Running steps that the scheduler takes for ended."""
         self._alarm_s: float | None = None
 
+    def fits(self, run: Run) -> bool:
+        return run.pool in ("", self.instance.pool)
+
     # From hosts
 
     def on_run(self, run: Run, now: float) -> None:
@@ -221,7 +224,7 @@ class Controller:
         # that it lacks the step, then take it, and the source might say that it lacks it too.
         current = self._owners.admits(run.shard, run.epoch, offer.owner)
         # A node that is cut off from the owner looks idle to its peers, and would draw their steps.
-        able = self._takes_work and self._owners.in_touch(run.shard, now)
+        able = self._takes_work and self.fits(run) and self._owners.in_touch(run.shard, now)
         if run.attempt == COPY_ATTEMPT:
             if current and able:
                 self.on_run(run, now)

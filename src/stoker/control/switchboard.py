@@ -75,7 +75,7 @@ class Switchboard:
         if type(message) is Run:
             if not self.admits(message.shard, message.epoch, sender):
                 return
-            if controller := self.controllers.get(message.instance):
+            if (controller := self.controllers.get(message.instance)) and controller.fits(message):
                 controller.on_run(message, now)
             else:
                 returned = Returned(message.instance, message.key, message.shard, message.attempt)

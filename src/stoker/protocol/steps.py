@@ -81,6 +81,8 @@ class Run(Wire):
     """For the tool to see: how often this owner has sent the step. `attempt` is only a token."""
     fingerprint: int = 0
     """Of the call. An agent that strays on a replay may make another call under the same key."""
+    pool: str = ""
+    """No instance of another may run it. The sender may not know that a name has changed hands."""
 
 
 class Done(Wire):

@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
+from stoker.config import SANDBOX_POOL
 from stoker.host.core.backlog import Heard, session_of
 from stoker.host.core.effects import Outbox, Send
 from stoker.host.core.fleet import Node, Server
@@ -194,12 +195,16 @@ class Dispatch:
             move(self._state, step, UNPLACED)
 
     def place(self, step: Step) -> Server | None:
-        """The policy knows nothing of versions, which differ only until a deploy is complete."""
+        """The policy knows nothing of versions, which differ only until a deploy is complete.
+        Nor may it decide which pool answers."""
         state, version = self._state, step.session.history.opened.version
         server = self._servers.get(self._policy.place(step, state.now) or "")
-        if server is None or server.can_run(version):
+        if server is None or (server.instance.pool == step.pool and server.can_run(version)):
             return server
-        able = state.fleet.sandboxes_with(version, state.now)
+        if step.pool == SANDBOX_POOL:
+            able = state.fleet.sandboxes_with(version, state.now)
+        else:
+            able = [s for s in self._servers.values() if s.up and s.instance.pool == step.pool]
         return state.rng.choice(able) if able else None
 
     def refuse_unknown_pool(self, step: Step) -> bool:
@@ -228,7 +233,7 @@ class Dispatch:
         hint = self._policy.hint(step, self._state.now)
         run = Run(
             instance, step.key, shard.number, shard.epoch, step.attempt, session.uid,
-            work, call.timeout_s, hint, step.sends or 1, call.fingerprint,
+            work, call.timeout_s, hint, step.sends or 1, call.fingerprint, step.pool,
         )  # fmt: skip
         self._outbox.append(Send(self._servers[instance].node.member.address, run))
 
@@ -241,7 +246,8 @@ class Dispatch:
     def _home(self, step: Step) -> str | None:
         chat = step.future.call.chat
         server = self._servers.get(chat.home) if chat is not None and chat.home else None
-        return server.instance.name if server is not None and server.up else None
+        fits = server is not None and server.up and server.instance.pool == step.pool
+        return chat.home if chat is not None and fits else None
 
     def _prompt(self, step: Step, whole: bool) -> Prompt:
         session, call, transcript = step.session, step.future.call, step.transcript
