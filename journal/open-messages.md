@@ -22,7 +22,8 @@ built. The step's timeline shows it.
 [for those that the agent is bound to read](bug-a-wrapped-receive-loses-its-place.md). What remains is an agent that reads the receive, but
 whose code does not show that it will: it does so on some branches only, through an attribute, a container or a helper, or in a function that
 may have cancelled it. A receive that is made after the wait then passes it, and so does any later one if it was inside a task, `gather` or
-`shield`.
+`shield`, or in an `as_completed`. Only the agent's own task, the one that made the receive and the one that ran the `wait` are searched. So after an
+`as_completed` in another task, a receive that is inside a task of its own is still passed.
 
 The rule that forbids every later receive to pass was built, and three ordinary agents then skipped a message. A rule that one branch is
 enough was not built: `if interrupted: await stop` looks the same as `if city: await name`, and the first agent would skip a message.

@@ -270,8 +270,9 @@ def test_a_gathered_clean_up_that_sleeps_gets_the_lock_of_a_task_that_shares_its
         "await race(a); b = await receive()\nif b: return [await a, b]",
         "await race(it.a); b = await receive(); return [await it.a, b]",
         "_, rest = await race(a); b = await receive(); return [await rest.pop(), b]",
+        "await next(as_completed([a, echo()])); b = await receive(); return [await it.a, b]",
     ],
-    ids=["branch", "attribute", "container"],
+    ids=["branch", "attribute", "container", "as_completed"],
 )
 def test_any_receive_keeps_its_place_after_a_wait_that_other_work_ended(form, rest):
     assert converse("it.a = a = RACER; " + rest, form) == [1, 2]

@@ -36,7 +36,7 @@ def race(*futures): return wait([echo('job'), *futures], return_when='FIRST_COMP
 
 
 def write(body, form):
-    names = "create_task", "gather", "shield", "sleep", "wait", "wait_for"
+    names = "as_completed", "create_task", "gather", "shield", "sleep", "wait", "wait_for"
     scope = {name: getattr(asyncio, name) for name in names}
     scope |= {"asyncio": asyncio, "stoker": stoker, "receive": stoker.receive, "model": model}
     scope |= {"echo": echo, "other": other, "suppress": contextlib.suppress}
@@ -79,6 +79,9 @@ def converse(body, form="receive()", rules=LOOP_RULES):
     [
         "await sleep(0); await sleep(0); b = receive(); await race(a); b = await b",
         "await race(a); b = await receive()",
+        "await next(as_completed([a, echo()])); b = await receive()",
+        "pass\nfor each in as_completed([a, echo()]): await each; break\nb = await ask()",
+        "await next(as_completed([a, echo()])); await echo('slow'); b = await receive()",
         "await race(a); await race(a); b = await ask()",
         "await race(a); await echo('slow'); b = await receive()",
         "await race(a); b = await echo(receive())",
@@ -168,19 +171,49 @@ def test_a_receive_that_will_not_be_read_takes_no_message(form, rest):
     "giving_up",
     [
         "await wait([a], timeout=1)",
+        "with suppress(TimeoutError): await next(as_completed([a], timeout=1))",
+        "with suppress(TimeoutError): await wait_for(next(as_completed([a])), 1)",
+        "with suppress(stoker.CallFailed): await next(as_completed([a, other()]))",
         "with suppress(TimeoutError): await wait_for(shield(a), 1)",
         "with suppress(TimeoutError): await wait_for(wait([a]), 1)",
         "with suppress(stoker.CallFailed): await gather(a, other())",
         "await wait([a, job := other()], return_when='FIRST_COMPLETED'); job.exception()",
     ],
 )
-def test_a_timeout_or_a_failure_after_the_wait_still_gives_it_up(form, giving_up):
-    body = f"a = RACER; await race(a)\n{giving_up}\nreturn [await receive(), await a]"
+@pytest.mark.parametrize("race", ["race(a)", "next(as_completed([a, echo()]))"])
+def test_a_timeout_or_a_failure_after_the_wait_still_gives_it_up(form, giving_up, race):
+    body = f"a = RACER; await {race}\n{giving_up}\nreturn [await receive(), await a]"
     assert converse(body, form) == [1, 2]
 
 
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize("rest", ["pass", "a.cancel()", "if not b: await a"])
+def test_a_receive_that_as_completed_left_takes_no_message_unless_it_will_be_read(form, rest):
+    body = f"a = RACER; await next(as_completed([a, echo()])); b = await receive()\n{rest}"
+    assert converse(body + "\nreturn b", form) == [1]
+
+
+def test_receives_that_are_made_together_keep_their_order_after_as_completed():
+    body = "a, b = RACER, RACER; await next(as_completed([a, echo()])); return [await b, await a]"
+    assert converse(body) == [2, 1]
+
+
+def test_a_call_that_fails_after_the_wait_gives_its_receive_up():
+    body = "a = RACER; await race(a)\nwith suppress(stoker.CallFailed): await echo([a, other()])"
+    assert converse(body + "\nreturn [await receive(), await a]") == [1, 2]
+
+
+def test_a_failure_may_cancel_a_gather_by_a_callback():
+    body = "a, job = gather(RACER), other(); job.add_done_callback(a.cancel); await wait([a])"
+    assert converse(body + "\njob.exception(); a.exception(); return await receive()") == [1]
+
+
 RACES = [
-    f"{{r}} = receive(); await wait([{racer}, echo()], return_when='FIRST_COMPLETED'); {rest}"
+    f"{{r}} = receive(); await {race % racer}; {rest}"
+    for race in (
+        "wait([%s, echo()], return_when='FIRST_COMPLETED')",
+        "next(asyncio.as_completed([%s, echo()]))",
+    )
     for racer in ("{r}", "shield({r})", "gather({r})")
     for rest in (
         "b = await receive(); read += [await {r}, b]",

@@ -34,6 +34,7 @@ from stoker.workflow.replay.reach import Boundary, out_of_reach
 from stoker.workflow.replay.stints import Dismissal, is_kept, is_spared
 from stoker.workflow.replay.waiters import (
     Interest,
+    forsake,
     interest_in,
     interest_of,
     is_done,
@@ -46,9 +47,10 @@ _INDEX = attrgetter("call.index")
 class Receipt(Carrier, Future[Any]):
     """The future of a receive."""
 
-    __slots__ = ("_cancelling", "_claim", "_loans", "_name")
+    __slots__ = ("_cancelling", "_claim", "_forsaken", "_loans", "_name")
     _claim: Claim | None
     """None once it has been read, has failed or has been cancelled."""
+    remove_done_callback = forsake
 
     def _poll(self) -> None:
         if self._claim is not None and not is_done(self):
@@ -69,6 +71,7 @@ class Receipt(Carrier, Future[Any]):
     def _pass_to(self, work: Work) -> None:
         if (claim := self._claim) is not None:
             claim.takers.append(work)
+            self._forsaken = 0
             claim.awaited, claim.keeps_place = True, False
             claim.inbox.join(claim)
 
@@ -360,11 +363,9 @@ class Inbox(Boundary):
         waiters: set[int] = set()
         for claim in self._unwanted():
             chain, waited = left_by_a_wait(claim.future)
-            if claim.keeps_place and claim.awaited:  # It was in the `wait` itself.
-                waited.add(claim.maker)
             if waited:
                 chains[claim] = set(map(id, chain))
-                waiters |= waited
+                waiters |= {*waited, claim.maker}
         if not chains:
             return set()
         wanted = set[int]().union(*chains.values())

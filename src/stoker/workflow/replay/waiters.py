@@ -10,6 +10,7 @@ from functools import partial
 from types import FrameType, MethodType
 from typing import Any
 
+from stoker.workflow.replay.frames import coroutines_of, frame_of, variables_of
 from stoker.workflow.replay.loop import AgentLoop, NumberedTask, _Future
 
 is_done = asyncio.Future.done
@@ -17,6 +18,7 @@ is_done = asyncio.Future.done
 
 WAIT = asyncio.tasks._wait.__code__  # type: ignore[attr-defined]
 
+_GET = asyncio.Queue.get.__code__
 _BOOKKEEPING = {
     "_outer_done_callback", "_clear_awaited_by_callback", "_discard_awaited_by",
     "_log_on_exception",
@@ -78,7 +80,7 @@ def waiter_behind(callback: Any) -> Any:
     if not from_asyncio(callback):
         return None
     if owner is not None:
-        return owner._done  # The `as_completed` of Python 3.13.
+        return getattr(owner, "_done", None)  # The `as_completed` of Python 3.13.
     cells = dict(zip(callback.__code__.co_freevars, callback.__closure__ or (), strict=True))
     return next((cells[n].cell_contents for n in ("outer", "waiter", "done") if n in cells), None)
 
@@ -122,20 +124,37 @@ def interest_of(waiter: Any, followed: list[Any]) -> Interest:
 
 def left_by_a_wait(future: asyncio.Future[Any]) -> tuple[list[Any], set[int]]:
     """It and all that its value goes on to. With them, the hash of each task that last waited for
-    one of these in a `wait` that other work ended."""
+    one of these in a `wait` that other work ended, or 0 for such an `as_completed`."""
     chain, tasks = [future], set()
     for each in chain:
-        if not (callbacks := callbacks_of(each)) and (task := getattr(each, "_forsaken", 0)):
-            tasks.add(task)
-        for waiter in map(waiter_behind, callbacks):
+        waiters = list(map(waiter_behind, callbacks_of(each)))
+        task = getattr(each, "_forsaken", None)
+        if task != 0 and (task or waiters) and all(map(_has_had_no_mishap, waiters)):
+            tasks.add(task or 0)
+        for waiter in waiters:
             is_pending = asyncio.isfuture(waiter) and not is_done(waiter)
             if is_pending and len(chain) <= _WAITERS_FOLLOWED:
                 chain.append(waiter)
     return chain, tasks
 
 
-def _remove_done_callback(future: Any, callback: Any) -> int:
-    """`_forsaken` is 0, or the hash of the task whose `wait` other work has just ended."""
+def _has_had_no_mishap(waiter: Any) -> bool:
+    """It is the queue of an `as_completed`, whose callbacks stay when the agent turns away."""
+    return isinstance(waiter, asyncio.Queue) and not hasattr(waiter, "_forsaken")
+
+
+def note_mishap(callback: Any) -> None:
+    """Its future has failed or been cancelled, which may be how an `as_completed` is left."""
+    waiter = waiter_behind(callback)
+    if isinstance(waiter, NumberedTask):
+        gets = (each for each in coroutines_of(waiter) if frame_of(each).f_code is _GET)
+        waiter = next((variables_of(each)["self"] for each in gets), None)
+    if type(waiter) is asyncio.Queue:
+        waiter._forsaken = True  # type: ignore[attr-defined]
+
+
+def forsake(future: Any, callback: Any) -> int:
+    """`_forsaken` is 0, or the hash of a task whose `wait` other work ended."""
     future._forsaken, caller = 0, sys._getframe(1)
     is_left = caller.f_code is WAIT and not is_done(future)
     if is_left and isinstance(loop := future.get_loop(), AgentLoop):
@@ -146,6 +165,6 @@ def _remove_done_callback(future: Any, callback: Any) -> int:
     return asyncio.Future.remove_done_callback(future, callback)
 
 
-asyncio.tasks._GatheringFuture.remove_done_callback = _remove_done_callback  # type: ignore[attr-defined]
-_Future.remove_done_callback = _remove_done_callback  # type: ignore[method-assign]
-NumberedTask.remove_done_callback = _remove_done_callback  # type: ignore[method-assign]
+asyncio.tasks._GatheringFuture.remove_done_callback = forsake  # type: ignore[attr-defined]
+_Future.remove_done_callback = forsake  # type: ignore[method-assign]
+NumberedTask.remove_done_callback = forsake  # type: ignore[method-assign]
