@@ -3,7 +3,10 @@
 import asyncio
 import time
 from functools import partial
+from math import inf
+from typing import Annotated
 
+import msgspec
 import pydantic
 import pytest
 
@@ -37,22 +40,39 @@ def fan_out(kind, rows):
     return rows if len(d.out) == 10 else None
 
 
+def allow_an_agent_a_quarter_of(work, monkeypatch):
+    """The same work can take twice the CPU time a moment later, so the size of Stoker's own
+    allowance has a test that measures nothing."""
+    began_s = time.thread_time()
+    work()
+    monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", (time.thread_time() - began_s) / 4)
+    monkeypatch.setattr(watchdog, "VALUES_TIMES_MAX", inf)
+    monkeypatch.setattr(watchdog, "FILL_S_MAX", 0)
+
+
 @pytest.mark.parametrize("door", [as_an_event, as_a_sessions_result, fan_out])
 def test_a_large_value_may_take_longer_than_an_agent_may_compute(monkeypatch, door):
-    began_s = time.thread_time()
-    door(list[Row], ROWS)
-    monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", (time.thread_time() - began_s) / 4)
+    allow_an_agent_a_quarter_of(partial(door, list[Row], ROWS), monkeypatch)
     assert len(door(list[Row], ROWS)) == len(ROWS)
 
 
 @pytest.mark.parametrize("large", [True, False])
 def test_so_may_a_hosts_check_but_only_of_a_large_value(monkeypatch, large):
     check = partial(tool_of(list[Row]).signature.check, write_arguments({"value": ROWS}))
-    began_s = time.thread_time()
-    check()
-    monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", (time.thread_time() - began_s) / 4)
-    monkeypatch.setattr(watchdog, "FILL_S_MAX", 0)
+    allow_an_agent_a_quarter_of(check, monkeypatch)
     assert run_watched(check, large) == large
+
+
+def test_work_on_values_gets_eight_times_an_agents_limit(monkeypatch):
+    async def main(value: Annotated[str, msgspec.Meta(pattern=r"(a+)+$")]):
+        return value
+
+    dog, excused_s = watchdog.WATCHDOG, []
+    monkeypatch.setattr(dog, "on_progress", lambda: excused_s.append(dog._excused_s))
+    monkeypatch.setattr(watchdog, "BLOCKING_S_MAX", 0.5)
+    with pytest.raises(Blocking):
+        Driver(main, b'{"value":"%bb"}' % (b"a" * 64))
+    assert max(excused_s) == 8 * 0.5
 
 
 def test_an_agent_that_writes_values_for_ever_is_interrupted(monkeypatch):
