@@ -108,3 +108,10 @@ An agent does not list such an iterator in a field of another type, or in an `It
 dataclass. Its first use sends the items and the second sends none, as two calls of `model_dump` would. The client's fix
 (`bug-a-client-sends-a-validators-iterator-empty.md`) would work, but adds two walks to each value of any model with a validator, in the
 step that already parks agents with large values. It was not built. A `map` or a `filter` that the app has read cannot be told from an empty one.
+
+## What an event leaves out
+
+An event has no type of its own, so nothing is compared when it is emitted, and leaving a field out is often the point. Its JSON lacks an
+attrs class's `_x`, an excluded field, and one that `exclude_if` drops. A reader that has such a field gets the default. It is refused where
+that is surely wrong (`bug-a-one-way-alias-is-read-as-the-default.md`). Refusing the rest would fail every reader whose default is right,
+and a note with the value would publish what the class hides. Neither was built.

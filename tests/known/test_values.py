@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from datetime import date, datetime
 from typing import Annotated, Any
 
+import attrs
 import pydantic
 import pytest
 
@@ -224,3 +225,22 @@ def test_a_validators_iterator_is_not_sent_empty_after_its_first_use(kind, use):
     except stoker.BadRequest:
         return
     assert list(arrived.rows) == [1, 2]
+
+
+@attrs.define
+class Hidden:
+    _tries: int = 0
+
+
+class Excluded(pydantic.BaseModel):
+    tries: int = pydantic.Field(0, exclude=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the event does not hold it")
+@pytest.mark.parametrize("kind", [Hidden, Excluded])
+def test_a_field_that_an_event_leaves_out_is_not_read_as_the_default(kind):
+    try:
+        arrived = as_an_event(kind, kind(tries=3))
+    except stoker.BadRequest:
+        return
+    assert arrived == kind(tries=3)

@@ -239,11 +239,15 @@ class CheckedCodec:
     def _compare(
         self, value: Any, data: bytes, what: str, terms: Terms, loose: Collection[int]
     ) -> tuple[Any, bool]:
-        back = self._read(*_unwrap(data, what), what, sealed=True)
+        json, notes = _unwrap(data, what)
+        back = self._read(json, notes, what, sealed=True)
         terms |= self._terms
         kind = self.kind if self._reader.has_pydantic else None
         try:
-            return back, Comparison(kind, loose).check(value, back, terms).converted
+            comparison = Comparison(kind, loose).check(value, back, terms)
+            if comparison.by_chance and _LITERAL not in notes:
+                raise Changed("a field is not read from its alias, and its default could change")
+            return back, comparison.converted
         except Changed as change:
             raise BadRequest(f"{what} would not survive as JSON: {change}") from None
 

@@ -111,6 +111,8 @@ class Comparison:
         """Some plain data became another type."""
         self.decimals = False
         """Some number became a `Decimal` that may not be the number as it was spelt."""
+        self.by_chance = False
+        """Some field may be the same only because its default has not changed yet."""
 
     def check(self, sent: Any, back: Any, terms: Terms = Terms.NONE) -> Comparison:
         """Raises `Changed`."""
@@ -218,6 +220,7 @@ class Comparison:
             return
         if isinstance(sent, Enum):
             raise _another_value(place, sent)
+        self.by_chance = self.by_chance or _has_unread_factory(sent.__class__)
         if not (records.keeps_all_in_dict(type(sent)) and is_same_data(vars(sent), vars(back))):
             had, has = records.attributes_of(sent), records.attributes_of(back)
             self._seen[id(sent), id(back)] = sent, back
@@ -315,21 +318,72 @@ class Comparison:
             records.json_names(kind),
             records.fields_of(back),
         )
-        if (read is None or read.issuperset(sent)) and is_same_data(sent, has):
+        ignored = _ignored_keys(sent, back)
+        if not ignored and (read is None or read.issuperset(sent)) and is_same_data(sent, has):
             return
         if terms & _REPLAYED:
-            _require_given(back, [names.get(key, key) for key in sent])
+            _require_given(back, [names.get(key, key) for key in sent if key not in ignored])
         inner = terms & ~(_EXACT | _VALIDATED) | (_OWN_CODE if records.runs_own_code(kind) else 0)
         inner |= _terms_of_fields(kind)
         for key, item in sent.items():
-            if read is not None and key not in read:
+            if key in ignored:
+                _require_same_default(back, ignored[key], key, item)
+            elif read is not None and key not in read:
                 if not terms & _PARTIAL and not _writes(back, key, item):
                     raise Changed(f"a {kind.__name__} has no field {str(key)[:80]!r}")
-                name = records.keys_as_read(kind).get(key)
-                if name and not terms & _OWN_CODE and as_json(has[name]) != as_json(item):
-                    raise Changed(f"a {kind.__name__} writes {key!r} but does not read it")
             elif (name := names.get(key, key)) in has and not _is_same_scalar(item, has[name]):
                 self._walk(item, has[name], inner, (place, back, name))
+
+
+def _ignored_keys(sent: dict[Any, Any], record: Any) -> dict[str, str]:
+    """The keys that stand for a field which has nevertheless taken its default, each with that."""
+    if not (unread := records.unread_keys(kind := type(record))):
+        return unread
+    paths = records.paths_read(kind)
+    return {
+        key: name
+        for key, name in unread.items()
+        if key in sent
+        and not any(_has_path(sent, path) for path in paths[name])
+        and not (records.reads_keys_itself(kind) and name in _given_fields(record))
+    }
+
+
+def _given_fields(record: Any) -> Collection[str]:
+    """As far as can be told: a Pydantic dataclass does not say."""
+    return record.model_fields_set if is_model(record.__class__) else records.fields_of(record)
+
+
+def _has_path(plain: Any, path: tuple[Any, ...]) -> bool:
+    try:
+        for step in path:
+            plain = plain[step]
+    except (LookupError, TypeError):
+        return False
+    return True
+
+
+def _require_same_default(record: Any, name: str, key: str, item: Any) -> None:
+    """Nothing is lost with a key that says what its field holds anyway."""
+    plain = as_json(records.copied(item, lambda p: float(p.text) if type(p) is Number else p))
+    if plain == as_json(getattr(record, name, None)):
+        return
+    # Pydantic has its own spellings, but it would write an extra key in the field's place.
+    written = (
+        None if key in (getattr(record, "__pydantic_extra__", None) or ()) else as_json(record)
+    )
+    if type(written) is not dict or key not in written or written[key] != plain:
+        raise Changed(
+            f"{key!r} stands for `{name}` of a {type(record).__name__}, which does not read it "
+            "and would take its default: give the field one alias for both reading and writing"
+        )
+
+
+@records.remembered
+def _has_unread_factory(kind: type) -> bool:
+    """Whether a field that is not read from its own key has a default that could change."""
+    names = (records.json_names(kind)[key] for key in records.keys_as_read(kind))
+    return any(name in unsteady_fields(kind) for name in names)
 
 
 def _writes(record: Any, key: Any, item: Any) -> bool:

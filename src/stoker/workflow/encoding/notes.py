@@ -329,10 +329,23 @@ def without_overruled(notes: list[Note], data: bytes, read: Callable[[bytes], An
     return [note for note in notes if id(note) not in overruled]
 
 
+def _require_excluded(model: Any, name: str) -> None:
+    """A field that `exclude_if` has left out cannot have had a default that it would write."""
+    field = records.pydantic_fields(model.__class__).get(name)
+    excludes = getattr(field, "exclude_if", None)
+    if excludes and name not in model.model_fields_set and not excludes(getattr(model, name)):
+        raise ValueError(
+            f"`{name}` of a {type(model).__name__} was left out by its `exclude_if`, and would "
+            "take its default, which is another value"
+        )
+
+
 def apply_note(value: Any, note: Note) -> Any:
     if note.binary and not isinstance(value, BYTES):
         raise ValueError(f"bytes would arrive as base64 text, in a {type(value).__name__}")
     if is_model(value.__class__):
+        for name in note.given:
+            _require_excluded(value, name)
         value.model_fields_set.difference_update(note.unset)
         value.model_fields_set.update(vars(value).keys() & note.given)
     elif isinstance(value, datetime | time) and not isinstance(value.tzinfo, ZoneInfo):

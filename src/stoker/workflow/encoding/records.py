@@ -159,12 +159,9 @@ def keys_read(kind: Any) -> frozenset[str] | None:
     if issubclass(kind, Struct):
         return frozenset({*json_names(kind), kind.__struct_config__.tag_field or ""})
     config = pydantic_config(kind)
-    if "extra" in config or getattr(kind, "__pydantic_custom_init__", False):
+    if "extra" in config or reads_keys_itself(kind):
         return None
-    if (decorators := getattr(kind, "__pydantic_decorators__", None)) is not None:
-        validators = *decorators.model_validators.values(), *decorators.root_validators.values()
-        if any(each.info.mode != "after" for each in validators):
-            return None
+    decorators = getattr(kind, "__pydantic_decorators__", None)
     computed = decorators.computed_fields.items() if decorators else ()
     keys, fields = {each.info.alias or name for name, each in computed}, pydantic_fields(kind)
     keys.update(name for name, _ in computed)
@@ -176,21 +173,65 @@ def keys_read(kind: Any) -> frozenset[str] | None:
     return frozenset(keys)
 
 
+def reads_keys_itself(kind: Any) -> bool:
+    """Whether a Pydantic class's own code sees its keys before they are given to its fields."""
+    if (decorators := getattr(kind, "__pydantic_decorators__", None)) is None:
+        return False
+    validators = *decorators.model_validators.values(), *decorators.root_validators.values()
+    has_init = getattr(kind, "__pydantic_custom_init__", False)
+    return has_init or any(each.info.mode != "after" for each in validators)
+
+
 @remembered
 def keys_as_read(kind: type) -> dict[str, str]:
-    """The name of each field whose alias is only for writing, by that alias."""
-    fields = pydantic_fields(kind).items()
-    return {
-        field.serialization_alias: name
-        for name, field in fields
-        if field.serialization_alias and not field.validation_alias
-    }
+    """For each key that is written but not read, a key from which its field is read. A class
+    that sees its keys first may expect the written one in place of an alias for reading."""
+    found = {}
+    for name, field in pydantic_fields(kind).items():
+        key = field.serialization_alias or name
+        read = [path[0] for path in paths_read(kind)[name] if len(path) == 1]
+        if read and key not in read and not (field.validation_alias and reads_keys_itself(kind)):
+            found[key] = read[0]
+    return found
+
+
+@remembered
+def unread_keys(kind: type) -> dict[str, str]:
+    """The keys that stand for a field which is not read from them, each with that field. A model
+    that has chosen what to do with extra keys answers only for those that it writes."""
+    if needs_base64(kind):
+        return {}
+    fields, has_chosen, found = pydantic_fields(kind), "extra" in pydantic_config(kind), {}
+    read = {path for paths in paths_read(kind).values() for path in paths}
+    for name in paths_read(kind):
+        written = getattr(fields.get(name), "serialization_alias", None) or name
+        for key in (written,) if has_chosen else (written, name):
+            if (key,) not in read:
+                found[key] = name
+    return found
+
+
+@remembered
+def paths_read(kind: type) -> dict[str, list[tuple[Any, ...]]]:
+    """The places in its JSON from which each field of a struct or a Pydantic class is read."""
+    if issubclass(kind, Struct):
+        return {name: [(key,)] for key, name in json_names(kind).items()}
+    config, found = pydantic_config(kind), {}
+    by_name = config.get("populate_by_name") or config.get("validate_by_name")
+    for name, field in pydantic_fields(kind).items():
+        paths = _validation_paths(field) if config.get("validate_by_alias", True) else []
+        found[name] = [*paths, (name,)] if by_name or not paths else paths
+    return found
+
+
+def _validation_paths(field: Any) -> list[tuple[Any, ...]]:
+    alias = field.validation_alias
+    choices = getattr(alias, "choices", [alias] if alias else [])
+    return [(each,) if isinstance(each, str) else tuple(each.path) for each in choices]
 
 
 def _validation_aliases(field: Any) -> list[str]:
-    alias = field.validation_alias
-    choices = getattr(alias, "choices", [alias] if alias else [])
-    return [each if isinstance(each, str) else each.path[0] for each in choices]
+    return [path[0] for path in _validation_paths(field)]
 
 
 @remembered
