@@ -14,7 +14,7 @@ the value is refused. A validator's generator that has been read to its end is r
 **What I tried first.** The refusal alone. It lost nothing in silence, but failed programs that work on 7b4c84e. Sending the first writing
 would leave the items unchecked, and without their zones and unset fields.
 
-**Tests.** The last three of `tests/workflow/test_iterable_fields.py`.
+**Tests.** Those of a client and a validator's iterator in `tests/workflow/test_iterable_fields.py`.
 
 **Cost.** One more walk in a client, for a model with a validator. The last refusal comes after the iterator has been read, so the caller
-must make the model again. What an agent does with such a field is in `open-values.md`.
+must make the model again. What an agent does with such a field is in `bug-an-agent-sends-a-validators-iterator-empty.md`.

@@ -104,10 +104,9 @@ that sums the field leaves it empty (`test_a_validator_does_not_use_up_a_clients
 Making it a list stopped a client from sending it empty. A tester then showed that it gains the faults of `next` above, and loses attributes such as
 `fieldnames`. Converting it only when it is sent failed 32 tests. We kept the fix, since the empty field takes less to trigger.
 
-An agent does not list such an iterator in a field of another type, or in an `Iterable` behind a generic alias or a generic Pydantic
-dataclass. Its first use sends the items and the second sends none, as two calls of `model_dump` would. The client's fix
-(`bug-a-client-sends-a-validators-iterator-empty.md`) would work, but adds two walks to each value of any model with a validator, in the
-step that already parks agents with large values. It was not built. A `map` or a `filter` that the app has read cannot be told from an empty one.
+A `map` or a `filter` that the app has read cannot be told from an empty one, and refusing all empty ones would fail every filter that
+finds nothing. A serializer that draws the items itself and writes them as text is not seen either. An agent's own second use is fixed
+(`bug-an-agent-sends-a-validators-iterator-empty.md`).
 
 ## What an event leaves out
 

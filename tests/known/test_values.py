@@ -210,16 +210,9 @@ NO_BLANKS = pydantic.AfterValidator(lambda rows: filter(None, rows))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that it was used up")
-@pytest.mark.parametrize(
-    ("kind", "use"),
-    [
-        (list[int], lambda job: as_argument(type(job), job)),
-        (Iterable[int], lambda job: [*job.rows]),
-    ],
-)
-def test_a_validators_iterator_is_not_sent_empty_after_its_first_use(kind, use):
-    job = model("Job", rows=Annotated[kind, NO_BLANKS])
-    use(sent := job(rows=[1, 2]))
+def test_a_validators_iterator_is_not_sent_empty_after_the_app_has_read_it():
+    job = model("Job", rows=Annotated[Iterable[int], NO_BLANKS])
+    list((sent := job(rows=[1, 2])).rows)
     try:
         arrived = as_argument(job, sent)
     except stoker.BadRequest:

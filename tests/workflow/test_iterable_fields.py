@@ -14,7 +14,16 @@ import pytest
 from typing_extensions import TypeAliasType, TypedDict
 
 import stoker
-from tests.workflow.doors import CLIENTS, INSIDE, as_an_event, as_argument, by_http, structure
+from stoker.workflow.encoding.codecs import checked_codec
+from tests.workflow.doors import (
+    CLIENTS,
+    INSIDE,
+    as_an_event,
+    as_argument,
+    as_result,
+    by_http,
+    structure,
+)
 from tests.workflow.test_clients_records import PARIS, Box, Letter
 
 DOORS = [*INSIDE, *CLIENTS, as_an_event]
@@ -298,4 +307,36 @@ def test_a_validators_generator_that_has_been_read_is_refused(door):
     sent = report(rows=[1, 2])
     assert list(sent.rows) == [1, 2]
     with pytest.raises(stoker.BadRequest, match="has been read"):
+        door(report, sent)
+
+
+NO_BLANKS = pydantic.AfterValidator(lambda rows: filter(None, rows))
+
+
+@pytest.mark.parametrize("door", [*INSIDE, as_an_event])
+@pytest.mark.parametrize("kind", [list[datetime], Sequence[datetime]])
+@pytest.mark.parametrize("wrap", [ONCE, NO_BLANKS])
+@pytest.mark.parametrize("rows", [[PARIS], []])
+def test_an_agent_sends_a_validators_iterator_twice_in_a_field_that_is_no_iterable(
+    door, kind, wrap, rows
+):
+    report = pydantic.create_model("Report", rows=(Annotated[kind, wrap], ...))
+    sent = report(rows=rows)
+    for each in door(report, sent), door(report, sent), sent:
+        assert structure([*each.rows]) == structure(rows)
+
+
+def test_a_result_that_is_written_again_with_its_defaults_keeps_those_items():
+    report = pydantic.create_model("Report", rows=(Annotated[list[int], NO_BLANKS], ...))
+    codec = checked_codec(tuple[report, datetime])
+    data = codec.encode_result((report(rows=[1, 2]), "2031-01-01T00:00:00"), "it", None, False)
+    assert [*codec.decode(data, "it")[0].rows] == [1, 2]
+
+
+@pytest.mark.parametrize("door", [as_argument, as_result, as_an_event])
+def test_an_agent_may_send_one_that_it_could_not_list_only_once(door):
+    report = pydantic.create_model("Report", __base__=Team, rows=(Annotated[list[int], ONCE], ...))
+    sent = report(users=[], cards=[], rows=[1, 2])
+    assert [*door(report, sent).rows] == [1, 2]
+    with pytest.raises(stoker.BadRequest, match="an earlier use may have emptied it"):
         door(report, sent)

@@ -241,12 +241,14 @@ class CheckedCodec:
     ) -> tuple[Any, bool]:
         json, notes = _unwrap(data, what)
         back = self._read(json, notes, what, sealed=True)
-        terms |= self._terms
+        terms |= self._terms | Terms.DISCARDED
         kind = self.kind if self._reader.has_pydantic else None
         try:
             comparison = Comparison(kind, loose).check(value, back, terms)
             if comparison.by_chance and _LITERAL not in notes:
                 raise Changed("a field is not read from its alias, and its default could change")
+            if comparison.drew:
+                back = self._read(json, notes, what, sealed=True)
             return back, comparison.converted
         except Changed as change:
             raise BadRequest(f"{what} would not survive as JSON: {change}") from None
@@ -397,7 +399,7 @@ def write_noted(
 
 def write_repeatably(value: Any, what: str) -> bytes:
     """As `write_noted` with `binary`, for a value that will be written again."""
-    data = (writer := Writer(again=True)).write(value, what)
+    data = (writer := Writer()).write(value, what)
     if writer.used_up:
         raise BadRequest(
             f"{what} holds a {writer.used_up.__name__}, which can be read only once: "

@@ -88,7 +88,7 @@ def _trial(part: Any) -> tuple[CheckedCodec, Any, Terms] | None:
         return None  # No agent could annotate with it, so it can only be meant as plain JSON.
     is_generic = getattr(kind, "__parameters__", ())
     terms = Terms.LOOSE | Terms.GENERIC if is_generic else Terms.NONE
-    return codec, part, terms | Terms.DISCARDED
+    return codec, part, terms
 
 
 def _outermost_records(value: Any) -> Iterator[Any]:

@@ -81,7 +81,7 @@ class Terms(IntFlag):
     SERIALIZED = auto()
     """Its model's own serializer may write it as an equal value, such as 19.9 for 19.90."""
     DISCARDED = auto()
-    """What was read back is of no further use, so its iterators may be used up."""
+    """What was read back can be read anew, so its iterators may be used up."""
 
 
 # Operations on a flag are slow, and these are made for every part of a value.
@@ -113,6 +113,8 @@ class Comparison:
         """Some number became a `Decimal` that may not be the number as it was spelt."""
         self.by_chance = False
         """Some field may be the same only because its default has not changed yet."""
+        self.drew = False
+        """It has used up an iterator in what was read back."""
 
     def check(self, sent: Any, back: Any, terms: Terms = Terms.NONE) -> Comparison:
         """Raises `Changed`."""
@@ -239,8 +241,12 @@ class Comparison:
     def _container(self, sent: Any, back: Any, terms: int, place: _Place) -> None:
         if type(sent) is records.Items:
             sent = sent.copy()
-            if terms & _DISCARDED and isinstance(back, Iterator):
-                back = [*islice(back, len(sent) + 1)]
+            if (
+                terms & _DISCARDED
+                and type(back) is not records.Items
+                and isinstance(back, Iterator)
+            ):
+                back, self.drew = [*islice(back, len(sent) + 1)], True
         back = back.copy() if type(back) is records.Items else back
         kind = type(sent)
         if kind is not type(back):

@@ -29,16 +29,11 @@ def has_iterable_field(model: Any) -> bool:
 
 @records.remembered
 def may_hold_iterators(model: Any) -> bool:
-    """For a class of Pydantic's. One with an open type does not know what it holds."""
+    """For a class of Pydantic's. One with an open type does not know what it holds, and a
+    validator may return an iterator for a field of any type."""
     is_open = bool(getattr(model, "__parameters__", ()))
     is_open = is_open or "'type': 'any'" in repr(dict(model.__pydantic_core_schema__))
-    return is_open or has_iterable_field(model)
-
-
-@records.remembered
-def may_be_left_iterators(model: Any) -> bool:
-    """For a class of Pydantic's. A validator may return one for a field of any type."""
-    return may_hold_iterators(model) or records.may_rearrange(model)
+    return is_open or has_iterable_field(model) or records.may_rearrange(model)
 
 
 def is_read_lazily(kind: Any) -> bool:

@@ -24,7 +24,7 @@ from msgspec import UNSET, Raw, Struct
 
 from stoker.errors import BadRequest, StokerError, TooLarge
 from stoker.workflow.encoding import records
-from stoker.workflow.encoding.iterators import listed, may_be_left_iterators, may_hold_iterators
+from stoker.workflow.encoding.iterators import listed, may_hold_iterators
 from stoker.workflow.encoding.nesting import nests_deeper
 from stoker.workflow.encoding.records import SEQUENCES, SETS
 from stoker.workflow.encoding.values import HOLE, Owned, check_size
@@ -113,8 +113,7 @@ def in_order(items: Iterable[Any]) -> list[Any]:
 class Writer:
     """With `owned`, each future or chat is appended to it, and leaves a `HOLE`. With `literal`,
     all bytes are marked as such, unset fields are left out, and keys are those that are read.
-    With `outward`, it is not for an agent. With `bare`, it is for a model, and has no notes.
-    With `again`, the value will be written more than once."""
+    With `outward`, it is not for an agent. With `bare`, it is for a model, and has no notes."""
 
     def __init__(
         self,
@@ -122,9 +121,8 @@ class Writer:
         literal: bool = False,
         bare: bool = False,
         outward: bool = False,
-        again: bool = False,
     ) -> None:
-        self._owned, self.literal, self._bare, self._again = owned, literal, bare, again
+        self._owned, self.literal, self._bare = owned, literal, bare
         self._outward = outward or bare
         self.noteworthy = False
         """It has met something of which JSON may not say everything."""
@@ -166,8 +164,8 @@ class Writer:
         self.has_untagged = self.has_untagged or records.is_untagged(kind)
         if records.is_pydantic(kind) and not records.needs_base64(kind):
             self.noteworthy = True
-            if (may_be_left_iterators if self._again else may_hold_iterators)(kind):
-                value = listed(value, sending=True, anywhere=self._again)
+            if may_hold_iterators(kind):
+                value = listed(value, sending=True, anywhere=True)
             return self._dump(value)
         fields = {}
         for name in _written_fields(kind):
@@ -273,6 +271,11 @@ class Writer:
         elif isinstance(plain, dict) and isinstance(value, dict):
             return self._tidy_dict(value, plain)
         elif isinstance(plain, list) and isinstance(value, Iterator):
+            if not plain:
+                raise ValueError(
+                    f"a {kind.__name__} can be read only once, and an earlier use may have "
+                    "emptied it: make it a list, or have its validator return one"
+                )
             self.used_up = kind
         return plain
 
