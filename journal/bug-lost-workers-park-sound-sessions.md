@@ -13,17 +13,19 @@ The same mistake had four more forms. A fork that failed for lack of room counte
 | What ended the worker | A run that was not running | The run that was |
 |---|---|---|
 | It crashed or exited, or its forker did | parks at the third time, if no other run was running | parks at the third time |
-| SIGKILL or SIGTERM to it alone | is never charged | parks at the third time |
-| Its forker was killed, there was no room, or the host ended it as frozen | is never charged | parks at the tenth time |
+| SIGKILL, SIGTERM or a stop of 10 s, to it alone | is never charged | parks at the third time |
+| Its forker was killed or stopped too, there was no room, or the host needed its place | is never charged | parks at the tenth time |
 
 The count is of losses in a row at one step, and starts again whenever the run has caught up. A host ends only after ten forkers in a row are killed as they load the app. A worker keeps its connection open until it exits, so that the host's kill cannot hide its own failure.
 
 Sandboxes do not have this fault: they give calls only to workers that are ready, and read their exit codes.
 
-**What cannot be told apart.** SIGKILL to a worker alone, in a step, is also what the kernel does to a step that takes all the memory. So three of those in a row in one step still park its run. The last row has a limit because an agent can stop its own worker or kill its parent.
+**What cannot be told apart.** SIGKILL to a worker alone, in a step, is also what the kernel does to a step that takes all the memory. So three of those in a row in one step still park its run. The last row has a limit because an agent can kill its worker's parent.
 
-**Test.** `tests/execution/test_lost_workers.py`. Twelve of its 16 cases fail without the fix, and the other four hold the parking that must stay.
+**Test.** `tests/execution/test_lost_workers.py`. The cases with outside faults fail without the fix, and the others hold the parking that must stay.
 
 **Cost.** A lost worker's runs wait for one exchange with the forker, or for 2 s if that is stopped. A worker that never came up is replaced after 0.5 s. While a machine has no room for a worker, or its forker is stopped, sessions wait and the host logs each try, where they used to park.
+
+**Tried and undone.** At first every frozen worker counted as an outside fault. An agent that stops its own process then needed ten tries of 10 s to park, and the audit's `unruly_agents` failed.
 
 **Rejected, without trying.** A higher limit only makes the fault rarer. Never charging for a worker that did not come up would leave sessions waiting for ever where each worker crashes at its start.

@@ -169,17 +169,27 @@ def kill_worker(core, task):
     os.kill(worker_of(core, task).pid, signal.SIGKILL)
 
 
+def stop(victim):
+    victim.suspend()
+    while victim.status() != psutil.STATUS_STOPPED:
+        os.sched_yield()
+
+
+def freeze_both(core, task):
+    stop(forker := forker_of(core, task))
+    freeze_worker(core, task)
+    forker.resume()
+
+
 def freeze_worker(core, task):
     worker = worker_of(core, task)
-    psutil.Process(worker.pid).suspend()
-    while psutil.Process(worker.pid).status() != psutil.STATUS_STOPPED:
-        os.sched_yield()
+    stop(psutil.Process(worker.pid))
     worker.look()
     worker.held_s = 2 * process.watchdog.BLOCKING_S_MAX
     worker.look()
 
 
-@pytest.mark.parametrize("fault", [kill_forker, freeze_worker])
+@pytest.mark.parametrize("fault", [kill_forker, freeze_both])
 async def test_a_fault_that_keeps_meeting_one_long_step_does_not_park_it(tmp_path, fault):
     async with faulty(tmp_path) as core:
         held = Held(core, tmp_path)
@@ -190,9 +200,11 @@ async def test_a_fault_that_keeps_meeting_one_long_step_does_not_park_it(tmp_pat
         await first_step(core, held.task)
 
 
-@pytest.mark.parametrize(("fault", "times"), [(kill_worker, remote.LOSSES_MAX), (kill_forker, 5)])
+@pytest.mark.parametrize(
+    ("fault", "times"), [(kill_worker, 3), (freeze_worker, 3), (kill_forker, 5)]
+)
 async def test_a_step_that_never_outlives_its_worker_parks(tmp_path, monkeypatch, fault, times):
-    """As when it takes all the memory, or kills its worker's parent."""
+    """As when it takes all the memory, stops its worker, or kills its worker's parent."""
     monkeypatch.setattr(remote, "INTERRUPTIONS_MAX", 5, raising=False)
     async with faulty(tmp_path) as core:
         held = Held(core, tmp_path)

@@ -57,9 +57,9 @@ class _End(Enum):
     FAILED = auto()
     """It crashed, exited or hung, or its forker did."""
     KILLED = auto()
-    """It alone. That may have been for the memory that a running job took."""
+    """It alone was killed or stopped. A running job may have done that, or taken all the memory."""
     OUTSIDE = auto()
-    """Its forker was killed, the machine had no room for it, or its host ended it."""
+    """Its forker was killed or stopped, the machine had no room for it, or its host ended it."""
 
 
 class ForkerProcess(NamedTuple):
@@ -241,7 +241,7 @@ class WorkerProcess:
             self.look()
 
     def end(self) -> None:
-        self._end = _End.FAILED if self._stuck else _End.OUTSIDE
+        self._end = self._end or _End.OUTSIDE
         self._over.set()
 
     def look(self) -> None:
@@ -273,6 +273,10 @@ class WorkerProcess:
         self._confine(self.held_s >= CONFINE_S)
         if self.held_s >= 2 * watchdog.BLOCKING_S_MAX:
             self._stuck = not stopped
+            if self._stuck:
+                self._end = _End.FAILED
+            elif psutil.Process(process.ppid()).status() != psutil.STATUS_STOPPED:
+                self._end = _End.KILLED
             self.end()
 
     def losses(self) -> list[tuple[Job, Loss, int]]:

@@ -23,8 +23,7 @@ LOSSES_MAX = 3
 """A job is given up when this many workers have died at one point of it, or failed by themselves
 as they started."""
 INTERRUPTIONS_MAX = 10
-"""The same for `Loss.INTERRUPTED`, since even that can be an agent's doing: it may stop its worker,
-or kill the forker."""
+"""The same for `Loss.INTERRUPTED`, since an agent can kill the forker."""
 LARGE_BYTES = MIB
 """A larger value holds up the connection, and may take long to decode."""
 ENTRIES_A_BATCH = 128
