@@ -228,7 +228,9 @@ async def test_a_compressed_body_counts_by_what_it_holds(http, encoding, pack):
 
 async def test_endless_headers_are_refused(rig, connect):
     client = await connect(rig.url, b"GET /health HTTP/1.1\r\n" + b"X: %b\r\n" % (b"x" * 8000) * 5)
-    assert b" 431 " in await first_bytes(client)
+    head, _, body = (await first_bytes(client)).partition(b"\r\n\r\n")
+    assert b" 431 " in head
+    assert b"Content-Length: %d" % len(body) in head.split(b"\r\n"), "a reset cannot end a body"
 
 
 async def test_pipelined_requests_are_all_answered_in_order(rig, http):

@@ -161,6 +161,21 @@ async def test_a_server_whose_streams_stay_irregular_is_asked_for_none():
     assert [chat["stream"] for chat in mock.chats] == [True, False] * 3 + [False] * 2
 
 
+@pytest.mark.parametrize("label", ["text/plain", "application/json", None])
+async def test_a_stream_that_is_not_labelled_as_one_is_asked_for_again_unstreamed(label):
+    async def stream(request):
+        events = json.dumps(delta("stop", content="hello")), "[DONE]"
+        body = "".join(f"data: {event}\n\n" for event in events)
+        return web.Response(body=body.encode(), content_type=label)
+
+    heard = []
+    async with engine_on(either(stream, said("hello"))) as (engine, mock):
+        for _ in range(5):
+            assert (await ask(engine, on_text=heard.append)).status is Status.OK
+    assert heard == ["hello"] * 5
+    assert [chat["stream"] for chat in mock.chats] == [True, False] * 3 + [False] * 2
+
+
 @pytest.mark.parametrize(("options", "status"), [(b"{}", Status.FAILED), (b'{"n":2}', Status.OK)])
 async def test_a_second_choice_is_dropped_only_if_it_was_asked_for(options, status):
     choices = [said()["choices"][0] | {"index": index} for index in range(2)]

@@ -29,10 +29,11 @@ CLOSING_MAX = 10_000
 _HEADS, _CLOSING = "/heads", "/closing"
 """These have shares of their own, so that they do not wait behind a tenant's handlers."""
 _SEARCHED_MAX = 256
+_WHY_TOO_LARGE = b"A request's headers are over the limit of %d KiB.\n" % (HEAD_BYTES_MAX >> 10)
 _TOO_LARGE = (
     b"HTTP/1.1 431 Request Header Fields Too Large\r\nContent-Type: text/plain\r\n"
-    b"Connection: close\r\n\r\nA request's headers are over the limit of %d KiB.\n"
-) % (HEAD_BYTES_MAX >> 10)
+    b"Content-Length: %d\r\nConnection: close\r\n\r\n%b"
+) % (len(_WHY_TOO_LARGE), _WHY_TOO_LARGE)
 
 
 class Census:

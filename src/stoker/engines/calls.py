@@ -254,7 +254,7 @@ class Call(asyncio.Future[Result]):
             error = EngineError(BAD_REPLY, "the reply is nested too deeply", Retry.COUNTED)
         if isinstance(error, EngineError):
             vague = error.kind in _VAGUE or error.status == BAD_GATEWAY
-            if streaming and error.kind == BAD_REPLY and error.retry is Retry.COUNTED:
+            if self._reply is not None and error.kind == BAD_REPLY and error.retry is Retry.COUNTED:
                 self._suspected = isinstance(error, UnvouchedStream)
                 self._irregular = not self._suspected
                 self._ask_unstreamed()
