@@ -114,3 +114,10 @@ An event has no type of its own, so nothing is compared when it is emitted, and 
 attrs class's `_x`, an excluded field, and one that `exclude_if` drops. A reader that has such a field gets the default. It is refused where
 that is surely wrong (`bug-a-one-way-alias-is-read-as-the-default.md`). Refusing the rest would fail every reader whose default is right,
 and a note with the value would publish what the class hides. Neither was built.
+
+## Plain JSON for `Decimal | str`
+
+`{"value": "007"}` over HTTP is also how an HTTP client or an older Python client sends a `Decimal`, so the host cannot tell which was meant,
+and reads it as Pydantic reads JSON. Keeping it text would change what those clients' numbers arrive as. An event's dict has no annotation
+that says which of its texts are in doubt, and a note on every text would go with nearly every event. Neither was built. A record in an
+event is fixed (`bug-an-events-text-becomes-a-number.md`).

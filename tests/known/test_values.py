@@ -6,6 +6,7 @@ import itertools
 import time
 from collections.abc import Iterable
 from datetime import date, datetime
+from decimal import Decimal
 from typing import Annotated, Any
 
 import attrs
@@ -21,6 +22,7 @@ from tests.workflow.doors import (
     answer,
     as_an_event,
     as_argument,
+    by_http,
     by_send,
     read_by_a_client,
     received,
@@ -237,3 +239,15 @@ def test_a_field_that_an_event_leaves_out_is_not_read_as_the_default(kind):
     except stoker.BadRequest:
         return
     assert arrived == kind(tries=3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that is also how a Decimal is spelt")
+@pytest.mark.parametrize(
+    "arrive",
+    [
+        lambda kind: by_http(kind, b'{"value":"007"}'),
+        lambda kind: as_an_event(kind, {"value": "007"}),
+    ],
+)
+def test_plain_json_keeps_its_text_for_a_decimal_or_text(arrive):
+    assert arrive(model("Cell", value=Decimal | str)).value == "007"
