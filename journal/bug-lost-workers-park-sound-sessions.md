@@ -26,6 +26,6 @@ Sandboxes do not have this fault: they give calls only to workers that are ready
 
 **Cost.** A lost worker's runs wait for one exchange with the forker, or for 2 s if that is stopped. A worker that never came up is replaced after 0.5 s. While a machine has no room for a worker, or its forker is stopped, sessions wait and the host logs each try, where they used to park.
 
-**Tried and undone.** At first every frozen worker counted as an outside fault. An agent that stops its own process then needed ten tries of 10 s to park, and the audit's `unruly_agents` failed.
+**Tried and undone.** At first every frozen worker counted as an outside fault. An agent that stops its own process then needed ten tries of 10 s to park, and the audit's `unruly_agents` failed. The next version let a second look at a frozen worker overwrite the verdict if its forker had just woken, which a test caught now and then.
 
 **Rejected, without trying.** A higher limit only makes the fault rarer. Never charging for a worker that did not come up would leave sessions waiting for ever where each worker crashes at its start.

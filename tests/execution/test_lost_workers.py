@@ -179,6 +179,7 @@ def freeze_both(core, task):
     stop(forker := forker_of(core, task))
     freeze_worker(core, task)
     forker.resume()
+    worker_of(core, task).look()  # A later look must not change the verdict.
 
 
 def freeze_worker(core, task):

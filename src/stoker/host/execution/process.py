@@ -271,7 +271,7 @@ class WorkerProcess:
             self.held_s += min(cpu_s - self._cpu_s, _CHARGE_S_MAX)
         self._cpu_s, self._stopped = cpu_s, stopped
         self._confine(self.held_s >= CONFINE_S)
-        if self.held_s >= 2 * watchdog.BLOCKING_S_MAX:
+        if self.held_s >= 2 * watchdog.BLOCKING_S_MAX and self._end is None:
             self._stuck = not stopped
             if self._stuck:
                 self._end = _End.FAILED
