@@ -11,7 +11,8 @@ got `[]`.
 the copy that was read back, so that is read anew before a result is written again with its defaults. An iterator that cannot be listed,
 below a serializer or of the app's own class, is refused if it gives no items. Refusing it outright would fail programs that send it once.
 
-**Tests.** The last three of `tests/workflow/test_iterable_fields.py`.
+**Tests.** Those of an agent and a validator's iterator, and of a result that is written again, in
+`tests/workflow/test_iterable_fields.py`.
 
 **Cost.** One more walk of each model that has a validator. Writing 30,000 such models of three fields as an argument went from 1.14 s to
 1.55 s of CPU time, the best of five runs on a busy machine. An iterator that cannot be listed is refused also when it was always empty. A

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from datetime import date, datetime
-from itertools import groupby
+from itertools import cycle, groupby, islice
 from pathlib import Path
 from typing import Annotated, Any, Literal, NamedTuple
 
@@ -18,10 +18,12 @@ from stoker.workflow.encoding.codecs import checked_codec
 from tests.workflow.doors import (
     CLIENTS,
     INSIDE,
+    as_a_childs_argument,
     as_an_event,
     as_argument,
     as_result,
     by_http,
+    by_send,
     structure,
 )
 from tests.workflow.test_clients_records import PARIS, Box, Letter
@@ -340,3 +342,32 @@ def test_an_agent_may_send_one_that_it_could_not_list_only_once(door):
     assert [*door(report, sent).rows] == [1, 2]
     with pytest.raises(stoker.BadRequest, match="an earlier use may have emptied it"):
         door(report, sent)
+
+
+def in_turn(rows):
+    for drawn, row in enumerate(cycle(rows)):
+        assert drawn < 100_000, "it is being read to its end"
+        yield row
+
+
+@pytest.mark.parametrize("door", [as_argument, as_a_childs_argument, as_an_event, *CLIENTS])
+def test_a_validators_endless_iterator_arrives(door):
+    rows = Annotated[Iterable[int], pydantic.AfterValidator(in_turn)]
+    arrived = door(pydantic.create_model("Rota", rows=(rows, ...)), {"rows": [1, 2, 3]})
+    assert [*islice(arrived.rows, 30_000)] == [1, 2, 3] * 10_000
+
+
+def test_a_long_one_keeps_every_item_and_is_not_sent_empty_once_it_has_been_read():
+    many = pydantic.AfterValidator(lambda rows: iter(range(max(rows) + 1)))
+    job = pydantic.create_model("Job", rows=(Annotated[Iterable[int], many], ...))
+    assert [*as_argument(job, by_http(job, b'{"rows":[20000]}')).rows] == [*range(20_001)]
+    arrived = by_http(job, b'{"rows":[20000]}')
+    assert [*arrived.rows] == [*range(20_001)]
+    with pytest.raises(stoker.BadRequest, match="has been read"):
+        as_argument(job, arrived)
+
+
+def test_one_that_is_no_longer_than_its_json_can_be_read_twice():
+    job = pydantic.create_model("Job", rows=(Annotated[Iterable[int], NO_BLANKS], ...))
+    arrived = by_send(job, {"rows": [1] * 20_000})
+    assert [*arrived.rows] == [*arrived.rows] == [1] * 20_000

@@ -8,6 +8,7 @@ from __future__ import annotations
 import typing
 from collections.abc import Generator, Iterable, Iterator
 from contextlib import suppress
+from itertools import chain, islice
 from operator import is_
 from types import GeneratorType
 from typing import Any
@@ -15,6 +16,7 @@ from typing import Any
 from stoker.workflow.encoding import records
 
 _ATOMS = frozenset({str, int, float, bool, type(None)})
+_MORE_ITEMS_MAX = 10_000
 
 
 def makes_iterators(core_schema: Any) -> bool:
@@ -58,16 +60,23 @@ def _iterable_fields(kind: Any) -> frozenset[str]:
     return frozenset(name for name, field in fields if _names_iterable(field.annotation))
 
 
+def listed_as_read(value: Any, data: bytes) -> Any:
+    """A validator's iterator may be endless, so one with far more items than `data` could hold
+    stays an iterator."""
+    return listed(value, items_max=len(data) + _MORE_ITEMS_MAX)
+
+
 def listed(
     value: Any,
-    sending: bool = False,
+    items_max: int | None = None,
     above: tuple[int, ...] = (),
     declared: bool = False,
     anywhere: bool = False,
 ) -> Any:
     """It is changed in place where it can be, so that whoever holds it keeps the items.
     It is `declared` in an `Iterable` field, where a validator may have left any iterator.
-    With `anywhere`, Python's own iterators are listed in any field that no serializer writes."""
+    With `anywhere`, Python's own iterators are listed in any field that no serializer writes.
+    With no `items_max`, it is being sent."""
     if type(value) in _ATOMS:
         return value
     is_pydantics = type(value).__name__ == "ValidatorIterator"
@@ -78,8 +87,11 @@ def listed(
         is_wanted and type(value) is not records.Items and isinstance(value, Iterator)
     ):
         # An item's own iterator may be good only until the next is drawn, as in `groupby`.
-        value = records.Items(listed(item, sending, above, declared, anywhere) for item in value)
-        if sending and was_read and not value:
+        rest = (listed(item, items_max, above, declared, anywhere) for item in value)
+        value = records.Items(islice(rest, items_max))
+        if len(value) == items_max:
+            return (item for item in chain(value, rest))  # A generator shows when it is used up.
+        if items_max is None and was_read and not value:
             raise ValueError("an `Iterable` field has been read, so it is empty: annotate `list`")
         return value
     if type(value) is records.Items and value.is_being_read():
@@ -94,7 +106,7 @@ def listed(
     is_model = records.is_pydantic(type(value))
     lazy = _iterable_fields(type(value)) if is_model else parts if declared else ()
     anywhere, above = anywhere and not records.has_serializers(type(value)), (*above, id(value))
-    items = [listed(part, sending, above, at in lazy, anywhere) for at, part in parts.items()]
+    items = [listed(part, items_max, above, at in lazy, anywhere) for at, part in parts.items()]
     if all(map(is_, items, parts.values())):
         return value
     changed = dict(zip(parts, items, strict=True))

@@ -27,7 +27,7 @@ from stoker.workflow.encoding import records
 from stoker.workflow.encoding.iterators import (
     has_iterable_field,
     is_read_lazily,
-    listed,
+    listed_as_read,
     makes_iterators,
 )
 from stoker.workflow.encoding.models import is_model
@@ -72,7 +72,7 @@ class Reader:
         token = _MANNER.set(manner)
         try:
             value = self._zoned.read(parse(data)) if manner.zones else self._read(data)
-            return listed(value) if self.is_lazy else value
+            return listed_as_read(value, data) if self.is_lazy else value
         finally:
             _MANNER.reset(token)
 

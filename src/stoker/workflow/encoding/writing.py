@@ -165,7 +165,7 @@ class Writer:
         if records.is_pydantic(kind) and not records.needs_base64(kind):
             self.noteworthy = True
             if may_hold_iterators(kind):
-                value = listed(value, sending=True, anywhere=True)
+                value = listed(value, anywhere=True)
             return self._dump(value)
         fields = {}
         for name in _written_fields(kind):
