@@ -1,11 +1,14 @@
 """Open bugs of the client."""
 
+import asyncio
+import socket
 from contextlib import suppress
 
 import aiohttp
 import pytest
 
 from stoker.client import AsyncClient
+from stoker.config import split_address
 from stoker.errors import Conflict, Refused, StokerError
 from stoker.protocol import requests as rq
 from tests.api.rig import Meddling, running
@@ -56,3 +59,16 @@ async def test_a_message_can_be_repeated_after_its_class_has_moved():
         echo = await own.open("echo")
         await echo.send(Approve(order=7), id="1")
         await echo.send(Elsewhere(order=7), id="1")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ConnectionError, reason="a host reads no further, so the sender is reset"
+)
+async def test_a_client_that_is_still_sending_its_headers_hears_that_they_are_too_large():
+    async with running() as rig:
+        with socket.socket() as client:
+            loop, lines = asyncio.get_running_loop(), b"X: %b\r\n" % (b"x" * 8000) * 8000
+            client.setblocking(False)
+            await loop.sock_connect(client, split_address(rig.url.removeprefix("http://")))
+            await loop.sock_sendall(client, b"GET /health HTTP/1.1\r\n%b\r\n" % lines)
+            assert b" 431 " in await loop.sock_recv(client, 4096)
