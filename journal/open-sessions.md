@@ -17,3 +17,5 @@ Their tests are in `tests/known/test_sessions.py`, `test_clients.py` and `test_h
 **Sandboxes that reach the hosts but not a ledger run no stateless tool.** A tester of the core found it, and the release of format 2 has it too. Controllers, hosts and policies know an instance only as up or down, and a sandbox with no lease is down. Leaving it up is no fix: a host moves objects away because their sandbox is lost, and the policy would bind new ones to it, so one such sandbox would stall sessions that today move in 7 s. A fix needs a third state in the reports, the bindings and the policy's interface. Counting a sandbox with no lease as up only while no other has one was also considered. The keeper would still fence it. But each host and the global controller would decide that from its own view, reports would need a new field, and stateful calls would be bound to such a sandbox and wait in the slots that stateless ones need. Neither was tried. Nothing is lost.
 
 **A host whose reachable model servers all refuse work keeps its shards.** Leaving such servers out of its reach made shards bounce, and was undone: see `bug-host-without-a-pool-keeps-its-shards.md`. What is left to try is to keep the host unfit until the missing server is heard again.
+
+**In a rollback, the drain of the last host that has the newer version takes 60 s.** A tester of the operator's tools found it on real processes: that drain took 62 s, and the other seven 1 to 2 s. No session paused for over 2 s, and nothing was lost. `passed_over` in `shards/adoption.py` keeps shards from the hosts that were rolled back until `RETURNING_S` after a host with the newer version was last fit, so the draining host is the only one that may own them. A draining host could be left out of that count. But the hosts see just the same when the only host with a new version is drained for a restart, and the others have missed the deploy. They would then take its shards at once and park its new sessions, which is what the wait prevents. To tell the two apart, the operator would have to declare a rollback, so no fix was tried. The test is `tests/known/test_hosts.py::test_the_last_host_of_a_rollback_drains_at_once`.

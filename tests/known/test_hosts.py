@@ -13,7 +13,8 @@ import stoker
 from stoker.host.storage.quotas import LedgerUsage, Quotas
 from stoker.host.storage.usage import Usage
 from stoker.sim.ledger import LEDGER
-from tests.host.rig import simulated, turn
+from tests.host.rig import make_app, simulated, turn
+from tests.host.test_absent_nodes import restart_all_on
 from tests.host.test_bad_moments import crash_hosts, pause_everyone
 from tests.host.test_reach import alter_reports
 
@@ -99,3 +100,17 @@ async def test_a_host_whose_only_model_server_refuses_gives_its_shards_up(c, mon
     alter_reports(monkeypatch, {"model-0"}, lambda *link: link == missed)
     await asyncio.sleep(30)
     assert not c.hosts["host-0"].stats().shards
+
+
+@known("the hosts that were rolled back count as having missed the deploy for another 60 s")
+@simulated(hosts=2)
+async def test_the_last_host_of_a_rollback_drains_at_once(c):
+    old = c.app
+    await restart_all_on(c, make_app(c.runs, "2", [old]))
+    await asyncio.sleep(70)
+    c.app = old
+    await c.fault("kill", "host", ["host-0"], 0.3)
+    await asyncio.sleep(5)
+    await c.user.drain("host-1")
+    await asyncio.sleep(20)
+    assert not c.hosts["host-1"].shards

@@ -82,7 +82,7 @@ class Host:
         self._rt = rt = Runtime(ctx, program.versions() | ours, workers)
         rt.state.previous = frozenset(program.versions()) - {program.version}
         self._space = SpaceMonitor(ctx, lambda reasons: rt.handle(events.TenantsPaused(reasons)))
-        rt.after_result = self._space.review_growth
+        rt.judge_space = self._space.review_growth
         self._door = Door(rt, self._space.quotas)
         self._holdings = Holdings(
             ctx, rt, self._spawn, self._draining, self._poke_hosts, self._space

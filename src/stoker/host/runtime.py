@@ -11,7 +11,7 @@ from stoker.host.core import effects, events
 from stoker.host.core.effects import Append, Send
 from stoker.host.core.fleet import Fleet
 from stoker.host.core.machine import HostCore
-from stoker.host.core.state import HostState, Session, ShardState
+from stoker.host.core.state import UNJUDGED_BYTES_MAX, HostState, Session, ShardState
 from stoker.host.execution.executor import WorkerSpec, open_executor
 from stoker.host.execution.interface import (
     AgentParked,
@@ -59,7 +59,8 @@ class Runtime:
         self.shards: dict[int, Shard] = {}
         self.timelines = Timelines()
         self.on_turn_finished: Callable[[Session, list[Span]], None] | None = None
-        self.after_result: Callable[[], None] = lambda: None
+        self.judge_space: Callable[[], None] = lambda: None
+        self._unjudged_bytes = 0
         self._core = HostCore(self.state)
         self._committed: list[tuple[ShardState, list[Item], list[int]]] = []
         """The records of a transaction, until `after_commit`."""
@@ -80,6 +81,7 @@ class Runtime:
         if (now := self.now()) != self._now_s:  # So the two are read as one pair.
             self._now_s, self._wall_s = now, self.wall()
         self._core.handle(event, now, self._wall_s)
+        self._unjudged_bytes += self.state.proposed_bytes
         outbox = self._core.outbox
         while outbox:
             effect = outbox.popleft()
@@ -89,8 +91,9 @@ class Runtime:
                 self.shards[effect.shard].log.append(effect.item, effect.weight)
             else:
                 self._performers[type(effect)](effect)
-        if type(event) is Done:
-            self.after_result()
+        if type(event) is Done or self._unjudged_bytes >= UNJUDGED_BYTES_MAX:
+            self._unjudged_bytes = 0
+            self.judge_space()
 
     def wall_of(self, session: Session) -> float:
         return session.wall(self.now(), self.wall())

@@ -16,7 +16,7 @@ from stoker.host.core.effects import Outbox, WakeAt
 from stoker.host.core.proposals import Proposals
 from stoker.host.core.salts import Salts
 from stoker.host.core.sessions import Sessions
-from stoker.host.core.state import Agent, Future, HostState, Session, Step
+from stoker.host.core.state import UNJUDGED_BYTES_MAX, Agent, Future, HostState, Session, Step
 from stoker.host.core.turns import Turns
 from stoker.host.execution.interface import AgentParked, AgentRan
 from stoker.host.storage.records import Record
@@ -94,7 +94,7 @@ class HostCore:
         assert not self._handling, "the core is never entered twice"
         self._handling = True
         state = self.state
-        state.now, state.wall = now, wall
+        state.now, state.wall, state.proposed_bytes = now, wall, 0
         self._handlers[type(event)](event)
         while state.stirred or state.leases_due:
             self._follow_up()
@@ -126,7 +126,11 @@ class HostCore:
         state = self.state
         stirred, state.stirred = state.stirred, {}
         for session in stirred:
-            self._advance(session)
+            tree = session.tree if state.proposed_bytes >= UNJUDGED_BYTES_MAX else None
+            if tree is not None and (tree.todo or tree.withheld or tree.ends):
+                self._sessions.defer(session, tree)  # Space is judged only between events.
+            else:
+                self._advance(session)
         if state.leases_due:
             due, state.leases_due = state.leases_due, {}
             for session in due:

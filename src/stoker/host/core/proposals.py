@@ -26,6 +26,7 @@ class Proposals:
     def propose(self, session: Session, record: Record) -> None:
         """Its weight is worked out here, and comes back with it in `Committed`."""
         size = weight(record)
+        self._state.proposed_bytes += size
         if type(record) is not Rebound:  # A binding outlives its session.
             assert not session.finishing, "no record may follow a session's end"
             session.unsettled += 1

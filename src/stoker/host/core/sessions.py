@@ -184,12 +184,14 @@ class Sessions:
             while todo and count:
                 count -= 1
                 self._act(session, tree, todo.popleft())
+        if tree.ends:
+            self._agents.release_ends(session, tree)
+            if session.finishing:
+                return
         if tree.unlaunched:
             self._agents.launch(session, tree)
         if todo or (tree.held and self._calls.may_release(session, tree)):
-            if not tree.deferred:
-                tree.deferred = True
-                self._outbox.append(Defer(session))
+            self.defer(session, tree)
         elif tree.waking and not (tree.starting or tree.unlaunched):
             tree.waking, tree.heard = False, None
             self._heed(session, tree)
@@ -197,6 +199,12 @@ class Sessions:
             self._review(session, tree, finished=False)
         elif not tree.steps:
             self._review(session, tree, finished=True)
+
+    def defer(self, session: Session, tree: Tree) -> None:
+        """Advance it in an event of its own, when its tenant's turn comes."""
+        if not tree.deferred:
+            tree.deferred = True
+            self._outbox.append(Defer(session))
 
     def _act(self, session: Session, tree: Tree, future: Future) -> None:
         if future.settled:
@@ -335,7 +343,7 @@ class Sessions:
         if (tree := session.tree) is not None:
             if entry is not None:
                 self._agents.deliver(session, tree, entry)
-            if entry is None or tree.held or tree.withheld or tree.unlaunched:
+            if entry is None or tree.held or tree.withheld or tree.ends or tree.unlaunched:
                 # Otherwise its agent stirs it, once that has had the entry.
                 self._state.stirred[session] = None
 

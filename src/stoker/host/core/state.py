@@ -26,6 +26,10 @@ from stoker.workflow.calls import HOLDING, Call, ChatState, Ended
 
 SKEW_S = 1.0
 """A record from further in the future than this was made on a clock that is ahead of ours."""
+SMALL_OUTCOME_BYTES = 4096
+"""An agent's result, failure or restart is stored in spite of a pause if it is no larger."""
+UNJUDGED_BYTES_MAX = 128_000
+"""Once the core has proposed this much, space is judged before another session's calls go on."""
 
 Timed: TypeAlias = "Step | Future | Session"
 """What a timer can be for: a step's backoff, a sleep, or a session's revoked lease."""
@@ -87,6 +91,8 @@ class Tree:
     """Calls that wait for their tenant's pause to end, or for `unheeded` to be lifted."""
     withheld: deque[Entry | Emitted] = field(default_factory=deque)
     """Results and events that wait for the session's earlier records to commit."""
+    ends: dict[Agent, Ended] = field(default_factory=dict)
+    """Agents whose results or restarts a pause has left no room for."""
     in_flight: defaultdict[str, int] = field(default_factory=lambda: defaultdict(int))
     """Its steps in the table, by pool."""
     steps: int = 0
@@ -117,7 +123,7 @@ class Tree:
     def busy(self) -> bool:
         """Something is under way besides timers and receives."""
         return bool(self.steps or self.unfed) or any(
-            (self.todo, self.held, self.paused, self.withheld, self.unlaunched)
+            (self.todo, self.held, self.paused, self.withheld, self.ends, self.unlaunched)
         )
 
     @property
@@ -269,6 +275,8 @@ class Agent(AgentTask):
     """None once it has reached the end of its journal. None of its calls is acted on before."""
     cancelled: bool = False
     """A cancellation is in its journal, or on the way there."""
+    saw_cancel: bool = False
+    """Its code was still running when it was given the cancellation."""
     ended: Ended | None = None
     ending: bool = False
     """Its result or restart is on the way to the ledger."""
@@ -390,6 +398,8 @@ class HostState:
     timers: Timers[Timed] = field(default_factory=Timers)
     paused: dict[str, str] = field(default_factory=dict)
     """The tenants that may store nothing more, and why."""
+    proposed_bytes: int = 0
+    """By the event in hand."""
     round: int = 0
     stirred: dict[Session, None] = field(default_factory=dict)
     """Sessions to look at before the event in hand ends."""

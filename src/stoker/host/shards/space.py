@@ -72,7 +72,7 @@ class SpaceMonitor:
             meter.log.add_chore(Chore([put], len(value), partial(self._on_stored, meter)))
 
     def review_growth(self) -> None:
-        """Judge a result before the next is taken, since many can come in one turn of the loop."""
+        """Judge a value before the next is taken, since many can come in one turn of the loop."""
         if self._grown:
             self._review()
 
