@@ -7,6 +7,7 @@ from importlib import import_module
 from importlib.machinery import PathFinder
 from os.path import exists
 
+import msgspec
 import pytest
 
 from stoker.protocol.outcomes import Retry
@@ -266,3 +267,32 @@ async def test_a_class_of_plain_methods_never_meets_the_loop_and_is_finalized(ap
         # Restoring an object drops the one that was in memory.
         await rig.call("Plain.look", {}, target=on(1))
         assert value(first)[0] == "made" and not await asyncio.to_thread(exists, value(first)[1])
+
+
+LATE_LIBRARY = """
+import os, stoker
+app = stoker.App("late")
+
+@app.stateful
+class Keyed:
+    def __init__(self, folder: str) -> None:
+        import iniconfig
+        os.environ.update(iniconfig.IniConfig(f"{folder}/keys.ini")["keys"].items())
+        with open(f"{folder}/made", "a") as made: made.write("x")
+
+    def key(self) -> str: return os.environ["API_KEY"]
+"""
+
+
+async def test_the_node_s_copying_of_a_library_is_no_effect_of_the_init_that_imports_it(tmp_path):
+    (path := tmp_path / "late_app.py").write_text(LATE_LIBRARY)
+    (tmp_path / "keys.ini").write_text("[keys]\nAPI_KEY = sk-0123456789abcdef")
+    result, init_args = None, msgspec.json.encode({"folder": str(tmp_path)})
+    for order in (1, 2):
+        async with sandboxes(app=str(path)) as rig:
+            rig.bind()
+            target = on(order, result, send_state=order > 1)
+            target.init_args = init_args
+            result = await rig.call("Keyed.key", {}, target=target)
+            assert value(result) == "sk-0123456789abcdef" and b"sk-0123" not in result.state
+    assert (tmp_path / "made").read_text() == "x"

@@ -12,7 +12,8 @@ _SIZES = struct.Struct("QQ")
 
 
 class FileStore:
-    """A process that cannot add to it, as under a limit on the size of files, goes on without."""
+    """A process that cannot add to it goes on without: it may have a limit on the size of files,
+    or a descriptor that only reads."""
 
     def __init__(self, descriptor: int) -> None:
         os.set_inheritable(descriptor, False)
@@ -52,9 +53,9 @@ class FileStore:
         return value if (found := self.get(key)) is None else found
 
     def add(self, values: Mapping[str, bytes]) -> None:
-        if self._size() is None:
+        if self._size() is None or not fcntl.fcntl(self.descriptor, fcntl.F_GETFL) & os.O_ACCMODE:
             return
-        with suppress(OSError), self._locked():
+        with suppress(OSError), self._locked(fcntl.LOCK_EX):
             os.ftruncate(self.descriptor, self._end)  # A worker may have died as it wrote.
             for key, value in values.items():
                 if key not in self._places:
@@ -68,13 +69,13 @@ class FileStore:
     def refresh(self) -> None:
         """Learn of the keys that other processes have added."""
         if self._size() not in (None, self._end):
-            with self._locked():
+            with self._locked(fcntl.LOCK_SH):
                 pass
 
     @contextmanager
-    def _locked(self) -> Iterator[None]:
+    def _locked(self, how: int) -> Iterator[None]:
         with self._lock:
-            fcntl.lockf(self.descriptor, fcntl.LOCK_EX)
+            fcntl.lockf(self.descriptor, how)
             try:
                 self._read_on()
                 yield

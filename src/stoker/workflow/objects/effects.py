@@ -10,7 +10,10 @@ import sys
 from collections import deque
 from collections.abc import Callable
 from functools import cache
+from types import FrameType
 from typing import Any
+
+from stoker.workflow import filestore
 
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC | os.O_APPEND
 NEW_FILE = "makes a file"
@@ -41,14 +44,21 @@ def _is_harmless(event: str, arguments: tuple[Any, ...]) -> bool:
     return event == "sqlite3.connect" and target == ":memory:"
 
 
+def _serves_imports(frame: FrameType | None) -> bool:
+    """Python keeps the bytecode of what is imported, and a node keeps a copy of its source."""
+    return frame is not None and (
+        frame.f_globals is vars(filestore)
+        or frame.f_code.co_filename.startswith("<frozen importlib")
+    )
+
+
 def listen(listener: Callable[[str], None]) -> None:
     """It is told of each effect just before that happens, for the rest of the process's life."""
     made = deque[Any](maxlen=100)
 
     def hook(event: str, arguments: tuple[Any, ...]) -> None:
         if event in _EFFECTS and not _is_harmless(event, arguments):
-            frame = sys._getframe().f_back
-            if not (frame and frame.f_code.co_filename.startswith("<frozen importlib")):
+            if not _serves_imports(sys._getframe().f_back):
                 is_new = event == "os.mkdir" or (event == "open" and arguments[2] & os.O_EXCL)
                 if is_new and not os.path.lexists(arguments[0]):
                     made.append(arguments[0])
