@@ -31,3 +31,7 @@ enough was not built: `if interrupted: await stop` looks the same as `if city: a
 **A receive that keeps its place after such a wait can hang its agent.** A tester of that fix found it in 4 of 23 programs: the wait's pending set
 still holds the receive, so it takes the message that the agent awaits from another. Loop rules 2 do the same. We kept the fix, since the swap was
 a silent wrong answer that those rules did not have.
+
+## A sound message is checked against the wrong receive
+
+A tester of the clients found it. A receive timed out in a `wait` and was not cancelled. The agent then made `name = receive(str)`, worked, and awaited `name` and a `receive(int)`. With "Ann" queued, 41 was refused with a 400, as not text. Nothing is lost, since the message is not acknowledged. `Inbox.fetch` counts the abandoned receive as the taker of the queued message, so it checks the next one against `name`. The previous release gave the same 400. No fix was tried.

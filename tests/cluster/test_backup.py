@@ -104,6 +104,9 @@ async def test_a_second_backup_to_one_name_is_refused_and_harms_nothing(saved):
     [
         lambda data: data[: len(data) // 2],
         lambda data: data[:-200],
+        lambda data: data[:-4],
+        lambda data: data[:-1],
+        lambda data: data * 2,
         lambda data: data[:5000] + bytes([data[5000] ^ 1]) + data[5001:],
         lambda data: b"",
     ],

@@ -8,14 +8,14 @@ import msgspec
 import pytest
 
 import stoker
-from stoker.workflow.calls import LOOP_RULES
+from stoker.workflow.calls import LOOP_RULES, Kind
 from stoker.workflow.replay.mailbox import UNREAD
 from tests.host.rig import crash_hosts, simulated
 from tests.workflow.driver import Driver, echo, other
 from tests.workflow.test_clean_up import Program, cancelled
 from tests.workflow.test_like_asyncio import check_programs
 from tests.workflow.test_outlasted_receives import FORMS, converse
-from tests.workflow.test_receives import send
+from tests.workflow.test_receives import ring, send
 from tests.workflow.test_ties import GATHERED, POLLING, check_child_is_cancelled, stop
 from tests.workflow.test_wind_down import check_trees, out
 
@@ -293,3 +293,19 @@ def test_a_receive_that_a_wait_left_to_be_cancelled_lets_one_that_was_made_with_
     send(d, 1)
     d.confirm_cancels()
     assert d.run.ended and d.result == 1
+
+
+@pytest.mark.xfail(strict=True, raises=stoker.BadRequest, reason="one given up on is counted")
+def test_a_message_is_not_checked_against_a_receive_whose_own_is_queued():
+    async def main():
+        stop = stoker.receive(str)
+        await asyncio.wait([stop], timeout=1)
+        name = stoker.receive(str)
+        await echo("draft")
+        return [await name, await stoker.receive(int)]
+
+    ring(d := Driver(main))
+    send(d, "Ann")
+    for index, call in d.out.items():
+        if call.kind is Kind.RECEIVE:
+            d.run.check_message(index, b"41")

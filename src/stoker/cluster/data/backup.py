@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, BinaryIO, NamedTuple
 
 import msgspec
 import zstandard
@@ -46,6 +46,8 @@ _TRIES = 3
 """A backup starts again if its moment is compacted away: it stalled, or the ledger filled."""
 _SESSIONS = (Range.prefix(HEADS), Range.prefix(b"log/"), Range.prefix(b"row/"))
 _MAGIC = b"stoker-backup\n"
+_READ_BYTES = 4096
+"""Few enough that what they inflate to fits in memory."""
 _STAMPS = (Range.key(SHAPE_KEY), Range.key(IDENTITY_KEY))
 _WRITTEN = (*_STAMPS, Range.key(USAGE_KEY), Range.key(LINEAGE))
 _NOT_RESTORED = (*_WRITTEN, *RUNNING_NODES, Range.prefix(DRAINING))
@@ -235,6 +237,18 @@ def _decode(data: bytes) -> Struct:
     return record
 
 
+def _records(file: BinaryIO) -> Iterator[bytes]:
+    """The checksum comes last, and a `stream_reader` would not tell if it were missing."""
+    frame, held = zstandard.ZstdDecompressor().decompressobj(), bytearray()
+    while piece := file.read(_READ_BYTES):
+        held += frame.decompress(piece)
+        while len(held) >= (end := 8 + int.from_bytes(held[:8])):
+            yield bytes(held[8:end])
+            del held[:end]
+    if not frame.eof or frame.unused_data or held:
+        raise EOFError
+
+
 def _reading(path: Path) -> Iterator[Struct]:
     """Raises `ConfigError`, at the latest after the last record, unless the file is whole."""
     record = None
@@ -242,14 +256,13 @@ def _reading(path: Path) -> Iterator[Struct]:
         with path.open("rb") as file:
             if file.read(len(_MAGIC)) != _MAGIC:
                 raise ConfigError(f"{path} is not a Stoker backup")
-            stream = zstandard.ZstdDecompressor().stream_reader(file)
-            while length := int.from_bytes(stream.read(8)):
-                yield (record := _decode(stream.read(length)))
+            for data in _records(file):
+                yield (record := _decode(data))
     except checksums.Damaged as error:
         raise ConfigError(f"{path} is damaged: {error}") from None
     except OSError as error:
         raise ConfigError(f"cannot read {path}: {error.strerror}") from None
-    except (zstandard.ZstdError, msgspec.DecodeError, IndexError, MemoryError, OverflowError):
+    except (zstandard.ZstdError, msgspec.DecodeError, IndexError, EOFError):
         record = None
     if not isinstance(record, End):
         raise ConfigError(f"{path} is damaged or cut short")

@@ -57,13 +57,14 @@ def listen(listener: Callable[[str], None]) -> None:
     made = deque[Any](maxlen=100)
 
     def hook(event: str, arguments: tuple[Any, ...]) -> None:
-        if event in _EFFECTS and not _is_harmless(event, arguments):
-            if not _serves_imports(sys._getframe().f_back):
-                is_new = event == "os.mkdir" or (event == "open" and arguments[2] & os.O_EXCL)
-                if is_new and not os.path.lexists(arguments[0]):
-                    made.append(arguments[0])
-                is_new = is_new or (event == "os.remove" and arguments[0] in made)
-                listener(NEW_FILE if is_new else _EFFECTS[event])
+        if event not in _EFFECTS or _is_harmless(event, arguments):
+            return
+        if not _serves_imports(sys._getframe().f_back):
+            is_new = event == "os.mkdir" or (event == "open" and arguments[2] & os.O_EXCL)
+            if is_new and not os.path.lexists(arguments[0]):
+                made.append(arguments[0])
+            is_new = is_new or (event == "os.remove" and arguments[0] in made)
+            listener(NEW_FILE if is_new else _EFFECTS[event])
 
     sys.addaudithook(hook)
 
