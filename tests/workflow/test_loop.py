@@ -264,6 +264,27 @@ def test_a_paused_process_is_not_taken_for_a_blocking_agent():
     assert child.communicate()[0] == b"499999500000\n"
 
 
+OUT_OF_FILES = """
+import resource, time
+from stoker.workflow.replay import watchdog
+from tests.workflow.driver import Driver
+async def main(seconds: float):
+    time.sleep(seconds)
+Driver(main, b'{"seconds":0}')
+limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+Driver(main, b'{"seconds":1}')
+resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+watchdog.BLOCKING_S_MAX = 0.5
+Driver(main, b'{"seconds":20}')
+"""
+
+
+def test_a_sleeping_agent_is_still_caught_after_a_shortage_of_files():
+    child = subprocess.run([sys.executable, "-c", OUT_OF_FILES], capture_output=True, text=True)
+    assert "the agent main blocked its host" in child.stderr
+
+
 def test_closing_a_run_leaves_none_of_its_code_to_run_later():
     ended = []
 

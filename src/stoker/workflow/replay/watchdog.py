@@ -18,6 +18,7 @@ import threading
 import time
 import traceback
 from collections.abc import Callable
+from contextlib import suppress
 from itertools import takewhile
 from types import CodeType, FrameType, ModuleType
 from typing import Any, Protocol
@@ -169,9 +170,10 @@ class Watchdog:
             resting, step = self.watched is None and step == self.steps, self.steps
             time.sleep(max(_RESTING_TICK_S * resting, self._sleep_tick_s))
             lasts = self.watched is not None and step == self.steps
-            if lasts and process.status() == psutil.STATUS_SLEEPING:
-                self._asleep_step = step
-                signal.pthread_kill(main, _SLEEP_SIGNAL)
+            with suppress(OSError):  # The process may have no files left for the moment.
+                if lasts and process.status() == psutil.STATUS_SLEEPING:
+                    self._asleep_step = step
+                    signal.pthread_kill(main, _SLEEP_SIGNAL)
 
     def _count_sleep(self, number: int, frame: FrameType | None) -> None:
         if self._asleep_step == self.steps:

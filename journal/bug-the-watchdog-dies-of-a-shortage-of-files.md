@@ -1,0 +1,11 @@
+# The watchdog's thread ended when its process had no files left
+
+**Who found it.** A code review, during a search for tests that fail now and then.
+
+**How it showed.** Only in a test so far. A step slept while its process could open no file. From then on, no agent that blocked by sleeping was interrupted in that process, so the host's harsher guard, which kills the whole worker, was all that was left.
+
+**Cause.** The thread that looks for sleep reads the process's state from `/proc`. The `OSError` ended the thread, and nothing starts it again. The collector's reading of memory already allows for the same shortage.
+
+**Fix.** A look that fails is skipped. Sleep during the shortage itself is not counted.
+
+**Test.** `test_a_sleeping_agent_is_still_caught_after_a_shortage_of_files`.
