@@ -172,3 +172,23 @@ async def test_the_results_of_many_children_all_come_after_a_pause(c, monkeypatc
     assert await is_held(session) and c.ledgers[0].store.used_bytes < LARGE / 4
     switch(False)
     assert await session.result() is True
+
+
+@simulated(tenants=TENANTS)
+async def test_a_host_that_is_slow_to_learn_of_a_pause_stores_nothing_meanwhile(c, monkeypatch):
+    add_report(c)
+    await limit_ledger(c)
+    for n in range(140):
+        args = {"way": "return", "seed": n, "size": QUOTA // 60, "after_s": 20}
+        await c.user.open("report", args, tenant="noisy")
+    await asyncio.sleep(60)
+    read = SpaceMonitor._read_health
+
+    async def slowly(monitor, position):
+        await asyncio.sleep(2.5)  # as when a member does not answer
+        await read(monitor, position)
+
+    monkeypatch.setattr(SpaceMonitor, "_read_health", slowly)
+    await crash_hosts(c)
+    await settle(c)
+    assert c.ledgers[0].store.used_bytes < 0.8 * QUOTA

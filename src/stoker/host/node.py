@@ -91,7 +91,9 @@ class Host:
             ctx, self._holdings, self._forwarder.on_moved, tuple(program.versions())
         )
         rt.wall, rt.serving = self._ownership.wall, self._ownership.confirms
-        self._ownership.prepared = lambda: self._is_informed() and rt.executor.ready
+        self._ownership.prepared = lambda: (
+            self._is_informed() and rt.executor.ready and self._space.is_informed()
+        )
         self._desk = FrontDesk(
             ctx,
             rt,

@@ -9,6 +9,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
+from math import inf
 
 from stoker.context import NodeContext
 from stoker.host.storage.log import Chore
@@ -21,6 +22,8 @@ from stoker.protocol import stored
 
 CALM_S, PRESSED_S, GAP_S = 5.0, 1.0, 0.1
 """Between readings: at most while no tenant is held back, at most while one is, and at least."""
+FIRST_READINGS_S = 3.0
+"""How long a host that starts waits for them. One ledger that is down must not stop the others."""
 UNSEEN_SHARE = 1 / 32
 """Of a quota: what all its shards together may grow by before that is stored and judged."""
 NOTICE_BYTES_FIRST = MIB
@@ -43,8 +46,17 @@ class SpaceMonitor:
         """The shards whose usage is on its way to the ledger, and whether it has changed since."""
         self._stale: list[asyncio.Event] = []
         self._grown: dict[UsageMeter, None] = {}
+        self._have_read: set[Callable[[], Awaitable[None]]] = set()
+        self._informed_s = inf
+
+    def is_informed(self) -> bool:
+        """Until then it knows of no pause, and the sessions that it took would store all that
+        their last owner held back."""
+        all_read = len(self._have_read) == 2 * len(self._healths)
+        return all_read or asyncio.get_running_loop().time() > self._informed_s
 
     async def run(self) -> None:
+        self._informed_s = asyncio.get_running_loop().time() + FIRST_READINGS_S
         async with asyncio.TaskGroup() as group:
             for position in range(len(self._ctx.ledgers)):
                 for read in (self._read_usage, self._read_health):
@@ -104,6 +116,7 @@ class SpaceMonitor:
             stale.clear()
             with suppress(LedgerUnavailable):
                 await read()
+                self._have_read.add(read)
                 self._review()
             await asyncio.sleep(GAP_S)
             with suppress(TimeoutError):
