@@ -14,7 +14,7 @@ Saving cookies was built and undone. Each cookie of Python's jar became a variab
 
 `STORE.start()` sets `self.log = open(...)`, and `STORE.log` is `None` after a restore. A function that a method gave an SQLite connection is missing likewise, and Python gives no way to get its callable.
 
-A block under a flag that has its default in the class now runs again if it opens the resource itself (`bug-a-flag-with-a-class-s-default-hides-its-block.md`), but not if a helper does.
+So is one that a block opens under a flag whose default is in the class. Format 2 ran that block again. A fix was built and undone (`bug-a-flag-with-a-class-s-default-hides-its-block.md`).
 
 A refusal was built and undone. It followed each public method's bytecode, and refused if one could come to a use with no opening before or after. It passed 81 ordinary programs. But a tester's working apps had every call refused for a `health()` that asked whether the connection was open, a guarded rollback, or a ping in a `try`. The code does not show whether a missing resource matters to its reader. A stand-in that fails on use would break every guard that tests for `None`.
 
@@ -50,7 +50,9 @@ A restore repeats an `__init__` that loaded the environment, so one that empties
 
 The helper that checked the changed tests found one form that format 2 does not have, on a real cluster. An old session makes an object after the upgrade, and its `__init__` reads a URL with a password from a file into `DATABASE_URL`. Format 2 knew a secret only by its name, so it saved that variable and did not repeat `__init__`. That form is fixed (`bug-an-old-session-s-init-runs-again.md`).
 
-An old session's login from a file is left out of its snapshots (`bug-an-old-session-saves-a-login.md`), so a restore loses one that nothing reads again. Format 2 loses it too. A refusal would stop the live objects that read theirs in each call, and those cannot be told from the ones that read it once.
+An old session's login from a file is saved in the ledger, unless an ordinary first-use block sets it. Format 2 saved no headers. A fix was built and undone (`bug-an-old-session-saves-a-login.md`). A refusal would stop live objects.
+
+A tester also showed that such a session's block which logs in and empties a file runs again at each restore, where format 2 saved its flag and lost the login. Saving the flag would lose the login or store it, so no fix was tried.
 
 ## What else a saved guard's block did
 
@@ -64,3 +66,15 @@ A service's token whose flag is reset is saved, since leaving out all that such 
 A restore knows of a deploy by the files that the app's import loaded. If only a module that `__init__` imports has changed, no trial runs, and the object lacks the new attribute until the next deploy. Format 2 misses it too. The fixer of `bug-a-second-deploy-misses-a-late-helper.md` found this form.
 
 Two fixes were weighed and not built. A digest of that module's file would change what is stored. A trial at every restore would run `__init__` where the manual promises that none of the app's code runs.
+
+Such a module has not been imported when a restore compares the code, so `__init__` counts as changed by every deploy. A tester showed that the trial then adds an attribute that `__init__` sets on a condition or deletes again, and that one which also writes a file has every call refused. Format 2 is right in these. Importing the module to compare it would run the app's code out of order, and no fix was tried.
+
+## A flag with the name of another block's flag
+
+A tester showed that `ORDER.ready = True` is lost if another class has a block under `if not self.ready` that opens a resource. Blocks know attributes by name alone. Format 2 loses it too, and no fix was tried.
+
+## Variables that a method loads again
+
+A tester showed three programs in which a method removes or replaces what `__init__` loaded, a later `load_dotenv` puts it back, and a restore loses it. Format 2 is right in them, since it repeats `__init__`. In two, a restore comes in between, and what a value once was is not in the snapshot. In the third, an import comes in between, and the settings that were saved for that import outlast it. Storing each value's standing would change the format, so no fix was tried.
+
+A secret that a method reads from a file into the environment is refused, but not once `mock.patch.dict` has put it back, and a restore then loses it. That refusal was built and undone (`bug-fixes-to-objects-broke-sound-programs.md`).

@@ -59,6 +59,12 @@ LOST = {
         "",
         "if x == 'a': IT.start()\nreturn IT.log is None",
     ),
+    "a resource behind a flag whose default is in its class": source(
+        "class Store:\n    up = False\n    def start(self):\n        if not self.up:\n"
+        "            self.url = 'a'; self.log = open('main.py'); self.up = True\nIT = Store()",
+        "",
+        "IT.start()\nreturn IT.url, hasattr(IT, 'log')",
+    ),
     "a table behind an authorizer, beside a file": database(
         "if x == 'a': DB.execute('drop table t')\n"
         "return [*DB.execute('select 1 from sqlite_master')]",
@@ -215,16 +221,6 @@ def test_two_blocks_can_each_give_a_client_its_auth(tmp_path):
     assert with_and_without_a_restore(tmp_path, code) == (1, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is a secret, so it is left out")
-def test_an_old_session_keeps_a_login_that_it_read_once(tmp_path):
-    (tmp_path / "key").write_text("sk-0123456789")
-    use = "if x == 'a': S.headers['token'] = open('key').read()\nreturn 'token' in S.headers"
-    write(tmp_path, main=source("import requests\nS = requests.Session()", "", use))
-    with nodes(1) as [node]:
-        _, state = node.run(tmp_path, ["a"], rules=2)
-        assert node.run(tmp_path, ["b"], state, rules=2)[0] == [True]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file that was loaded has changed")
 def test_a_deploy_of_only_a_module_that_init_imports_adds_its_attribute(tmp_path):
     main = source(
@@ -235,3 +231,90 @@ def test_a_deploy_of_only_a_module_that_init_imports_adds_its_attribute(tmp_path
         _, state = node.run(tmp_path, ["a"])
         write(tmp_path, fees="def set_up(it): it.fee = 5")
         assert node.run(tmp_path, ["b"], state)[0] == [5]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only new sessions are searched")
+def test_an_old_session_saves_no_login_from_a_file(tmp_path):
+    (tmp_path / "key").write_text("sk-0123456789")
+    use = "S.headers['token'] = open('key').read()"
+    write(tmp_path, main=source("import requests\nS = requests.Session()", "", use))
+    with nodes(1) as [node]:
+        assert b"sk-0123456789" not in node.run(tmp_path, ["a"], rules=2)[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the block is taken for a login")
+def test_an_old_session_s_login_block_empties_its_file_once(tmp_path):
+    (tmp_path / "key").write_text("sk-0123456789")
+    block = "S.headers['Authorization'] = open('key').read(); open('notes', 'w').close()"
+    use = "ready()\nwith open('notes', 'a') as notes: notes.write(x)\nreturn open('notes').read()"
+    write(tmp_path, main=flagged("import requests\nS = requests.Session()", block, use))
+    with nodes(1) as [node]:
+        _, state = node.run(tmp_path, ["a"], rules=2)
+        assert node.run(tmp_path, ["b"], state, rules=2)[0] == ["ab"]
+
+
+NAMESAKES = """
+import dataclasses
+class Api:
+    ready = False
+    def start(self):
+        if not self.ready:
+            self.lock = threading.Lock()
+            self.ready = True
+@dataclasses.dataclass
+class Order:
+    ready: bool = False
+API, ORDER = Api(), Order()"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attributes are known by name alone")
+def test_a_record_keeps_a_flag_that_is_named_like_a_block_s(tmp_path):
+    use = "if x == 'a': API.start(); ORDER.ready = True\nreturn ORDER.ready"
+    assert with_and_without_a_restore(tmp_path, source(NAMESAKES, "", use)) == (True, True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a library was the last to set it")
+def test_a_patch_does_not_hide_a_secret_that_a_restore_would_lose(tmp_path):
+    (tmp_path / "key").write_text("sk-0123456789")
+    use = """\
+if x == 'a':
+    os.environ['A_KEY'] = open('key').read()
+    with patch.dict(os.environ): pass
+return os.getenv('A_KEY')"""
+    code = source("from unittest.mock import patch", "", use)
+    steady, moved = with_and_without_a_restore(tmp_path, code)
+    assert moved == steady
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it is no longer known as `__init__`'s"
+)
+@pytest.mark.parametrize(
+    "processes", [["delete", "load"], ["switch", "load"], ["switch import load"]], ids=str
+)
+def test_a_variable_that_a_method_loads_again_survives_a_restore(tmp_path, processes):
+    (tmp_path / "env").write_text("A_KEY=sk-0123456789\nMODEL=large-model-2")
+    use = """\
+if x == 'delete': del os.environ['A_KEY']
+if x == 'switch': os.environ['MODEL'] = 'other-model-3'
+if x == 'import': import plugin
+if x == 'load': dotenv.load_dotenv('env', override=True)
+return os.getenv('A_KEY'), os.getenv('MODEL')"""
+    init = "def __init__(self): dotenv.load_dotenv('env')"
+    write(tmp_path, main=source("import dotenv", init, use), plugin="")
+    state = None
+    with nodes(1) as [node]:
+        for calls in processes:
+            [*_, last], state = node.run(tmp_path, calls.split(), state)
+        assert node.run(tmp_path, ["read"], state)[0] == [last]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its code cannot be compared yet")
+def test_a_deploy_that_leaves_alone_an_init_that_imports_adds_no_attribute(tmp_path):
+    init = "def __init__(self):\n    import plugin\n    if os.path.exists('log'): self.resumed = 1"
+    main = source("", init, "open('log', 'a').close()\nreturn list(vars(self))")
+    write(tmp_path, main=main, plugin="")
+    with nodes(1) as [node]:
+        first, state = node.run(tmp_path, ["a"])
+        write(tmp_path, main=main + "\n# Another release")
+        assert node.run(tmp_path, ["b"], state)[0] == first

@@ -775,3 +775,21 @@ async def test_a_second_deploy_reaches_a_helper_that_init_imports(tmp_path, shar
             target = on(release, made, send_state=True) if made else on(1)
             made = await settled(rig, "Cart.read", target=target)
     assert value(made) == 5
+
+
+MAKES_A_POINT = """
+import typing
+class Point(typing.NamedTuple): x: int
+class It:
+    def __init__(self):
+        self.at = Point(0)
+        if os.path.exists('log'): self.resumed = True
+    def use(self, x): open('log', 'a').close(); return list(vars(self))
+"""
+
+
+def test_a_named_tuple_does_not_make_init_seem_changed(node, tmp_path):
+    write(tmp_path, main=MAKES_A_POINT)
+    _, state = node.run(tmp_path, ["a"])
+    write(tmp_path, main=MAKES_A_POINT + "# Another release")
+    assert node.run(tmp_path, ["b"], state)[0] == [["at"]]

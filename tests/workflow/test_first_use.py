@@ -1,7 +1,6 @@
 """What a first-use block reads or sets is left out only if it would come back the same."""
 
 import json
-from functools import partial
 
 import pytest
 
@@ -342,69 +341,39 @@ def test_a_change_to_a_block_s_header_is_refused_after_a_restore_too(run):
     assert "would undo" in run(code, ["b"], run(code, ["a"])[1])[0][0]
 
 
-RESET = f"global UP\nready()\nif x == 'b': UP = False\nreturn {LOGIN}"
-
-
-def behind_a_default(block, use):
-    """The flag of the global `IT` is at first only its class's."""
-    start = f"    def start(self):\n        if not self.up:\n            {block}; self.up = True"
-    return source(f"class Part:\n    up = False\n{start}\nIT = Part()", "", f"IT.start()\n{use}")
-
-
-OLD_LOGINS = {
-    "each call": source("", "", f"{LOGIN} = {READ}\nreturn {LOGIN}"),
-    "by a variable": source("", "", f"t = {FROM_JSON}\n{LOGIN} = 'Bearer ' + t\nreturn {LOGIN}"),
-    "a test for its key": source(
-        "", "", f"if 'Authorization' not in API.headers: {LOGIN} = {READ}\nreturn {LOGIN}"
-    ),
-    "after a plain value": source("", "", f"{LOGIN} = 'guest' if x == 'a' else {READ}"),
-    "beside another header": source(
-        "", "", f"{LOGIN} = {READ}\nif x == 'a': API.headers['p'] = x\nreturn API.headers['p']"
-    ),
-    "a flag that is reset": flagged("", f"{LOGIN} = {READ}", RESET),
-    "a flag with a class's default": behind_a_default(f"{LOGIN} = {READ}", f"return {LOGIN}"),
-    "a block that must not run again": flagged(
-        "SEEN = []", f"{LOGIN} = {READ}; SEEN.clear()", "ready(); SEEN.append(x); return SEEN"
-    ),
-}
-
-
-@pytest.mark.parametrize("client", CLIENTS)
-@pytest.mark.parametrize("name", OLD_LOGINS)
-def test_an_old_session_goes_on_and_saves_no_login_from_a_file(run, name, client):
-    check_carried(partial(run, rules=2), f"API = {client}\n{OLD_LOGINS[name]}")
-
-
-def test_an_old_session_s_login_is_not_saved_once_its_file_is_gone(run):
-    use = f"if x == 'a':\n    text = {READ}\n    {LOGIN} = text\nelse: os.remove('key')"
-    answers, state = run(source(f"API = {CLIENTS[1]}", "", use), [*"ab"], rules=2)
-    assert answers == [None, None] and KEY.encode() not in state
+JOB = """
+import subprocess
+class Job:
+    done = False
+    def run(self):
+        if not self.done:
+            self.process = subprocess.Popen("echo paid >> log", shell=True)
+            self.process.wait()
+            self.done = True
+JOB = Job()"""
+GREETS = """\
+if not STATE.greeted:
+    print('paid', file=open('log', 'a'), flush=True)
+    STATE.greeted = True"""
 
 
 @pytest.mark.parametrize("rules", [2, 3])
-@pytest.mark.parametrize("made", ["open('words')", "threading.Lock()"])
-def test_a_resource_behind_a_flag_with_a_class_s_default_is_opened_again(run, made, rules):
-    code = behind_a_default(f"self.part = {made}", "return hasattr(IT, 'part')")
-    check_carried(partial(run, rules=rules), code)
+@pytest.mark.parametrize("use", ["JOB.run()", GREETS], ids=["a method", "directly"])
+def test_a_job_behind_a_flag_with_a_class_s_default_runs_once(run, tmp_path, use, rules):
+    code = source(f"{JOB}\nclass State: greeted = False\nSTATE = State()", "", use)
+    assert run(code, ["b"], run(code, ["a"], rules=rules)[1], rules=rules)[0] == [None]
+    assert (tmp_path / "log").read_text() == "paid\n"
 
 
-def test_an_old_session_sets_up_a_library_again_behind_a_class_s_default(run):
-    code = behind_a_default(
-        "mimetypes.add_type('a/b', '.zz')", "return mimetypes.guess_type('f.zz')"
-    )
-    check_carried(partial(run, rules=2), "import mimetypes\n" + code)
-
-
-def test_a_record_s_flag_is_saved_although_its_block_opens_a_file_on_first_use(run, tmp_path):
-    top = """
-class Letter:
-    sent, file = False, None
-    def send(self):
-        if not self.sent:
-            if self.file is None: self.file = open('sent', 'a')
-            print('once', file=self.file, flush=True)
-            self.sent = True
-IT = Letter()"""
-    code = source(top, "", "IT.send()")
-    assert run(code, ["b"], run(code, ["a"])[1])[0] == [None]
-    assert (tmp_path / "sent").read_text() == "once\n"
+def test_an_old_session_s_login_block_credits_the_object_once(run):
+    top = "import requests\nS, UP = requests.Session(), False\n"
+    top += "class Book:\n    total = 0\n    def credit(self): self.total += 10"
+    use = f"""\
+global UP
+if not UP:
+    S.headers['Authorization'] = {READ}
+    self.book.credit()
+    UP = True
+return self.book.total"""
+    code = source(top, "def __init__(self): self.book = Book()", use)
+    assert run(code, ["b"], run(code, ["a"], rules=2)[1], rules=2)[0] == [10]

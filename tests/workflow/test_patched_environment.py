@@ -75,13 +75,6 @@ return os.getenv('MODEL'), os.getenv('B_KEY')"""
         assert answers == [["gpt-4o-mini", key]] and key.encode() not in state
 
 
-def test_a_patch_does_not_hide_a_secret_that_a_restore_would_lose(node, tmp_path):
-    (tmp_path / "key").write_text(KEY)
-    write(tmp_path, main=source(TOP, "", f"os.environ['A_KEY'] = open('key').read()\n{PATCH} pass"))
-    [answer], _ = node.run(tmp_path, ["a"])
-    assert str(answer).startswith("BadRequest: A_KEY in the environment cannot be saved")
-
-
 def test_init_can_patch_an_environment_that_has_a_secret(node, tmp_path):
     init = f"def __init__(self):\n    {PATCH} pass"
     write(tmp_path, main=source(TOP, init, "return os.getenv('A_KEY')"))
@@ -101,3 +94,30 @@ def test_what_init_loaded_and_a_method_deleted_stays_deleted(node, tmp_path, nam
     for call in name, "X", "X":
         answers, state = node.run(tmp_path, [call], state, rules=rules)
         assert answers == [[name]]
+
+
+def test_a_library_can_load_a_secret_that_a_method_has_set_and_removed(node, tmp_path):
+    (tmp_path / "env").write_text(f"A_KEY={KEY}")
+    use = f"""\
+{PATCH} os.environ.update(dotenv.dotenv_values('env'))
+dotenv.load_dotenv('env')
+return os.getenv('A_KEY')"""
+    write(tmp_path, main=source(TOP, "", use))
+    answers, state = node.run(tmp_path, ["a", "b"])
+    assert answers == [KEY, KEY] and KEY.encode() not in state
+
+
+@pytest.mark.parametrize("put_back", [True, False])
+def test_an_old_session_s_variable_can_be_missing_during_an_import(node, tmp_path, put_back):
+    (tmp_path / "env").write_text(f"A_KEY={KEY}")
+    use = f"""\
+if x == 'a':
+    del os.environ['A_KEY']
+    import plugin
+    if {put_back}: dotenv.load_dotenv('env')
+return os.getenv('A_KEY')"""
+    write(tmp_path, main=source(TOP, LOADS, use), plugin="")
+    state = None
+    for call in "abb":
+        answers, state = node.run(tmp_path, [call], state, rules=2)
+        assert answers == [KEY if put_back else None]

@@ -73,8 +73,10 @@ class Constructor:
         ran: set[str] = set()
 
         def note(frame: FrameType, event: str, _: Any) -> None:
-            if event == "call" and self._image.is_the_apps(name := frame.f_globals.get("__name__")):
-                ran.add(f"{paths.module_key(self._image, str(name))}:{frame.f_code.co_qualname}")
+            name = frame.f_globals.get("__name__") if event == "call" else None
+            # A named tuple's `__new__` has a made-up module, which will never be imported.
+            if name and name in sys.modules and self._image.is_the_apps(name):
+                ran.add(f"{paths.module_key(self._image, name)}:{frame.f_code.co_qualname}")
 
         if (other := sys.getprofile()) is None:
             sys.setprofile(note)

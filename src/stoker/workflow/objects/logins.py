@@ -35,8 +35,8 @@ class Logins:
         self._image, self._secrets = image, secrets
         self._files: dict[str, bool] = {}
         """The last that calls have opened, and whether they only read each."""
-        self._verdicts: dict[str, bool] = {}
-        """Whether each text was in one of them when it was first met. The files may change."""
+        self._cleared: set[str] = set()
+        """Text that was in none of them when it was first saved."""
 
     def listen(self) -> None:
         """It takes the place of the last one that listened."""
@@ -65,7 +65,7 @@ class Logins:
     def from_a_file(self, change: Change) -> str | None:
         """The key of such an entry, if a line reads a file into it, or a file has a header's text.
         In a dict that would show nothing, since ordinary data has keys such as `eos_token`."""
-        may_be = type(change.place) is Headers or (current_rules() >= 3 and self._read_keys)
+        may_be = current_rules() >= 3 and (type(change.place) is Headers or self._read_keys)
         for key, text in self.gained(change).items() if may_be else ():
             is_read = key.lower() in self._read_keys.get(change.name, ())
             is_read = is_read or (type(change.place) is Headers and self._was_read(key, text))
@@ -74,13 +74,13 @@ class Logins:
         return None
 
     def _was_read(self, key: str, text: str) -> bool:
-        if text not in self._verdicts:
+        if text not in self._cleared:
             word = _last_word(text)
-            self._verdicts[text] = not is_ordinary(word) and any(
-                word == contents.strip() or (_SURE_NAME.search(key) and word in contents)
-                for contents in map(self._contents, list(self._files))
-            )
-        return self._verdicts[text]
+            for contents in map(self._contents, list(self._files)):
+                if word == contents.strip() or (_SURE_NAME.search(key) and word in contents):
+                    return not is_ordinary(word)
+            self._cleared.add(text)
+        return False
 
     def is_renewed(self, change: Change) -> bool:
         """Whether a setting now holds a secret that no call was given, as after a fresh login."""

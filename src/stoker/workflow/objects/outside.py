@@ -86,7 +86,7 @@ class Outside:
         """In the middle of a call, so it holds only what can be saved, and decides nothing."""
         image, settings = self._image, None
         with suppress(Unsavable, BadRequest):
-            settings = self._save_settings()
+            settings = self._save_settings(for_an_import=True)
         marks = [(p, dict(p.changed), p.refill, p.rebuilt, p.touched) for p in image.watched]
         try:
             changes = self._resources.to_save(changes_in(image))
@@ -181,8 +181,8 @@ class Outside:
                     title,
                 )
 
-    def _save_settings(self) -> Graph | None:
-        if not (changes := self.settings.save()):
+    def _save_settings(self, for_an_import: bool = False) -> Graph | None:
+        if not (changes := self.settings.save(for_an_import)):
             return None
         return self._written(lambda w: w.add(_SETTINGS, changes, "the environment", True))[1]
 

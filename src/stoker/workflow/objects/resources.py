@@ -6,7 +6,6 @@ saved or refused. See journal/one-graph.md.
 
 from __future__ import annotations
 
-import inspect
 import re
 from collections.abc import Callable, Collection, Mapping
 from contextvars import ContextVar
@@ -36,7 +35,7 @@ from stoker.workflow.objects.insides import Insides
 from stoker.workflow.objects.kinds import QUEUES, is_a_connection_or_file, is_a_model, is_a_resource
 from stoker.workflow.objects.loads import Loads
 from stoker.workflow.objects.logins import Logins
-from stoker.workflow.objects.places import Data, Headers, Module, Place, plain_name
+from stoker.workflow.objects.places import Headers, Module, Place, plain_name
 from stoker.workflow.objects.secrets import (
     Secrets,
     is_a_secret,
@@ -325,17 +324,10 @@ class Resources:
         blocks = self._repeated(left, data, changes) if self._setups else []
         self._check_given(blocks if current_rules() >= 3 else [])
         data = [change for change in data if not self._is_made_again(change, blocks, state)]
-        return [change for change in data if not self._leave_a_login(change)]
-
-    def _leave_a_login(self, change: Change) -> bool:
-        """Refuse a secret from a file that nothing would read again. Earlier rules saved no
-        headers, so their sessions go on without it."""
-        if (key := self._logins.from_a_file(change)) is None:
-            return False
-        if current_rules() >= 3:
-            raise Unsavable(change.title, None, f"its {key!r} looks like a secret. {_LOG_IN}")
-        change.place.changed.pop(change.key, None)
-        return True
+        for change in data:
+            if key := self._logins.from_a_file(change):
+                raise Unsavable(change.title, None, f"its {key!r} looks like a secret. {_LOG_IN}")
+        return data
 
     def _has_a_held_part(self, change: Change, held: Collection[int]) -> bool:
         """A table is saved once a snapshot holds one of its rows, or the two would part."""
@@ -576,11 +568,8 @@ class Resources:
 
     def _repeated(self, left: set[str], data: list[Change], changes: list[Change]) -> list[Setup]:
         """The blocks that a new process must run again."""
-        inherited = [each for each in data if _is_an_inherited_flag(each)]
         ran = [setup for setup in self._setups if self._has_run(setup)]
-        found = [setup for flag in inherited for setup in self._openers_behind(flag)]
-        if current_rules() < 3:  # They took any such flag for a first use, even a record's `sent`.
-            ran += (s for s in self._setups if any(s.guard == each.name for each in inherited))
+        found = []
         for name in left:
             own = [setup for setup in ran if setup.guard == name]
             found += own or [setup for setup in ran if name in setup.stores]
@@ -589,8 +578,6 @@ class Resources:
             setup = self._giver_of(change)
             if setup and setup in ran and self._is_a_login(change, setup):
                 found += [setup] * self._comes_back(change, setup)
-            elif current_rules() < 3 and self._logins.from_a_file(change):
-                found += (s for s in ran if change.name in s.stores and self._only_logs_in(s))
         for flag in data:
             blocks = [setup for setup in ran if setup.guard == flag.name and setup not in found]
             if flag.value is not True or flag.is_saved or not blocks:
@@ -600,24 +587,6 @@ class Resources:
                     raise Unsavable(flag.title, None, _ONCE)
                 found += blocks
         return found
-
-    def _openers_behind(self, flag: Change) -> list[Setup]:
-        """Its blocks that themselves give its object a resource, which has no block of its own."""
-        beside = (each for each in self._changes if each.place is flag.place)
-        names = {each.name for each in beside if gains_only_resources(self._image, each)}
-        names -= {each.guard for each in self._setups + self._loose}
-        blocks = (each for each in self._setups if each.guard == flag.name)
-        return [each for each in blocks if names.intersection(each.stores, each.code.co_names)]
-
-    def _only_logs_in(self, setup: Setup) -> bool:
-        """Whether the block reads a file, and can run again without touching the object's data."""
-        if setup.names.isdisjoint(setups.READS_A_FILE):
-            return False
-        if setup.reads_arguments or not setup.stores.isdisjoint(self._attributes):
-            return False
-        others = (each for each in self._changes if not each.place.library)
-        named = (each for each in others if _variable_of(each) in setup.names - {setup.guard})
-        return all(map(self._is_the_processes, named))
 
     def _is_made_again(self, change: Change, blocks: list[Setup], state: set[str]) -> bool:
         blocks = [each for each in blocks if change.name in (each.guard, *each.stores)]
@@ -719,14 +688,6 @@ def _insist_that_it_opens(user: FunctionType, openers: list[FunctionType], chang
     if not (opens or _calls(user, [each for each in openers if each is not user])):
         why = f"`{user.__name__}` uses its resource, which a restore would lose"
         raise Unsavable(change.title, None, f"{why}. {_OPEN}")
-
-
-def _is_an_inherited_flag(change: Change) -> bool:
-    """Whether a global object has set a flag that it had until then only as its class's default."""
-    place, key, value = change
-    if value is not True or type(place) is not Data or place.library or key in place.variables:
-        return False
-    return inspect.getattr_static(type(place.value), str(key), None) is False
 
 
 def _is_only_a_setting(change: Change) -> bool:

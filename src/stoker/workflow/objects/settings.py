@@ -52,7 +52,6 @@ class _Standing(Enum):
     SAVED = auto()
     LOADED_BY_INIT = auto()
     LEFT_OUT = auto()
-    REFUSED = auto()
 
 
 class Setting(NamedTuple):
@@ -296,8 +295,6 @@ class ChangedSettings:
                 self._needed_init.add(key)
             elif earlier is _Standing.LOADED_BY_INIT:
                 return self._count_as_loaded(name, value)
-            elif earlier is _Standing.REFUSED:
-                return self._unknown.add(key)
             elif earlier is _Standing.SAVED:
                 return
             if is_ordinary(value) and not is_a_secrets_name(name):
@@ -323,9 +320,9 @@ class ChangedSettings:
         if (data := vars(os.environ)["_data"].get(key)) is None:
             return ""
         name, value = entry = os.fsdecode(key), os.fsdecode(data)
-        if key in self._unknown:  # It may have been loaded before a method assigned it.
-            self._earlier.setdefault(entry, _Standing.REFUSED)
-        elif name in self.loaded_by_init:
+        if key in self._unknown:  # A library may yet load it, or have done so before.
+            return value
+        if name in self.loaded_by_init:
             self._earlier[entry] = _Standing.LOADED_BY_INIT
         else:
             self._earlier[entry] = _Standing.LEFT_OUT if key in self._loaded else _Standing.SAVED
@@ -353,7 +350,8 @@ class ChangedSettings:
         del self.loaded_by_init[name]
         self._secrets.note_unloaded(name)
 
-    def save(self) -> dict[str, Any]:
+    def save(self, for_an_import: bool = False) -> dict[str, Any]:
+        """An import is repeated with all that `__init__` set, since nothing would put that back."""
         if self._unknown:
             raise BadRequest(
                 f"{os.fsdecode(min(self._unknown))} in the environment cannot be saved: it looks "
@@ -368,7 +366,8 @@ class ChangedSettings:
                     changes[name] = self._zone[1]
         for variable in self._loaded if _ENVIRONMENT in changes else ():
             changes[_ENVIRONMENT].pop(variable, None)
-        for variable in self._set_by_init - vars(os.environ)["_data"].keys():
+        deleted = self._set_by_init - vars(os.environ)["_data"].keys()
+        for variable in () if for_an_import else deleted:
             changes.setdefault(_ENVIRONMENT, {})[variable] = None
         return {name: change for name, change in changes.items() if change != {}}
 
