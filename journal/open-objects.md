@@ -78,3 +78,9 @@ A tester showed that `ORDER.ready = True` is lost if another class has a block u
 A tester showed three programs in which a method removes or replaces what `__init__` loaded, a later `load_dotenv` puts it back, and a restore loses it. Format 2 is right in them, since it repeats `__init__`. In two, a restore comes in between, and what a value once was is not in the snapshot. In the third, an import comes in between, and the settings that were saved for that import outlast it. Storing each value's standing would change the format, so no fix was tried.
 
 A secret that a method reads from a file into the environment is refused, but not once `mock.patch.dict` has put it back, and a restore then loses it. That refusal was built and undone (`bug-fixes-to-objects-broke-sound-programs.md`).
+
+A variable that a module of the app loads when `__init__` imports it, and that a method deletes, comes back at a restore. The import is repeated, and the snapshot notes only deletions of the node's variables and of those that `__init__` itself set. The tester's programs showed this, and no fix was tried.
+
+## A second value of a secret
+
+A tester showed that a key which `load_dotenv(override=True)` puts in place of one that `__init__` loaded is saved if a method copies it to a global. The manual says that it is refused. Format 2 saves it too. `Secrets` knows one value for each name, and keeps the first. Keeping the last would expose copies of the first, so a fix needs several values for a name, and it would add refusals. No fix was tried.

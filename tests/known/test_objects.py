@@ -318,3 +318,23 @@ def test_a_deploy_that_leaves_alone_an_init_that_imports_adds_no_attribute(tmp_p
         first, state = node.run(tmp_path, ["a"])
         write(tmp_path, main=main + "\n# Another release")
         assert node.run(tmp_path, ["b"], state)[0] == first
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the import is repeated")
+def test_a_variable_that_a_late_import_loaded_stays_deleted(tmp_path):
+    (tmp_path / "env").write_text("A_KEY=sk-0123456789")
+    write(tmp_path, config="import dotenv\ndotenv.load_dotenv('env')")
+    use = "if x == 'a': del os.environ['A_KEY']\nreturn ['A_KEY' in os.environ]"
+    code = source("", "def __init__(self): import config", use)
+    assert with_and_without_a_restore(tmp_path, code) == ([False], [False])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its first value is known")
+def test_a_key_that_replaces_one_of_init_s_is_not_saved(tmp_path):
+    (tmp_path / "one").write_text("A_KEY=sk-9876543210")
+    (tmp_path / "two").write_text("A_KEY=sk-0123456789")
+    init = "def __init__(self): dotenv.load_dotenv('one')"
+    use = "dotenv.load_dotenv('two', override=True)\nG['k'] = os.getenv('A_KEY')"
+    write(tmp_path, main=source("import dotenv\nG = {}", init, use))
+    with nodes(1) as [node]:
+        assert b"sk-0123456789" not in (node.run(tmp_path, ["a"])[1] or b"")
