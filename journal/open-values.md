@@ -115,9 +115,16 @@ attrs class's `_x`, an excluded field, and one that `exclude_if` drops. A reader
 that is surely wrong (`bug-a-one-way-alias-is-read-as-the-default.md`). Refusing the rest would fail every reader whose default is right,
 and a note with the value would publish what the class hides. Neither was built.
 
-## Plain JSON for `Decimal | str`
+## Text for `Decimal | str`
 
-`{"value": "007"}` over HTTP is also how an HTTP client or an older Python client sends a `Decimal`, so the host cannot tell which was meant,
-and reads it as Pydantic reads JSON. Keeping it text would change what those clients' numbers arrive as. An event's dict has no annotation
-that says which of its texts are in doubt, and a note on every text would go with nearly every event. Neither was built. A record in an
-event is fixed (`bug-an-events-text-becomes-a-number.md`).
+A tester of clients emitted `Cell(value="007")`, and `next_event(Cell)` gave `Decimal(7)`. A union of text with a UUID, a date, a duration, a
+path or bytes does the same, and so does the release of format 2. Reading JSON, Pydantic takes the first member that fits. Other doors read a
+value back and then mark it `literal`, but an event has no type to be read back as.
+
+We tried a note that counted the text in such fields, with a reader that read the event again as `literal` if it found less. That broke sound
+events, and was undone (`bug-one-text-changes-a-whole-event.md`). Marking every such event `literal` would turn the `Decimal` in
+`[Decimal("1.5"), "unknown"]` into text, and a trial in the agent would run validators at each `emit`. A sound fix needs a note that settles
+one place and leaves the rest of the event alone. It was not built.
+
+`{"value": "007"}` over HTTP is also how an HTTP client or an older Python client sends a `Decimal`, so the host cannot tell which was meant.
+Keeping it text would change what those clients' numbers arrive as.

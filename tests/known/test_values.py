@@ -247,6 +247,7 @@ def test_a_field_that_an_event_leaves_out_is_not_read_as_the_default(kind):
     [
         lambda kind: by_http(kind, b'{"value":"007"}'),
         lambda kind: as_an_event(kind, {"value": "007"}),
+        lambda kind: as_an_event(kind, kind(value="007")),
     ],
 )
 def test_plain_json_keeps_its_text_for_a_decimal_or_text(arrive):

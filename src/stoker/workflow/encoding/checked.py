@@ -39,7 +39,7 @@ from stoker.workflow.encoding.notes import (
 from stoker.workflow.encoding.reading import Manner, Reader
 from stoker.workflow.encoding.records import copied
 from stoker.workflow.encoding.splicing import split
-from stoker.workflow.encoding.unions import TextTaken, count_records, require_same_members
+from stoker.workflow.encoding.unions import count_records, require_same_members
 from stoker.workflow.encoding.values import Owned, check_size
 from stoker.workflow.encoding.writing import (
     SIMPLE,
@@ -329,13 +329,6 @@ class CheckedCodec:
             counts = [note for note in notes if note.kinds]
             require_same_members(self.kind, value, data, counts, outward=True)
         except Exception as error:  # A type's own validators may raise anything.
-            if isinstance(error, TextTaken) and _LITERAL not in notes:
-                with suppress(BadRequest):
-                    # Its writer has not tried this way of reading, which may spell bytes otherwise.
-                    if is_written_as(
-                        value := self.take_output(data, [_LITERAL, *notes], what), data
-                    ):
-                        return value
             raise BadRequest(f"{what} does not fit its type: {error}") from None
         return value
 

@@ -10,13 +10,9 @@ import typing
 from collections import Counter
 from collections.abc import Callable, Container, Iterator, Mapping
 from contextlib import suppress
-from datetime import date, time, timedelta
-from decimal import Decimal
 from enum import Enum
 from functools import cache, partial
-from pathlib import PurePath
 from typing import Any
-from uuid import UUID
 
 import msgspec
 from msgspec import structs
@@ -38,12 +34,6 @@ _PLACES_MAX = 1000
 _PLACE_CHARS_MAX = 1 << 14
 """Each note repeats the keys that lead to its place, and a dict's keys may be long."""
 _LIBRARIES = frozenset({"builtins", "collections", "typing", "enum", "abc", "msgspec", "pydantic"})
-_WRITTEN_AS_TEXT = (Decimal, UUID, date, time, timedelta, PurePath, bytes)
-_TEXT = ["builtins:str"]
-
-
-class TextTaken(ValueError):
-    """A union that allows text has read it as another of its members."""
 
 
 def count_classes(value: Any, data: bytes) -> list[Note]:
@@ -54,24 +44,8 @@ def count_classes(value: Any, data: bytes) -> list[Note]:
 def count_records(value: Any, data: bytes) -> list[Note]:
     """For an event or a result, whose dates and the like a client may read as plain text. Enums are
     kept apart, so that many of them do not make the places of its records less exact."""
-    census = _Census(value, data)
-    notes = _as_notes(census.counts, records.is_untagged) + _as_notes(census.counts, _is_enum)
-    texts = _as_notes(census.texts, lambda kind: True)
-    return notes + [structs.replace(note, kinds=_TEXT) for note in texts]
-
-
-@records.remembered
-def _fields_of_doubtful_text(kind: Any) -> frozenset[str]:
-    """Those with a union of text and a type that is written as text."""
-    with suppress(Exception):  # An event's class may have annotations that cannot be evaluated.
-        fields = records.field_types(kind).items()
-        return frozenset(k for k, v in fields if any(map(_is_doubtful, records.types_within(v))))
-    return frozenset()
-
-
-def _is_doubtful(kind: Any) -> bool:
-    members = [each for each in records.members_of(kind) if isinstance(each, type)]
-    return str in members and any(issubclass(each, _WRITTEN_AS_TEXT) for each in members)
+    counts = _Census(value, data).counts
+    return _as_notes(counts, records.is_untagged) + _as_notes(counts, _is_enum)
 
 
 def _is_enum(kind: type) -> bool:
@@ -91,22 +65,13 @@ def _as_notes(found: Counter[_Found], wanted: Callable[[type], bool]) -> list[No
 class _Census:
     def __init__(self, value: Any, data: bytes) -> None:
         self.counts: Counter[_Found] = Counter()
-        self.texts: Counter[_Found] = Counter()
-        """Only in the fields where a union could take it for something else."""
         self._plain = cache(partial(parse, data))
-        self._walk(value, (), None, (), hidden=False, doubtful=False)
+        self._walk(value, (), None, (), hidden=False)
 
     def _walk(
-        self,
-        value: Any,
-        at: _Place,
-        trail: _Trail,
-        above: tuple[int, ...],
-        hidden: bool,
-        doubtful: bool,
+        self, value: Any, at: _Place, trail: _Trail, above: tuple[int, ...], hidden: bool
     ) -> None:
-        """With `hidden`, a serializer above it may keep a dict's keys out of the JSON. With
-        `doubtful`, it is in a field whose text is counted."""
+        """With `hidden`, a serializer above it may keep a dict's keys out of the JSON."""
         if _lineage(kind := type(value)):
             self.counts[at, kind, False] += 1
         if isinstance(value, Enum) or not (parts := parts_of(value)):
@@ -120,19 +85,10 @@ class _Census:
             if hidden:
                 named = shown if type(shown := _json_at(self._plain(), trail)) is dict else ()
         keys = records.written_keys(kind)
-        doubted = (
-            parts
-            if doubtful and records.field_names(kind) is None
-            else _fields_of_doubtful_text(kind)
-        )
         for step, part in parts.items():
-            is_text = type(part) is str and step in doubted
-            if is_text or (type(part) not in _SCALARS and id(part) not in above):
+            if type(part) not in _SCALARS and id(part) not in above:
                 place = (*at, keys.get(step, step) if step in named else _EACH)
-                if is_text:
-                    self.texts[place, str, False] += 1
-                else:
-                    self._walk(part, place, (trail, kind, step), above, hidden, step in doubted)
+                self._walk(part, place, (trail, kind, step), above, hidden)
 
 
 def _json_at(plain: Any, trail: _Trail) -> Any:
@@ -201,8 +157,6 @@ def _require_members(
     if (meant := _meant(members, note.kinds)) is None:
         return
     arrived = _parts_at(value, note, flat)
-    if meant is str:
-        return _require_text(arrived, plain, note, flat)
     wrong = {got for got in set(map(type, arrived)) if _meant(members, _lineage(got)) is not meant}
     others = [each for each in arrived if type(each) in wrong]
     if is_events_enum := outward and _is_enum(meant):
@@ -229,17 +183,6 @@ def _require_members(
         f"a {meant.__qualname__} would arrive as a {got.__qualname__}, since its "
         f"JSON fits both: give each member of the union {advice}"
     )
-
-
-def _require_text(arrived: list[Any], plain: Callable[[], Any], note: Note, flat: bool) -> None:
-    others = [each for each in arrived if isinstance(each, _WRITTEN_AS_TEXT)]
-    if not others or len(arrived) - len(others) >= note.count:
-        return
-    if len(others) > max(len(_parts_at(plain(), note, flat)) - note.count, 0):
-        raise TextTaken(
-            f"text would arrive as a {type(others[0]).__name__}, since its JSON fits both: "
-            "put `str` first in the union"
-        )
 
 
 def _has_own_tag(kind: type, other: type) -> bool:
