@@ -17,3 +17,4 @@ and has a default that `exclude_if` would have written, is refused.
 
 **Cost.** Such an event can be read only with no type, or with a class that reads its keys. A reader can no longer pass over a key that has
 the name of one of its own aliased fields, unless it sets `extra`. What an event leaves out in other ways is in `open-values.md`.
+A key that begins a path was later exempted (`bug-a-path-that-ends-early-is-refused.md`).

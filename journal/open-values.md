@@ -128,3 +128,9 @@ one place and leaves the rest of the event alone. It was not built.
 
 `{"value": "007"}` over HTTP is also how an HTTP client or an older Python client sends a `Decimal`, so the host cannot tell which was meant.
 Keeping it text would change what those clients' numbers arrive as.
+
+## A field that is written where an `AliasPath` begins
+
+`user: str = Field("nobody", validation_alias=AliasPath("user", "login"))` is written as `{"user": "ann"}`, and that is read as the default.
+Refusing it also refused an API's `{"user": null}` (`bug-a-path-that-ends-early-is-refused.md`). The JSON does not say whether `null`, a list
+or a dict is the field's value or the start of its path. Guessing from its shape was not tried.

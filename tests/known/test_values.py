@@ -29,6 +29,7 @@ from tests.workflow.doors import (
     tool_of,
 )
 from tests.workflow.driver import Driver
+from tests.workflow.test_aliases import Issue
 from tests.workflow.test_clients_records import PARIS, Approve, Reject
 from tests.workflow.test_iterable_fields import Order, OwnReader
 from tests.workflow.test_ordinary_values import counted
@@ -252,3 +253,14 @@ def test_a_field_that_an_event_leaves_out_is_not_read_as_the_default(kind):
 )
 def test_plain_json_keeps_its_text_for_a_decimal_or_text(arrive):
     assert arrive(model("Cell", value=Decimal | str)).value == "007"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it looks like a path that ends early"
+)
+def test_an_events_field_that_is_named_as_its_path_begins_is_not_read_as_the_default():
+    try:
+        arrived = as_an_event(Issue, Issue(assignee={"login": "ann"}))
+    except stoker.BadRequest:
+        return
+    assert arrived.assignee == "ann"

@@ -140,6 +140,23 @@ def test_a_field_that_is_given_in_another_way_leaves_its_own_key_unused():
     assert not as_an_event(plan(ConfigDict(extra="ignore"), alias="dry"), {"dry_run": 1}).dry_run
 
 
+class Issue(BaseModel):
+    assignee: str = Field("nobody", validation_alias=AliasPath("assignee", "login"))
+    label: str | None = Field(None, validation_alias=AliasPath("label", 0))
+
+
+@pytest.mark.parametrize("door", [*INSIDE, *CLIENTS, as_an_event])
+@pytest.mark.parametrize("sent", [{"assignee": None}, {"assignee": {"id": 1}}, {"label": []}])
+def test_a_field_takes_its_default_if_its_path_ends_early(door, sent):
+    assert door(Issue, sent).model_dump() == {"assignee": "nobody", "label": None}
+
+
+@pytest.mark.parametrize("door", INSIDE + CLIENTS)
+def test_a_model_with_a_field_that_is_named_as_its_path_begins_is_refused(door):
+    with pytest.raises(stoker.BadRequest, match="assignee"):
+        door(Issue, Issue(assignee={"login": "ann"}))
+
+
 class Renamed(msgspec.Struct, rename="camel"):
     dry_run: bool = False
 

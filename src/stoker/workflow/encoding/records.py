@@ -202,11 +202,11 @@ def unread_keys(kind: type) -> dict[str, str]:
     if needs_base64(kind):
         return {}
     fields, has_chosen, found = pydantic_fields(kind), "extra" in pydantic_config(kind), {}
-    read = {path for paths in paths_read(kind).values() for path in paths}
+    read = {path[0] for paths in paths_read(kind).values() for path in paths}
     for name in paths_read(kind):
         written = getattr(fields.get(name), "serialization_alias", None) or name
         for key in (written,) if has_chosen else (written, name):
-            if (key,) not in read:
+            if key not in read:
                 found[key] = name
     return found
 
