@@ -2,6 +2,7 @@
 
 import asyncio
 import csv
+import dataclasses
 import itertools
 import time
 from collections.abc import Iterable
@@ -12,9 +13,11 @@ from typing import Annotated, Any
 import attrs
 import pydantic
 import pytest
+from pydantic.alias_generators import to_camel
 
 import stoker
 from stoker.workflow.calls import Blocking
+from stoker.workflow.encoding.clients import write_message
 from stoker.workflow.replay import watchdog
 from tests.sandbox.rig import failure, pids_in, sandboxes
 from tests.sandbox.test_checking_results import app_in
@@ -264,3 +267,37 @@ def test_an_events_field_that_is_named_as_its_path_begins_is_not_read_as_the_def
     except stoker.BadRequest:
         return
     assert arrived.assignee == "ann"
+
+
+CAMEL = pydantic.ConfigDict(alias_generator=to_camel, populate_by_name=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="earlier rules read it by name")
+def test_an_older_session_gets_an_aliased_field_of_a_pydantic_dataclass():
+    @pydantic.dataclasses.dataclass(config=CAMEL)
+    class Plan:
+        dry_run: bool = False
+
+    assert received(Plan, write_message(Plan(dry_run=True)), rules=2).dry_run
+
+
+@dataclasses.dataclass
+class Address:
+    zip_code: str = ""
+
+
+@pytest.mark.xfail(strict=True, raises=stoker.BadRequest, reason="its aliases are its holder's")
+def test_a_client_can_send_a_dataclass_inside_a_model_with_generated_aliases():
+    user = pydantic.create_model("User", __config__=CAMEL, home=(Address, ...))
+    assert by_send(user, user(home=Address("123"))).home == Address("123")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its aliases are its holder's")
+def test_a_dataclass_under_a_one_way_alias_does_not_take_its_default():
+    config = {"alias_generator": pydantic.AliasGenerator(serialization_alias=to_camel)}
+    user = pydantic.create_model("User", __config__=config, home=(Address, ...))
+    try:
+        arrived = as_an_event(user, user(home=Address("123")))
+    except stoker.BadRequest:
+        return
+    assert arrived.home == Address("123")
