@@ -1,5 +1,7 @@
 # A receive in a task, a `gather` or a `shield` lost its place after a `wait`
 
+**This fix was [undone](bug-a-receive-that-is-never-awaited-takes-a-message.md), and the bug is [open](open-messages.md).** What follows describes the attempt.
+
 **Found by** a tester who compared the system with 7b4c84e. [The first fix](bug-a-finished-wait-swaps-messages.md) left it open.
 
 **How it showed.** With `name = create_task(ask())`, and a `wait([job, name], return_when=FIRST_COMPLETED)` that the job ended,

@@ -1,5 +1,7 @@
 # Two receives swapped messages after `as_completed`
 
+**This fix was [undone](bug-a-receive-that-is-never-awaited-takes-a-message.md), and the bug is [open](open-messages.md).** What follows describes the attempt.
+
 **Found by** a tester who compared the system with 7b4c84e.
 
 **How it showed.** With `name, city = receive(), receive()`, an agent took only the first result of `as_completed([name, draft()])`, which was the

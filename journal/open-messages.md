@@ -17,16 +17,16 @@ list on a later message is in the same state as one that never will, so failing 
 [The options](unhandled-failures.md) are unchanged. The session's status could name a held failure, which needs a new field, and was not
 built. The step's timeline shows it.
 
-**A receive can still lose its place after a wait that other work ended.** It is a regression of loop rules 3, and was partly fixed
-[for receives that are made together](bug-a-finished-wait-swaps-messages.md) and
-[for those that the agent is bound to read](bug-a-wrapped-receive-loses-its-place.md). What remains is an agent that reads the receive, but
-whose code does not show that it will: it does so on some branches only, through an attribute, a container or a helper, or in a function that
-may have cancelled it. A receive that is made after the wait then passes it, and so does any later one if it was inside a task, `gather` or
-`shield`, or in an `as_completed`. Only the agent's own task, the one that made the receive and the one that ran the `wait` are searched. So after an
-`as_completed` in another task, a receive that is inside a task of its own is still passed.
+**A receive can still lose its place after a wait that other work ended.** It is a regression of loop rules 3, and
+[partly fixed](bug-a-finished-wait-swaps-messages.md). Two forms remain.
 
-The rule that forbids every later receive to pass was built, and three ordinary agents then skipped a message. A rule that one branch is
-enough was not built: `if interrupted: await stop` looks the same as `if city: await name`, and the first agent would skip a message.
+- A receive that is made after the wait passes it.
+- If the wait was for a task, `gather` or `shield` around the receive, or was an `as_completed`, any later receive passes it.
+
+Three rules were built, and each made sound agents skip or lose a message, which is worse than the swap. Under the first, no later receive may pass.
+Under the second, none may pass if [every path awaits the receive](bug-a-wrapped-receive-loses-its-place.md). The third asks for
+[a straight path with no handler](bug-a-receive-that-is-never-awaited-takes-a-message.md). Whether the agent comes back for the receive
+can depend on the very message that is being assigned.
 
 **A receive that keeps its place after such a wait can hang its agent.** A tester of that fix found it in 4 of 23 programs: the wait's pending set
 still holds the receive, so it takes the message that the agent awaits from another. Loop rules 2 do the same. We kept the fix, since the swap was

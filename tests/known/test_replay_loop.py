@@ -267,15 +267,32 @@ def test_a_gathered_clean_up_that_sleeps_gets_the_lock_of_a_task_that_shares_its
 @pytest.mark.parametrize(
     "rest",
     [
+        "await race(a); b = await receive(); return [await a, b]",
+        "await race(a); b = await receive(); return [await echo(a), b]",
         "await race(a); b = await receive()\nif b: return [await a, b]",
         "await race(it.a); b = await receive(); return [await it.a, b]",
         "_, rest = await race(a); b = await receive(); return [await rest.pop(), b]",
-        "await next(as_completed([a, echo()])); b = await receive(); return [await it.a, b]",
+        "await next(as_completed([a, echo()])); b = await receive(); return [await a, b]",
     ],
-    ids=["branch", "attribute", "container", "as_completed"],
+    ids=["await", "call", "branch", "attribute", "container", "as_completed"],
 )
 def test_any_receive_keeps_its_place_after_a_wait_that_other_work_ended(form, rest):
     assert converse("it.a = a = RACER; " + rest, form) == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as given up")
+@pytest.mark.parametrize(
+    "race",
+    [
+        "race(shield(a))",
+        "race(gather(a))",
+        "race(create_task(wait_for(a, 1e6)))",
+        "next(as_completed([a, echo()]))",
+    ],
+)
+def test_receives_that_are_made_together_keep_their_order_after_any_race(race):
+    body = f"a, b = RACER, RACER; await {race}; b = await b; return [await a, b]"
+    assert converse(body) == [1, 2]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a set counts as readable")

@@ -1,7 +1,4 @@
-"""After a `wait` that other work ended, a receive keeps its place if the agent is bound to read it.
-
-If the agent may never read it, it must not make that agent skip a message.
-"""
+"""A receive that outlasts a `wait` must not make its agent skip or lose a message."""
 
 import asyncio
 import contextlib
@@ -12,10 +9,7 @@ import pytest
 
 import stoker
 from stoker.workflow.calls import LOOP_RULES, Kind
-from stoker.workflow.replay import inbox
-from tests.host.rig import crash_hosts, simulated
-from tests.workflow import test_mail_order
-from tests.workflow.driver import Driver, echo, model, other
+from tests.workflow.driver import Driver, echo, other
 from tests.workflow.test_receives import send, waiting
 
 FORMS = [
@@ -28,7 +22,6 @@ FORMS = [
 ]
 HELPERS = """
 async def ask(): return await receive()
-async def read(future): return await future
 async def dismiss(future): future.cancel()
 def cancel_all(futures): [each.cancel() for each in futures]
 def race(*futures): return wait([echo('job'), *futures], return_when='FIRST_COMPLETED')
@@ -38,7 +31,7 @@ def race(*futures): return wait([echo('job'), *futures], return_when='FIRST_COMP
 def write(body, form):
     names = "as_completed", "create_task", "gather", "shield", "sleep", "wait", "wait_for"
     scope = {name: getattr(asyncio, name) for name in names}
-    scope |= {"asyncio": asyncio, "stoker": stoker, "receive": stoker.receive, "model": model}
+    scope |= {"asyncio": asyncio, "stoker": stoker, "receive": stoker.receive}
     scope |= {"echo": echo, "other": other, "suppress": contextlib.suppress}
     lines = textwrap.indent("it = Holder()\n" + body.replace("RACER", form), "    ")
     exec(f"{HELPERS}async def main():\n{lines}", scope := scope | {"Holder": SimpleNamespace})
@@ -72,7 +65,6 @@ def converse(body, form="receive()", rules=LOOP_RULES):
     return flat(d.result)
 
 
-@pytest.mark.parametrize("rules", [2, LOOP_RULES])
 @pytest.mark.parametrize("form", FORMS)
 @pytest.mark.parametrize(
     "rest",
@@ -94,31 +86,8 @@ def converse(body, form="receive()", rules=LOOP_RULES):
         "await wait([a, create_task(sleep(1))], return_when='FIRST_COMPLETED'); b = await ask()",
     ],
 )
-def test_a_receive_that_will_be_awaited_keeps_its_place(rules, form, rest):
-    assert converse(f"a = RACER; {rest}\nreturn [await a, b]", form, rules) == [1, 2]
-
-
-@pytest.mark.parametrize("racer", ["a", "create_task(read(a))", "gather(a)", "shield(a)"])
-@pytest.mark.parametrize("between", ["pass", "await echo('slow')"])
-@pytest.mark.parametrize(
-    "reading",
-    [
-        "await a",
-        "await wait_for(a, 1e6)",
-        "await asyncio.gather(a)",
-        "await echo(value=a)",
-        "a.result() if a.done() else await a",
-    ],
-)
-def test_the_receive_itself_may_be_read_in_any_way(racer, between, reading):
-    body = f"a = RACER; await race({racer}); {between}; b = await receive(); return [{reading}, b]"
-    assert converse(body) == [1, 2]
-
-
-@pytest.mark.parametrize("form", FORMS)
-def test_a_task_other_than_the_agent_s_own_may_come_back_for_it(form):
-    body = "async def f(): a = RACER; await race(a); b = await receive(); return [await a, b]"
-    assert converse(body + "\nreturn await create_task(f())", form) == [1, 2]
+def test_under_rules_2_a_receive_that_will_be_awaited_keeps_its_place(form, rest):
+    assert converse(f"a = RACER; {rest}\nreturn [await a, b]", form, rules=2) == [1, 2]
 
 
 @pytest.mark.parametrize("form", FORMS)
@@ -126,18 +95,6 @@ def test_a_task_that_was_given_up_on_holds_no_place(form):
     body = "async def f(): a = RACER; await race(a); await receive(); await a\n"
     body += "task = create_task(f()); await echo(); await echo(); await wait([task], timeout=1)"
     assert converse(body + "\nreturn await receive()", form) == [1]
-
-
-@pytest.mark.parametrize("use", ["stoker.emit(a)", "chat.add(a)"])
-def test_what_a_process_has_loaded_does_not_decide_the_order(monkeypatch, use):
-    body = f"chat, a = model.chat(), RACER; await race(a); b = await receive(); {use}; return b"
-    monkeypatch.delitem(vars(stoker), "emit", raising=False)
-    d = Driver(write(body, "receive()"))
-    d.answer(*waiting(d, Kind.TOOL))
-    send(d, "Ann", "Oslo")
-    for index in waiting(d, Kind.EMIT):
-        d.answer(index)
-    assert d.result == "Oslo"
 
 
 @pytest.mark.parametrize("form", FORMS)
@@ -193,11 +150,6 @@ def test_a_receive_that_as_completed_left_takes_no_message_unless_it_will_be_rea
     assert converse(body + "\nreturn b", form) == [1]
 
 
-def test_receives_that_are_made_together_keep_their_order_after_as_completed():
-    body = "a, b = RACER, RACER; await next(as_completed([a, echo()])); return [await b, await a]"
-    assert converse(body) == [2, 1]
-
-
 def test_a_call_that_fails_after_the_wait_gives_its_receive_up():
     body = "a = RACER; await race(a)\nwith suppress(stoker.CallFailed): await echo([a, other()])"
     assert converse(body + "\nreturn [await receive(), await a]") == [1, 2]
@@ -208,54 +160,82 @@ def test_a_failure_may_cancel_a_gather_by_a_callback():
     assert converse(body + "\njob.exception(); a.exception(); return await receive()") == [1]
 
 
-RACES = [
-    f"{{r}} = receive(); await {race % racer}; {rest}"
-    for race in (
-        "wait([%s, echo()], return_when='FIRST_COMPLETED')",
-        "next(asyncio.as_completed([%s, echo()]))",
-    )
-    for racer in ("{r}", "shield({r})", "gather({r})")
-    for rest in (
-        "b = await receive(); read += [await {r}, b]",
-        "await echo(); b = await wait_for(receive(), 1e6); read += [await {r}, b]",
-    )
-]
+def test_a_receive_may_cancel_a_gather_by_a_callback():
+    body = "a, jobs = RACER, gather(echo('slow')); a.add_done_callback(jobs.cancel)"
+    assert converse(
+        body + "\nwith suppress(asyncio.CancelledError): await jobs\nreturn await a"
+    ) == [1]
 
 
-def test_random_agents_keep_their_order():
-    steps = [test_mail_order.READING, RACES, test_mail_order.DROPPING, test_mail_order.GIVING_UP]
-    test_mail_order.test_random_agents_read_their_messages_in_order(LOOP_RULES, steps)
+TURNS = """
+async def turn(): await echo(await receive())
+async def last_turn(): await turn(); stoker.restart()
+async def chat():
+    while True: await turn()
+"""
 
 
-def test_the_code_is_searched_once_for_all_that_a_wait_left(monkeypatch):
-    body = "await race(*[RACER for _ in range(50)]); return await receive()"
-    d = Driver(write(body, "create_task(ask())"))
-    searches, search = [], inbox.awaited_by
-    monkeypatch.setattr(inbox, "awaited_by", lambda *args: searches.append(1) or search(*args))
+def handled(body, form, messages):
+    """The values that reach `echo` once the job has ended the race. `other` fails."""
+    d, values = Driver(write(TURNS + body, form)), []
     d.answer(*waiting(d, Kind.TOOL))
-    assert len(searches) == 1
+    for message in messages:
+        send(d, message)
+        while not d.run.ended and (tools := waiting(d, Kind.TOOL)):
+            if d.out[tools[0]].name == "other":
+                d.fail(tools[0])
+            else:
+                values.append(d.args(tools[0])["value"])
+                d.answer(tools[0])
+    return values
 
 
-@simulated(hosts=1)
-async def test_a_task_s_receive_keeps_its_place_in_a_session(c):
-    @c.app.tool
-    async def same(text: str) -> str:
-        return text
+@pytest.mark.parametrize("form", [*FORMS, "receive(bool)"])
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "if a not in done: await turn(); stoker.restart()\nawait a",
+        "if not a.done(): await turn(); stoker.restart()\na.result()",
+        "await last_turn(); await a",
+    ],
+)
+def test_a_receive_whose_await_a_restart_skips_takes_no_message(form, rest):
+    assert handled(f"a = RACER; done, _ = await race(a)\n{rest}", form, ["Ann"]) == ["Ann"]
 
-    async def ask() -> str:
-        return await stoker.receive(str)
 
-    @c.app.agent
-    async def form() -> list[str]:
-        name = asyncio.create_task(ask())
-        await asyncio.wait([same("job"), name], return_when=asyncio.FIRST_COMPLETED)
-        city = await same(stoker.receive(str))
-        await asyncio.sleep(10)
-        return [await name, city]
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize(
+    "body",
+    [
+        "a = RACER; done, _ = await race(a)\nif a not in done: await chat()\nawait a",
+        "a = RACER; await race(a); await chat(); await a",
+        "a = RACER; await next(as_completed([a, echo()])); await chat(); await a",
+        "a = RACER\ntry: await race(a); await turn(); await other(); await a\n"
+        "except stoker.CallFailed: await chat()",
+        "async def f(): a = RACER; await race(a); await turn(); await other(); await a\n"
+        "await gather(f(), return_exceptions=True); await chat()",
+    ],
+    ids=["branch", "endless helper", "as_completed", "failure", "failure of a task"],
+)
+def test_a_receive_whose_await_is_never_reached_takes_no_message(form, body):
+    assert handled(body, form, [1, 2, 3]) == [1, 2, 3]
 
-    await crash_hosts(c)
-    session = await c.user.open("form", {})
-    await asyncio.sleep(5)
-    await session.send("Ann")
-    await session.send("Oslo")
-    assert await session.result() == ["Ann", "Oslo"]
+
+@pytest.mark.parametrize("form", FORMS)
+def test_a_receive_whose_await_a_timeout_may_skip_takes_no_message(form):
+    body = "a = RACER; await race(a)\ntry: await echo(await wait_for(receive(), 4))\n"
+    assert handled(body + "except TimeoutError: return\nawait a", form, [1]) == [1]
+
+
+def test_a_global_that_is_set_on_first_use_does_not_change_the_replay():
+    body = "global check\na = RACER; await race(a); b = await receive()\n"
+    body += "if check is None: check = echo\nreturn [await check(a), b]"
+    results = []
+    for check in None, echo:
+        main = write(body, "receive()")
+        main.__globals__["check"] = check
+        d = Driver(main)
+        d.answer(*waiting(d, Kind.TOOL))
+        send(d, 1, 2)
+        results.append(d.args(*waiting(d, Kind.TOOL)))
+    assert results[0] == results[1]

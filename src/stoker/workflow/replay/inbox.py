@@ -11,7 +11,6 @@ import asyncio
 import math
 import sys
 from bisect import insort
-from collections.abc import Iterator
 from itertools import islice
 from operator import attrgetter
 from types import FrameType
@@ -23,7 +22,6 @@ from stoker.workflow.calls import HOLDING
 from stoker.workflow.encoding.codecs import Codec
 from stoker.workflow.failures import CallFailed
 from stoker.workflow.replay.book import Book
-from stoker.workflow.replay.bound import awaited_by
 from stoker.workflow.replay.frames import usable_by
 from stoker.workflow.replay.futures import Future, Work
 from stoker.workflow.replay.loans import Carrier, Loan, is_dead_end, is_the_agent_s, is_waited_for
@@ -32,14 +30,7 @@ from stoker.workflow.replay.mailbox import MESSAGE, receive_call
 from stoker.workflow.replay.paths import looks_at_result
 from stoker.workflow.replay.reach import Boundary, out_of_reach
 from stoker.workflow.replay.stints import Dismissal, is_kept, is_spared
-from stoker.workflow.replay.waiters import (
-    Interest,
-    forsake,
-    interest_in,
-    interest_of,
-    is_done,
-    left_by_a_wait,
-)
+from stoker.workflow.replay.waiters import Interest, interest_in, is_done
 
 _INDEX = attrgetter("call.index")
 
@@ -47,10 +38,9 @@ _INDEX = attrgetter("call.index")
 class Receipt(Carrier, Future[Any]):
     """The future of a receive."""
 
-    __slots__ = ("_cancelling", "_claim", "_forsaken", "_loans", "_name")
+    __slots__ = ("_cancelling", "_claim", "_loans", "_name")
     _claim: Claim | None
     """None once it has been read, has failed or has been cancelled."""
-    remove_done_callback = forsake
 
     def _poll(self) -> None:
         if self._claim is not None and not is_done(self):
@@ -71,7 +61,6 @@ class Receipt(Carrier, Future[Any]):
     def _pass_to(self, work: Work) -> None:
         if (claim := self._claim) is not None:
             claim.takers.append(work)
-            self._forsaken = 0
             claim.awaited, claim.keeps_place = True, False
             claim.inbox.join(claim)
 
@@ -198,8 +187,8 @@ class Fetch(Work):
 
 class Inbox(Boundary):
     __slots__ = (
-        "_aboard", "_arrived", "_book", "_expected", "_fetch", "_lane", "_lent", "_line", "_loop",
-        "_next", "_noted", "_queue", "_reviewed", "reserved", "serves_kept",
+        "_aboard", "_arrived", "_book", "_fetch", "_lane", "_lent", "_line", "_loop", "_next",
+        "_noted", "_queue", "_reviewed", "reserved", "serves_kept",
     )  # fmt: skip
 
     def __init__(self, loop: AgentLoop, book: Book) -> None:
@@ -212,8 +201,6 @@ class Inbox(Boundary):
         """Those whose message is not known to have been read."""
         self._aboard: dict[int, tuple[Any, list[Claim]]] = {}
         """More of those, by the future that waits to deliver them all, such as a `gather`."""
-        self._expected: set[Claim] = set()
-        """Those that outlasted a `wait`, and that the agent is bound to come back for."""
         self._lane: list[Work] = []
         self._fetch: Fetch | None = None
         self._next: Claim | None = None
@@ -312,7 +299,6 @@ class Inbox(Boundary):
     def match(self) -> bool:
         """Nothing else of the agent can run. True: a receive has been given a message."""
         self._review()
-        self._expected = self._bound_to_be_read()
         self._next = self._first()
         return self._lend(self._next)
 
@@ -336,7 +322,9 @@ class Inbox(Boundary):
             elif asyncio.isfuture(conveyor):
                 self._aboard.setdefault(id(conveyor), (conveyor, []))[1].append(claim)
                 del self._lent[claim]
-        for claim in self._unwanted():
+        for claim in self._line if self._queue or len(self._line) > 1 else ():
+            if claim.interest() is Interest.WAITING:
+                break
             if claim.keeps_place:
                 doubtful[claim] = [claim.future]
         if not doubtful:
@@ -349,30 +337,6 @@ class Inbox(Boundary):
                 self._leave(claim)
             else:
                 self._give_back(claim, claim.loan)
-
-    def _unwanted(self) -> Iterator[Claim]:
-        """Those at the head of the line that nothing waits for, if their place matters yet."""
-        for claim in self._line if self._queue or len(self._line) > 1 else ():
-            if claim.interest() is Interest.WAITING:
-                break
-            yield claim
-
-    def _bound_to_be_read(self) -> set[Claim]:
-        """That it may be read is not enough: an agent that never did would skip a message."""
-        chains: dict[Claim, set[int]] = {}
-        waiters: set[int] = set()
-        for claim in self._unwanted():
-            chain, waited = left_by_a_wait(claim.future)
-            if waited:
-                chains[claim] = set(map(id, chain))
-                waiters |= {*waited, claim.maker}
-        if not chains:
-            return set()
-        wanted = set[int]().union(*chains.values())
-        likely = [t for n, t in enumerate(self._loop.tasks) if n == 0 or hash(t) in waiters]
-        heeded = (task for task in likely if interest_of(task, []) is Interest.WAITING)
-        awaited = {each for task in heeded for each in awaited_by(task, wanted)}
-        return {claim for claim, keys in chains.items() if not awaited.isdisjoint(keys)}
 
     def _disembark(self) -> None:
         for key, (conveyor, claims) in list(self._aboard.items()):
@@ -424,7 +388,6 @@ class Inbox(Boundary):
             claim.future._work = None
             self._close(claim)
         self._aboard.clear()
-        self._expected.clear()
         self._next = self._fetch = None
 
     def _holds_unread(self) -> bool:
@@ -447,16 +410,14 @@ class Inbox(Boundary):
             ahead[claim] = interest = Interest.WAITING if claim is polled else claim.interest()
             if interest is Interest.WAITING:
                 break
-            is_behind = claim.passed and claim not in self._expected
-            if interest is Interest.ORPHANED and is_behind and self._is_busy():
+            if interest is Interest.ORPHANED and claim.passed and self._is_busy():
                 del ahead[claim]  # The agent is likely to come back for the next one too.
         most = max(ahead.values(), default=Interest.NONE)
         if most is Interest.NONE:
             return None
         wanted = next(claim for claim, interest in ahead.items() if interest is most)
         for claim, interest in ahead.items():
-            stays_ahead = claim.keeps_place and wanted.call.index < claim.yields_from
-            if claim is wanted or stays_ahead or claim in self._expected:
+            if claim is wanted or (claim.keeps_place and wanted.call.index < claim.yields_from):
                 break
             claim.passed |= bool(self._queue)
             if interest is Interest.NONE:
@@ -479,8 +440,7 @@ class Inbox(Boundary):
             self._close(claim)
             self._book.fail(claim, CallFailed("receive", type(error).__name__, str(error)))
         else:
-            is_forsaken = claim.interest() in (Interest.DORMANT, Interest.ORPHANED)
-            claim.disowned = is_forsaken and claim not in self._expected
+            claim.disowned = claim.interest() in (Interest.DORMANT, Interest.ORPHANED)
             self._leave(claim)
             claim.loan, self._lent[claim] = Loan(message), None
             claim.loan.held_for = self._book.next_index

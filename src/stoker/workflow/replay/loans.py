@@ -17,20 +17,18 @@ from typing import TYPE_CHECKING, Any
 from stoker.workflow.replay.loop import AgentLoop
 from stoker.workflow.replay.reach import Boundary
 from stoker.workflow.replay.waiters import (
-    WAIT,
     Interest,
     callbacks_of,
     from_asyncio,
-    got_what_it_waited_for,
     interest_of,
     is_bookkeeping,
     is_done,
     passes_the_value_on,
-    succeeded,
     waiter_behind,
 )
 
 _GATHERING = asyncio.tasks._GatheringFuture  # type: ignore[attr-defined]
+_WAIT = asyncio.tasks._wait.__code__  # type: ignore[attr-defined]
 _SKIP_WHAT_IS_DONE = asyncio.gather.__code__, asyncio.TaskGroup.create_task.__code__
 
 if TYPE_CHECKING:
@@ -80,7 +78,11 @@ def _may_deliver(holder: Any) -> bool:
         return not holder._aborting  # type: ignore[attr-defined]
     if not asyncio.isfuture(holder) or not is_done(holder):
         return True
-    return isinstance(holder, Carrier) and succeeded(holder)
+    return isinstance(holder, Carrier) and _succeeded(holder)
+
+
+def _succeeded(future: asyncio.Future[Any]) -> bool:
+    return is_done(future) and not future.cancelled() and future._exception is None
 
 
 def is_dead_end(item: Any) -> bool:
@@ -89,7 +91,7 @@ def is_dead_end(item: Any) -> bool:
         return from_asyncio(item)
     if issubclass(type(item), asyncio.Task):
         return not is_done(item)  # What it can still use is among the roots.
-    return issubclass(type(item), _GATHERING) and is_done(item) and not succeeded(item)
+    return issubclass(type(item), _GATHERING) and is_done(item) and not _succeeded(item)
 
 
 class Carrier(_Base):
@@ -134,15 +136,15 @@ class Carrier(_Base):
             self._poll()
         elif caller.f_code is asyncio.shield.__code__:
             self._offer()
-        elif caller.f_code is WAIT and not is_done(self) and self._has_mail():
+        elif caller.f_code is _WAIT and not is_done(self) and self._has_mail():
             _poll_in_order(caller.f_locals["fs"])
-        if succeeded(self):
-            if is_asked or (caller.f_code is WAIT and got_what_it_waited_for(caller)):
+        if _succeeded(self):
+            if is_asked or (caller.f_code is _WAIT and _got_what_it_waited_for(caller)):
                 self._take(caller)
-            elif caller.f_code is WAIT:
+            elif caller.f_code is _WAIT:
                 for loan in self._loans:
                     loan.reported = True
-        elif caller.f_code is WAIT and not is_done(self):
+        elif caller.f_code is _WAIT and not is_done(self):
             _tell_the_pending(caller)
         return is_done(self)
 
@@ -156,7 +158,7 @@ class Carrier(_Base):
 
     def tell(self, callback: Any) -> None:
         """One of its callbacks is about to run."""
-        if not succeeded(self) or is_bookkeeping(callback):
+        if not _succeeded(self) or is_bookkeeping(callback):
             return
         waiter = waiter_behind(callback)
         if isinstance(waiter, asyncio.Task):
@@ -195,7 +197,7 @@ def _tell_the_pending(wait: FrameType) -> None:
     """A `wait` is sorting its futures as it ends. The first pending carrier acts for them all."""
     names = wait.f_locals
     is_first = not any(isinstance(each, Carrier) for each in names["pending"])
-    if is_first and got_what_it_waited_for(wait):
+    if is_first and _got_what_it_waited_for(wait):
         for each in names["fs"]:
             if isinstance(each, Carrier) and not is_done(each):
                 each._outlast_wait()
@@ -228,3 +230,11 @@ def _is_in_the_agent_s_code(task: asyncio.Task[Any]) -> bool:
 def _will_not_wait(frame: FrameType) -> bool:
     """It is `wait_for` with no time. At other times it would drop a cancellation for a value."""
     return frame.f_code is asyncio.wait_for.__code__ and frame.f_locals["timeout"] <= 0
+
+
+def _got_what_it_waited_for(wait: FrameType) -> bool:
+    """One that ends by a timeout or a failure would have ended without the message too."""
+    names = wait.f_locals
+    finished = list(filter(is_done, names["fs"]))
+    enough = names["return_when"] == asyncio.FIRST_COMPLETED or len(finished) == len(names["fs"])
+    return enough and bool(finished) and all(map(_succeeded, finished))

@@ -62,12 +62,12 @@ def looks_at_result(caller: FrameType) -> bool:
     later = (each for each in dis.get_instructions(caller.f_code) if each.offset > caller.f_lasti)
     after = next(each for each in later if each.opname not in ("CALL", "EXTENDED_ARG"))
     if after.opname.startswith("STORE_FAST"):
-        name, *next_used = variables_in(after)
+        name, *next_used = _variables_in(after)
         return name in next_used or name in _live_names(caller.f_code, next(later).offset, False)
     return after.opname.startswith(_TESTS)
 
 
-def is_method(each: dis.Instruction, name: str) -> bool:
+def _is_method(each: dis.Instruction, name: str) -> bool:
     """It looks this one up in order to call it."""
     if sys.version_info < (3, 12):
         return each.opname == "LOAD_METHOD" and bool(each.argval == name)
@@ -76,7 +76,7 @@ def is_method(each: dis.Instruction, name: str) -> bool:
 
 def _only_cancels(following: list[dis.Instruction]) -> bool:
     rest = (each.opname for each in following[1:] if each.opname not in _CALLING)
-    return bool(following) and is_method(following[0], "cancel") and next(rest, "") == "POP_TOP"
+    return bool(following) and _is_method(following[0], "cancel") and next(rest, "") == "POP_TOP"
 
 
 @lru_cache(maxsize=1024)
@@ -92,7 +92,7 @@ def waits_in_finally(code: CodeType, offset: int) -> bool:
     copies = [at for at, source in awaits.items() if at != here and source == awaits.get(here)]
     if not copies:
         return False
-    steps, handled, due = analyse(code)[0], {-1: 0}, [(0, 0)]
+    steps, handled, due = _analyse(code)[0], {-1: 0}, [(0, 0)]
     for at, count in due:
         if at not in handled:
             handled[at] = count + _HANDLES.get(instructions[at].opname, 0)
@@ -102,14 +102,14 @@ def waits_in_finally(code: CodeType, offset: int) -> bool:
 
 def _live_names(code: CodeType, offset: int, raising: bool) -> frozenset[str]:
     """The variables that some path from `offset` reads before it assigns them."""
-    steps, live = analyse(code)
+    steps, live = _analyse(code)
     while offset > 0 and offset not in steps:
         offset -= 1
     return live[steps[offset].handler if raising else offset]
 
 
 @lru_cache(maxsize=256)
-def analyse(code: CodeType) -> tuple[dict[int, _Step], dict[int, frozenset[str]]]:
+def _analyse(code: CodeType) -> tuple[dict[int, _Step], dict[int, frozenset[str]]]:
     steps = _steps(code)
     live = {at: frozenset[str]() for at in (*steps, -1)}
     changed = True
@@ -149,7 +149,7 @@ def _steps(code: CodeType) -> dict[int, _Step]:
         elif type(each.argval) is CodeType:
             step.reads.update(_NOT_LOCAL + name for name in names_in(each.argval))
         elif each.opcode in _VARIABLES:
-            names = variables_in(each)
+            names = _variables_in(each)
             for verb, name in zip(re.findall("LOAD|STORE", each.opname), names, strict=False):
                 if verb == "STORE":
                     step.writes.add(name)
@@ -159,6 +159,6 @@ def _steps(code: CodeType) -> dict[int, _Step]:
     return steps
 
 
-def variables_in(instruction: dis.Instruction) -> tuple[str, ...]:
+def _variables_in(instruction: dis.Instruction) -> tuple[str, ...]:
     """From Python 3.13 one instruction can load or store two."""
     return instruction.argval if type(instruction.argval) is tuple else (instruction.argval,)

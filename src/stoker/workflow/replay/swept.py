@@ -25,7 +25,7 @@ from stoker.workflow.replay.stints import (
 )
 from stoker.workflow.replay.sweep import Needs, Sweep, Task, is_unwinding
 from stoker.workflow.replay.ties import may_need_tasks
-from stoker.workflow.replay.waiters import is_done, note_mishap, task_woken_by
+from stoker.workflow.replay.waiters import is_done, task_woken_by
 
 _SEARCHED_AN_ENTRY = 8
 _END_A_SLEEP = asyncio.futures._set_result_unless_cancelled  # type: ignore[attr-defined]
@@ -95,7 +95,6 @@ class SweptRun(Run):
                 context = _context_for_callback(args[0], context)
         if self._mailbox is not None and args and isinstance(future := args[0], asyncio.Future):
             if future.cancelled() or future._exception is not None:
-                note_mishap(callback)
                 if told := task_woken_by(callback) or asyncio.current_task(self):
                     self._mailbox.note_exception(told, told is self._main)
             elif isinstance(future, Carrier):

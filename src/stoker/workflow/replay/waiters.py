@@ -4,21 +4,16 @@ It follows from the agent's code and journal alone, so replay repeats it exactly
 """
 
 import asyncio
-import sys
 from enum import IntEnum
 from functools import partial
-from types import FrameType, MethodType
+from types import MethodType
 from typing import Any
 
-from stoker.workflow.replay.frames import coroutines_of, frame_of, variables_of
-from stoker.workflow.replay.loop import AgentLoop, NumberedTask, _Future
+from stoker.workflow.replay.loop import NumberedTask, _Future
 
 is_done = asyncio.Future.done
 """Unlike the `done` of a future that has a message, this only looks."""
 
-WAIT = asyncio.tasks._wait.__code__  # type: ignore[attr-defined]
-
-_GET = asyncio.Queue.get.__code__
 _BOOKKEEPING = {
     "_outer_done_callback", "_clear_awaited_by_callback", "_discard_awaited_by",
     "_log_on_exception",
@@ -33,18 +28,6 @@ class Interest(IntEnum):
     ORPHANED = 2
     """A task waits for it, but whatever waited for that task has given up."""
     WAITING = 3
-
-
-def succeeded(future: asyncio.Future[Any]) -> bool:
-    return is_done(future) and not future.cancelled() and future._exception is None
-
-
-def got_what_it_waited_for(wait: FrameType) -> bool:
-    """One that ends by a timeout or a failure would have ended without the message too."""
-    names = wait.f_locals
-    finished = list(filter(is_done, names["fs"]))
-    enough = names["return_when"] == asyncio.FIRST_COMPLETED or len(finished) == len(names["fs"])
-    return enough and bool(finished) and all(map(succeeded, finished))
 
 
 def callbacks_of(future: asyncio.Future[Any]) -> list[Any]:
@@ -122,49 +105,11 @@ def interest_of(waiter: Any, followed: list[Any]) -> Interest:
     return max(interest_in(waiter, followed), least)
 
 
-def left_by_a_wait(future: asyncio.Future[Any]) -> tuple[list[Any], set[int]]:
-    """It and all that its value goes on to. With them, the hash of each task that last waited for
-    one of these in a `wait` that other work ended, or 0 for such an `as_completed`."""
-    chain, tasks = [future], set()
-    for each in chain:
-        waiters = list(map(waiter_behind, callbacks_of(each)))
-        task = getattr(each, "_forsaken", None)
-        if task != 0 and (task or waiters) and all(map(_has_had_no_mishap, waiters)):
-            tasks.add(task or 0)
-        for waiter in waiters:
-            is_pending = asyncio.isfuture(waiter) and not is_done(waiter)
-            if is_pending and len(chain) <= _WAITERS_FOLLOWED:
-                chain.append(waiter)
-    return chain, tasks
-
-
-def _has_had_no_mishap(waiter: Any) -> bool:
-    """It is the queue of an `as_completed`, whose callbacks stay when the agent turns away."""
-    return isinstance(waiter, asyncio.Queue) and not hasattr(waiter, "_forsaken")
-
-
-def note_mishap(callback: Any) -> None:
-    """Its future has failed or been cancelled, which may be how an `as_completed` is left."""
-    waiter = waiter_behind(callback)
-    if isinstance(waiter, NumberedTask):
-        gets = (each for each in coroutines_of(waiter) if frame_of(each).f_code is _GET)
-        waiter = next((variables_of(each)["self"] for each in gets), None)
-    if type(waiter) is asyncio.Queue:
-        waiter._forsaken = True  # type: ignore[attr-defined]
-
-
-def forsake(future: Any, callback: Any) -> int:
-    """`_forsaken` is 0, or the hash of a task whose `wait` other work ended."""
-    future._forsaken, caller = 0, sys._getframe(1)
-    is_left = caller.f_code is WAIT and not is_done(future)
-    if is_left and isinstance(loop := future.get_loop(), AgentLoop):
-        if not hasattr(callback, "outlasted"):  # Each `wait` has one callback for all its futures.
-            is_content = succeeded(waiter_behind(callback)) and got_what_it_waited_for(caller)
-            callback.outlasted = hash(asyncio.current_task(loop)) if is_content else 0
-        future._forsaken = callback.outlasted
+def _remove_done_callback(future: Any, callback: Any) -> int:
+    future._forsaken = True
     return asyncio.Future.remove_done_callback(future, callback)
 
 
-asyncio.tasks._GatheringFuture.remove_done_callback = forsake  # type: ignore[attr-defined]
-_Future.remove_done_callback = forsake  # type: ignore[method-assign]
-NumberedTask.remove_done_callback = forsake  # type: ignore[method-assign]
+asyncio.tasks._GatheringFuture.remove_done_callback = _remove_done_callback  # type: ignore[attr-defined]
+_Future.remove_done_callback = _remove_done_callback  # type: ignore[method-assign]
+NumberedTask.remove_done_callback = _remove_done_callback  # type: ignore[method-assign]
