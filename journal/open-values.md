@@ -108,6 +108,9 @@ A `map` or a `filter` that the app has read cannot be told from an empty one, an
 finds nothing. A serializer that draws the items itself and writes them as text is not seen either. An agent's own second use is fixed
 (`bug-an-agent-sends-a-validators-iterator-empty.md`).
 
+One with far more items than its JSON stays an iterator, so a second loop finds it empty, as in 7b4c84e. Listing it whole was tried, and
+filled a worker's memory when it was endless (`bug-a-validators-endless-iterator-is-read-for-ever.md`).
+
 ## What an event leaves out
 
 An event has no type of its own, so nothing is compared when it is emitted, and leaving a field out is often the point. Its JSON lacks an

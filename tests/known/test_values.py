@@ -301,3 +301,12 @@ def test_a_dataclass_under_a_one_way_alias_does_not_take_its_default():
     except stoker.BadRequest:
         return
     assert arrived.home == Address("123")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it cannot be told from an endless one"
+)
+def test_a_validators_long_iterator_can_be_read_twice():
+    many = pydantic.AfterValidator(lambda rows: iter(range(max(rows))))
+    job = by_http(model("Job", rows=Annotated[Iterable[int], many]), b'{"rows":[20000]}')
+    assert [sum(1 for _ in job.rows) for _ in range(2)] == [20_000, 20_000]

@@ -371,3 +371,40 @@ def test_one_that_is_no_longer_than_its_json_can_be_read_twice():
     job = pydantic.create_model("Job", rows=(Annotated[Iterable[int], NO_BLANKS], ...))
     arrived = by_send(job, {"rows": [1] * 20_000})
     assert [*arrived.rows] == [*arrived.rows] == [1] * 20_000
+
+
+class Task(pydantic.BaseModel):
+    rows: Annotated[list[int], NO_BLANKS] = []
+
+
+class Running(Task):
+    steps: Any
+
+
+@dataclass
+class Step:
+    name: str = ""
+
+
+@dataclass
+class RunningStep(Step):
+    steps: Any = None
+
+
+@pytest.mark.parametrize(("base", "subclass"), [(Task, Running), (Step, RunningStep)])
+@pytest.mark.parametrize("in_list", [False, True])
+def test_an_event_leaves_alone_a_subclasss_iterator_that_it_does_not_write(base, subclass, in_list):
+    kind = list[base | None] if in_list else base
+    status = pydantic.create_model("Status", task=(kind, ...), note=(Any, None))
+    task = subclass(steps=(steps := iter([1, 2])))
+    as_an_event(Any, status(task=[task] if in_list else task))
+    assert task.steps is steps
+    assert list(steps) == [1, 2]
+
+
+@pytest.mark.parametrize("rows", [[1, 2], []])
+def test_the_iterator_of_a_subclass_that_it_does_write_is_sent_twice(rows):
+    status = pydantic.create_model("Status", base=(Task, ...), own=(Running, ...))
+    sent = status(base=Running(rows=rows, steps=None), own=Running(steps=iter([3])))
+    for _ in range(2):
+        assert as_an_event(Any, sent) == {"base": {"rows": rows}, "own": {"rows": [], "steps": [3]}}

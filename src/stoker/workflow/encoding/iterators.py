@@ -60,6 +60,29 @@ def _iterable_fields(kind: Any) -> frozenset[str]:
     return frozenset(name for name, field in fields if _names_iterable(field.annotation))
 
 
+@records.remembered
+def _records_named(kind: Any) -> dict[str, tuple[type, ...]]:
+    """The records that each field of one of Pydantic's classes is annotated with, at any depth."""
+    found = {}
+    for name, field in records.pydantic_fields(kind).items():
+        with suppress(NameError):
+            kinds = (typing.get_origin(t) or t for t in records.types_within(field.annotation))
+            found[name] = tuple(
+                each
+                for each in kinds
+                if isinstance(each, type) and records.field_names(each) is not None
+            )
+    return found
+
+
+def _added_by_subclass(kind: type, named: tuple[type, ...]) -> set[str]:
+    """Pydantic writes only the fields of the class that is `named`."""
+    if kind in named or not (bases := [base for base in named if base in kind.__mro__]):
+        return set()
+    written = (records.field_names(base) or () for base in bases)
+    return set(records.field_names(kind) or ()).difference(*written)
+
+
 def listed_as_read(value: Any, data: bytes) -> Any:
     """A validator's iterator may be endless, so one with far more items than `data` could hold
     stays an iterator."""
@@ -72,10 +95,12 @@ def listed(
     above: tuple[int, ...] = (),
     declared: bool = False,
     anywhere: bool = False,
+    named: tuple[type, ...] = (),
 ) -> Any:
     """It is changed in place where it can be, so that whoever holds it keeps the items.
     It is `declared` in an `Iterable` field, where a validator may have left any iterator.
     With `anywhere`, Python's own iterators are listed in any field that no serializer writes.
+    `named` has the records of its annotation, whose subclasses' own fields are not written.
     With no `items_max`, it is being sent."""
     if type(value) in _ATOMS:
         return value
@@ -87,7 +112,7 @@ def listed(
         is_wanted and type(value) is not records.Items and isinstance(value, Iterator)
     ):
         # An item's own iterator may be good only until the next is drawn, as in `groupby`.
-        rest = (listed(item, items_max, above, declared, anywhere) for item in value)
+        rest = (listed(item, items_max, above, declared, anywhere, named) for item in value)
         value = records.Items(islice(rest, items_max))
         if len(value) == items_max:
             return (item for item in chain(value, rest))  # A generator shows when it is used up.
@@ -106,7 +131,14 @@ def listed(
     is_model = records.is_pydantic(type(value))
     lazy = _iterable_fields(type(value)) if is_model else parts if declared else ()
     anywhere, above = anywhere and not records.has_serializers(type(value)), (*above, id(value))
-    items = [listed(part, items_max, above, at in lazy, anywhere) for at, part in parts.items()]
+    added = _added_by_subclass(type(value), named) if anywhere and is_record else ()
+    inner = _records_named(type(value)) if anywhere and is_model else {}
+    items = [
+        listed(
+            part, items_max, above, at in lazy, anywhere and at not in added, inner.get(at, named)
+        )
+        for at, part in parts.items()
+    ]
     if all(map(is_, items, parts.values())):
         return value
     changed = dict(zip(parts, items, strict=True))
