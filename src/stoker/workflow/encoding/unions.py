@@ -115,27 +115,45 @@ def _name(kind: type) -> str:
     return f"{kind.__module__}:{kind.__qualname__}"
 
 
+class _Parts:
+    """Finds the parts of a value and of its JSON. Each key of a dict may have a note, so a dict is
+    listed once for them all."""
+
+    def __init__(self, data: bytes) -> None:
+        self.plain = cache(partial(parse, data))
+        self._dicts: dict[int, tuple[Any, dict[str, Any]]] = {}
+
+    def of(self, value: Any) -> dict[str, Any]:
+        if not isinstance(value, dict):
+            return parts_of(value)
+        if id(value) not in self._dicts:
+            self._dicts[id(value)] = value, parts_of(value)  # Holding it keeps its id its own.
+        return self._dicts[id(value)][1]
+
+
 def require_same_members(
     kind: Any, value: Any, data: bytes, notes: list[Note], outward: bool = False
 ) -> None:
     """`value` is what `data` was read as. If it is `outward`, an enum may become plain data."""
-    plain = cache(partial(parse, data))
+    parts = _Parts(data)
     for note in notes:
-        _require_members(kind, value, plain, note, outward, flat=False)
+        _require_members(kind, value, parts, note, outward, flat=False)
         if _ROOT in note.at or _has_root_model(kind):
             bare = structs.replace(note, at=tuple(step for step in note.at if step != _ROOT))
             is_member = _meant(_members_at(kind, bare, flat=True), note.kinds) is not None
-            if is_member and not any(_has_part_named_root(x, note) for x in (value, plain())):
-                _require_members(kind, value, plain, bare, outward, flat=True)
+            if is_member and not any(
+                _has_part_named_root(x, note, parts) for x in (value, parts.plain())
+            ):
+                _require_members(kind, value, parts, bare, outward, flat=True)
 
 
-def _has_part_named_root(value: Any, note: Note) -> bool:
+def _has_part_named_root(value: Any, note: Note, parts: _Parts) -> bool:
     """Whether a step of the note may be a field or a key, and not into the writer's `RootModel`."""
     at: _Place = ()
     for step in note.at:
         if step != _ROOT:
             at += (step,)
-        elif _parts_at(value, Note((*at, step)), flat=True):
+        elif _parts_at(value, Note((*at, step)), parts, flat=True):
             return True
     return False
 
@@ -150,13 +168,13 @@ def _is_root_model(kind: Any) -> bool:
 
 
 def _require_members(
-    kind: Any, value: Any, plain: Callable[[], Any], note: Note, outward: bool, flat: bool
+    kind: Any, value: Any, parts: _Parts, note: Note, outward: bool, flat: bool
 ) -> None:
     """If `flat`, a `RootModel` stands for its root, as in JSON, since only one side may have it."""
     members = _members_at(kind, note, flat)
     if (meant := _meant(members, note.kinds)) is None:
         return
-    arrived = _parts_at(value, note, flat)
+    arrived = _parts_at(value, note, parts, flat)
     wrong = {got for got in set(map(type, arrived)) if _meant(members, _lineage(got)) is not meant}
     others = [each for each in arrived if type(each) in wrong]
     if is_events_enum := outward and _is_enum(meant):
@@ -166,7 +184,7 @@ def _require_members(
         others = [each for each in others if type(each) not in _SCALARS or each not in spellings]
     if (kept := len(arrived) - len(others)) >= note.count:
         return
-    sent = _parts_at(plain(), note, flat)
+    sent = _parts_at(parts.plain(), note, parts, flat)
     if len(others) <= max(len(sent) - note.count, 0):
         return
     is_base = _meant([meant], note.kinds[:1]) is None
@@ -253,7 +271,7 @@ def _kinds_below(kind: Any, step: str, key: bool) -> list[Any]:
     return [] if key else list(args)
 
 
-def _parts_at(value: Any, note: Note, flat: bool) -> list[Any]:
+def _parts_at(value: Any, note: Note, parts: _Parts, flat: bool) -> list[Any]:
     found = [_root_of(value) if flat else value]
     for n, step in enumerate(note.at, 1):
         if step != _ROOT:
@@ -261,7 +279,7 @@ def _parts_at(value: Any, note: Note, flat: bool) -> list[Any]:
         if note.key and n == len(note.at):
             found = [key for each in found if isinstance(each, dict) for key in each]
         else:
-            found = [part for each in found for part in _pick(parts_of(each), type(each), step)]
+            found = [part for each in found for part in _pick(parts.of(each), type(each), step)]
         found = [*map(_root_of, found)] if flat else found
     return found
 
