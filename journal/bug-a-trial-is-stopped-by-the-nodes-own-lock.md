@@ -12,6 +12,8 @@ A second fault lay behind it. A trial's descriptors can only read, so the store'
 
 **Fix.** What the store does is no effect of the app, as was already so for Python's own cache of bytecode. The store reads under a shared lock, and a process whose descriptor only reads goes on without adding to it.
 
+**What the fix broke.** Two testers found that an `__init__` with `import openai` then took minutes after a deploy, and failed at `restore_timeout`. A trial could not record that it had copied a package, so it read the whole package again for each of its modules. The first test used a library of three files. A process now remembers which folders it has walked (`test_a_package_is_walked_once_even_if_it_cannot_be_stored`).
+
 **Cost.** A library that a trial is first to import is read from disk, and is copied when a worker itself imports it.
 
 **Test.** `test_the_node_s_copying_of_a_library_is_no_effect_of_the_init_that_imports_it`.

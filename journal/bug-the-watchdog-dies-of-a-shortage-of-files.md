@@ -8,4 +8,6 @@
 
 **Fix.** A look that fails is skipped. Sleep during the shortage itself is not counted.
 
+**The same mistake elsewhere.** The first fix missed the host's own look at a busy worker, which allowed only for a process that had gone. A tester lowered a host's limit on files for 2 s while a step ran, and the host exited. That look is now skipped too (`test_a_look_at_a_busy_worker_outlasts_a_shortage_of_files`).
+
 **Test.** `test_a_sleeping_agent_is_still_caught_after_a_shortage_of_files`.

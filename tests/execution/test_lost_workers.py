@@ -1,15 +1,17 @@
 """What is done to workers from outside costs time. Only what an agent does to them parks it."""
 
 import errno
+import mmap
 import os
 import signal
 from contextlib import asynccontextmanager
+from itertools import count
 
 import psutil
 import pytest
 
 from stoker.errors import StokerError
-from stoker.host.execution import pool, process, remote
+from stoker.host.execution import pool, process, remote, wire
 from stoker.host.execution.executor import WorkerSpec
 from stoker.host.execution.interface import AgentParked
 from stoker.workflow.calls import Blocking
@@ -230,3 +232,15 @@ async def test_kills_in_a_step_are_forgotten_once_the_run_has_got_through_it(tmp
         await held.harm(kill_worker)
         held.gate.touch()
         assert not isinstance(await core.settled(held.task), AgentParked)
+
+
+async def test_a_look_at_a_busy_worker_outlasts_a_shortage_of_files(monkeypatch):
+    def no_files(pid):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    worker = process.WorkerProcess(None, wire.Place.ORDINARY, count(1), list, list)
+    worker._slot, worker._orders = mmap.mmap(-1, wire.SLOT.size), 1
+    wire.SLOT.pack_into(worker._slot, 0, 0, 0, 1, 0, os.getpid())
+    monkeypatch.setattr(psutil, "Process", no_files)
+    worker.look()
+    assert worker.busy and worker.held_s == 0

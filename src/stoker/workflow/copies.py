@@ -68,6 +68,8 @@ class Copies:
 
     def __init__(self, store: FileStore) -> None:
         self._store = store
+        self._walked: set[str] = set()
+        """A process that cannot add to the store would walk a package again for each module."""
 
     def code(self, path: str) -> bytes | None:
         return self._store.get(os.path.normpath(path))
@@ -96,7 +98,7 @@ class Copies:
 
     def take_folder(self, root: str) -> None:
         """It gives up below two folders in a row with no code, so as not to walk through data."""
-        if (done := f"copied {os.path.normpath(root)}") in self._store:
+        if (done := f"copied {os.path.normpath(root)}") in self._walked or done in self._store:
             return
         names: dict[str, set[str]] = {}
         folders, seen = [(root := root.rstrip(os.sep) or os.sep, True)], set()
@@ -122,3 +124,4 @@ class Copies:
             values[os.path.join(os.path.normpath(folder), "")] = os.fsencode("/".join(held))
             values[f"folder {os.path.realpath(folder)}"] = b""
         self._store.add({**values, done: b""})
+        self._walked.add(done)

@@ -256,7 +256,7 @@ class WorkerProcess:
             if self.held_s >= START_S_MAX:
                 self.end()
         else:
-            with suppress(psutil.NoSuchProcess):
+            with suppress(psutil.NoSuchProcess, OSError):  # The host may have no files left.
                 self._charge(psutil.Process(slot.pid))
 
     def _charge(self, process: psutil.Process) -> None:
