@@ -29,3 +29,10 @@ A supervisor could keep its proof, and answer no report, until its disk has room
 On real processes, with and without TLS, packets were dropped between a host and the leader: on one connection in either direction or both, on every connection, on the supervisor's too, and only when large. The slowest message took 0.37 s. It took up to 1.1 s with the leader killed as well, and 4.4 s with the host restarted. With any of a host's connections, up to all three, dropped for good every 5 s under load, the slowest turn took 3.2 s. With those between members it took 0.5 s.
 
 The first version of that last run did show stalls of 50 s. Its rules dropped by port alone, and the load's own client had been given the same port again, so it waited out its timeout. Stoker's client has one of 30 s. The tester's script was not at hand, so whether it had the same flaw is not known.
+
+## Two restores that fail with the wrong words
+
+A tester repeated both on real processes. Nothing is lost, and no fix was tried.
+
+- A restore that is killed after its last write is whole, but a ledger that has only been restored looks like one in use. A second run tells the operator to wipe it.
+- Nothing compares a backup with `quota_bytes`. On three members, one at 112% of the quota was restored, one at 136% only at the second try, and one at 200% not at all until the quota was raised.

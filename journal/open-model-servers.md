@@ -29,3 +29,11 @@ the two to serve badly. A limit of 25 minutes was tried. It failed a simulated r
 for good, with or without the engine's count of its requests. Three hours let it end. A late
 failure is the smaller harm, so the limit stays. Streaming the copies was considered and not built:
 it would show a reply that is being written, but not a queue, a long prefill or hidden reasoning.
+
+## Removed pools, advice to another pool, and compressed streams
+
+A tester repeated all three on real processes, and the previous release shows them too. No fix was tried.
+
+- **A removed pool.** Entries of the directory are never deleted, so a host still knows the pool, and `refuse_unknown_pool` takes it to be only away. Its calls wait for ever, and `status` has no warning. A fix must tell a removed node from one that is down, and today nothing records a removal.
+- **Advice.** `poll_policy` sends a chat to whichever server a policy names, and does not compare pools. Answers stay right, since the chat's next call checks its home.
+- **A compressed stream.** The client asks for `identity` and ignores `Content-Encoding`. So it finds no events, takes that for a broken stream, and counts a crash.

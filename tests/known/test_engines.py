@@ -1,10 +1,12 @@
 """Bugs of the model adapters that are still open."""
 
 import asyncio
+import gzip
 import json
 from math import inf
 
 import pytest
+from aiohttp import web
 
 from stoker.protocol.outcomes import Status
 from tests.control.test_stalls import on_fleet
@@ -73,3 +75,16 @@ async def test_a_stream_with_a_role_in_each_chunk_and_ids_by_the_clock_is_taken(
     async with engine_on(either(stream, said("abcd"))) as (engine, mock):
         await ask(engine, on_text=len)
     assert len(mock.chats) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a broken stream")
+async def test_a_compressed_stream_is_not_taken_for_a_crash():
+    async def compressed(request):
+        events = [json.dumps(delta(content="hello")), json.dumps(delta("stop")), "[DONE]"]
+        body = gzip.compress("".join(f"data: {each}\n\n" for each in events).encode(), mtime=0)
+        headers = {"Content-Type": "text/event-stream", "Content-Encoding": "gzip"}
+        return web.Response(body=body, headers=headers)
+
+    async with engine_on(either(compressed, said("hello"))) as (engine, _):
+        result = await ask(engine, on_text=len)
+    assert result.status is Status.OK or b"gzip" in result.value
