@@ -138,22 +138,12 @@ Keeping it text would change what those clients' numbers arrive as.
 Refusing it also refused an API's `{"user": null}` (`bug-a-path-that-ends-early-is-refused.md`). The JSON does not say whether `null`, a list
 or a dict is the field's value or the start of its path. Guessing from its shape was not tried.
 
-## A Pydantic dataclass with aliases, in an older session
+## A Pydantic dataclass with aliases, across the upgrade
 
-A tester of values opened a session on 7b4c84e, upgraded, and sent `Order(dry_run=True)`. The agent saw false. Since dc7c418 a client writes
-such a class by its aliases, and rules 1 and 2 read it with msgspec, by name, and drop unknown keys. That session's events are written by
-name, so `next_event(T)` refuses them unless `T` has `populate_by_name`. The tester also saw the codecs refuse a `timedelta` of over a year
-or a field's serializer in such a class, and an older client's message in a new session.
+Since dc7c418 such a class is written by its aliases, and before that by its names. A message that an older session receives as that class is
+fixed (`bug-an-older-session-drops-aliased-fields.md`). If it has no type or another class, the host does not know the aliases, and the client
+does not know the session's rules. The client's notes would have to give each alias's name, which changes what is stored. That was not built.
 
-No fix was built. The client does not know a session's rules, so it cannot choose the spelling. Having the earlier rules read the aliases of a
-message with notes would change how a message that is already stored is replayed. A sound fix would respell the message before it is
-stored, but its type is not known then, so the client's notes would have to give each alias's name.
-
-## A plain dataclass inside a model with an `alias_generator`
-
-A tester of values found this on real processes. Pydantic hands a model's config down to a plain dataclass, so `zip_code` is written and read
-as `zipCode`. `records.keys_read` and `json_names` know only a class's own aliases. So the host refuses the key as unknown, which 7b4c84e did
-not, and the check for one-way aliases misses one that is handed down, which gives an event's reader the default in 7b4c84e too.
-
-No fix was built. Those tables are kept for each class, and would have to be kept for each class under each holder's config. Accepting any
-key of such a dataclass would turn the refusal into the silent loss of a misspelt field.
+An older session's events and an older client's messages have the names, and are refused unless the class has `populate_by_name`. The tester
+also saw an older session's codec refuse a `timedelta` of over a year, or a field's serializer, in a Pydantic dataclass. No fix was tried for
+these refusals.

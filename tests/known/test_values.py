@@ -269,38 +269,23 @@ def test_an_events_field_that_is_named_as_its_path_begins_is_not_read_as_the_def
     assert arrived.assignee == "ann"
 
 
-CAMEL = pydantic.ConfigDict(alias_generator=to_camel, populate_by_name=True)
+@pydantic.dataclasses.dataclass(config=pydantic.ConfigDict(alias_generator=to_camel))
+class Report:
+    row_count: int = 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="earlier rules read it by name")
-def test_an_older_session_gets_an_aliased_field_of_a_pydantic_dataclass():
-    @pydantic.dataclasses.dataclass(config=CAMEL)
-    class Plan:
-        dry_run: bool = False
-
-    assert received(Plan, write_message(Plan(dry_run=True)), rules=2).dry_run
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its class knows its aliases")
+def test_an_older_session_gets_a_pydantic_dataclass_by_its_names_whatever_reads_it():
+    kind = dataclasses.make_dataclass("Summary", [("row_count", int, 0)])
+    assert received(kind, write_message(Report(rowCount=5)), rules=2).row_count == 5
 
 
-@dataclasses.dataclass
-class Address:
-    zip_code: str = ""
-
-
-@pytest.mark.xfail(strict=True, raises=stoker.BadRequest, reason="its aliases are its holder's")
-def test_a_client_can_send_a_dataclass_inside_a_model_with_generated_aliases():
-    user = pydantic.create_model("User", __config__=CAMEL, home=(Address, ...))
-    assert by_send(user, user(home=Address("123"))).home == Address("123")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its aliases are its holder's")
-def test_a_dataclass_under_a_one_way_alias_does_not_take_its_default():
-    config = {"alias_generator": pydantic.AliasGenerator(serialization_alias=to_camel)}
-    user = pydantic.create_model("User", __config__=config, home=(Address, ...))
-    try:
-        arrived = as_an_event(user, user(home=Address("123")))
-    except stoker.BadRequest:
-        return
-    assert arrived.home == Address("123")
+@pytest.mark.xfail(strict=True, raises=stoker.BadRequest, reason="it is read by its aliases")
+@pytest.mark.parametrize("door", [read_by_a_client, received])
+def test_a_pydantic_dataclass_is_read_as_older_sessions_and_clients_write_it(door):
+    written = b'{"row_count":5}'
+    sent = written if door is received else event(Any, {"row_count": 5})
+    assert door(Report, sent).row_count == 5
 
 
 @pytest.mark.xfail(
@@ -310,3 +295,24 @@ def test_a_validators_long_iterator_can_be_read_twice():
     many = pydantic.AfterValidator(lambda rows: iter(range(max(rows))))
     job = by_http(model("Job", rows=Annotated[Iterable[int], many]), b'{"rows":[20000]}')
     assert [sum(1 for _ in job.rows) for _ in range(2)] == [20_000, 20_000]
+
+
+@pytest.mark.xfail(strict=True, raises=stoker.BadRequest, reason="only Pydantic knows its alias")
+def test_a_client_can_send_a_models_plain_dataclass_that_declares_an_alias():
+    @dataclasses.dataclass
+    class Address:
+        zip_code: Annotated[str, pydantic.Field(alias="zip")] = ""
+
+    user = model("User", home=Address)
+    assert by_send(user, user(home=Address("1"))).home == Address("1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Pydantic knows its alias")
+def test_a_dict_with_the_name_of_such_a_field_does_not_give_it_its_default():
+    field = "zip_code", Annotated[str, pydantic.Field(alias="zip")], ""
+    user = model("User", home=dataclasses.make_dataclass("Address", [field]))
+    try:
+        arrived = by_send(user, {"home": {"zip_code": "1"}})
+    except stoker.BadRequest:
+        return
+    assert arrived.home.zip_code == "1"

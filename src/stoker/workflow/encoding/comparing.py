@@ -10,6 +10,7 @@ import asyncio
 import typing
 from collections import OrderedDict, deque
 from collections.abc import Collection, Iterable, Iterator, Mapping
+from dataclasses import is_dataclass
 from datetime import datetime, time, timezone
 from decimal import Decimal
 from enum import Enum, IntFlag, auto
@@ -318,13 +319,13 @@ class Comparison:
 
     def _record(self, sent: dict[Any, Any], back: Any, terms: int, place: _Place) -> None:
         """A dict has become a record."""
-        kind = type(back)
+        keyed = _as_keyed(kind := type(back), place)
         read, names, has = (
-            records.keys_read(kind),
-            records.json_names(kind),
+            records.keys_read(keyed),
+            records.json_names(keyed),
             records.fields_of(back),
         )
-        ignored = _ignored_keys(sent, back)
+        ignored = _ignored_keys(sent, back, keyed)
         if not ignored and (read is None or read.issuperset(sent)) and is_same_data(sent, has):
             return
         if terms & _REPLAYED:
@@ -341,9 +342,25 @@ class Comparison:
                 self._walk(item, has[name], inner, (place, back, name))
 
 
-def _ignored_keys(sent: dict[Any, Any], record: Any) -> dict[str, str]:
+def _as_keyed(kind: type, place: _Place) -> type:
+    """Pydantic hands the aliases of one of its classes down to the plain dataclasses in it."""
+    if not is_dataclass(kind) or records.is_pydantic(kind):
+        return kind
+    configured: Any = kind if hasattr(kind, "__pydantic_config__") else None
+    while place is not None:
+        holder: type = type(place[1])
+        place = place[0]
+        if records.is_pydantic(holder):
+            is_msgspecs = records.needs_base64(holder)
+            return kind if is_msgspecs else records.as_configured(kind, configured or holder)
+        if configured is None and hasattr(holder, "__pydantic_config__"):
+            configured = holder
+    return kind
+
+
+def _ignored_keys(sent: dict[Any, Any], record: Any, kind: type) -> dict[str, str]:
     """The keys that stand for a field which has nevertheless taken its default, each with that."""
-    if not (unread := records.unread_keys(kind := type(record))):
+    if not (unread := records.unread_keys(kind)):
         return unread
     paths = records.paths_read(kind)
     return {

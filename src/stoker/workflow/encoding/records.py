@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import copy
 import dataclasses
+import sys
 import threading
 import typing
 from collections import deque
@@ -11,7 +12,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import cached_property, lru_cache
 from types import MemberDescriptorType, UnionType
-from typing import Annotated, Any, TypeVar
+from typing import Annotated, Any, TypeVar, cast
 
 from msgspec import UNSET, Struct
 
@@ -171,6 +172,18 @@ def keys_read(kind: Any) -> frozenset[str] | None:
         if not aliases or config.get("populate_by_name") or config.get("validate_by_name"):
             keys.add(name)
     return frozenset(keys)
+
+
+@lru_cache(maxsize=4096)
+def as_configured(kind: type, holder: type) -> type:
+    """A class with the keys that Pydantic gives a plain dataclass under the config of `holder`."""
+    config = pydantic_config(holder)
+    if not config.get("alias_generator"):
+        return kind
+    settings = "alias_generator", "populate_by_name", "validate_by_name", "validate_by_alias"
+    twin = dataclasses.make_dataclass(kind.__name__, [(n, Any) for n in field_names(kind) or ()])
+    chosen = {name: config[name] for name in settings if name in config}
+    return cast(type, sys.modules["pydantic"].dataclasses.dataclass(twin, config=chosen))
 
 
 def reads_keys_itself(kind: Any) -> bool:

@@ -359,6 +359,9 @@ class Codec:
             if hold_collector:
                 gc.enable()
 
+    def is_read_by_msgspec(self) -> bool:
+        return self._adapter is None
+
     def decode_message(self, data: bytes, what: str) -> Any:
         """For what a client wrote, which no `encode` has checked."""
         value = self.decode(data, what)
