@@ -296,3 +296,33 @@ async def test_the_node_s_copying_of_a_library_is_no_effect_of_the_init_that_imp
             result = await rig.call("Keyed.key", {}, target=target)
             assert value(result) == "sk-0123456789abcdef" and b"sk-0123" not in result.state
     assert (tmp_path / "made").read_text() == "x"
+
+
+KEYED = """
+import os, stoker
+app = stoker.App("keyed")
+
+@app.stateful(shared=%s)
+class Keyed:
+    def __init__(self, path: str) -> None:
+        with open(path) as file: os.environ["MY_API_KEY"] = file.read()
+    async def key(self) -> str | None: return os.getenv("MY_API_KEY")
+"""
+
+
+@pytest.mark.parametrize("shared", [False, True])
+async def test_a_key_that_init_loaded_is_there_after_a_restore(tmp_path, shared):
+    (path := tmp_path / "keyed_app.py").write_text(KEYED % shared)
+    (keys := tmp_path / "keys").write_text("sk-0123456789abcdef")
+    saved, seen = None, []
+    for first in (1, 4):
+        async with sandboxes(app=str(path)) as rig:
+            rig.bind()
+            for order in range(first, first + 3):  # As a host would, when a worker is lost.
+                target = on(order, saved, send_state=saved is not None)
+                target.init_args = msgspec.json.encode({"path": str(keys)})
+                result = await rig.call("Keyed.key", {}, target=target)
+                if result.retry is not Retry.FREE:
+                    break
+            seen.append(value(saved := result))
+    assert seen == ["sk-0123456789abcdef"] * 2

@@ -71,7 +71,7 @@ class Sharing:
         graph = snapshot.state
         refills = any(node.origin and node.origin.refill for node in graph.nodes)
         has_more = refills or graph.edits or snapshot.settings or len(graph.values) > 1
-        if has_more and self._on_a_worker:
+        if (has_more or snapshot.construction.environment) and self._on_a_worker:
             stop_sharing(f"a {self._image.cls.__name__} has state outside itself")
 
     def adopt(self, instance: Any, edits: list[Edit]) -> None:
