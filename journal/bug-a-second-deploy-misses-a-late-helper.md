@@ -1,13 +1,13 @@
-# A second deploy missed an attribute from a module that `__init__` imports
+# A second deploy misses an attribute from a module that `__init__` imports
 
-**Found by** a tester of shared objects. It also happened without `shared=True`.
+This bug is open. Its fix was undone.
 
-**How it showed.** After two deploys, a live object lacked an attribute that the second had added in such a module.
+**Found by** a tester of shared objects. It also happens without `shared=True`.
 
-**Cause.** A restore compares the code that constructed the object before that module is imported. The first deploy recorded the digest of missing code, and the second then looked like no change.
+**How it shows.** After two deploys, a live object lacks an attribute that the second has added in such a module.
 
-**Fix.** Code that has not been imported has no digest, and after a deploy it counts as changed.
+**Cause.** A restore compares the code that constructed the object before that module is imported. The first deploy records the digest of missing code, and the second then looks like no change.
 
-**Cost.** Such an object's `__init__` runs in a trial after every deploy. A deploy of that module alone is still missed (`open-objects.md`).
+**Tried.** Code whose module was not in `sys.modules` had no digest, and counted as changed by every deploy (b2dbad6). That assumed that such a module is one which is not imported yet. Testers showed that a named tuple's `__new__`, a plugin that is loaded by its path, and code from `runpy` are never in `sys.modules`. Every deploy then gave their objects attributes that `__init__` sets on a condition, or had their calls refused. Recording only functions whose module exists (140fd7d) mended the named tuple, but an object then silently missed what a deploy added in a plugin's hook. Both parts are undone.
 
-**Test:** `test_a_second_deploy_reaches_a_helper_that_init_imports` in `tests/workflow/test_deploying_objects.py`.
+**Tests:** `test_a_second_deploy_reaches_a_helper_that_init_imports` in `tests/known/test_objects.py` shows the bug. The tests of a named tuple and of a plugin in `tests/workflow/test_deploying_objects.py` guard against both attempts.

@@ -4,7 +4,7 @@
 
 | how it showed | cause | fix |
 |---|---|---|
-| If `__init__` made a named tuple, any deploy gave the object attributes that it should lack, or had its calls refused | The tuple's `__new__` runs in a made-up module. That looked like one that was not yet imported, so the code always counted as changed | A function is recorded only if its module exists when it runs |
+| If `__init__` made a named tuple, any deploy gave the object attributes that it should lack, or had its calls refused | The tuple's `__new__` runs in a made-up module. That looked like one that was not yet imported, so the code always counted as changed | A function was recorded only if its module existed when it ran. That broke plugins, so it is undone along with the fix that it mended |
 | An old session lost a key that `__init__` had loaded, if it was absent while a method imported a module and was then put back | The deletion was saved with the import, and nothing undid it after the import was repeated | Only the snapshot's final settings note such a deletion |
 | `load_dotenv()` was refused a value that a method had once set and removed | The value was remembered as refused, so that a patch could not hide it | That part is undone. `patch.dict` removes a variable before it puts it back, so the two cases look the same |
 

@@ -63,11 +63,11 @@ A service's token whose flag is reset is saved, since leaving out all that such 
 
 ## A deploy of only a module that `__init__` imports
 
-A restore knows of a deploy by the files that the app's import loaded. If only a module that `__init__` imports has changed, no trial runs, and the object lacks the new attribute until the next deploy. Format 2 misses it too. The fixer of `bug-a-second-deploy-misses-a-late-helper.md` found this form.
+A restore knows of a deploy by the files that the app's import loaded. If only a module that `__init__` imports has changed, no trial runs, and the object lacks the new attribute. A second deploy is missed even if it changes other files, and the fix for that was undone. Format 2 misses it too. The fixer of `bug-a-second-deploy-misses-a-late-helper.md` found this form.
 
 Two fixes were weighed and not built. A digest of that module's file would change what is stored. A trial at every restore would run `__init__` where the manual promises that none of the app's code runs.
 
-Such a module has not been imported when a restore compares the code, so `__init__` counts as changed by every deploy. A tester showed that the trial then adds an attribute that `__init__` sets on a condition or deletes again, and that one which also writes a file has every call refused. Format 2 is right in these. Importing the module to compare it would run the app's code out of order, and no fix was tried.
+Such a module has not been imported when a restore compares the code, so an `__init__` that calls its code counts as changed by the first deploy. A tester showed that the trial then adds an attribute that `__init__` sets on a condition or deletes again, and that one which also writes a file has every call refused. Format 2 is right in these. Importing the module to compare it would run the app's code out of order, and no fix was tried.
 
 ## A flag with the name of another block's flag
 
@@ -84,3 +84,11 @@ A variable that a module of the app loads when `__init__` imports it, and that a
 ## A second value of a secret
 
 A tester showed that a key which `load_dotenv(override=True)` puts in place of one that `__init__` loaded is saved if a method copies it to a global. The manual says that it is refused. Format 2 saves it too. `Secrets` knows one value for each name, and keeps the first. Keeping the last would expose copies of the first, so a fix needs several values for a name, and it would add refusals. No fix was tried.
+
+## A secret that is swapped during an import, in an old session
+
+A tester showed that a restore gives the temporary key if a method swaps one that `__init__` loaded, first imports a module of the app, and swaps it back by hand. The import is repeated with the settings that it saw. The key that was put back counts as loaded, so the snapshot lacks it, and after a spare `__init__` nothing undoes an import's settings. The fix of `bug-a-variable-that-is-put-back-is-lost.md` caused this. Before it, the key that was put back was saved in the ledger. That fix stays, because it mends far commoner programs, and no patch was tried.
+
+## A removed variable becomes an attribute
+
+A tester showed this in a session that 0.3.0 began and the previous release last saved, for a class whose `__init__` sets nothing. A class variable that a deploy removes becomes an attribute named like `:Stats.hits`. The snapshot cannot tell that key from an attribute which format 1 saved under such a name. It is the cost of `bug-an-upgrade-drops-oddly-named-attributes.md`, whose fix stays, since a lost attribute is worse than a spare one.

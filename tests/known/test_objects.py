@@ -2,11 +2,15 @@
 
 import pytest
 
+from stoker.protocol import stored
+from tests.sandbox.rig import on, sandboxes, value
+from tests.sandbox.test_deploys import settled
 from tests.workflow.objects import Process
 from tests.workflow.processes import nodes, write
 from tests.workflow.test_first_use import flagged, lazy
 from tests.workflow.test_inside_resources import API, DENY, database
 from tests.workflow.test_objects import source
+from tests.workflow.test_patched_environment import KEY, after_a_restore
 from tests.workflow.test_shared_objects import price_beside
 
 
@@ -310,10 +314,11 @@ return os.getenv('A_KEY'), os.getenv('MODEL')"""
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its code cannot be compared yet")
-def test_a_deploy_that_leaves_alone_an_init_that_imports_adds_no_attribute(tmp_path):
-    init = "def __init__(self):\n    import plugin\n    if os.path.exists('log'): self.resumed = 1"
+def test_a_deploy_that_leaves_alone_an_init_that_calls_a_late_helper_adds_no_attribute(tmp_path):
+    init = "def __init__(self):\n    import plugin; plugin.set_up()\n"
+    init += "    if os.path.exists('log'): self.resumed = 1"
     main = source("", init, "open('log', 'a').close()\nreturn list(vars(self))")
-    write(tmp_path, main=main, plugin="")
+    write(tmp_path, main=main, plugin="def set_up(): pass")
     with nodes(1) as [node]:
         first, state = node.run(tmp_path, ["a"])
         write(tmp_path, main=main + "\n# Another release")
@@ -338,3 +343,43 @@ def test_a_key_that_replaces_one_of_init_s_is_not_saved(tmp_path):
     write(tmp_path, main=source("import dotenv\nG = {}", init, use))
     with nodes(1) as [node]:
         assert b"sk-0123456789" not in (node.run(tmp_path, ["a"])[1] or b"")
+
+
+IMPORTS_LATE = """
+import stoker
+app = stoker.App("cart")
+@app.stateful(shared={shared})
+class Cart:
+    fee = 0
+    def __init__(self): import fees; fees.set_up(self)
+    async def read(self) -> int: return self.fee
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="missing code looks unchanged")
+@pytest.mark.parametrize("shared", [False, True])
+async def test_a_second_deploy_reaches_a_helper_that_init_imports(tmp_path, shared):
+    made = None
+    for release, body in enumerate(["pass", "pass", "cart.fee = 5"], 1):
+        app = tmp_path / "cart.py"
+        app.write_text(f"{IMPORTS_LATE.format(shared=shared)}# Release {release}")
+        (tmp_path / "fees.py").write_text(f"def set_up(cart): {body}")
+        async with sandboxes(app=str(app)) as rig:
+            rig.bind()
+            target = on(release, made, send_state=True) if made else on(1)
+            made = await settled(rig, "Cart.read", target=target)
+    assert value(made) == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing undoes the import's")
+def test_an_old_session_s_key_can_be_another_during_an_import(tmp_path):
+    change = "was = os.getenv('A_KEY'); os.environ['A_KEY'] = 'dummy'; import plugin; "
+    change += "os.environ['A_KEY'] = was"
+    assert after_a_restore(tmp_path, "dotenv.load_dotenv('one')", change, rules=2) == (KEY, KEY)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 1 could name an attribute so")
+def test_an_old_session_s_class_variable_that_is_gone_is_no_attribute(tmp_path):
+    write(tmp_path, main="class It:\n    def use(self, x): return vars(self)")
+    with nodes(1) as [node]:
+        assert node.run(tmp_path, [1], stored.encode({":Stats.hits": 1}), rules=1)[0] == [{}]

@@ -3,9 +3,8 @@
 import pytest
 
 from stoker.protocol import stored
-from tests.sandbox.rig import on, sandboxes, value
-from tests.sandbox.test_deploys import settled
 from tests.workflow.processes import nodes, write
+from tests.workflow.test_objects import source
 
 
 @pytest.fixture(scope="module")
@@ -752,31 +751,6 @@ def test_an_upgrade_keeps_an_attribute_of_any_name(node, tmp_path, name, notes):
     assert node.run(tmp_path, [1], stored.encode({name: 1} | notes), rules=1)[0] == [{name: 1}]
 
 
-IMPORTS_LATE = """
-import stoker
-app = stoker.App("cart")
-@app.stateful(shared={shared})
-class Cart:
-    fee = 0
-    def __init__(self): import fees; fees.set_up(self)
-    async def read(self) -> int: return self.fee
-"""
-
-
-@pytest.mark.parametrize("shared", [False, True])
-async def test_a_second_deploy_reaches_a_helper_that_init_imports(tmp_path, shared):
-    made = None
-    for release, body in enumerate(["pass", "pass", "cart.fee = 5"], 1):
-        app = tmp_path / "cart.py"
-        app.write_text(f"{IMPORTS_LATE.format(shared=shared)}# Release {release}")
-        (tmp_path / "fees.py").write_text(f"def set_up(cart): {body}")
-        async with sandboxes(app=str(app)) as rig:
-            rig.bind()
-            target = on(release, made, send_state=True) if made else on(1)
-            made = await settled(rig, "Cart.read", target=target)
-    assert value(made) == 5
-
-
 MAKES_A_POINT = """
 import typing
 class Point(typing.NamedTuple): x: int
@@ -793,3 +767,41 @@ def test_a_named_tuple_does_not_make_init_seem_changed(node, tmp_path):
     _, state = node.run(tmp_path, ["a"])
     write(tmp_path, main=MAKES_A_POINT + "# Another release")
     assert node.run(tmp_path, ["b"], state)[0] == [["at"]]
+
+
+BY_PATH = """
+import importlib.util
+spec = importlib.util.spec_from_file_location("plugin", "plugin.py")
+spec.loader.exec_module(plugin := importlib.util.module_from_spec(spec))
+HOOKS, set_up = [plugin.set_up], plugin.set_up"""
+RESUMES = "if os.path.exists('log'): self.resumed = True"
+LISTS = "open('log', 'a').close()\nreturn list(vars(self))"
+
+
+def after_a_deploy(folder, main, new_main, plugin, new_plugin):
+    write(folder, main=main, plugin=plugin)
+    with nodes(1) as [node]:
+        _, state = node.run(folder, ["a"])
+        write(folder, main=new_main + "\n# Another release", plugin=new_plugin)
+        return node.run(folder, ["b"], state)[0][0]
+
+
+def test_a_deploy_reaches_a_plugin_that_was_loaded_by_its_path(tmp_path):
+    main = source(BY_PATH, "def __init__(self):\n    for hook in HOOKS: hook(self)", LISTS)
+    plugins = "def set_up(it): pass", "def set_up(it): it.fee = 5"
+    assert after_a_deploy(tmp_path, main, main, *plugins) == ["fee"]
+
+
+def test_a_plugin_that_was_loaded_by_its_path_does_not_make_init_seem_changed(tmp_path):
+    main = source(BY_PATH, f"def __init__(self):\n    set_up(self)\n    {RESUMES}", LISTS)
+    assert after_a_deploy(tmp_path, main, main, *["def set_up(it): pass"] * 2) == []
+
+
+def test_a_deploy_that_leaves_alone_an_init_that_imports_adds_no_attribute(tmp_path):
+    init = "def __init__(self):\n    import plugin\n    if os.path.exists('log'): self.resumed = 1"
+    main = source("", init, "open('log', 'a').close()\nreturn list(vars(self))")
+    write(tmp_path, main=main, plugin="")
+    with nodes(1) as [node]:
+        first, state = node.run(tmp_path, ["a"])
+        write(tmp_path, main=main + "\n# Another release")
+        assert node.run(tmp_path, ["b"], state)[0] == first

@@ -121,3 +121,22 @@ return os.getenv('A_KEY')"""
     for call in "abb":
         answers, state = node.run(tmp_path, [call], state, rules=2)
         assert answers == [KEY if put_back else None]
+
+
+def after_a_restore(folder, init, change, rules):
+    """The key that the last call to succeed saw, and the one that a restored object has."""
+    (folder / "one").write_text(f"A_KEY={KEY}")
+    (folder / "two").write_text(f"A_KEY={NEXT}")
+    use = f"if x == 'change': {change}\nreturn os.getenv('A_KEY')"
+    write(folder, main=source("import dotenv", f"def __init__(self): {init}", use), plugin="")
+    with nodes(1) as [node]:
+        answers, state = node.run(folder, ["read", "change"], rules=rules)
+        seen = [each for each in answers if not each.startswith("BadRequest")][-1]
+        return seen, node.run(folder, ["read"], state, rules=rules)[0][0]
+
+
+def test_a_key_that_init_replaced_is_not_taken_for_its_last(tmp_path):
+    init = "dotenv.load_dotenv('one'); dotenv.load_dotenv('two', override=True)"
+    change = "os.environ['A_KEY'] = dotenv.dotenv_values('one')['A_KEY']"
+    seen, restored = after_a_restore(tmp_path, init, change, rules=3)
+    assert restored == seen

@@ -73,10 +73,8 @@ class Constructor:
         ran: set[str] = set()
 
         def note(frame: FrameType, event: str, _: Any) -> None:
-            name = frame.f_globals.get("__name__") if event == "call" else None
-            # A named tuple's `__new__` has a made-up module, which will never be imported.
-            if name and name in sys.modules and self._image.is_the_apps(name):
-                ran.add(f"{paths.module_key(self._image, name)}:{frame.f_code.co_qualname}")
+            if event == "call" and self._image.is_the_apps(name := frame.f_globals.get("__name__")):
+                ran.add(f"{paths.module_key(self._image, str(name))}:{frame.f_code.co_qualname}")
 
         if (other := sys.getprofile()) is None:
             sys.setprofile(note)
@@ -98,10 +96,6 @@ class Constructor:
     # Whether the code is the same
 
     def _digest(self, names: list[str]) -> int:
-        """0 if a module has not been imported, since its code may then be anything."""
-        modules = filter(None, (name.partition(":")[0] for name in names))
-        if not all(map(sys.modules.__contains__, modules)):
-            return 0
         if (known := self._digests.get(key := tuple(names))) is None:
             found = [list(map(self._describe, self._functions(name))) for name in names]
             known = self._digests[key] = xxh3_64(ascii(found).encode()).intdigest()
@@ -148,7 +142,7 @@ class Constructor:
         self, record: Construction, held: Collection[str], deployed: bool, arguments: Arguments
     ) -> Plan:
         """`held` are the attributes of the snapshot. Call it before anything is restored."""
-        if deployed and not (record.digest and record.digest == self._digest(record.functions)):
+        if deployed and self._digest(record.functions) != record.digest:
             return self._plan(record, held, arguments, lambda name: True)
         return Plan(record, self._environment(record, arguments), {})
 

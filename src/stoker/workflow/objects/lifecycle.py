@@ -150,7 +150,7 @@ class Lifecycle:
         outside.secrets.arguments.append(given := arguments())
         outside.settings.constructing = True
         instance, record = self._constructor.construct(lambda: given)
-        outside.settings.constructing = False
+        outside.settings.stop_constructing()
         outside.constructed()
         record.runs_again = current_rules() == 2 and outside.settings.needed_init_in_format_2()
         if outside.settings.loaded_by_init and not record.runs_again:

@@ -227,7 +227,8 @@ class Outside:
         to the import's value, which format 2 did not save."""
         self.settings.constructing = True
         yield
-        self.settings.constructing, self.settings.has_a_spare = False, True
+        self.settings.stop_constructing()
+        self.settings.has_a_spare = True
         loaded = self._resources.names_in_blocks
         for change in changes_in(self._image):
             is_the_apps = not (change.place.library or type(change.place) is Database)

@@ -328,6 +328,11 @@ class ChangedSettings:
             self._earlier[entry] = _Standing.LEFT_OUT if key in self._loaded else _Standing.SAVED
         return value
 
+    def stop_constructing(self) -> None:
+        """A restore loads only what `__init__` left, and not a value that it replaced itself."""
+        self.constructing = False
+        self._earlier = {k: v for k, v in self._earlier.items() if v != _Standing.LOADED_BY_INIT}
+
     def load(self, variables: dict[bytes, bytes]) -> None:
         """Set again what `__init__` had loaded."""
         for key, value in variables.items():
