@@ -1,17 +1,17 @@
-# Agents' results were stored in spite of a pause for space
+# Agents' results are stored in spite of a pause for space
+
+This bug is open. Its fix was undone.
 
 **Found by** a tester of the operator's tools, on real processes and with no fault.
 
 **How it showed.** With a quota of 64 MiB, 120 sessions slept and then returned 1 MB each. The pause at 75% did not stop them. The ledger reached 135%, and another tenant had 41 of 70 messages refused.
 
-**Cause.** A pause held calls and their results, but nothing checked the end of an agent. The same held for a restart's arguments and for a child's result.
+**Cause.** A pause holds calls and their results, but nothing checks the end of an agent. The same goes for a restart's arguments and for a child's result.
 
-**Fix.** An end of over 4 KB waits in `Tree.ends` until there is room. The session counts as working, so it is not evicted, and a new owner's replay comes to the same end. Smaller ends pass, since a session that ends frees its journals. The tester's script now stays at 73%, and no message of the other tenant is refused.
+**First attempt.** An end of over 4 KB waited in the host's memory until there was room. The tester's script then stayed at 73%, and no message of the other tenant was refused. But it broke ordinary programs: see `bug-held-ends-make-a-pause-permanent.md` and `bug-held-ends-spend-the-room-for-clean-up.md`.
 
-A cancel must still end such a session, though its agent has no code left to hear it. If the result fits the 256 KB that a clean-up may store, it is stored. If not, the agent ends as cancelled, as a call does whose large result waits. Nobody had seen that result. A value that the agent returns after it has heard the cancellation is its clean-up's, and waits for room. To store every result on a cancel was rejected, since a tenant could then fill the ledger by cancelling its sessions.
+**Second attempt.** An end also passed if it was no larger than its agent's journal. In the simulator that freed the jobs that return or restart with a summary of their own page. It failed where the parent holds the page and waits for a child's 6 KB. The child's end frees nothing, but the parent's end depends on it, so the pause was still permanent. The cancel still hung too.
 
-A call's failure is still stored in a pause. Its message and traceback are each cut to 16,000 characters, and only calls in flight can fail.
+**Why it was undone.** The host cannot know what an end will let other agents free. The old bug needs results that together take a large part of the quota, while the new ones needed only results of 5 KB. What is left to try is to let ends pass up to a second, higher share for each tenant.
 
-**Test.** `tests/host/test_held_for_space.py`. It covers results, restarts and children, with takeovers, and `cancel`, `close` and `delete`.
-
-**Cost.** A paused tenant gets its large results later, and they stay in the host's memory until then. Results of up to 4 KB can still take a tenant past its share, by that much for each live agent.
+**Test.** `tests/known/test_hosts.py::test_the_results_of_a_paused_tenant_do_not_overfill_the_ledger` is expected to fail. Another attempt must also pass `tests/host/test_ends_in_a_pause.py`.

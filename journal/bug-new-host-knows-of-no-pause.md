@@ -8,6 +8,6 @@
 
 **Fix.** A host takes no shard until it has read each ledger's health and usage once. It waits at most 3 s, so that a ledger that is down does not stop the shards of the others. The same run now ends at 74%.
 
-**Test.** `tests/host/test_held_for_space.py::test_a_host_that_is_slow_to_learn_of_a_pause_stores_nothing_meanwhile`.
+**Test.** `tests/host/test_held_for_space.py::test_a_host_that_is_slow_to_learn_of_a_pause_stores_nothing_meanwhile`. It uses events, since the holding of agents' results was undone after the runs above.
 
 **Cost.** A host that starts takes its shards up to 1 s later beside a stalled member, and up to 3 s later while one of several ledgers is down.

@@ -8,6 +8,6 @@
 
 **Fix.** Once an event has proposed 128 KB, each further session with something to store gets an event of its own. That also covers a commit that releases the withheld records of many sessions. The host judges space after each 128 KB, whatever the records are, so messages and the arguments of new sessions count too. The tester's script now stays at 73%, and no message of the other tenant is refused.
 
-**Test.** `tests/host/test_held_for_space.py::test_a_tenant_stays_within_its_share_through_pauses_and_loses_nothing`, with `emit`.
+**Test.** `tests/host/test_held_for_space.py::test_a_tenant_stays_within_its_share_through_pauses_and_loses_nothing`.
 
 **Cost.** Two additions for each record or event, and at most one more review of space for each 128 KB. A session that is put off waits for its tenant's next turn on the host. Neither was measured.

@@ -21,3 +21,5 @@ Their tests are in `tests/known/test_sessions.py`, `test_clients.py` and `test_h
 **In a rollback, the drain of the last host that has the newer version takes 60 s.** A tester of the operator's tools found it on real processes: that drain took 62 s, and the other seven 1 to 2 s. No session paused for over 2 s, and nothing was lost. `passed_over` in `shards/adoption.py` keeps shards from the hosts that were rolled back until `RETURNING_S` after a host with the newer version was last fit, so the draining host is the only one that may own them. A draining host could be left out of that count. But the hosts see just the same when the only host with a new version is drained for a restart, and the others have missed the deploy. They would then take its shards at once and park its new sessions, which is what the wait prevents. To tell the two apart, the operator would have to declare a rollback, so no fix was tried. The test is `tests/known/test_hosts.py::test_the_last_host_of_a_rollback_drains_at_once`.
 
 **A sandbox that holds a paused tenant's result does not finish draining.** A tester of the operator's tools found it, and the release of format 2 does the same. A result that a pause leaves no room for stays on its sandbox, and `still_held` in `serving/overview.py` counts it until the pause ends. The count is true: the sandbox has the only copy, and a restart would run the call again, which a drain is meant to avoid. To store the result would let the tenant pass its share. A fix has to move such results to the host's memory or to another sandbox, and was not tried. Nothing is lost. The test is `tests/known/test_hosts.py::test_a_sandbox_drains_while_a_tenant_is_paused`.
+
+**Agents' results are stored in spite of a pause for space.** Making them wait made some pauses permanent and some cancels hang, and was undone. Both attempts are in `bug-agents-results-ignore-the-pause.md`.

@@ -16,7 +16,8 @@ from stoker.sim.ledger import LEDGER
 from tests.host.rig import make_app, simulated, turn
 from tests.host.test_absent_nodes import restart_all_on
 from tests.host.test_bad_moments import crash_hosts, pause_everyone
-from tests.host.test_ledger_space import TENANTS, limit_ledger, settle
+from tests.host.test_held_for_space import add_report
+from tests.host.test_ledger_space import QUOTA, TENANTS, limit_ledger, settle
 from tests.host.test_reach import alter_reports
 
 TRUSTING_HOST = """
@@ -131,3 +132,15 @@ async def test_a_sandbox_drains_while_a_tenant_is_paused(c):
         remaining += await c.user.drain(name)
         await c.user.drain(name, undo=True)
     assert not remaining
+
+
+@known("an agent's result is stored in spite of a pause")
+@simulated(tenants=TENANTS)
+async def test_the_results_of_a_paused_tenant_do_not_overfill_the_ledger(c):
+    add_report(c)
+    await limit_ledger(c)
+    for seed in range(140):
+        args = {"way": "return", "seed": seed, "size": QUOTA // 60, "after_s": 20 + seed / 5}
+        await c.user.open("report", args, tenant="noisy")
+    await asyncio.sleep(90)
+    assert c.ledgers[0].store.used_bytes < QUOTA

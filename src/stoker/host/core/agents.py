@@ -6,8 +6,8 @@ from stoker.host.core import excerpts
 from stoker.host.core.bindings import Bindings
 from stoker.host.core.calls import Calls
 from stoker.host.core.effects import Outbox, notify
-from stoker.host.core.proposals import UNSETTLED_BYTES_MAX, Proposals
-from stoker.host.core.state import SMALL_OUTCOME_BYTES, Agent, Future, HostState, Session, Tree
+from stoker.host.core.proposals import Proposals
+from stoker.host.core.state import Agent, Future, HostState, Session, Tree
 from stoker.host.core.turns import Turns
 from stoker.host.execution.interface import AgentRan, FeedAgent, StartAgent, StopAgent
 from stoker.host.storage.records import Ending, Finished, Restarted
@@ -103,8 +103,8 @@ class Agents:
         self.add(agent.session, tree, agent.start, agent.caller).cancelled = agent.cancelled
 
     def cancel(self, agent: Agent) -> None:
-        restarts = agent.ended is not None and agent.ended.status is Status.RESTARTED
-        if not agent.cancelled and (restarts or not agent.ending):
+        ending = agent.ended is not None and agent.ended.status is not Status.RESTARTED
+        if not agent.cancelled and not ending:
             agent.cancelled = True
             at = self._proposals.wall(agent.session)
             entry = Entry(agent.start.agent, CANCEL_INDEX, 0, Status.CANCELLED, b"", at)
@@ -134,8 +134,6 @@ class Agents:
         replaying = agent.replayed_spans is not None
         if (entry := ran.entry) is not None and entry.index != CANCEL_INDEX:
             self._close_future(tree, agent, entry)
-        elif entry is not None and agent.ended is None:
-            agent.saw_cancel = True
         for call in ran.calls:
             future = self._open_future(agent, call)
             if not replaying:
@@ -155,7 +153,7 @@ class Agents:
             self._caught_up(tree, agent)
         agent.ended = agent.ended or ran.ended
         if agent.ended is not None and agent.replayed_spans is None and not agent.ending:
-            self._end(tree, agent, agent.ended)
+            self._end(agent, agent.ended)
 
     def _open_future(self, agent: Agent, call: Call) -> Future:
         ready_at = agent.session.history.updated_at if call.kind is _SLEEP else call.at
@@ -213,26 +211,13 @@ class Agents:
         if agent.caller is None:
             notify(self._outbox, session)
 
-    def release_ends(self, session: Session, tree: Tree) -> None:
-        for agent, ended in list(tree.ends.items()):
-            if session.finishing or session.unsettled_bytes >= UNSETTLED_BYTES_MAX:
-                return
-            self._end(tree, agent, ended)
-
-    def _end(self, tree: Tree, agent: Agent, ended: Ended) -> None:
-        """An end that waits for room is only in memory. A replay comes to it again."""
-        session, proposals, size = agent.session, self._proposals, len(ended.value)
-        fits = size <= SMALL_OUTCOME_BYTES or self._state.may_store(session, size)
-        if agent.cancelled and (ended.status is Status.RESTARTED or not (fits or agent.saw_cancel)):
-            # If it never waits between restarts, it would never get to hear of the cancellation.
-            # Nor would one that only waits for room for its result.
-            ended = Ended(Status.CANCELLED, b"null", ended.next_index)
-        elif not fits:
-            tree.ends[agent] = ended
-            return
-        tree.ends.pop(agent, None)
+    def _end(self, agent: Agent, ended: Ended) -> None:
         agent.ending = True
+        session, proposals = agent.session, self._proposals
         at = proposals.wall(session)
+        if ended.status is Status.RESTARTED and agent.cancelled:
+            # If it never waits between restarts, it would never get to hear of the cancellation.
+            ended = Ended(Status.CANCELLED, b"null", ended.next_index)
         if ended.status is Status.RESTARTED:
             # Only when the first agent restarts is nothing of the session left to replay.
             path, old = agent.start.agent, agent.start.loop_rules
@@ -264,7 +249,7 @@ class Agents:
             for future in agent.futures.values():
                 self._calls.freeze(future)
         calls = (tree.todo, tree.held, tree.paused, tree.receivers)
-        for queue in (*calls, tree.unlaunched, tree.withheld, tree.ends):
+        for queue in (*calls, tree.unlaunched, tree.withheld):
             queue.clear()
 
     def abandon(self, tree: Tree, for_good: bool) -> None:
@@ -285,7 +270,6 @@ class Agents:
     def _retire(self, tree: Tree, agent: Agent, finished: bool, for_good: bool = True) -> None:
         state = self._state
         del tree.live[agent.start.agent]
-        tree.ends.pop(agent, None)
         self._stop(tree, agent)
         agent.futures.clear()
         for chat in agent.chats.values():

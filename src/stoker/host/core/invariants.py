@@ -71,9 +71,8 @@ def _check_tree(state: HostState, session: Session, tree: Tree) -> None:
     assert not (tree.receivers and session.unclaimed_messages)
     if session.finishing:
         return
-    if tree.withheld or tree.ends:
+    if tree.withheld:
         assert session.unsettled or tree.deferred or session.tenant in state.paused
-    assert all(tree.live.get(agent.start.agent) is agent for agent in tree.ends)
     assert tree.deferred or not tree.todo, "nothing would act on these calls"
     assert tree.busy or not tree.waking, "it would look idle before its timers are known"
     assert set(tree.unlaunched) == {agent for agent in agents if not agent.launched}

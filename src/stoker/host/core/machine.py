@@ -127,7 +127,7 @@ class HostCore:
         stirred, state.stirred = state.stirred, {}
         for session in stirred:
             tree = session.tree if state.proposed_bytes >= UNJUDGED_BYTES_MAX else None
-            if tree is not None and (tree.todo or tree.withheld or tree.ends):
+            if tree is not None and (tree.todo or tree.withheld):
                 self._sessions.defer(session, tree)  # Space is judged only between events.
             else:
                 self._advance(session)

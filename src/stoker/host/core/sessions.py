@@ -184,10 +184,6 @@ class Sessions:
             while todo and count:
                 count -= 1
                 self._act(session, tree, todo.popleft())
-        if tree.ends:
-            self._agents.release_ends(session, tree)
-            if session.finishing:
-                return
         if tree.unlaunched:
             self._agents.launch(session, tree)
         if todo or (tree.held and self._calls.may_release(session, tree)):
@@ -343,7 +339,7 @@ class Sessions:
         if (tree := session.tree) is not None:
             if entry is not None:
                 self._agents.deliver(session, tree, entry)
-            if entry is None or tree.held or tree.withheld or tree.ends or tree.unlaunched:
+            if entry is None or tree.held or tree.withheld or tree.unlaunched:
                 # Otherwise its agent stirs it, once that has had the entry.
                 self._state.stirred[session] = None
 

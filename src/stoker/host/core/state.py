@@ -26,8 +26,6 @@ from stoker.workflow.calls import HOLDING, Call, ChatState, Ended
 
 SKEW_S = 1.0
 """A record from further in the future than this was made on a clock that is ahead of ours."""
-SMALL_OUTCOME_BYTES = 4096
-"""An agent's result, failure or restart is stored in spite of a pause if it is no larger."""
 UNJUDGED_BYTES_MAX = 128_000
 """Once the core has proposed this much, space is judged before another session's calls go on."""
 
@@ -91,8 +89,6 @@ class Tree:
     """Calls that wait for their tenant's pause to end, or for `unheeded` to be lifted."""
     withheld: deque[Entry | Emitted] = field(default_factory=deque)
     """Results and events that wait for the session's earlier records to commit."""
-    ends: dict[Agent, Ended] = field(default_factory=dict)
-    """Agents whose results or restarts a pause has left no room for."""
     in_flight: defaultdict[str, int] = field(default_factory=lambda: defaultdict(int))
     """Its steps in the table, by pool."""
     steps: int = 0
@@ -123,7 +119,7 @@ class Tree:
     def busy(self) -> bool:
         """Something is under way besides timers and receives."""
         return bool(self.steps or self.unfed) or any(
-            (self.todo, self.held, self.paused, self.withheld, self.ends, self.unlaunched)
+            (self.todo, self.held, self.paused, self.withheld, self.unlaunched)
         )
 
     @property
@@ -275,8 +271,6 @@ class Agent(AgentTask):
     """None once it has reached the end of its journal. None of its calls is acted on before."""
     cancelled: bool = False
     """A cancellation is in its journal, or on the way there."""
-    saw_cancel: bool = False
-    """Its code was still running when it was given the cancellation."""
     ended: Ended | None = None
     ending: bool = False
     """Its result or restart is on the way to the ledger."""
