@@ -89,6 +89,8 @@ A tester showed that a key which `load_dotenv(override=True)` puts in place of o
 
 A tester showed that a restore gives the temporary key if a method swaps one that `__init__` loaded, first imports a module of the app, and swaps it back by hand. The import is repeated with the settings that it saw. The key that was put back counts as loaded, so the snapshot lacks it, and after a spare `__init__` nothing undoes an import's settings. The fix of `bug-a-variable-that-is-put-back-is-lost.md` caused this. Before it, the key that was put back was saved in the ledger. That fix stays, because it mends far commoner programs, and no patch was tried.
 
+An old session also loses a secret that a method reads from a file into the environment, and gets what `__init__` left. Format 2 does the same. A new session is refused, but a refusal would stop live objects.
+
 ## A removed variable becomes an attribute
 
 A tester showed this in a session that 0.3.0 began and the previous release last saved, for a class whose `__init__` sets nothing. A class variable that a deploy removes becomes an attribute named like `:Stats.hits`. The snapshot cannot tell that key from an attribute which format 1 saved under such a name. It is the cost of `bug-an-upgrade-drops-oddly-named-attributes.md`, whose fix stays, since a lost attribute is worse than a spare one.

@@ -383,3 +383,10 @@ def test_an_old_session_s_class_variable_that_is_gone_is_no_attribute(tmp_path):
     write(tmp_path, main="class It:\n    def use(self, x): return vars(self)")
     with nodes(1) as [node]:
         assert node.run(tmp_path, [1], stored.encode({":Stats.hits": 1}), rules=1)[0] == [{}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is left out, and not refused")
+def test_an_old_session_keeps_a_key_that_a_method_read_from_a_file(tmp_path):
+    init = "dotenv.load_dotenv('one'); dotenv.load_dotenv('two', override=True)"
+    change = "os.environ['A_KEY'] = dotenv.dotenv_values('one')['A_KEY']"
+    assert after_a_restore(tmp_path, init, change, rules=2) == (KEY, KEY)
