@@ -83,7 +83,7 @@ A variable that a module of the app loads when `__init__` imports it, and that a
 
 ## A second value of a secret
 
-A tester showed that a key which `load_dotenv(override=True)` puts in place of one that `__init__` loaded is saved if a method copies it to a global. The manual says that it is refused. Format 2 saves it too. `Secrets` knows one value for each name, and keeps the first. Keeping the last would expose copies of the first, so a fix needs several values for a name, and it would add refusals. No fix was tried.
+A tester showed that a key which `load_dotenv(override=True)` puts in place of one that `__init__` loaded is saved if a method copies it to a global. The manual says that it is refused. Format 2 saves it too. `Secrets` knows one value for each name, and keeps the first. Keeping the last would expose copies of the first, so a fix needs several values for a name, and it would add refusals. No fix was tried. The same happens to a key that `__init__` loads in place of the node's.
 
 ## A secret that is swapped during an import, in an old session
 
@@ -94,3 +94,9 @@ An old session also loses a secret that a method reads from a file into the envi
 ## A removed variable becomes an attribute
 
 A tester showed this in a session that 0.3.0 began and the previous release last saved, for a class whose `__init__` sets nothing. A class variable that a deploy removes becomes an attribute named like `:Stats.hits`. The snapshot cannot tell that key from an attribute which format 1 saved under such a name. It is the cost of `bug-an-upgrade-drops-oddly-named-attributes.md`, whose fix stays, since a lost attribute is worse than a spare one.
+
+## A block with an effect that runs again
+
+A tester showed that in an old session, a block behind a flag that writes a file or starts a process runs again at each restore, because its flag is left out. Format 2 did so too, except when the block named `stoker.step`, for a reason that was not established. So such a block ran once before the upgrade, and can empty its file at each restore after it.
+
+A new session is refused such a block, unless it only writes to a file that the import opened, since Python has no audit event for a write. Format 2 repeats that too. Both were found too late to try a fix.

@@ -10,7 +10,7 @@ from tests.workflow.processes import nodes, write
 from tests.workflow.test_first_use import flagged, lazy
 from tests.workflow.test_inside_resources import API, DENY, database
 from tests.workflow.test_objects import source
-from tests.workflow.test_patched_environment import KEY, after_a_restore
+from tests.workflow.test_patched_environment import KEY, NEXT, after_a_restore
 from tests.workflow.test_shared_objects import price_beside
 
 
@@ -390,3 +390,31 @@ def test_an_old_session_keeps_a_key_that_a_method_read_from_a_file(tmp_path):
     init = "dotenv.load_dotenv('one'); dotenv.load_dotenv('two', override=True)"
     change = "os.environ['A_KEY'] = dotenv.dotenv_values('one')['A_KEY']"
     assert after_a_restore(tmp_path, init, change, rules=2) == (KEY, KEY)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the node's value is known")
+def test_a_key_that_init_loads_in_place_of_the_node_s_is_not_saved(tmp_path):
+    (tmp_path / "env").write_text(f"A_KEY={KEY}")
+    init = "def __init__(self): dotenv.load_dotenv('env', override=True)"
+    write(tmp_path, main=source("import dotenv\nG = {}", init, "G['k'] = os.getenv('A_KEY')"))
+    with nodes(1) as [node]:
+        assert KEY.encode() not in (node.run(tmp_path, ["a"], env={"A_KEY": NEXT})[1] or b"")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python does not announce a write")
+def test_a_block_that_writes_to_an_open_file_is_refused_or_runs_once(tmp_path):
+    top = "LOG = open('log', 'a', buffering=1)"
+    write(tmp_path, main=flagged(top, "LOG.write('paid\\n')", "ready()"))
+    with nodes(1) as [node]:
+        if state := node.run(tmp_path, ["a"])[1]:
+            node.run(tmp_path, ["b"], state)
+    assert (tmp_path / "log").read_text() == "paid\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its flag is left out")
+def test_an_old_session_s_block_that_empties_a_file_runs_once(tmp_path):
+    use = "ready()\nwith open('notes', 'a') as notes: notes.write(x)\nreturn open('notes').read()"
+    write(tmp_path, main=flagged("", "open('notes', 'w').close()", use))
+    with nodes(1) as [node]:
+        _, state = node.run(tmp_path, ["a"], rules=2)
+        assert node.run(tmp_path, ["b"], state, rules=2)[0] == ["ab"]
