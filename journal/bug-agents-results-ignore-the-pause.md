@@ -8,7 +8,7 @@ This bug is open. Its fix was undone.
 
 **Cause.** A pause holds calls and their results, but nothing checks the end of an agent. The same goes for a restart's arguments and for a child's result.
 
-**First attempt.** An end of over 4 KB waited in the host's memory until there was room. The tester's script then stayed at 73%, and no message of the other tenant was refused. But it broke ordinary programs: see `bug-held-ends-make-a-pause-permanent.md` and `bug-held-ends-spend-the-room-for-clean-up.md`.
+**First attempt.** An end of over 4 KB waited in the host's memory until there was room. The tester's script then stayed at 73%, and no message of the other tenant was refused. But it broke ordinary programs: see `bug-held-ends-make-a-pause-permanent.md`, `bug-held-ends-time-out.md` and `bug-held-ends-spend-the-room-for-clean-up.md`.
 
 **Second attempt.** An end also passed if it was no larger than its agent's journal. In the simulator that freed the jobs that return or restart with a summary of their own page. It failed where the parent holds the page and waits for a child's 6 KB. The child's end frees nothing, but the parent's end depends on it, so the pause was still permanent. The cancel still hung too.
 

@@ -68,3 +68,26 @@ async def test_a_small_clean_up_runs_after_children_have_ended_in_a_pause(c, mon
     await session.cancel()
     await asyncio.sleep(60)
     assert (await session.status()).state == "cancelled"
+
+
+@simulated()
+async def test_a_child_that_ends_in_time_during_a_pause_does_not_time_out(c, monkeypatch):
+    @c.app.agent
+    async def part() -> str:
+        await asyncio.sleep(5)
+        return "x" * 5000
+
+    @c.app.agent
+    async def planner() -> int:
+        try:
+            return len(await asyncio.wait_for(part(), 15))
+        except TimeoutError:
+            return 0
+
+    switch = pause_switch(c, monkeypatch)
+    session = await c.user.open("planner", {})
+    await asyncio.sleep(2)
+    switch(True)
+    await asyncio.sleep(25)
+    switch(False)
+    assert await session.result() == 5000
