@@ -10,6 +10,9 @@
 **Fix.** The comparison finds the config that is in force, and takes the keys from a twin of the dataclass that Pydantic builds under it. So
 Pydantic still works out the aliases.
 
+**What the fix broke.** A second tester found that the twin lacked the dataclass's own `extra="ignore"`, so a tool that returned an API's dict
+with one more key failed its session. The twin now keeps that choice.
+
 **Test.** `tests/workflow/test_aliased_dataclasses.py`.
 
 **Cost.** A key that Pydantic does not read there is now refused, where the field took its default. An alias that such a dataclass declares in

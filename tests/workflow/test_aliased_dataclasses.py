@@ -71,6 +71,16 @@ def test_it_takes_the_keys_that_pydantic_reads_and_no_others():
             by_http(kind, b'{"home":{"%b":"1"}}' % key)
 
 
+@pytest.mark.parametrize("own", [{}, {"alias_generator": to_camel}])
+def test_one_that_chooses_to_ignore_other_keys_still_does(own):
+    @pydantic.with_config(ConfigDict(extra="ignore", **own))
+    @dataclasses.dataclass
+    class Town:
+        name: str
+
+    assert by_http(user(Town), b'{"home":{"name":"Oslo","size":7}}').home == Town("Oslo")
+
+
 def test_under_a_one_way_alias_an_event_does_not_give_it_its_default():
     kind = user(Address, ConfigDict(alias_generator=AliasGenerator(serialization_alias=to_camel)))
     assert as_an_event(kind, kind(home=Address())).home == Address()

@@ -183,6 +183,8 @@ def as_configured(kind: type, holder: type) -> type:
     settings = "alias_generator", "populate_by_name", "validate_by_name", "validate_by_alias"
     twin = dataclasses.make_dataclass(kind.__name__, [(n, Any) for n in field_names(kind) or ()])
     chosen = {name: config[name] for name in settings if name in config}
+    if extra := pydantic_config(kind).get("extra"):
+        chosen["extra"] = extra
     return cast(type, sys.modules["pydantic"].dataclasses.dataclass(twin, config=chosen))
 
 
