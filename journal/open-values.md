@@ -147,3 +147,14 @@ does not know the session's rules. The client's notes would have to give each al
 An older session's events and an older client's messages have the names, and are refused unless the class has `populate_by_name`. The tester
 also saw an older session's codec refuse a `timedelta` of over a year, or a field's serializer, in a Pydantic dataclass. No fix was tried for
 these refusals.
+
+## What the last tester of dataclasses found
+
+Each was shown on real processes, and has a test in `tests/known/test_dataclasses.py`. No fix was tried, since no tester would have had time for it.
+
+- **An aliased Pydantic dataclass inside one with no aliases** still reaches an older session with its defaults. `_aliased_dataclasses` uses `types_within`, which stops at Pydantic's classes.
+- **The fix for older sessions made three things worse.** `EarlierCodec.receive` reads such a message with the new checks and writes it anew. So an unknown field is refused, a deploy that drops a field parks the replay, and a model beside the dataclass has all its fields set. The fix stays, because without it every aliased field silently took its default. Messages that either earlier release stored have no notes and never take that path: 468 of their sessions replayed as they ran.
+- **An older session refuses Pydantic's spelling** of a `timedelta` of a year or more, or of a field with a serializer. The client now writes such a dataclass with Pydantic, and the old rules read it with msgspec. The root of all three items is that the client does not know which rules its session has.
+- **The twin of a plain dataclass** is built from the names of its fields, so it loses an alias that it inherits. That refusal came with the twin. Under a `TypedDict`, the comparison sees only a `dict` as the holder, and so finds no config.
+- **`bytes` in a Pydantic dataclass** makes the checks assume that msgspec reads it, but inside a model Pydantic does.
+- **An iterator in an event's field of type `Any`** is used up, probably by `is_written_as`, before the notes are applied. The previous release kept it.

@@ -268,7 +268,7 @@ def test_a_gathered_clean_up_that_sleeps_gets_the_lock_of_a_task_that_shares_its
     "rest",
     [
         "await race(a); b = await receive(); return [await a, b]",
-        "await race(a); b = await receive(); return [await echo(a), b]",
+        "await race(a); b = await receive(); return [await echo(await a), b]",
         "await race(a); b = await receive()\nif b: return [await a, b]",
         "await race(it.a); b = await receive(); return [await it.a, b]",
         "_, rest = await race(a); b = await receive(); return [await rest.pop(), b]",
