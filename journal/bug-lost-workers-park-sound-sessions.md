@@ -30,4 +30,4 @@ Sandboxes do not have this fault: they give calls only to workers that are ready
 
 **Rejected, without trying.** A higher limit only makes the fault rarer. Never charging for a worker that did not come up would leave sessions waiting for ever where each worker crashes at its start.
 
-**Still open.** A tester limited the forking process's address space, so that a fork succeeded but the worker could not start its watchdog's thread. The host takes that for the worker's own failure, and three in a row park its runs. No fix was tried. The test is in `tests/known/test_workers.py`.
+**Still open.** A tester limited the forking process's address space, so that a fork succeeded but the worker could not start its watchdog's thread. The host takes that for the worker's own failure, and three in a row park its runs. No fix was tried. The test is in `tests/known/test_shortages.py`.

@@ -100,3 +100,10 @@ A tester showed this in a session that 0.3.0 began and the previous release last
 A tester showed that in an old session, a block behind a flag that writes a file or starts a process runs again at each restore, because its flag is left out. Format 2 did so too, except when the block named `stoker.step`, for a reason that was not established. So such a block ran once before the upgrade, and can empty its file at each restore after it.
 
 A new session is refused such a block, unless it only writes to a file that the import opened, since Python has no audit event for a write. Format 2 repeats that too. Both were found too late to try a fix.
+
+## Modules that `__init__` imports
+
+The last tester of objects showed both on real processes. No fix was tried. The tests are in `tests/known/test_late_imports.py`.
+
+- **A shared object loses what such a module set.** `Commons._importing` accepts what a late import sets, so the worker goes on sharing, but a shared object's snapshot records no imports. The previous release lost it too.
+- **Each trial imports a large library anew.** With `import openai` in a changed `__init__`, that is about 3 s of CPU for each object. On one core, 24 objects woke in 80 s, and 44 all failed at `restore_timeout`. They took 10 and 15 s while [the node's own lock](bug-a-trial-is-stopped-by-the-nodes-own-lock.md) stopped such trials at once. That fix stays, since the stop made every restore fail for a plain `load_dotenv()`.
